@@ -1,0 +1,1 @@
+"""Exact source-by-destination packet matrices."""

@@ -1,0 +1,1 @@
+"""Selections, associative arrays, hunting and exports, on any store."""

@@ -1,0 +1,1 @@
+"""Decompression, capture formats, windows and leaves. Knows nothing of the cluster."""

@@ -1,0 +1,47 @@
+"""What one pass over a capture finds: its identity, its counts by hour, and its leaves."""
+
+from msgspec import Struct
+
+WINDOW_PACKETS = 100_000
+LEAF_WINDOWS = 64
+COUNTING_RULE = 1
+
+
+class HourCount(Struct, frozen=True):
+    """The counted packets of one capture in one hour."""
+
+    epoch_hour: int
+    packets: int
+    fingerprint: int
+    # Half-open runs of the indexes of windows with a counted packet in this hour.
+    windows: tuple[tuple[int, int], ...]
+    first_s: int
+    last_s: int
+
+
+class Census(Struct, frozen=True):
+    """`digest` to `first_hour` describe the whole file; the rest leaves out skipped packets."""
+
+    digest: bytes  # XXH3-128 of all the decompressed bytes.
+    size: int  # How many of them there are.
+    head: bytes  # Digest of the first packet's record, which a file shares with its longer self.
+    packets: int
+    cut_short: bool
+    first_hour: int | None  # The epoch hour of the first packet in the file, if it has one.
+    skipped: int  # Leading packets that a shorter version of the file has already added.
+    hours: tuple[HourCount, ...]
+    unaddressed: dict[str, int]  # Packets by reason.
+    rule: int = COUNTING_RULE
+
+    @property
+    def windows(self) -> int:
+        return -(-self.packets // WINDOW_PACKETS)
+
+
+class Leaf(Struct, frozen=True):
+    """The sum of up to 64 windows for one hour, in both orientations, in the tile format."""
+
+    epoch_hour: int
+    data: bytes
+    cells: int  # Over all sections, so an addressed cell counts twice.
+    samples: tuple[bytes, ...]  # Every `sample_stride`-th key, from an offset that differs by leaf.

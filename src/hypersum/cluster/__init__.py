@@ -1,0 +1,1 @@
+"""Nodes: transport, ingest, rounds, the coordinator and repair."""

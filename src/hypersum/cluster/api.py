@@ -1,0 +1,253 @@
+"""The public HTTP API's messages. Any node takes any of them, over TLS, with a bearer token.
+
+    POST /v1/<call>                         a `Call` below as JSON, named in kebab case -> its reply
+    PUT  /v1/captures/<tap>/<file>          a capture -> `Ack`
+    GET  /v1/blobs/<blob>?offset=&size=     those bytes; with &lo=&hi= (hex), a slice of that tile
+    POST /v1/captures                       a `Stored` as JSON -> the capture as it was sent
+    POST /v1/scan                           a scan request -> its answer
+
+A failure is `{"error": message}` with the status of its class in `errors`. Every call may be
+repeated safely, and answers or fails with Unavailable within `CALL_S`.
+"""
+
+import re
+from typing import Annotated, ClassVar, Generic, Literal, TypeVar
+
+from msgspec import Meta, Struct
+
+from hypersum.plan.manifest import DayInfo, Part
+from hypersum.plan.receipt import Receipt
+
+R = TypeVar("R")
+
+CALL_S = 5.0
+Role = Literal["tap", "read", "admin", "node"]
+Day = Annotated[str, Meta(pattern=r"\A[0-9]{4}-[0-9]{2}-[0-9]{2}\Z")]
+Name = Annotated[str, Meta(pattern=r"\A[^/\x00-\x1f\x7f]{1,255}\Z")]
+
+
+class Call(Struct, Generic[R], frozen=True):
+    """A request whose reply is an R. Admins may make all but the nodes' own."""
+
+    role: ClassVar[Role] = "admin"
+
+    @classmethod
+    def route(cls) -> str:
+        return "/v1/" + re.sub(r"(?<=.)(?=[A-Z])", "-", cls.__name__).lower()
+
+    @classmethod
+    def reply(cls) -> type[R]:
+        return cls.__orig_bases__[0].__args__[0]  # type: ignore[attr-defined,no-any-return]
+
+
+class Member(Struct, frozen=True):
+    id: str
+    address: str
+    zone: str
+    cores: int
+    # "in" takes new work. The copies of a "draining" or "out" node belong with its heirs.
+    state: Literal["in", "draining", "out"] = "in"
+    heirs: tuple[str, ...] = ()
+
+
+class NodeReport(Struct, frozen=True):
+    """What a node says of itself in each heartbeat."""
+
+    disk: str  # The incarnation id of its disk.
+    boot: str  # New at each start.
+    used_bytes: int
+    free_bytes: int
+    full: bool
+    uploads: tuple[str, ...]  # Ids of the uploads under way.
+    damaged: int  # Blobs quarantined since it started.
+    certificate_expires_s: float
+    memory_bytes: int  # Its peak resident size.
+    cpu_s: float
+
+
+class Roster(Struct, frozen=True):
+    """Enough to find any blob: see `placement.candidates`."""
+
+    members: tuple[Member, ...]
+    down: frozenset[str]
+
+
+class DayUsage(Struct, frozen=True):
+    day: str
+    capture_bytes: int  # With stripes and leaves.
+    matrix_bytes: int  # All copies of all kept snapshots.
+    missing_copies: int  # As of the day's last audit.
+    lost: tuple[str, ...]  # Captures and tiles with too few copies left to restore.
+    audited: bool  # False while an audit is owed, after a node left, restarted or found damage.
+
+
+class DayStatus(Struct, frozen=True):
+    """Receipts 1 to `included` are in the newest snapshot, and 1 to `published` in `version`."""
+
+    day: str
+    receipts: int
+    packets: int
+    included: int
+    included_packets: int
+    published: int
+    version: int  # 0 until the first publication.
+    requested: bool
+    late: bool  # Publication has been due for ten minutes.
+    signed_off: tuple[str, ...]
+    unsigned_taps: tuple[str, ...]
+    waiting_for: str  # Why the last round failed, naming any missing captures; or empty.
+
+
+class ClusterStatus(Struct, frozen=True):
+    coordinator: str
+    term: int
+    roster: Roster
+    reports: dict[str, NodeReport]
+    copies: int  # How many machines must be lost before data is: 3, or fewer in a tiny cluster.
+    days: tuple[DayStatus, ...]
+    usage: tuple[DayUsage, ...]
+    halted: str  # Why deletion and publication have stopped; or empty.
+
+
+class Tap(Struct, frozen=True):
+    name: str
+    listed: bool  # It must sign each day off.
+    last_heard_s: float
+
+
+class Token(Struct, frozen=True):
+    name: str
+    role: Role
+    tap: str | None  # A tap token may be bound to one tap.
+    created_s: float
+
+
+class Goal(Struct, frozen=True):
+    """Reached when the day's publication covers `cutoff` and is at least `version`."""
+
+    cutoff: int
+    version: int
+
+
+class Deletion(Struct, frozen=True):
+    captures: int
+    capture_bytes: int
+    matrix_bytes: int
+
+
+class Reserve(Call[str], frozen=True):
+    """Return the address of a node with room for an upload."""
+
+    role = "tap"
+    avoid: tuple[str, ...] = ()  # Addresses that have just failed.
+
+
+class SignOff(Call[None], frozen=True):
+    """Say that a tap has sent all of a day. Unavailable while one of its uploads is under way."""
+
+    role = "tap"
+    tap: Name
+    day: Day
+
+
+class GetRoster(Call[Roster], frozen=True):
+    role = "read"
+
+
+class GetStatus(Call[ClusterStatus], frozen=True):
+    role = "read"
+
+
+class ListDays(Call[list[DayInfo]], frozen=True):
+    role = "read"
+
+
+class GetDay(Call[DayStatus], frozen=True):
+    """With a goal, answer as soon as it is reached, or after a second."""
+
+    role = "read"
+    day: Day
+    goal: Goal | None = None
+
+
+class FindManifest(Call[Part], frozen=True):
+    role = "read"
+    day: Day
+    version: int | None = None
+    so_far: bool = False
+
+
+class ListReceipts(Call[list[Receipt]], frozen=True):
+    """Return up to 2,000 receipts after the first `start`, without their leaves' samples."""
+
+    role = "read"
+    day: Day
+    start: Annotated[int, Meta(ge=0)] = 0
+
+
+class ListTaps(Call[list[Tap]], frozen=True):
+    role = "read"
+
+
+class Publish(Call[Goal], frozen=True):
+    day: Day
+
+
+class Rebuild(Call[Goal], frozen=True):
+    """Count the day's stored captures again, and publish the result as a new version."""
+
+    day: Day
+
+
+class Recount(Call[None], frozen=True):
+    """Count one stored capture again where it lies. Corrupt unless it matches its receipt.
+
+    This one call takes as long as the capture does, and sends spaces meanwhile.
+    """
+
+    role = "read"
+    receipt: Receipt
+
+
+class SetTap(Call[None], frozen=True):
+    tap: Name
+    listed: bool
+
+
+class CreateToken(Call[None], frozen=True):
+    """The caller draws the secret, so that a repeated call is harmless."""
+
+    name: Name
+    secret: Annotated[str, Meta(min_length=32, max_length=256)]
+    grants: Literal["tap", "read", "admin"]
+    tap: Name | None = None
+
+
+class ListTokens(Call[list[Token]], frozen=True):
+    pass
+
+
+class RevokeToken(Call[None], frozen=True):
+    name: Name
+
+
+class Drain(Call[bool], frozen=True):
+    """Move a node's copies to others. Returns whether it can be switched off yet."""
+
+    node: Name
+
+
+class Delete(Call[Deletion], frozen=True):
+    day: Day
+    captures_only: bool = False
+    dry_run: bool = False
+
+
+class Backup(Call[dict[str, bytes]], frozen=True):
+    """Return the whole catalog."""
+
+
+class Restore(Call[list[DayStatus]], frozen=True):
+    """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
+
+    backup: dict[str, bytes] = {}  # noqa: RUF012

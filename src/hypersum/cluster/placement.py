@@ -1,0 +1,1 @@
+"""Where copies go, and where to look for them. Pure functions of the roster."""

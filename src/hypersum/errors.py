@@ -1,0 +1,55 @@
+"""Errors, sorted by remedy. Each message names the object, the cause and what to do."""
+
+
+class HypersumError(Exception):
+    """Something a user can act on. `status` is how the HTTP API reports it."""
+
+    status = 400
+
+
+class Refused(HypersumError):
+    """The input can't be counted. Sending it again won't help."""
+
+    status = 422
+
+
+class Denied(HypersumError):
+    """The token is missing, revoked or of the wrong role."""
+
+    status = 403
+
+
+class NotFound(HypersumError):
+    """The day, version or blob isn't there, or has expired."""
+
+    status = 404
+
+
+class Unavailable(HypersumError):
+    """A peer is absent or busy, so the outcome is unknown. Try again."""
+
+    status = 503
+
+
+class DiskFull(Unavailable):
+    """The node keeps its remaining room for publication. Try another."""
+
+    status = 507
+
+
+class Corrupt(HypersumError):
+    """Stored bytes fail their checksum. Quarantine them and use another copy."""
+
+    status = 502
+
+
+class InvariantError(HypersumError):
+    """A count doesn't add up. Stop rather than publish it."""
+
+    status = 500
+
+
+def from_status(status: int, message: str) -> HypersumError:
+    """Rebuild the error that a node reported."""
+    kinds = (Refused, Denied, NotFound, Unavailable, DiskFull, Corrupt, InvariantError)
+    return {kind.status: kind for kind in kinds}.get(status, HypersumError)(message)

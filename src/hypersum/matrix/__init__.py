@@ -1,0 +1,1 @@
+"""Keys, addition, the tile format and summaries. Knows nothing of packets or sockets."""

@@ -1,0 +1,1 @@
+"""The measured hot loops, in C."""

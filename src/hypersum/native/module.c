@@ -1,0 +1,13 @@
+/* The one native module. Its functions loop over buffers that Python owns, without the GIL. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+extern PyMethodDef matrix_methods[], walk_methods[];
+
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_loops", NULL, -1, matrix_methods};
+
+PyMODINIT_FUNC PyInit__loops(void) {
+    PyObject *module = PyModule_Create(&definition);
+    if (module && PyModule_AddFunctions(module, walk_methods) < 0) Py_CLEAR(module);
+    return module;
+}

@@ -1,0 +1,28 @@
+"""Days and hours. A day is `YYYY-MM-DD` in UTC; an epoch hour counts hours since 1970."""
+
+from datetime import UTC, date, datetime, timedelta
+
+from hypersum.errors import HypersumError
+
+HOURS = range(24)
+WHOLE_DAY = 24  # The period that follows hours 0 to 23.
+_EPOCH = date(1970, 1, 1)
+
+
+def day_of(epoch_hour: int) -> str:
+    return (_EPOCH + timedelta(days=epoch_hour // 24)).isoformat()
+
+
+def start_s(day: str) -> int:
+    """Return the day's first second since 1970."""
+    return (date.fromisoformat(day) - _EPOCH).days * 86400
+
+
+def parse_day(text: str) -> str:
+    """Return the day that a user means, which may be `today` or `yesterday`."""
+    if (back := {"today": 0, "yesterday": 1}.get(text)) is not None:
+        return (datetime.now(UTC).date() - timedelta(days=back)).isoformat()
+    try:
+        return date.fromisoformat(text).isoformat()
+    except ValueError:
+        raise HypersumError(f"{text!r} is not a day: use YYYY-MM-DD, today or yesterday") from None

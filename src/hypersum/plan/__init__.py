@@ -1,0 +1,1 @@
+"""Receipts, cuts, the reduction tree, manifests and their checks. No I/O."""

@@ -1,0 +1,66 @@
+"""Snapshots: a small root manifest, and a page for each period that lists its tiles."""
+
+from msgspec import Struct
+
+from hypersum.matrix.summary import Summary
+from hypersum.plan.receipt import Ref
+
+FORMAT_VERSION = 1
+
+
+class TileEntry(Struct, frozen=True, array_like=True):
+    """The cells of one period with keys in [lo, hi)."""
+
+    lo: bytes
+    hi: bytes
+    ref: Ref
+    cells: int  # Over all sections.
+
+
+class Page(Struct, frozen=True):
+    """One period. Its tiles are in key order, and cover the key space once."""
+
+    summary: Summary
+    tiles: tuple[TileEntry, ...]
+
+
+class Part(Struct, frozen=True, array_like=True):
+    """An encoded record inside a blob, with the digest that a reader checks."""
+
+    ref: Ref
+    digest: bytes
+
+
+class Period(Struct, frozen=True):
+    packets: int
+    cells: int  # Addressed cells, counted once.
+    unaddressed: int  # Packets.
+    page: Part
+
+
+class TapHours(Struct, frozen=True):
+    packets: tuple[int, ...]  # For each of the 24 hours.
+    files: int
+
+
+class Manifest(Struct, frozen=True):
+    """A snapshot of the day's receipts 1 to `cutoff`."""
+
+    day: str
+    version: int  # 0 for a snapshot that isn't a publication.
+    cutoff: int
+    created_s: float
+    periods: dict[int, Period]  # Hours with packets, and `periods.WHOLE_DAY`.
+    coverage: Part  # The included receipts' digests, joined in order.
+    taps: dict[str, TapHours]
+    unsigned_taps: tuple[str, ...]  # Listed taps that had not signed the day off.
+    timeline: dict[str, float]  # Seconds from the request to the end of each step.
+    format: int = FORMAT_VERSION
+
+
+class DayInfo(Struct, frozen=True):
+    """A day's newest publication."""
+
+    day: str
+    version: int
+    packets: int

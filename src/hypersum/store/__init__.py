@@ -1,0 +1,1 @@
+"""Durable blobs, the catalog and its two backends. Knows nothing of scheduling."""
