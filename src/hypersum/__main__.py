@@ -1,0 +1,5 @@
+"""`python -m hypersum` is the `hypersum` command."""
+
+from hypersum.cli.main import main
+
+main()

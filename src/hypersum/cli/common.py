@@ -1,0 +1,60 @@
+"""Options and output that commands share. Users' text is printed as text: it can't drive a terminal."""
+
+import sys
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+STORE_VARIABLE = "HYPERSUM_STORE"
+
+Store = Annotated[
+    Path, typer.Option("--store", envvar=STORE_VARIABLE, help="A `build` folder, or a cluster's client file.")
+]
+Json = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+Day = Annotated[str, typer.Argument(metavar="DAY", help="YYYY-MM-DD in UTC, today or yesterday.")]
+
+
+def printable(text: str) -> str:
+    """Spell out control characters, line breaks and the undecodable bytes of file names."""
+    return text if text.isprintable() else "".join(c if c.isprintable() else repr(c)[1:-1] for c in text)
+
+
+def note(message: str) -> None:
+    """Print one line on standard error."""
+    sys.stderr.write(printable(message) + "\n")
+
+
+def print_json(value: object) -> None:
+    """Print one line of JSON at once, so that a script can follow a long command."""
+    sys.stdout.write(msgspec.json.encode(value).decode() + "\n")
+    sys.stdout.flush()
+
+
+def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    """Print aligned columns, never cut or wrapped. Numbers get separators and go to the right."""
+    values = list(rows)
+    lines = [list(headers), *([_cell(value) for value in row] for row in values)]
+    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
+    right = [any(type(row[i]) in (int, float) for row in values) for i in range(len(headers))]
+    for line in lines:
+        cells = (c.rjust(w) if r else c.ljust(w) for c, w, r in zip(line, widths, right, strict=True))
+        print("  ".join(cells).rstrip())
+
+
+def _cell(value: object) -> str:
+    if isinstance(value, bool):
+        return "yes" if value else "no"
+    if isinstance(value, int):
+        return f"{value:,}"
+    if isinstance(value, float):
+        return f"{value:,.2f}"
+    return "-" if value is None else printable(str(value))
+
+
+def size_text(size: float) -> str:
+    """Return a number of bytes in decimal units."""
+    power = min((len(str(int(size))) - 1) // 3, 5)
+    return f"{size / 1000**power:.1f} {' kMGTP'[power]}B" if power else f"{size:.0f} B"

@@ -1,0 +1,74 @@
+"""The `hypersum` command. It imports only the module of the command that is run."""
+
+import os
+import sys
+from importlib import import_module
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from hypersum.cli.common import STORE_VARIABLE, note
+from hypersum.errors import HypersumError
+
+# Each module has `register(app)`, which adds these commands. Help lists them in this order.
+COMMANDS = {
+    "demo": "demo",
+    "generate": "generate",
+    "making": "build send publish rebuild",
+    "reading": "days manifest verify query top stats host diff hunt taps packets",
+    "export": "export",
+    "console": "console",
+    "operating": "status health usage delete tap token",
+    "cluster": "cluster",
+    "node": "node",
+}
+
+
+def _print_version(wanted: bool) -> None:
+    if wanted:
+        from importlib.metadata import version
+
+        print("hypersum", version("hypersum"))
+        raise typer.Exit
+
+
+def _options(
+    store: Annotated[Path | None, typer.Option(help="A `build` folder, or a cluster's client file.")] = None,
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Print the version.")
+    ] = False,
+) -> None:
+    """Exact source-by-destination packet matrices from packet captures."""
+    if store is not None:
+        os.environ[STORE_VARIABLE] = str(store)
+
+
+def make_app(command: str | None = None) -> typer.Typer:
+    """Return an app that knows `command`, or every command if that isn't one."""
+    app = typer.Typer(
+        add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False, rich_markup_mode=None
+    )
+    app.callback()(_options)
+    owners = [module for module, commands in COMMANDS.items() if command in commands.split()]
+    for module in owners or COMMANDS:
+        if Path(__file__).with_name(module + ".py").exists():  # TEMPORARY
+            import_module(f"hypersum.cli.{module}").register(app)
+    return app
+
+
+def main() -> None:
+    # Nothing here multiplies dense matrices, and OpenBLAS would start a thread for each core.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    words = sys.argv[3:] if sys.argv[1:2] == ["--store"] else sys.argv[1:]
+    try:
+        try:
+            make_app(next((word for word in words if not word.startswith("-")), None))(prog_name="hypersum")
+        finally:
+            sys.stdout.flush()  # Here a full disk can still change the exit status.
+    except (HypersumError, OSError) as error:
+        if not isinstance(error, BrokenPipeError):
+            note(f"hypersum: {error}")
+        # Python would try again to flush what couldn't be written, and print a second error.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), 1)
+        sys.exit(1)
