@@ -1,1 +1,1 @@
-"""Keys, addition, the tile format and summaries. Knows nothing of packets or sockets."""
+"""Hypersparse matrices of packet counts: keys, addition, the tile format and summaries."""

@@ -1,0 +1,122 @@
+"""A matrix in memory: sorted, distinct keys and their 64-bit counts, for any key width.
+
+Nothing here changes its arguments, and a result may share memory with them. A count that would
+pass 64 bits raises `InvariantError`.
+"""
+
+import heapq
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import numpy.typing as npt
+
+from hypersum.errors import InvariantError
+from hypersum.matrix.keys import Section
+from hypersum.native import _loops
+
+Words = npt.NDArray[np.uint64]
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Cells:
+    section: Section
+    keys: Words  # [n, section.words], contiguous. Most significant word first, so the row leads.
+    counts: Words  # [n], contiguous, none of them 0.
+
+    @classmethod
+    def allocate(cls, section: Section, size: int) -> "Cells":
+        """Room for a native loop to fill."""
+        return cls(section, np.empty((size, section.words), np.uint64), np.empty(size, np.uint64))
+
+    def __len__(self) -> int:
+        return len(self.counts)
+
+    def __getitem__(self, which: slice | npt.NDArray[np.bool_]) -> "Cells":
+        return Cells(self.section, self.keys[which], self.counts[which])
+
+    def key(self, index: int) -> bytes:
+        return self.section.prefix + self.keys[index].astype(">u8").tobytes()
+
+    def position(self, bound: bytes) -> int:
+        """How many keys are below `bound`."""
+        if bound[:1] != self.section.prefix:
+            return 0 if bound < self.section.prefix else len(self)
+        return _loops.position(self.section.words, self.keys, bound[1:])
+
+    def between(self, lo: bytes, hi: bytes) -> "Cells":
+        return self[self.position(lo) : self.position(hi)]
+
+
+def count_keys(section: Section, keys: Words, counts: Words | None = None) -> Cells:
+    """Build cells from keys in any order, adding repeats. Each key stands for 1, or for its count."""
+    keys = keys.reshape(-1, section.words)
+    if counts is None and section.words == 1:
+        # NumPy's vector sort is several times faster than any sort that carries a count along.
+        cells = Cells(section, np.sort(keys, axis=0), np.empty(len(keys), np.uint64))
+        return cells[: _loops.count_repeats(cells.keys, cells.counts)]
+    counts = np.ones(len(keys), np.uint64) if counts is None else counts.astype(np.uint64)
+    spare = Cells.allocate(section, len(keys))
+    cells = Cells(section, keys.copy(), counts)
+    return _filled(cells, _loops.sort(section.words, cells.keys, cells.counts, spare.keys, spare.counts))
+
+
+def add(parts: Sequence[Cells]) -> Cells:
+    """Sum one or more matrices of one section."""
+    section = parts[0].section
+    if any(part.section != section for part in parts):
+        raise InvariantError("cells of different sections can't be added")
+    # The two smallest go first, so one large part among small ones is passed over only once.
+    heap = [(len(part), order, part) for order, part in enumerate(parts) if len(part)]
+    heapq.heapify(heap)
+    while len(heap) > 1:
+        (_, _, a), (_, order, b) = heapq.heappop(heap), heap[0]
+        out = Cells.allocate(section, len(a) + len(b))
+        out = _filled(out, _loops.add(section.words, a.keys, a.counts, b.keys, b.counts, out.keys, out.counts))
+        heapq.heapreplace(heap, (len(out), order, out))
+    return heap[0][2] if heap else parts[0]
+
+
+def transpose(cells: Cells) -> Cells:
+    """The same addressed cells in the other orientation."""
+    section = cells.section.transposed
+    if section.words > 1 or len(cells) >> 32:
+        return count_keys(section, _swap_halves(cells.keys), cells.counts)
+    # Rows are in order already, so a cell's position can stand in for its row during the sort.
+    # That leaves one plain word to sort, and the position then fetches the row and the count.
+    out = Cells.allocate(section, len(cells))
+    np.left_shift(cells.keys, 32, out=out.keys)
+    order = out.keys.reshape(-1)
+    order |= np.arange(len(cells), dtype=np.uint32)
+    order.sort()
+    _loops.fetch_rows(cells.keys, cells.counts, out.keys, out.counts)
+    return out
+
+
+def fingerprint(cells: Cells) -> int:
+    """The sum of count * hash(source, destination) modulo 2**64, the same in either orientation."""
+    return _loops.fingerprint(cells.section.words, cells.section.by_destination, cells.keys, cells.counts)
+
+
+def fingerprint_keys(section: Section, keys: Words) -> int:
+    """The fingerprint of packets, one contiguous key each, in any order."""
+    return _loops.fingerprint(section.words, section.by_destination, keys, b"")
+
+
+def sample_keys(cells: Sequence[Cells], stride: int, offset: int) -> tuple[bytes, ...]:
+    """Every `stride`-th key of the chunks taken as one sequence, from position `offset % stride`."""
+    samples: list[bytes] = []
+    for chunk in cells:
+        samples += map(chunk.key, range(offset % stride, len(chunk), stride))
+        offset -= len(chunk)
+    return tuple(samples)
+
+
+def _swap_halves(keys: Words) -> Words:
+    return keys << 32 | keys >> 32 if keys.shape[1] == 1 else np.roll(keys, 2, axis=1)
+
+
+def _filled(out: Cells, size: int) -> Cells:
+    if size < 0:
+        raise InvariantError("a cell's count does not fit in 64 bits")
+    return out[:size]
