@@ -1,0 +1,144 @@
+"""The one way that every reader says which cells it wants.
+
+A selection applies in this order: its periods are added, the address filter picks cells, addresses
+are rolled up to prefixes, and `min_packets` drops what is then too small.
+"""
+
+import re
+from collections.abc import Sequence
+from datetime import date, timedelta
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from hypersum.analysis.addresses import V4, Addresses
+from hypersum.errors import HypersumError
+from hypersum.periods import HOURS, WHOLE_DAY, parse_day
+
+MAX_DAYS = 366
+Count = Annotated[int, Meta(ge=0, lt=2**63)]
+
+
+class Filter(Struct, frozen=True):
+    """A cell must meet every condition that is given. Unaddressed packets meet only `exclude`."""
+
+    src: Addresses | None = None
+    dst: Addresses | None = None
+    either: Addresses | None = None  # At least one end is in this set.
+    exclude: Addresses | None = None  # Neither end is.
+
+    @property
+    def keeps_unaddressed(self) -> bool:
+        return self.src is None and self.dst is None and self.either is None
+
+    def within(self, *, src: Addresses | None = None, dst: Addresses | None = None) -> "Filter":
+        return Filter(_both(self.src, src), _both(self.dst, dst), self.either, self.exclude)
+
+
+class Rollup(Struct, frozen=True, array_like=True):
+    """Prefix lengths. A prefix is keyed by its first address."""
+
+    v4: Annotated[int, Meta(ge=0, le=32)] = 32
+    v6: Annotated[int, Meta(ge=0, le=128)] = 128
+
+    def bits(self, width: int) -> int:
+        return self.v4 if width == V4 else self.v6
+
+
+class Selection(Struct, frozen=True):
+    days: tuple[str, ...]
+    hours: tuple[int, ...] = tuple(HOURS)  # Of each day.
+    filter: Filter = Filter()
+    rollup: Rollup = Rollup()
+    min_packets: int = 1
+    so_far: bool = False
+    version: int | None = None
+
+    def __post_init__(self) -> None:
+        if self.version is not None and (self.so_far or len(self.days) > 1):
+            raise HypersumError("--version names one publication of one day: drop --so-far and the range")
+        if self.version is not None and not 0 < self.version < 2**63:
+            raise HypersumError(f"--version {self.version} can't exist: versions count from 1")
+        if not 0 <= self.min_packets < 2**63:
+            raise HypersumError(f"--min-packets {self.min_packets} is out of range: use 0 to 2^63 - 1")
+
+    @classmethod
+    def parse(
+        cls,
+        days: str,
+        *,
+        hour: str | None = None,
+        src: Sequence[str] | None = None,
+        dst: Sequence[str] | None = None,
+        either: Sequence[str] | None = None,
+        exclude: Sequence[str] | None = None,
+        rollup: str | None = None,
+        min_packets: int = 1,
+        so_far: bool = False,
+        version: int | None = None,
+        files: bool = False,
+    ) -> "Selection":
+        """Read a selection as users type it. `files` allows `@FILE`."""
+        sets = [
+            Addresses.parse(items, files=files) if items else None for items in (src, dst, either, exclude)
+        ]
+        return cls(
+            days=parse_days(days),
+            hours=tuple(HOURS) if hour is None else parse_hours(hour),
+            filter=Filter(*sets),
+            rollup=Rollup() if rollup is None else parse_rollup(rollup),
+            min_packets=min_packets,
+            so_far=so_far,
+            version=version,
+        )
+
+    @property
+    def periods(self) -> tuple[int, ...]:
+        """The fewest stored periods of each day that add up to the hours."""
+        return (WHOLE_DAY,) if len(self.hours) == len(HOURS) else self.hours
+
+    @property
+    def keeps_all_cells(self) -> bool:
+        return self.filter == Filter() and self.rollup == Rollup() and self.min_packets <= 1
+
+
+def parse_days(text: str) -> tuple[str, ...]:
+    """Read `DAY` or `DAY..DAY`, which includes both ends."""
+    start, dots, end = text.partition("..")
+    first, last = (date.fromisoformat(parse_day(day)) for day in (start, end if dots else start))
+    count = (last - first).days + 1
+    if not 0 < count <= MAX_DAYS:
+        raise HypersumError(f"{text!r}: a range has 1 to {MAX_DAYS} days, the earlier first")
+    return tuple((first + timedelta(days=n)).isoformat() for n in range(count))
+
+
+def parse_hours(text: str) -> tuple[int, ...]:
+    """Read `14`, `9-14` (both ends included) or a list such as `0-5,22,23`."""
+    hours: set[int] = set()
+    for part in text.split(","):
+        found = re.fullmatch(r"([0-9]{1,2})(?:-([0-9]{1,2}))?", part.strip())
+        if not found or not int(found[1]) <= int(found[2] or found[1]) < len(HOURS):
+            raise HypersumError(f"--hour {text!r}: use hours 0 to 23, as in 14, 9-14 or 0-5,22-23")
+        hours.update(range(int(found[1]), int(found[2] or found[1]) + 1))
+    return tuple(sorted(hours))
+
+
+def hours_text(hours: Sequence[int]) -> str:
+    """Write sorted hours as `parse_hours` reads them."""
+    firsts = [hour for hour in hours if hour - 1 not in hours]
+    lasts = [hour for hour in hours if hour + 1 not in hours]
+    return ",".join(f"{a}-{b}" if a < b else str(a) for a, b in zip(firsts, lasts, strict=True))
+
+
+def parse_rollup(text: str) -> Rollup:
+    """Read `24,48`. A single length rolls up IPv4 and leaves IPv6 whole."""
+    found = re.fullmatch(r"/?([0-9]{1,3})(?:, */?([0-9]{1,3}))?", text.strip())
+    if not found or int(found[1]) > 32 or int(found[2] or 0) > 128:
+        raise HypersumError(f"--rollup {text!r}: give prefix lengths up to 32,128, as in 24,48")
+    return Rollup(int(found[1]), int(found[2] or 128))
+
+
+def _both(left: Addresses | None, right: Addresses | None) -> Addresses | None:
+    if left is None or right is None:
+        return right if left is None else left
+    return left & right
