@@ -36,7 +36,8 @@ class Cells:
         return Cells(self.section, self.keys[which], self.counts[which])
 
     def key(self, index: int) -> bytes:
-        return self.section.prefix + self.keys[index].astype(">u8").tobytes()
+        words: Words = self.keys[index]
+        return self.section.prefix + words.astype(">u8").tobytes()
 
     def position(self, bound: bytes) -> int:
         """How many keys are below `bound`."""
@@ -48,17 +49,30 @@ class Cells:
         return self[self.position(lo) : self.position(hi)]
 
 
+def reuse_memory() -> None:
+    """Have this process keep freed buffers, since faulting in a new one costs more than filling it."""
+    _loops.keep_freed_memory(32 << 20, 128 << 20)  # The first is the most that glibc accepts.
+
+
 def count_keys(section: Section, keys: Words, counts: Words | None = None) -> Cells:
     """Build cells from keys in any order, adding repeats. Each key stands for 1, or for its count."""
     keys = keys.reshape(-1, section.words)
     if counts is None and section.words == 1:
         # NumPy's vector sort is several times faster than any sort that carries a count along.
         cells = Cells(section, np.sort(keys, axis=0), np.empty(len(keys), np.uint64))
-        return cells[: _loops.count_repeats(cells.keys, cells.counts)]
+        return cells[: _loops.count_repeats(1, cells.keys, cells.counts)]
     counts = np.ones(len(keys), np.uint64) if counts is None else counts.astype(np.uint64)
     spare = Cells.allocate(section, len(keys))
     cells = Cells(section, keys.copy(), counts)
     return _filled(cells, _loops.sort(section.words, cells.keys, cells.counts, spare.keys, spare.counts))
+
+
+def concatenate(chunks: Sequence[Cells]) -> Cells:
+    """Join one or more chunks of one section, given in key order."""
+    if len(chunks) == 1:
+        return chunks[0]
+    keys, counts = [chunk.keys for chunk in chunks], [chunk.counts for chunk in chunks]
+    return Cells(chunks[0].section, np.concatenate(keys), np.concatenate(counts))
 
 
 def add(parts: Sequence[Cells]) -> Cells:
@@ -72,7 +86,9 @@ def add(parts: Sequence[Cells]) -> Cells:
     while len(heap) > 1:
         (_, _, a), (_, order, b) = heapq.heappop(heap), heap[0]
         out = Cells.allocate(section, len(a) + len(b))
-        out = _filled(out, _loops.add(section.words, a.keys, a.counts, b.keys, b.counts, out.keys, out.counts))
+        out = _filled(
+            out, _loops.add(section.words, a.keys, a.counts, b.keys, b.counts, out.keys, out.counts)
+        )
         heapq.heapreplace(heap, (len(out), order, out))
     return heap[0][2] if heap else parts[0]
 
@@ -89,18 +105,19 @@ def transpose(cells: Cells) -> Cells:
     order = out.keys.reshape(-1)
     order |= np.arange(len(cells), dtype=np.uint32)
     order.sort()
-    _loops.fetch_rows(cells.keys, cells.counts, out.keys, out.counts)
+    _loops.fetch_rows(1, cells.keys, cells.counts, out.keys, out.counts)
     return out
 
 
 def fingerprint(cells: Cells) -> int:
     """The sum of count * hash(source, destination) modulo 2**64, the same in either orientation."""
-    return _loops.fingerprint(cells.section.words, cells.section.by_destination, cells.keys, cells.counts)
+    loop = _loops.fingerprint_transposed if cells.section.by_destination else _loops.fingerprint
+    return loop(cells.section.words, cells.keys, cells.counts) % 2**64
 
 
 def fingerprint_keys(section: Section, keys: Words) -> int:
-    """The fingerprint of packets, one contiguous key each, in any order."""
-    return _loops.fingerprint(section.words, section.by_destination, keys, b"")
+    """The fingerprint of packets in any order, from one key each, with the source first."""
+    return _loops.fingerprint_keys(section.words, keys) % 2**64
 
 
 def sample_keys(cells: Sequence[Cells], stride: int, offset: int) -> tuple[bytes, ...]:
@@ -113,7 +130,8 @@ def sample_keys(cells: Sequence[Cells], stride: int, offset: int) -> tuple[bytes
 
 
 def _swap_halves(keys: Words) -> Words:
-    return keys << 32 | keys >> 32 if keys.shape[1] == 1 else np.roll(keys, 2, axis=1)
+    halves = keys.view(np.uint32)
+    return np.roll(halves, halves.shape[1] // 2, axis=1).view(np.uint64)
 
 
 def _filled(out: Cells, size: int) -> Cells:

@@ -1,0 +1,85 @@
+"""The one kind of task: add tiles over a key range.
+
+It streams. Beyond the compressed inputs and one output tile, it holds a step's cells and one block
+of each input. The output bytes depend only on the blocks that overlap the range, so attempts at
+a task are interchangeable.
+"""
+
+from collections.abc import Iterator, Sequence
+from itertools import groupby
+
+from msgspec import Struct
+
+from hypersum.matrix.cells import Cells, add, concatenate
+from hypersum.matrix.summarize import extend
+from hypersum.matrix.summary import Summary
+from hypersum.matrix.tile import CHUNK_BLOCKS, StoredBlock, TileWriter, decode_blocks, encode, stored_blocks
+
+# Inputs added at once. A step decodes about 3 blocks of each: 64 x 3 x 8,192 cells of 40 bytes is
+# 63 MB of IPv6, and as much again while they are added.
+MAX_INPUTS = 64
+STEP_BLOCKS_PER_INPUT = 2
+
+
+class Tile(Struct, frozen=True):
+    """The cells with keys in [lo, hi), encoded."""
+
+    lo: bytes
+    hi: bytes
+    data: bytes
+    cells: int  # Over all sections.
+    summary: Summary | None
+
+
+def add_tiles(
+    inputs: Sequence[bytes], lo: bytes, hi: bytes, *, max_cells: int, summarize: bool
+) -> Iterator[Tile]:
+    """Yield the sum as one or more tiles of at most `max_cells`, which together cover [lo, hi)."""
+    if max_cells < 1:
+        raise ValueError("a tile must have room for a cell")
+    writer, summary, tile_lo = TileWriter(), Summary(), lo
+    for cells in sum_tiles(inputs, lo, hi):
+        while cells:
+            if writer.cells == max_cells:
+                yield Tile(
+                    tile_lo, cells.key(0), writer.finish(), writer.cells, summary if summarize else None
+                )
+                writer, summary, tile_lo = TileWriter(), Summary(), cells.key(0)
+            room = max_cells - writer.cells
+            writer.write(cells[:room])
+            if summarize:
+                summary = extend(summary, cells[:room])
+            cells = cells[room:]
+    yield Tile(tile_lo, hi, writer.finish(), writer.cells, summary if summarize else None)
+
+
+def sum_tiles(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Iterator[Cells]:
+    """The sum over [lo, hi), as chunks in key order. No chunk is empty."""
+    while len(inputs) > MAX_INPUTS:
+        groups = [inputs[start : start + MAX_INPUTS] for start in range(0, len(inputs), MAX_INPUTS)]
+        inputs = [encode(sum_tiles(group, lo, hi)) for group in groups]
+    blocks = [
+        (source, stored) for source, tile in enumerate(inputs) for stored in stored_blocks(tile, lo, hi)
+    ]
+    blocks.sort(key=lambda item: item[1][0].first)
+    for _, section in groupby(blocks, key=lambda item: item[1][0].first[0]):
+        yield from _sum_section(list(section), lo, hi)
+
+
+def _sum_section(blocks: Sequence[tuple[int, StoredBlock]], lo: bytes, hi: bytes) -> Iterator[Cells]:
+    """`blocks` are sorted by first key, and each comes with the number of its input."""
+    step = max(CHUNK_BLOCKS, STEP_BLOCKS_PER_INPUT * len({source for source, _ in blocks}))
+    held: dict[int, Cells] = {}  # Each input's cells that are decoded but not yet added.
+    for start in range(0, len(blocks), step):
+        due: dict[int, list[StoredBlock]] = {}
+        for source, stored in blocks[start : start + step]:
+            due.setdefault(source, []).append(stored)
+        for source, run in due.items():
+            cells = decode_blocks(run)
+            held[source] = concatenate([held[source], cells]) if held.get(source) else cells
+        # No block still to come has a key below the next one's first, so cells below that are final.
+        bound = blocks[start + step][1][0].first if start + step < len(blocks) else hi
+        parts = [cells.between(lo, bound) for cells in held.values()]
+        held = {source: rest for source, cells in held.items() if (rest := cells[cells.position(bound) :])}
+        if total := add(parts):
+            yield total

@@ -1,0 +1,45 @@
+"""The native loops. Each checks its buffers' sizes, and runs without the GIL.
+
+`words` is the width of a key: 1 or 4. A loop that returns a number of cells or rows returns -1 if
+a sum passes 64 bits.
+"""
+
+import numpy as np
+import numpy.typing as npt
+
+_Words = npt.NDArray[np.uint64]
+_Bytes = bytes | memoryview
+
+def add(
+    words: int, a: _Words, a_counts: _Words, b: _Words, b_counts: _Words, out: _Words, counts: _Words, /
+) -> int:
+    """Add two sorted runs into `out`, which has room for both."""
+
+def sort(words: int, keys: _Words, counts: _Words, spare: _Words, spare_counts: _Words, /) -> int:
+    """Sort cells in place, and add those with equal keys."""
+
+def count_repeats(words: int, keys: _Words, counts: _Words, /) -> int:
+    """Keep each of the sorted one-word keys once, in place, and write how often it came."""
+
+def fetch_rows(words: int, keys: _Words, counts: _Words, out: _Words, out_counts: _Words, /) -> int:
+    """Replace the low half of each word of `out`, a cell's position, by that cell's row."""
+
+def position(words: int, keys: _Words, bound: bytes, /) -> int:
+    """How many of the sorted keys, as big-endian bytes, are below `bound`."""
+
+def fingerprint(words: int, keys: _Words, counts: _Words, /) -> int: ...
+def fingerprint_transposed(words: int, keys: _Words, counts: _Words, /) -> int: ...
+def fingerprint_keys(words: int, keys: _Words, /) -> int: ...
+def fold_rows(words: int, keys: _Words, counts: _Words, ends: _Words, totals: _Words, /) -> int:
+    """Write the running number of cells and of packets at the end of each row."""
+
+def pack(
+    words: int, keys: _Words, counts: _Words, tags: memoryview, lengths: memoryview, bits: memoryview, /
+) -> int:
+    """Write a block's streams. Returns the size of `lengths` << 32 | the size of `bits`."""
+
+def unpack(words: int, tags: bytes, lengths: bytes, bits: _Bytes, keys: _Words, counts: _Words, /) -> int:
+    """Read a block from untrusted streams. 8 spare bytes end `bits`. Returns 0 if it is malformed."""
+
+def keep_freed_memory(largest_bytes: int, kept_bytes: int, /) -> None:
+    """Have glibc reuse freed buffers up to the first size, and keep up to the second in all."""

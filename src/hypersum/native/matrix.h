@@ -1,0 +1,36 @@
+/* What the matrix loops share. None of them allocates, and none touches a Python object. */
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <string.h>
+
+#if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
+#error "the tile codec assumes a little-endian machine"
+#endif
+
+/* A loop is written once, with the words in a key as its first parameter, and compiled for each. */
+#define GENERIC static inline __attribute__((always_inline))
+#define FOR_WIDTH(loop, words, ...) ((words) == 1 ? loop(1, __VA_ARGS__) : loop(4, __VA_ARGS__))
+
+typedef uint64_t u64;
+
+/* `size` keys of 1 or 4 words, the most significant first, and their counts. */
+typedef struct {
+    u64 *keys, *counts;
+    size_t size;
+} Run;
+
+/* The three streams of a block. `bits` must be followed by 8 bytes that belong to its buffer. */
+typedef struct {
+    uint8_t *tags, *lengths, *bits;
+    size_t length_count, bit_bytes;
+} Streams;
+
+void pack_block(int words, Run cells, Streams *out);
+bool unpack_block(int words, Streams in, Run out);
+
+GENERIC bool less(int words, const u64 *a, const u64 *b) {
+    bool below = false;
+    for (int i = words - 1; i >= 0; i--) below = (a[i] < b[i]) | ((a[i] == b[i]) & below);
+    return below;
+}

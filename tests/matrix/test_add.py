@@ -1,0 +1,73 @@
+import random
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from hypersum.errors import InvariantError
+from hypersum.matrix.add import MAX_INPUTS, add_tiles
+from hypersum.matrix.cells import count_keys
+from hypersum.matrix.keys import FIRST, LAST, Section
+from hypersum.matrix.summarize import summarize
+from hypersum.matrix.summary import Summary, merge
+from hypersum.matrix.tile import decode, encode, slice_tile
+from tests.matrix.oracle import in_range, items, random_bound, random_matrix, to_chunks
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_tiles_hold_the_sum_and_cover_the_range(seed):
+    rng = random.Random(seed)
+    count = rng.choice([1, 2, 5, 33, 2 * MAX_INPUTS + 1])
+    matrices = [random_matrix(rng, rng.choice([0, 1, 20, 2000 // count])) for _ in range(count)]
+    total = sum(matrices, Counter())
+    lo, hi = sorted([random_bound(rng, total), random_bound(rng, total)]) if seed % 2 else (FIRST, LAST)
+    inputs = [encode(to_chunks(matrix, rng)) for matrix in matrices]
+    max_cells = rng.choice([7, 150, 10**6])
+
+    tiles = list(add_tiles(inputs, lo, hi, max_cells=max_cells, summarize=True))
+
+    assert (tiles[0].lo, tiles[-1].hi) == (lo, hi)
+    assert all(a.hi == b.lo for a, b in pairwise(tiles))
+    for tile in tiles:
+        expected = in_range(total, tile.lo, tile.hi)
+        assert items(decode(tile.data)) == expected
+        assert tile.cells == len(expected) <= max_cells
+    assert merge(tile.summary for tile in tiles) == summarize(to_chunks(dict(in_range(total, lo, hi))))
+
+    sliced = [slice_tile(lambda at, n, tile=tile: tile[at : at + n], len(tile), lo, hi) for tile in inputs]
+    assert list(add_tiles(sliced, lo, hi, max_cells=max_cells, summarize=True)) == tiles
+
+
+def test_no_inputs_give_one_empty_tile():
+    (tile,) = add_tiles([], b"\x01", b"\x02", max_cells=5, summarize=True)
+    assert (tile.lo, tile.hi, tile.cells, tile.summary) == (b"\x01", b"\x02", 0, Summary())
+    assert list(decode(tile.data)) == []
+
+
+def test_overflow_raises():
+    tile = encode(to_chunks({b"\x01" + bytes(8): 2**63}))
+    with pytest.raises(InvariantError, match="64 bits"):
+        list(add_tiles([tile, tile], FIRST, LAST, max_cells=5, summarize=False))
+
+
+@pytest.mark.parametrize("sizes", [[300_000, 900, 40, 5000], [40_000] * 12])
+def test_threads_add_many_blocks_to_the_same_bytes(sizes):
+    rng = np.random.default_rng(len(sizes))
+    packets = [
+        (rng.zipf(1.3, size).astype(np.uint64) << 32) | rng.zipf(1.1, size).astype(np.uint32)
+        for size in sizes
+    ]
+    inputs = [encode([count_keys(Section.SRC4, keys)]) for keys in packets]
+
+    def run(_):
+        return list(add_tiles(inputs, FIRST, LAST, max_cells=50_000, summarize=True))
+
+    with ThreadPoolExecutor(4) as pool:
+        tiles, *others = pool.map(run, range(4))
+    assert all(other == tiles for other in others)
+    chunks = [cells for tile in tiles for cells in decode(tile.data)]
+    keys, counts = np.unique(np.concatenate(packets), return_counts=True)
+    assert np.array_equal(np.concatenate([cells.keys[:, 0] for cells in chunks]), keys)
+    assert np.array_equal(np.concatenate([cells.counts for cells in chunks]), counts)
