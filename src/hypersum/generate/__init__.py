@@ -1,1 +1,4 @@
-"""Synthetic captures, and the truth about them."""
+"""Synthetic days of traffic, and the truth about them.
+
+The truth comes from the generator's own arrays. Only `check` imports the code under test.
+"""
