@@ -1,0 +1,262 @@
+"""A cluster as a `Source`, with its calls and uploads. Thread-safe.
+
+No one node matters to any request, and every request ends: with an answer, or with one error
+after a bounded wait.
+"""
+
+import io
+import random
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from itertools import chain
+from pathlib import Path
+from time import monotonic
+from typing import BinaryIO, Self, TypeVar
+from urllib.parse import quote
+
+import msgspec
+
+from hypersum.client.bodies import Body, file_body
+from hypersum.client.download import Download
+from hypersum.client.race import Ask, Race, Sign, Suspects, pause_s
+from hypersum.client.transport import Transport, Untrusted
+from hypersum.client.upload import Upload
+from hypersum.cluster import api, placement
+from hypersum.cluster.config import ClientConfig, load
+from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable
+from hypersum.plan import records
+from hypersum.plan.manifest import DayInfo, Manifest, Part
+from hypersum.plan.receipt import Ack, Receipt, Ref
+
+T = TypeVar("T")
+
+PATIENCE_S = 30.0  # Several times what replacing the coordinator takes.
+UPLOAD_PATIENCE_S = 600.0  # For a cluster that answers, but is busy: five times a whole day's backlog.
+PUBLISH_PATIENCE_S = 600.0
+# How long a connected node may be silent before another is asked too.
+READ_SILENCE_S = 0.5
+SCAN_SILENCE_S = 1.5
+CALL_SILENCE_S = 1.25  # GetDay may wait a second for its goal.
+ROSTER_AGE_S = 0.5  # Threads that want a newer roster within this time share one.
+ROSTER_PATIENCE_S = 2.0
+NODE_FAULTS = 3  # Nodes that may fail one upload for reasons of their own, such as a bad disk.
+
+
+class Cluster:
+    def __init__(self, client_file: Path | str, *, patience_s: float = PATIENCE_S) -> None:
+        path = Path(client_file)
+        if path.is_dir():
+            raise HypersumError(f"{path} is a folder: this needs a cluster's client file, client.toml")
+        self.config = load(path, ClientConfig)
+        try:
+            self._transport = Transport(self.config)
+        except ValueError as error:
+            raise HypersumError(f"{path}: {error}") from error
+        self._addresses = random.sample(self.config.addresses, len(self.config.addresses))
+        self._patience_s = patience_s
+        self._suspects = Suspects()
+        self._roster: api.Roster | None = None
+        self._roster_asked_s = 0.0
+        self._roster_lock = threading.Lock()
+        self._reserve_lock = threading.Lock()
+        self._reserve_failure: tuple[float, Unavailable] | None = None
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def call(self, call: api.Call[T], *, patience_s: float | None = None, busy_s: float = 0) -> T:
+        """Return a call's reply. A cluster that says "not yet" is asked again for up to `busy_s`."""
+        near = call.receipt.stored if isinstance(call, api.Recount) else None
+        # Repeating a slow call is harmless, but would only add to what makes it slow.
+        slow = near or (call.role == "admin" and not isinstance(call, api.Publish))
+        route = call.route()
+        reply = Race(route.rpartition("/")[2], self._asker(route, _encode(call)), self._suspects).run(
+            self._near(near.whole, any_node=True) if near else lambda _: self._addresses,
+            silence_s=api.CALL_S + 1 if slow else CALL_SILENCE_S,
+            patience_s=patience_s or self._patience_s,
+            busy_s=busy_s,
+        )
+        return _decode(reply, call.reply())
+
+    def days(self) -> list[DayInfo]:
+        return self.call(api.ListDays())
+
+    def manifest(self, day: str, *, version: int | None = None, so_far: bool = False) -> Manifest:
+        return records.decode(self.part(self.call(api.FindManifest(day, version, so_far))), Manifest)
+
+    def part(self, part: Part) -> bytes:
+        fetch = self._asker(_blob_path(part.ref), None)
+        return self._read(part.ref, lambda address, signal: records.checked(part, fetch(address, signal)))
+
+    def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
+        return self._read(ref, self._asker(f"{_blob_path(ref)}&lo={lo.hex()}&hi={hi.hex()}", None))
+
+    def scan(self, near: Ref, request: bytes) -> bytes:
+        return self._read(near, self._asker("/v1/scan", request), SCAN_SILENCE_S)
+
+    def receipts(self, day: str) -> list[Receipt]:
+        receipts: list[Receipt] = []
+        while page := self.call(api.ListReceipts(day, len(receipts))):
+            receipts += page
+        return receipts
+
+    def capture(self, receipt: Receipt) -> BinaryIO:
+        if (stored := receipt.stored) is None:
+            raise NotFound(f"{receipt.tap}/{receipt.name}: the capture is no longer kept")
+
+        def begin(address: str, signal: Callable[[Sign], None]) -> Iterator[bytes]:
+            chunks = self._transport.stream(
+                address, "/v1/captures", _encode(stored), self._patience_s, lambda: signal("connected")
+            )
+            return chain([next(chunks, b"")], chunks)
+
+        def open_anywhere() -> Iterator[bytes]:
+            return self._read(stored.whole, begin, api.CALL_S, any_node=True)
+
+        return io.BufferedReader(Download(open_anywhere, stored.whole.size))
+
+    def upload(
+        self,
+        tap: str,
+        name: str,
+        body: Body | Path | bytes | Callable[[], Iterable[bytes]],
+        *,
+        timeout_s: float = UPLOAD_PATIENCE_S,
+        on_sent: Callable[[int], None] = lambda _: None,
+        on_retry: Callable[[HypersumError], None] = lambda _: None,
+    ) -> Ack:
+        """Send a capture until a node acknowledges it. A callable is called again for each attempt."""
+        if isinstance(body, Path):
+            with body.open("rb") as file:
+                return self.upload(
+                    tap, name, file_body(file), timeout_s=timeout_s, on_sent=on_sent, on_retry=on_retry
+                )
+        if isinstance(body, bytes):
+            body = Body([body].copy, len(body))
+        elif not isinstance(body, Body):
+            body = Body(body)
+        path = f"/v1/captures/{quote(tap, safe='')}/{quote(name, safe='')}"
+        failed: list[str] = []
+        faults, give_up_s = 0, None
+        while True:
+            address = self._reserve(tuple(failed[-NODE_FAULTS:]), timeout_s)
+            try:
+                return _decode(Upload(self._transport, address, self._is_down).run(path, body, on_sent), Ack)
+            except (Unavailable, Untrusted, Corrupt, InvariantError) as error:
+                faults += not isinstance(error, Unavailable)
+                give_up_s = give_up_s or monotonic() + timeout_s
+                if faults == NODE_FAULTS or monotonic() > give_up_s:
+                    raise
+                on_retry(error)
+            time.sleep(pause_s(len(failed)))
+            failed.append(address)
+
+    def _reserve(self, avoid: tuple[str, ...], timeout_s: float) -> str:
+        # One thread asks at a time, so a busy coordinator is polled by each sender, not each file.
+        queued_s = monotonic()
+        with self._reserve_lock:
+            if self._reserve_failure and self._reserve_failure[0] > queued_s:
+                raise self._reserve_failure[1]
+            try:
+                return self.call(api.Reserve(avoid), busy_s=timeout_s)
+            except Unavailable as error:
+                self._reserve_failure = monotonic(), error
+                raise
+
+    def publish(self, day: str, timeout_s: float = PUBLISH_PATIENCE_S) -> api.DayStatus:
+        """Return once a publication that covers every capture acknowledged so far is readable."""
+        return self._reach(api.Publish(day), timeout_s)
+
+    def rebuild(self, day: str, timeout_s: float = PUBLISH_PATIENCE_S) -> api.DayStatus:
+        """Return once a version counted again from the stored captures is readable."""
+        return self._reach(api.Rebuild(day), timeout_s)
+
+    def _reach(self, request: api.Publish | api.Rebuild, timeout_s: float) -> api.DayStatus:
+        give_up_s = monotonic() + timeout_s
+        goal = self.call(request, patience_s=min(self._patience_s, timeout_s), busy_s=timeout_s)
+        cause = "it is still being added up"
+        while (left_s := give_up_s - monotonic()) > 0:
+            try:
+                status = self.call(api.GetDay(request.day, goal), patience_s=left_s)
+            except Unavailable as error:
+                # The last call is always cut off by the deadline, which says nothing new.
+                cause = str(error) if left_s > api.CALL_S else cause
+                break
+            if status.published >= goal.cutoff and status.version >= goal.version:
+                return status
+            cause = status.waiting_for or f"{status.included} of {goal.cutoff} captures are added up"
+        raise Unavailable(
+            f"{request.day} is not published after {timeout_s:g} s: {cause}. "
+            f"The request stands: follow it with `hypersum status {request.day}`"
+        )
+
+    def _asker(self, path: str, body: bytes | None) -> Ask[bytes]:
+        def ask(address: str, signal: Callable[[Sign], None]) -> bytes:
+            chunks, told_s = [], 0.0
+            for chunk in self._transport.stream(
+                address, path, body, self._patience_s, lambda: signal("connected")
+            ):
+                chunks.append(chunk)
+                if monotonic() > told_s + READ_SILENCE_S / 4:
+                    told_s = monotonic()
+                    signal("receiving")
+            return b"".join(chunks)
+
+        return ask
+
+    def _read(self, ref: Ref, ask: Ask[T], silence_s: float = READ_SILENCE_S, any_node: bool = False) -> T:
+        return Race(ref.blob, ask, self._suspects).run(
+            self._near(ref, any_node),
+            silence_s=silence_s,
+            patience_s=self._patience_s,
+            local_errors=(NotFound, Corrupt, InvariantError),
+        )
+
+    def _near(self, ref: Ref, any_node: bool) -> Callable[[bool], list[str]]:
+        def find(again: bool) -> list[str]:
+            holders = [member.address for member in placement.candidates(ref, self._get_roster(again))]
+            return holders + self._addresses if any_node else holders
+
+        return find
+
+    def _get_roster(self, fresh: bool) -> api.Roster:
+        if self._roster and not fresh:
+            return self._roster
+        with self._roster_lock:
+            if self._roster is None:
+                self._roster = self.call(api.GetRoster())
+            elif fresh and monotonic() > self._roster_asked_s + ROSTER_AGE_S:
+                # Reads need no coordinator, so they go on with the old roster while there is none.
+                with suppress(Unavailable):
+                    self._roster = self.call(api.GetRoster(), patience_s=ROSTER_PATIENCE_S)
+                self._roster_asked_s = monotonic()
+            return self._roster
+
+    def _is_down(self, address: str) -> bool:
+        try:
+            roster = self.call(api.GetRoster(), patience_s=ROSTER_PATIENCE_S)
+        except HypersumError:
+            return False
+        return any(member.address == address and member.id in roster.down for member in roster.members)
+
+
+_encode = msgspec.json.encode
+
+
+def _decode(reply: bytes, kind: type[T]) -> T:
+    try:
+        return msgspec.json.decode(reply, type=kind)
+    except msgspec.DecodeError as error:
+        raise HypersumError(f"the cluster's reply is not understood ({error}): upgrade hypersum") from error
+
+
+def _blob_path(ref: Ref) -> str:
+    return f"/v1/blobs/{quote(ref.blob)}?offset={ref.offset}&size={ref.size}"

@@ -1,0 +1,105 @@
+"""Judges a cluster from its status, with the exit codes that monitoring systems expect."""
+
+import time
+from collections.abc import Iterator, Sequence
+from enum import IntEnum
+
+from msgspec import Struct
+
+from hypersum.client.cluster import Cluster
+from hypersum.cluster import api
+from hypersum.errors import HypersumError
+
+SILENT_TAP_S = 2 * 3600  # Two of the longest usual rotations.
+FILLING_SHARE = 0.85
+CERTIFICATE_WARNING_DAYS = 21
+CERTIFICATE_CRITICAL_DAYS = 3
+NAMES_SHOWN = 5
+
+
+class Level(IntEnum):
+    OK = 0
+    WARNING = 1  # Needs attention, but days are published and nothing is lost.
+    CRITICAL = 2
+
+
+class Reason(Struct, frozen=True):
+    level: Level
+    kind: str
+    message: str
+
+
+def check(cluster: Cluster) -> list[Reason]:
+    """Return what is wrong, worst first. A cluster that can't be asked is critical."""
+    try:
+        return judge(cluster.call(api.GetStatus()), cluster.call(api.ListTaps()), time.time())
+    except HypersumError as error:
+        return [Reason(Level.CRITICAL, "unreachable", str(error))]
+
+
+def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> list[Reason]:
+    reasons = [*_days(status), *_nodes(status), *_disks(status), *_certificates(status, now_s)]
+    if silent := [tap.name for tap in taps if tap.listed and now_s - tap.last_heard_s > SILENT_TAP_S]:
+        message = f"no upload for {SILENT_TAP_S // 3600} hours from {_some(silent)}: check, or `tap retire`"
+        reasons.append(Reason(Level.WARNING, "silent-tap", message))
+    return sorted(reasons, key=lambda reason: -reason.level)
+
+
+def _days(status: api.ClusterStatus) -> Iterator[Reason]:
+    if status.halted:
+        yield Reason(Level.CRITICAL, "halted", f"publication and deletion have stopped: {status.halted}")
+    for day in status.days:
+        if day.late:
+            cause = day.waiting_for or f"{day.included} of {day.receipts} captures are added up"
+            yield Reason(Level.CRITICAL, "late-publication", f"{day.day} is overdue: {cause}")
+    for usage in status.usage:
+        if usage.lost:
+            message = f"{usage.day} has too few copies to restore {_some(usage.lost)}: bring their nodes back"
+            yield Reason(Level.CRITICAL, "lost-data", message)
+        if usage.missing_copies:
+            message = f"{usage.day} lacks {usage.missing_copies} copies, which are being made again"
+            yield Reason(Level.WARNING, "missing-copies", message)
+
+
+def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
+    members = status.roster.members
+    if lost := [member.id for member in members if member.id in status.roster.down and member.state != "out"]:
+        level = Level.CRITICAL if len(lost) >= status.copies else Level.WARNING
+        yield Reason(level, "lost-node", f"no heartbeat from {_some(lost)}: start them again")
+    if damaged := [node for node, report in _live_reports(status).items() if report.damaged]:
+        yield Reason(
+            Level.WARNING, "damage", f"damaged blobs were found on {_some(damaged)}: check the disks"
+        )
+
+
+def _disks(status: api.ClusterStatus) -> Iterator[Reason]:
+    reports = _live_reports(status)
+    remedy = "add nodes, or `delete` old days"
+    if full := [node for node, report in reports.items() if report.full]:
+        level = Level.CRITICAL if len(reports) - len(full) < status.copies else Level.WARNING
+        yield Reason(level, "full-disk", f"no room for uploads on {_some(full)}: {remedy}")
+    if filling := [
+        node
+        for node, report in reports.items()
+        if not report.full and report.used_bytes > FILLING_SHARE * (report.used_bytes + report.free_bytes)
+    ]:
+        yield Reason(
+            Level.WARNING, "filling-disk", f"over {FILLING_SHARE:.0%} used on {_some(filling)}: {remedy}"
+        )
+
+
+def _certificates(status: api.ClusterStatus, now_s: float) -> Iterator[Reason]:
+    left = {node: (r.certificate_expires_s - now_s) / 86400 for node, r in _live_reports(status).items()}
+    if expiring := [node for node, days in left.items() if days < CERTIFICATE_WARNING_DAYS]:
+        days = min(left.values())
+        level = Level.CRITICAL if days < CERTIFICATE_CRITICAL_DAYS else Level.WARNING
+        yield Reason(level, "certificate", f"as little as {days:.1f} days left on {_some(expiring)}: renew")
+
+
+def _live_reports(status: api.ClusterStatus) -> dict[str, api.NodeReport]:
+    return {node: report for node, report in status.reports.items() if node not in status.roster.down}
+
+
+def _some(names: Sequence[str]) -> str:
+    more = len(names) - NAMES_SHOWN
+    return ", ".join(names[:NAMES_SHOWN]) + (f" and {more} more" if more > 0 else "")

@@ -1,0 +1,71 @@
+"""Files in a tap's folder, which tcpdump or a compressor may be writing at any moment.
+
+Sending a file early is harmless, since its longer self adds only the new packets. Removing one
+early loses packets, so removal needs the kernel's word that nobody is writing it.
+"""
+
+import errno
+import fcntl
+import os
+import signal
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+from hypersum.errors import HypersumError
+
+
+class Stamp(NamedTuple):
+    """Changes whenever a file's content does."""
+
+    inode: int
+    size: int
+    modified_ns: int
+
+    @classmethod
+    def of(cls, status: os.stat_result) -> "Stamp":
+        return cls(status.st_ino, status.st_size, status.st_mtime_ns)
+
+
+def is_being_written(path: Path) -> bool | None:
+    """Return whether any process has the file open for writing, or None if the kernel won't say.
+
+    Linux grants a read lease only on a file with no writers, and only to its owner or to root.
+    """
+    with path.open("rb", buffering=0) as file:
+        # A writer that opens the file during the lease signals us, by default with a fatal SIGIO.
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        try:
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        except OSError as error:
+            return True if error.errno == errno.EAGAIN else None
+    return False
+
+
+def remove_sent(path: Path, sent: Stamp) -> bool:
+    """Remove a file if it is closed and just as it was sent. Return whether it is gone."""
+    try:
+        if not _is_finished(path, sent):
+            return False
+        # tcpdump may reuse the name between a check and an unlink, so the last check is made under
+        # a name that it won't open. A file left under that name is sent like any other.
+        aside = path.with_name(f"kept-{time.time_ns()}{path.suffix}")
+        path.rename(aside)
+        if not _is_finished(aside, sent):
+            return False
+        aside.unlink()
+    except FileNotFoundError:
+        pass  # gzip removes what it has compressed.
+    except OSError as error:
+        raise HypersumError(f"{path}: sent, but not removed: {error.strerror}") from error
+    return True
+
+
+def _is_finished(path: Path, sent: Stamp) -> bool:
+    writing = is_being_written(path)
+    if writing is None:
+        raise HypersumError(
+            f"{path}: sent, but not removed, since there is no telling whether it is still being written: "
+            "run as the file's owner (see tcpdump -Z), on a local file system"
+        )
+    return not writing and Stamp.of(path.stat()) == sent

@@ -1,0 +1,135 @@
+"""Pooled TLS connections to nodes. Every failure comes out as one of the classes in `errors`."""
+
+import re
+import ssl
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from http.client import HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
+
+import msgspec
+
+from hypersum.cluster.config import ClientConfig
+from hypersum.errors import Denied, HypersumError, Unavailable, from_status
+
+READ_BYTES = 1 << 20
+
+
+class Unreachable(Unavailable):
+    """No reply came, as opposed to a reply that says to wait."""
+
+
+class Untrusted(HypersumError):
+    """A node's certificate has expired, or is another cluster's."""
+
+
+class _Failure(msgspec.Struct):
+    error: str
+
+
+@contextmanager
+def network_errors(address: str) -> Iterator[None]:
+    try:
+        yield
+    except ssl.SSLCertVerificationError as error:
+        raise Untrusted(
+            f"{address}: {error.verify_message}: check that the client file is this cluster's"
+        ) from error
+    except (OSError, HTTPException) as error:
+        raise Unreachable(f"{address}: {getattr(error, 'strerror', None) or error}") from error
+
+
+def check(response: HTTPResponse) -> None:
+    """Raise the error that a reply reports."""
+    if response.status == 200:
+        return
+    try:
+        message = msgspec.json.decode(response.read(), type=_Failure).error
+    except msgspec.DecodeError:
+        message = f"HTTP {response.status} {response.reason}"
+    raise Denied(message) if response.status == 401 else from_status(response.status, message)
+
+
+def read_body(response: HTTPResponse) -> Iterator[bytes]:
+    """Yield the body as it arrives."""
+    while chunk := response.read1(READ_BYTES):
+        yield chunk
+    # http.client reports a missing chunk, but not a body shorter than its Content-Length.
+    if response.length:
+        raise IncompleteRead(b"", response.length)
+    response.close()
+
+
+class Transport:
+    """Thread-safe: a connection belongs to one thread from `take` until `give_back`."""
+
+    def __init__(self, config: ClientConfig) -> None:
+        if not config.addresses or not all(re.fullmatch(r"[!-~]+:[0-9]{1,5}", a) for a in config.addresses):
+            raise ValueError("`addresses` must list at least one node, each as host:port")
+        if not re.fullmatch(r"[!-~]+", config.token):
+            raise ValueError("`token` must be as `hypersum token create` printed it")
+        self.headers = {"Authorization": f"Bearer {config.token}"}
+        self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        try:
+            self._context.load_verify_locations(cadata=config.ca_certificate)
+        except (ssl.SSLError, TypeError, ValueError) as error:
+            raise ValueError("`ca_certificate` must be the text of the cluster's ca.pem") from error
+        self._idle: defaultdict[str, deque[HTTPSConnection]] = defaultdict(deque)
+
+    def connect(self, address: str, timeout_s: float) -> HTTPSConnection:
+        """Return a new connection. A paused node accepts one, but never ends the handshake."""
+        connection = HTTPSConnection(address, timeout=timeout_s, context=self._context)
+        with network_errors(address):
+            connection.connect()
+        return connection
+
+    def take(self, address: str, timeout_s: float) -> HTTPSConnection:
+        idle = self._idle[address]
+        while True:
+            try:
+                connection = idle.pop()
+            except IndexError:
+                return self.connect(address, timeout_s)
+            if _still_open(connection):
+                connection.sock.settimeout(timeout_s)
+                return connection
+            connection.close()
+
+    def give_back(self, address: str, connection: HTTPSConnection) -> None:
+        if connection.sock is not None:
+            self._idle[address].append(connection)
+
+    def stream(
+        self, address: str, path: str, body: bytes | None, timeout_s: float, on_connect: Callable[[], None]
+    ) -> Iterator[bytes]:
+        """POST `body`, or GET if there is none, and yield the reply's body."""
+        connection = self.take(address, timeout_s)
+        on_connect()
+        try:
+            with network_errors(address):
+                connection.request("GET" if body is None else "POST", path, body, self.headers)
+                response = connection.getresponse()
+                check(response)
+                yield from read_body(response)
+        except BaseException as error:
+            # Senders that are told to wait would otherwise cost a handshake each time they ask.
+            if type(error) is not Unavailable:
+                connection.close()
+            raise
+        finally:
+            self.give_back(address, connection)
+
+    def close(self) -> None:
+        idle, self._idle = self._idle, defaultdict(deque)
+        for connections in list(idle.values()):
+            for connection in list(connections):
+                connection.close()
+
+
+def _still_open(connection: HTTPSConnection) -> bool:
+    connection.sock.setblocking(False)
+    try:
+        connection.sock.recv(1)
+    except OSError as error:
+        return isinstance(error, ssl.SSLWantReadError)
+    return False

@@ -1,0 +1,101 @@
+"""Exactly which windows of which receipts a day's newest snapshot does and does not include."""
+
+from msgspec import Struct
+
+from hypersum.capture.census import WINDOW_PACKETS
+from hypersum.errors import NotFound
+from hypersum.periods import day_of
+from hypersum.plan.receipt import Receipt
+from hypersum.store.source import Source
+
+Runs = tuple[tuple[int, int], ...]  # Half-open runs of window indexes.
+
+
+class ReceiptWindows(Struct, frozen=True):
+    """A receipt's part in one day. A window that crosses an hour is listed under both."""
+
+    number: int
+    receipt: str
+    tap: str
+    file: str
+    included: bool
+    published: bool
+    packets: int
+    windows: Runs
+    hours: dict[int, Runs]
+    # Packets at the start of the file that an earlier receipt of a shorter version counts. They
+    # may fill the first part of this receipt's first window.
+    skipped_packets: int
+    other_days: tuple[str, ...]
+
+
+class Progress(Struct, frozen=True):
+    day: str
+    version: int  # 0 until the first publication.
+    window_packets: int
+    included_packets: int
+    pending_packets: int
+    included_windows: int
+    pending_windows: int
+    receipts: list[ReceiptWindows]
+
+
+def progress(source: Source, day: str) -> Progress:
+    # Cutoffs only grow, so reading them before the receipts means that each names receipts we have.
+    version, published = _snapshot(source, day, so_far=False)
+    included = max(published, _snapshot(source, day, so_far=True)[1])
+    receipts = [
+        _describe(receipt, day, number, included=number <= included, published=number <= published)
+        for number, receipt in enumerate(source.receipts(day), 1)
+    ]
+    inside, outside = receipts[:included], receipts[included:]
+    return Progress(
+        day=day,
+        version=version,
+        window_packets=WINDOW_PACKETS,
+        included_packets=sum(receipt.packets for receipt in inside),
+        pending_packets=sum(receipt.packets for receipt in outside),
+        included_windows=sum(end - start for receipt in inside for start, end in receipt.windows),
+        pending_windows=sum(end - start for receipt in outside for start, end in receipt.windows),
+        receipts=receipts,
+    )
+
+
+def runs_text(runs: Runs) -> str:
+    """Return runs as people write them, with both ends included: `0-51,53`."""
+    return ",".join(f"{start}-{end - 1}" if end - start > 1 else str(start) for start, end in runs)
+
+
+def _snapshot(source: Source, day: str, *, so_far: bool) -> tuple[int, int]:
+    try:
+        manifest = source.manifest(day, so_far=so_far)
+    except NotFound:
+        return 0, 0
+    return manifest.version, manifest.cutoff
+
+
+def _describe(receipt: Receipt, day: str, number: int, *, included: bool, published: bool) -> ReceiptWindows:
+    hours = [hour for hour in receipt.census.hours if day_of(hour.epoch_hour) == day]
+    return ReceiptWindows(
+        number=number,
+        receipt=receipt.id,
+        tap=receipt.tap,
+        file=receipt.name,
+        included=included,
+        published=published,
+        packets=sum(hour.packets for hour in hours),
+        windows=_union([run for hour in hours for run in hour.windows]),
+        hours={hour.epoch_hour % 24: hour.windows for hour in hours},
+        skipped_packets=receipt.census.skipped,
+        other_days=tuple(sorted({day_of(hour.epoch_hour) for hour in receipt.census.hours} - {day})),
+    )
+
+
+def _union(runs: list[tuple[int, int]]) -> Runs:
+    joined: list[tuple[int, int]] = []
+    for start, end in sorted(runs):
+        if joined and start <= joined[-1][1]:
+            joined[-1] = joined[-1][0], max(end, joined[-1][1])
+        else:
+            joined.append((start, end))
+    return tuple(joined)
