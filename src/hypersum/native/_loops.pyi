@@ -43,3 +43,20 @@ def unpack(words: int, tags: bytes, lengths: bytes, bits: _Bytes, keys: _Words, 
 
 def keep_freed_memory(largest_bytes: int, kept_bytes: int, /) -> None:
     """Have glibc reuse freed buffers up to the first size, and keep up to the second in all."""
+
+def walk(
+    format: int,
+    big_endian: bool,
+    at: int,
+    limit: int,
+    data: memoryview,
+    interfaces: bytearray,
+    filled: npt.NDArray[np.int64],
+    runs: npt.NDArray[np.int64],
+    reasons: _Words,
+    keys4: _Words,
+    keys6: _Words,
+    details: npt.NDArray[np.void],
+    /,
+) -> tuple[int, int, int, int]:
+    """Append up to `limit` packets from `data[at:]`. Returns why and where it stopped, a size and a link."""

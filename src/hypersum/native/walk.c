@@ -1,4 +1,186 @@
+/* The record walk: step through whole pcap, pcapng or ERF records, and append each packet's key.
+ * Anything rare or wrong stops the walk at that record, and capture/records.py decides what it means. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
-PyMethodDef walk_methods[] = {{NULL}};
+#include "walk_frame.h"
+
+/* These numbers are capture.formats.Format and capture.records.Stop. */
+enum { PCAP, PCAP_MODIFIED, PCAPNG, ERF };
+enum { FULL, SHORT, HEADER, TOO_LARGE, DAMAGED, NO_INTERFACE, BAD_LINK, BAD_ERF_TYPE, BAD_TIME, DEEP, PACKET, OTHER };
+
+#define MAX_RECORD (16 << 20)
+#define END_OF_TIME 253402300800 /* The year 10000. */
+
+typedef struct { int64_t link, snap_length; uint64_t ticks_per_s; int64_t offset_s; } Interface;
+/* Consecutive packets with the same second, and how many of them went to each section. */
+typedef struct { int64_t second, packets[3]; } Run;
+typedef struct { uint64_t start, frame, captured, wire, link, second, ticks, ticks_per_s, section; } Detail;
+typedef struct { int64_t keys[3], runs, second; } Filled;
+
+typedef struct {
+    int64_t size; /* Of the record; after SHORT, the least that would get further. */
+    int64_t link, second;
+    uint64_t wire, ticks, ticks_per_s;
+    Bytes frame, end;
+} Record;
+
+#define HAVE(bytes) if (r->size = (bytes), r->size > MAX_RECORD) return TOO_LARGE; else if (left < r->size) return SHORT
+
+/* Narrow `r` from an ERF record of at least 16 bytes to the frame in it. */
+INLINE int open_erf(Record *r) {
+    Bytes p = r->frame;
+    int type = p[8] & 0x7f;
+    int64_t size = r->end - p, skip = 16;
+    for (int more = p[8] >> 7; more; more = p[skip - 8] >> 7) /* Extension headers */
+        if ((skip += 8) > size) break;
+    switch (type) {
+    case 13: case 14: case 27: case 48: return OTHER; /* Counters, provenance and padding */
+    case 2: case 11: case 16: case 20: r->link = LINK_ETHERNET, skip += 2; break;
+    case 1: case 10: case 15: case 19: r->link = LINK_PPP; break;
+    case 22: case 23: r->link = LINK_RAW; break;
+    default: r->link = type; return BAD_ERF_TYPE;
+    }
+    r->second = load32(p + 4, 0), r->ticks = load32(p, 0), r->ticks_per_s = 1ull << 32, r->wire = be16(p + 14);
+    r->frame += skip < size ? skip : size;
+    if (r->end - r->frame > (int64_t)r->wire) r->end = r->frame + r->wire; /* The rest is padding. */
+    return PACKET;
+}
+
+INLINE int read_erf(Record *r, Bytes p, int64_t left) {
+    HAVE(16);
+    if (be16(p + 10) < 16) return DAMAGED;
+    HAVE(be16(p + 10));
+    r->link = LINK_ERF, r->frame = p, r->end = p + r->size;
+    return PACKET;
+}
+
+INLINE int read_pcap(Record *r, Bytes p, int64_t left, int big, int header, const Interface *interface) {
+    HAVE(header);
+    uint64_t captured = load32(p + 8, big);
+    r->second = load32(p, big), r->ticks = load32(p + 4, big), r->wire = load32(p + 12, big);
+    r->link = interface->link, r->ticks_per_s = interface->ticks_per_s;
+    /* pcap has no checksum. Catch zeros, a second file header, and a length that no writer would give. */
+    if (!(captured | r->wire) && (!r->second || r->second >> 16 == 0xa1b2 || (r->second & 0xffff) == 0xb2a1))
+        return DAMAGED;
+    if (captured > r->wire + 256 && r->wire && r->link != LINK_ERF) return DAMAGED;
+    HAVE(header + captured);
+    r->frame = p + header, r->end = p + r->size;
+    return PACKET;
+}
+
+INLINE int read_pcapng(Record *r, Bytes p, int64_t left, int big, const Interface *interfaces, uint64_t known) {
+    HAVE(12);
+    uint32_t type = load32(p, big);
+    if (type == 0x0a0d0d0a) big = p[8] == 0x1a; /* A section header brings its own byte order. */
+    if (load32(p + 4, big) < 12 || load32(p + 4, big) % 4) return DAMAGED;
+    HAVE(load32(p + 4, big));
+    if (load32(p + r->size - 4, big) != r->size) return DAMAGED;
+    if (type != 6 && type != 3 && type != 2) return type == 1 || type == 0x0a0d0d0a ? HEADER : OTHER;
+
+    int64_t header = type == 3 ? 12 : 28, captured;
+    if (r->size < header + 4) return DAMAGED;
+    uint64_t id = type == 6 ? load32(p + 8, big) : type == 3 ? 0 : 256u * p[8 + !big] + p[8 + big];
+    if (id >= known) return NO_INTERFACE;
+    const Interface *interface = interfaces + id;
+    r->link = interface->link, r->ticks_per_s = interface->ticks_per_s, r->wire = load32(p + header - 4, big);
+    if (type == 3) { /* A simple packet block keeps the time of the packet before it. */
+        captured = r->wire;
+        if (interface->snap_length && interface->snap_length < captured) captured = interface->snap_length;
+    } else {
+        uint64_t ticks = (uint64_t)load32(p + 12, big) << 32 | load32(p + 16, big);
+        captured = load32(p + 20, big), r->ticks = ticks % r->ticks_per_s;
+        if (__builtin_add_overflow(ticks / r->ticks_per_s, interface->offset_s, &r->second)) return BAD_TIME;
+        if (r->second < 0 || r->second >= END_OF_TIME) return BAD_TIME;
+    }
+    if (header + captured + 4 > r->size) return DAMAGED;
+    r->frame = p + header, r->end = r->frame + captured;
+    return PACKET;
+}
+
+enum { DATA, INTERFACES, FILLED, RUNS, REASONS, KEYS4, KEYS6, DETAILS, BUFFERS };
+
+/* Inlined for the two usual formats, so that their loops have no test of format or byte order. */
+INLINE int walk_records(int format, int big, const Py_buffer *buffers, int64_t limit, Py_ssize_t *at, Record *last) {
+    Bytes data = buffers[DATA].buf, p = data + *at, end = data + buffers[DATA].len;
+    const Interface *interfaces = buffers[INTERFACES].buf;
+    uint64_t known = buffers[INTERFACES].len / sizeof(Interface);
+    Filled *filled = buffers[FILLED].buf;
+    Run *runs = buffers[RUNS].buf, *run = filled->runs ? runs + filled->runs - 1 : NULL;
+    uint64_t *reasons = (uint64_t *)buffers[REASONS].buf + filled->keys[UNADDRESSED];
+    uint64_t *keys4 = (uint64_t *)buffers[KEYS4].buf + filled->keys[SRC4];
+    uint64_t *keys6 = (uint64_t *)buffers[KEYS6].buf + 4 * filled->keys[SRC6];
+    Detail *detail = buffers[DETAILS].len ? buffers[DETAILS].buf : NULL;
+    int64_t second = filled->second;
+    Record r = {0};
+    int stop = FULL;
+
+    for (; limit > 0; p += r.size) {
+        __builtin_prefetch(p + 1024);
+        r.second = second;
+        int read = format == PCAPNG ? read_pcapng(&r, p, end - p, big, interfaces, known)
+                   : format == ERF  ? read_erf(&r, p, end - p)
+                                    : read_pcap(&r, p, end - p, big, format == PCAP ? 16 : 24, interfaces);
+        if (read == PACKET && r.link == LINK_ERF) read = r.end - r.frame < 16 ? DAMAGED : open_erf(&r);
+        if (read == OTHER) continue;
+        if (read != PACKET) { stop = read; break; }
+        Found found = find_addresses(r.link, r.frame, r.end);
+        if (found.outcome == SRC4) *keys4++ = be64(found.addresses);
+        else if (found.outcome == SRC6) for (int i = 0; i < 4; i++) *keys6++ = be64(found.addresses + 8 * i);
+        else if (found.outcome == UNADDRESSED) *reasons++ = found.reason;
+        else { stop = found.outcome == UNKNOWN_LINK ? BAD_LINK : DEEP; break; }
+
+        if (!run || r.second != second) *(run = run ? run + 1 : runs) = (Run){second = r.second, {0}};
+        run->packets[found.outcome]++;
+        limit--;
+        if (detail)
+            *detail++ = (Detail){p - data, r.frame - data, r.end - r.frame, r.wire, r.link,
+                                 second,   r.ticks,        r.ticks_per_s,   found.outcome};
+    }
+    *filled = (Filled){{reasons - (uint64_t *)buffers[REASONS].buf, keys4 - (uint64_t *)buffers[KEYS4].buf,
+                        (keys6 - (uint64_t *)buffers[KEYS6].buf) / 4},
+                       run ? run - runs + 1 : 0, second};
+    *at = p - data, last->size = r.size, last->link = r.link;
+    return stop;
+}
+
+/* Whether every output can take `limit` more packets, wherever they go. */
+static int has_room(const Py_buffer *buffers, int64_t limit) {
+    const Filled *filled = buffers[FILLED].buf;
+    if (buffers[FILLED].len != sizeof(Filled) || limit < 0 || limit > INT32_MAX) return 0;
+    const int64_t used[] = {filled->runs, filled->keys[0], filled->keys[1], filled->keys[2], 0};
+    const int64_t sizes[] = {sizeof(Run), 8, 8, 32, sizeof(Detail)};
+    for (int i = 0; i < (buffers[DETAILS].len ? 5 : 4); i++)
+        if (used[i] < 0 || used[i] > buffers[RUNS + i].len / sizes[i] - limit) return 0;
+    return 1;
+}
+
+/* walk(format, big_endian, at, limit, data, interfaces, filled, runs, reasons, keys4, keys6, details)
+ * Appends up to `limit` packets from data[at:], and returns (stop, where, the record's size, its link type).
+ * No interface may have a ticks_per_s of 0. `details` is written from its start, unless it is empty. */
+static PyObject *walk(PyObject *self, PyObject *args) {
+    Py_buffer b[BUFFERS];
+    Py_ssize_t at, limit;
+    int format, big, stop;
+    if (!PyArg_ParseTuple(args, "ipnny*y*w*w*w*w*w*w*", &format, &big, &at, &limit, b, b + 1, b + 2, b + 3, b + 4,
+                          b + 5, b + 6, b + 7))
+        return NULL;
+    PyObject *result = NULL;
+    int lacks_interface = format != PCAPNG && format != ERF && b[INTERFACES].len < (Py_ssize_t)sizeof(Interface);
+    if (at < 0 || at > b[DATA].len || lacks_interface || !has_room(b, limit)) {
+        PyErr_SetString(PyExc_ValueError, "walk's buffers don't fit its arguments");
+    } else {
+        Record last;
+        /* Taking the GIL back costs more than walking the one record that spans two chunks. */
+        PyThreadState *released = b[DATA].len - at > 4096 ? PyEval_SaveThread() : NULL;
+        stop = format == PCAP && !big     ? walk_records(PCAP, 0, b, limit, &at, &last)
+               : format == PCAPNG && !big ? walk_records(PCAPNG, 0, b, limit, &at, &last)
+                                          : walk_records(format, big, b, limit, &at, &last);
+        if (released) PyEval_RestoreThread(released);
+        result = Py_BuildValue("inLL", stop, at, (long long)last.size, (long long)last.link);
+    }
+    for (int i = 0; i < BUFFERS; i++) PyBuffer_Release(b + i);
+    return result;
+}
+
+PyMethodDef walk_methods[] = {{"walk", walk, METH_VARARGS, NULL}, {NULL}};

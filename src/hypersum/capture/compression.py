@@ -1,0 +1,280 @@
+"""Turn a stream, compressed or not, into chunks of its content, in bounded memory.
+
+A compressed file is a series of members (frames, streams), each of which can be decoded alone.
+If it ends inside a member, all that can be decoded is yielded and `cut_short` is set. Any other
+fault is refused. The content depends only on the file's bytes, never on how they were read.
+"""
+
+import bz2
+import lzma
+import mmap
+import re
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import partial
+from itertools import cycle
+from typing import Any, Protocol
+
+import lz4.frame
+import zstandard
+from isal import igzip_lib
+
+from hypersum.errors import Refused
+
+CHUNK_BYTES = 1 << 19  # A chunk is digested and walked while it is still in a core's own cache.
+READ_BYTES = 1 << 18
+MAX_WINDOW_BYTES = 128 << 20  # What `zstd --long` and `zstd --ultra -22` use. `xz -9` uses half.
+MAX_RATIO = 500  # Header captures compress about 2 to 10 times.
+FREE_BYTES = 1 << 30  # Content that doesn't count against the ratio.
+
+Chunk = bytes | memoryview
+_DECODER_ERRORS: Any = (OSError, RuntimeError, lzma.LZMAError, igzip_lib.IsalError)  # bzip2, lz4, xz, gzip
+
+
+class Stream(Protocol):
+    """Blocking and binary. Either call may be short, and gives nothing only at the end."""
+
+    def read(self, size: int, /) -> bytes: ...
+    def readinto(self, buffer: memoryview, /) -> int: ...
+
+
+class CutShort(Exception):
+    """The input ended inside a member."""
+
+
+class Input:
+    """A stream with look-ahead, which knows its offset."""
+
+    def __init__(self, stream: Stream) -> None:
+        self.stream = stream
+        self.offset = 0
+        self._held = memoryview(b"")
+
+    def peek(self, size: int) -> memoryview:
+        """The next `size` bytes, or fewer at the end."""
+        if (have := len(self._held)) < size:
+            parts: list[Chunk] = [self._held] if have else []
+            while have < size and (data := self.stream.read(max(size - have, READ_BYTES))):
+                parts.append(data)
+                have += len(data)
+            self._held = memoryview(b"".join(parts))
+        return self._held[:size]
+
+    def take(self, most: int) -> memoryview:
+        """Up to `most` bytes, without waiting for more than one read. Empty at the end."""
+        self.peek(1)
+        data, self._held = self._held[:most], self._held[most:]
+        self.offset += len(data)
+        return data
+
+    def take_held(self) -> memoryview:
+        return self.take(len(self._held)) if self._held else self._held
+
+    def unread(self, data: Chunk) -> None:
+        if data:
+            self._held = memoryview(b"".join((data, self._held)) if self._held else data)
+            self.offset -= len(data)
+
+
+class Buffers:
+    """Reused chunks, since faulting in fresh pages costs more than walking them.
+
+    A chunk is overwritten by the `count`-th one after it.
+    """
+
+    def __init__(self, count: int = 1, size: int = CHUNK_BYTES) -> None:
+        view = memoryview(mmap.mmap(-1, count * size, mmap.MAP_PRIVATE))
+        self._ring = cycle(view[at : at + size] for at in range(0, len(view), size))
+        self._free = next(self._ring)
+
+    def take(self) -> memoryview:
+        taken, self._free = self._free, next(self._ring)
+        return taken
+
+    def fill(self, readinto: Callable[[memoryview], int]) -> Iterator[memoryview]:
+        while size := readinto(self._free):
+            yield self.take()[:size]
+
+
+class _ZstdFrame:
+    """Reads one zstd frame out of the input, by following its block headers (RFC 8878).
+
+    The library's bounded reader doesn't say where a frame ended, or whether it did.
+    """
+
+    def __init__(self, source: Input) -> None:
+        self._source = source
+        head = source.peek(8)
+        if len(head) < 8:
+            raise CutShort
+        self._last = head[0] != 0x28  # A skippable frame is one stretch of a stated size.
+        self._left = (
+            8 + int.from_bytes(head[4:], "little") if self._last else zstandard.frame_header_size(head)
+        )
+        self._checksum_size = head[4] & 4
+        self.cut_short = False
+
+    def read(self, size: int) -> Chunk:
+        if not self._left and not self._last:
+            header = self._source.peek(3)
+            if len(header) < 3:
+                # The reader drains the decoder only while it has input. One byte can't start a block.
+                filler, self.cut_short = b"" if self.cut_short else b"\0", True
+                return filler
+            fields = int.from_bytes(header, "little")
+            self._last, repeated = bool(fields & 1), fields & 6 == 2
+            self._left = 3 + (1 if repeated else fields >> 3) + self._last * self._checksum_size
+        if not self._left:
+            return b""
+        data = self._source.take(min(size, self._left))
+        self._left -= len(data)
+        self.cut_short = not data
+        return data
+
+
+def _zstd_members(buffers: Buffers) -> Callable[[Input], Iterator[Chunk]]:
+    decoder: Any = zstandard.ZstdDecompressor(max_window_size=MAX_WINDOW_BYTES)
+
+    def member(source: Input) -> Iterator[Chunk]:
+        try:
+            frame = _ZstdFrame(source)
+            yield from buffers.fill(
+                decoder.stream_reader(frame, READ_BYTES, read_across_frames=True).readinto
+            )
+        except zstandard.ZstdError as error:
+            raise _undecodable(source, error) from None
+        if frame.cut_short:
+            raise CutShort
+
+    return member
+
+
+def _standard_members(start: Callable[[], Any], _: Buffers) -> Callable[[Input], Iterator[Chunk]]:
+    """For decoders with the interface of the standard library's `LZMADecompressor`."""
+
+    def member(source: Input) -> Iterator[Chunk]:
+        decoder, drained = start(), True
+        while not decoder.eof:
+            data = source.take(READ_BYTES) if drained else b""
+            if drained and not data:
+                raise CutShort
+            try:
+                chunk = decoder.decompress(data, CHUNK_BYTES)
+            except _DECODER_ERRORS as error:
+                raise _undecodable(source, error) from None
+            drained = decoder.needs_input and len(chunk) < CHUNK_BYTES
+            if chunk:
+                yield chunk
+        source.unread(decoder.unused_data)
+
+    return member
+
+
+def _undecodable(source: Input, error: Exception) -> Refused:
+    if "memory" in str(error).lower():
+        return Refused(
+            f"offset {source.offset}: it needs a decompression window over the limit of "
+            f"{MAX_WINDOW_BYTES >> 20} MiB: compress it again with a smaller one"
+        )
+    return Refused(f"offset {source.offset}: the compressed data is damaged at or before here ({error})")
+
+
+@dataclass(frozen=True)
+class Codec:
+    name: str
+    magics: tuple[bytes, ...]
+    member_start: re.Pattern[bytes]  # Strict enough to be rare inside a member.
+    members: Callable[[Buffers], Callable[[Input], Iterator[Chunk]]]
+
+
+_SKIPPABLE = tuple(bytes([first]) + b"\x2a\x4d\x18" for first in range(0x50, 0x60))
+CODECS = (
+    Codec("zstd", (b"\x28\xb5\x2f\xfd", *_SKIPPABLE), re.compile(b"\\\x28\xb5\x2f\xfd"), _zstd_members),
+    Codec(
+        "gzip",
+        (b"\x1f\x8b\x08",),
+        re.compile(b"\x1f\x8b\x08[\0-\x1f]....[\0\2\4][\0-\x13\xff]", re.DOTALL),
+        partial(_standard_members, partial(igzip_lib.IgzipDecompressor, flag=igzip_lib.DECOMP_GZIP)),
+    ),
+    Codec(
+        "lz4",
+        (b"\x04\x22\x4d\x18",),
+        re.compile(b"\x04\x22\x4d\x18[\x40-\x7f]"),
+        partial(_standard_members, lz4.frame.LZ4FrameDecompressor),
+    ),
+    Codec(
+        "bzip2",
+        tuple(b"BZh%d" % level for level in range(1, 10)),
+        re.compile(b"BZh[1-9]1AY&SY"),
+        partial(_standard_members, bz2.BZ2Decompressor),
+    ),
+    Codec(
+        "xz",
+        (b"\xfd7zXZ\0",),
+        re.compile(b"\xfd7zXZ\0"),
+        partial(_standard_members, partial(lzma.LZMADecompressor, memlimit=MAX_WINDOW_BYTES + (1 << 20))),
+    ),
+)
+
+
+def codec_of(source: Input) -> Codec | None:
+    """The codec whose magic comes next, or would if the input didn't end first."""
+    head = bytes(source.peek(6))
+    for codec in CODECS:
+        if head and any(head[: len(magic)] == magic[: len(head)] for magic in codec.magics):
+            return codec
+    return None
+
+
+class Content:
+    """A stream's content, to be iterated once. Its chunks may lie in `buffers`."""
+
+    def __init__(self, stream: Stream, buffers: Buffers | None = None) -> None:
+        self.source = Input(stream)
+        self.buffers = buffers or Buffers()
+        self.cut_short = False
+        self._decoders: dict[str, Callable[[Input], Iterator[Chunk]]] = {}
+
+    def __iter__(self) -> Iterator[Chunk]:
+        if codec_of(self.source):
+            yield from self.decoded()
+        elif held := self.source.take_held():
+            yield held
+            yield from self.plain()
+
+    def decoded(self) -> Iterator[Chunk]:
+        """The rest of a compressed stream."""
+        size = 0
+        try:
+            while codec := self._next_codec():
+                for chunk in self.members(codec):
+                    size += len(chunk)
+                    if size > FREE_BYTES + MAX_RATIO * self.source.offset:
+                        raise Refused(
+                            f"offset {self.source.offset}: it expands more than {MAX_RATIO} times, "
+                            "which no real capture does"
+                        )
+                    yield chunk
+        except CutShort:
+            self.cut_short = True
+
+    def plain(self) -> Iterator[Chunk]:
+        """The rest of an uncompressed stream."""
+        return self.buffers.fill(self.source.stream.readinto)
+
+    def members(self, codec: Codec) -> Iterator[Chunk]:
+        """The content of the member that comes next."""
+        if codec.name not in self._decoders:
+            self._decoders[codec.name] = codec.members(self.buffers)
+        return self._decoders[codec.name](self.source)
+
+    def _next_codec(self) -> Codec | None:
+        # xz allows zeros between streams, and tapes and block devices pad any file with them.
+        while bytes(self.source.peek(1)) == b"\0":
+            self.source.unread(bytes(self.source.take(READ_BYTES)).lstrip(b"\0"))
+        codec = codec_of(self.source)
+        if codec is None and self.source.peek(1):
+            raise Refused(
+                f"offset {self.source.offset}: what follows the compressed data is not compressed data"
+            )
+        return codec

@@ -1,0 +1,137 @@
+"""Count a capture in one streaming pass, in bounded memory.
+
+    stream -> content -> digest -> records -> windows -> sums by hour -> leaves
+
+Every step is an iterator. With more threads the same steps overlap, and give the same result.
+Leaves are handed over before the end is known, so a caller must drop them if the file is refused.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from functools import partial
+from typing import Any
+
+from xxhash import xxh3_128
+
+from hypersum.capture import leaves
+from hypersum.capture.census import Census, HourCount, Leaf
+from hypersum.capture.compression import Chunk, Content, Stream
+from hypersum.capture.cutting import Cutter
+from hypersum.capture.formats import NotACapture
+from hypersum.capture.parallel import ParallelContent
+from hypersum.capture.records import Records
+from hypersum.capture.threads import ahead, in_order
+from hypersum.capture.window import Window
+from hypersum.matrix.keys import Section, reason_text
+
+__all__ = ["NotACapture", "count_capture", "digest_prefix"]
+
+_CHUNKS_AHEAD = 4
+
+# A window's index and, for each of its hours, the first second, the last second and the sum.
+_Counted = tuple[int, list[tuple[int, int, leaves.Sum]]]
+
+
+def count_capture(
+    stream: Stream,
+    *,
+    on_leaf: Callable[[Leaf], None],
+    on_start: Callable[[int], None] = lambda epoch_hour: None,
+    skip: int = 0,
+    sample_stride: int,
+    threads: int = 1,
+) -> Census:
+    """Read `stream` to its end, and pass each leaf to `on_leaf`. Callbacks run in the caller's thread.
+
+    `on_start` gets the first packet's hour as soon as it is known. The first `skip` packets are in
+    `Census.packets`, and in no hour or leaf. Raises `Refused` with the offset and the cause.
+    """
+    digest, tally = xxh3_128(), _Tally()
+    with ExitStack() as stack:
+        spread: Callable[[Callable[[Any], Any], Iterable[Any]], Iterator[Any]] = map
+        if threads == 1:
+            content = Content(stream)
+            chunks = _digested(iter(content), digest)
+        else:
+            pool = ThreadPoolExecutor(threads)
+            stack.callback(pool.shutdown, cancel_futures=True)
+            spread = partial(in_order, pool, threads)
+            content = ParallelContent(stream, pool, threads, keep=2 * _CHUNKS_AHEAD + 2)
+            chunks = stack.enter_context(closing(ahead(iter(content), _CHUNKS_AHEAD)))
+            chunks = stack.enter_context(closing(ahead(_digested(chunks, digest), _CHUNKS_AHEAD)))
+
+        records = Records(chunks)
+        cutter = Cutter(records, on_start, skip=skip, keep=threads)
+        sums = tally.observe(spread(_count_window, cutter.windows()))
+        sums = spread(leaves.add_sums, leaves.steps(sums))
+        for leaf in spread(partial(leaves.make_leaf, sample_stride=sample_stride), leaves.leaf_groups(sums)):
+            on_leaf(leaf)
+
+    return Census(
+        digest=digest.digest(),
+        size=records.size,
+        head=cutter.head,
+        packets=cutter.packets,
+        cut_short=records.cut_short or content.cut_short,
+        first_hour=cutter.first_hour,
+        skipped=min(skip, cutter.packets),
+        hours=tally.hours(),
+        unaddressed={reason_text(code): packets for code, packets in sorted(tally.reasons.items())},
+    )
+
+
+def digest_prefix(stream: Stream, size: int) -> bytes | None:
+    """The digest of a capture that holds the first `size` decompressed bytes, or None if there are fewer."""
+    digest, chunks = xxh3_128(), iter(Content(stream))
+    while size and (chunk := next(chunks, b"")[:size]):
+        digest.update(chunk)
+        size -= len(chunk)
+    return None if size else digest.digest()
+
+
+def _digested(chunks: Iterator[Chunk], digest: xxh3_128) -> Iterator[Chunk]:
+    for chunk in chunks:
+        digest.update(chunk)
+        yield chunk
+
+
+def _count_window(numbered: tuple[int, Window]) -> _Counted:
+    index, window = numbered
+    return index, [(hour.first_s, hour.last_s, leaves.sum_keys(hour)) for hour in window.by_hour()]
+
+
+class _Tally:
+    """The census's counts, kept as the windows go by."""
+
+    def __init__(self) -> None:
+        self.reasons: Counter[int] = Counter()
+        self._totals: dict[int, tuple[int, int, int, int]] = {}
+        self._windows: dict[int, list[tuple[int, int]]] = {}
+
+    def observe(self, windows: Iterable[_Counted]) -> Iterator[leaves.Sum]:
+        for index, hours in windows:
+            for first_s, last_s, part in hours:
+                self._add(index, first_s, last_s, part)
+                yield part
+
+    def _add(self, index: int, first_s: int, last_s: int, part: leaves.Sum) -> None:
+        packets, fingerprint, earliest, latest = self._totals.get(part.epoch_hour, (0, 0, first_s, last_s))
+        self._totals[part.epoch_hour] = (
+            packets + part.packets,
+            (fingerprint + part.fingerprint) % 2**64,
+            min(earliest, first_s),
+            max(latest, last_s),
+        )
+        runs = self._windows.setdefault(part.epoch_hour, [])
+        start = runs.pop()[0] if runs and runs[-1][1] == index else index
+        runs.append((start, index + 1))
+        if cells := part.cells.get(Section.UNADDRESSED):
+            self.reasons.update(dict(zip(cells.keys[:, 0].tolist(), cells.counts.tolist(), strict=True)))
+
+    def hours(self) -> tuple[HourCount, ...]:
+        return tuple(
+            HourCount(hour, packets, fingerprint, tuple(self._windows[hour]), first_s, last_s)
+            for hour, (packets, fingerprint, first_s, last_s) in sorted(self._totals.items())
+        )

@@ -1,0 +1,88 @@
+"""Find the captures among the files that a user points at.
+
+Only a file found in a folder is ever skipped, and always with a reason. In any doubt it is kept,
+so that reading it refuses it aloud: a damaged capture must not pass for somebody's notes.
+"""
+
+import os
+import re
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from hypersum.capture.compression import Content
+from hypersum.capture.formats import Format, format_of, is_text
+from hypersum.errors import NotFound, Refused
+
+_HEAD_BYTES = 512
+_TEMPORARY = re.compile(r"(\.(tmp|temp|part|partial|filepart|crdownload|swp)|~)$", re.IGNORECASE)
+_COMPRESSED = re.compile(r"\.(gz|zstd?|lz4|bz2|xz)$", re.IGNORECASE)
+# tcpdump -C and other rotators put a number or a time after the suffix.
+_CAPTURE = re.compile(r"\.(p?cap(ng)?|ntar|erf|dmp|dump)[-_.:\dTZ]*$", re.IGNORECASE)
+_ARCHIVE = re.compile(r"\.(tar|tgz|zip|7z|rar)$", re.IGNORECASE)
+_OTHER = re.compile(r"\.[a-z][a-z\d]*$", re.IGNORECASE)
+_UTF16 = (b"\xff\xfe", b"\xfe\xff")
+
+
+def find_captures(paths: Iterable[str | os.PathLike[str]]) -> tuple[list[Path], list[tuple[Path, str]]]:
+    """Return the files to read, and those skipped with their reasons. `-` passes through."""
+    captures: dict[Path, None] = {}
+    skipped: list[tuple[Path, str]] = []
+    folders: set[Path] = set()
+    for path in map(Path, paths):
+        if path != Path("-") and not path.exists():
+            raise NotFound(f"{path}: no such file or folder")
+        for found, reason in _walk(path, folders) if path.is_dir() else [(path, None)]:
+            if reason:
+                skipped.append((found, reason))
+            else:
+                captures[found] = None
+    return list(captures), skipped
+
+
+def _walk(folder: Path, seen: set[Path]) -> Iterator[tuple[Path, str | None]]:
+    if (real := folder.resolve()) in seen:  # Links may form a loop.
+        return
+    seen.add(real)
+    for path in sorted(folder.iterdir()):
+        if path.is_dir() and not path.name.startswith(".") and path.name != "lost+found":
+            yield from _walk(path, seen)
+        else:
+            yield path, reason_to_skip(path)
+
+
+def reason_to_skip(path: Path) -> str | None:
+    """Why a file that was found in a folder is not to be read, if there is a reason."""
+    if path.name.startswith("."):
+        return "hidden"
+    if _TEMPORARY.search(path.name):
+        return "temporary"
+    if path.exists() and not path.is_file():
+        return "not a regular file"
+    name = _COMPRESSED.sub("", path.name)
+    if _CAPTURE.search(name) or _ARCHIVE.search(name):
+        return None
+    try:
+        head, whole = _head(path)
+    except (OSError, Refused):
+        return None
+    if not head:
+        return "empty" if whole else None
+    # A lone newline is also how pcapng starts, and many binary files could pass for ERF.
+    format = format_of(head) if len(head) >= 4 else None
+    if format is not None and format != Format.ERF:
+        return None
+    if is_text(head) or (format is None and head.startswith(_UTF16)):
+        return "text, not a capture"
+    return "not a capture" if format is None and _OTHER.search(name) else None
+
+
+def _head(path: Path) -> tuple[bytes, bool]:
+    """The start of a file's content, and whether its compression is whole as far as that."""
+    head = b""
+    with path.open("rb") as file:
+        content = Content(file)
+        for chunk in content:
+            head += chunk[: _HEAD_BYTES - len(head)]
+            if len(head) == _HEAD_BYTES:
+                break
+    return head, not content.cut_short

@@ -1,0 +1,102 @@
+"""Read one capture's content on several cores. The bytes and the refusals are those of `Content`.
+
+Few formats say where their members start. So the input is cut wherever a member seems to start,
+and the pieces are decoded at once. A piece counts only if all before it did, and it decodes to
+exactly its own end: that proves that the next cut is real. Otherwise one core takes over.
+"""
+
+import io
+import os
+from collections import deque
+from collections.abc import Iterator
+from concurrent.futures import Executor, Future
+from itertools import count
+
+import numpy as np
+
+from hypersum.capture.compression import Buffers, Chunk, Codec, Content, Stream
+from hypersum.capture.threads import in_order
+from hypersum.errors import Refused
+
+CHUNK_BYTES = 2 << 20  # Handing a chunk to another thread costs as much as walking 500 kB.
+READERS = 4
+PIECE_BYTES = 2 << 20
+MAX_PIECE_BYTES = 32 << 20
+MAX_PIECE_CONTENT = 96 << 20
+
+
+class ParallelContent(Content):
+    """The caller may hold `keep` chunks at once."""
+
+    def __init__(self, stream: Stream, pool: Executor, threads: int, keep: int) -> None:
+        super().__init__(stream, Buffers(keep + READERS + 1, CHUNK_BYTES))
+        self._pool = pool
+        self._threads = threads
+        self._serial_until = 1  # Most files are one member, and looking for a second would delay them.
+
+    def plain(self) -> Iterator[Chunk]:
+        file = self.source.stream
+        if not (isinstance(file, io.BufferedReader | io.FileIO) and file.seekable()):
+            yield from super().plain()
+            return
+
+        def read(task: tuple[memoryview, int]) -> memoryview:
+            buffer, offset = task
+            return buffer[: os.preadv(file.fileno(), [buffer], offset)]
+
+        end = file.tell()
+        tasks = ((self.buffers.take(), offset) for offset in count(end, CHUNK_BYTES))
+        for chunk in in_order(self._pool, READERS, read, tasks):
+            end += len(chunk)
+            if chunk:
+                yield chunk
+            if len(chunk) < CHUNK_BYTES:  # If the file is growing, a later read would leave a gap.
+                break
+        file.seek(end)
+
+    def members(self, codec: Codec) -> Iterator[Chunk]:
+        if self.source.offset < self._serial_until:
+            yield from super().members(codec)
+            return
+        pending: deque[tuple[Chunk, Future[memoryview | None]]] = deque()
+        more = True
+        while more or pending:
+            while more and len(pending) < self._threads:
+                if more := bool(piece := self._cut(codec)):
+                    pending.append((piece, self._pool.submit(_decode, piece)))
+            if not pending or (content := pending[0][1].result()) is None:
+                break
+            pending.popleft()
+            yield from (content[at : at + CHUNK_BYTES] for at in range(0, len(content), CHUNK_BYTES))
+        # Nothing is tried twice, so wrong guesses can at worst double the work.
+        self._serial_until = self.source.offset + 1
+        self.source.unread(b"".join(piece for piece, _ in pending))
+
+    def _cut(self, codec: Codec) -> Chunk:
+        """Take the input up to a likely start of a member, or nothing if none is near."""
+        searched = PIECE_BYTES
+        while searched < MAX_PIECE_BYTES:
+            wanted = searched + searched // 2
+            data = self.source.peek(wanted)
+            if found := codec.member_start.search(data, searched):
+                return self.source.take(found.start())
+            if len(data) < wanted:
+                return self.source.take_held()
+            searched = wanted
+        return b""
+
+
+def _decode(piece: Chunk) -> memoryview | None:
+    """The content of a piece that is whole members and nothing else, if it is not too large."""
+    out, size = np.empty(MAX_PIECE_CONTENT, np.uint8), 0
+    content = Content(io.BytesIO())
+    content.source.unread(piece)
+    try:
+        for chunk in content.decoded():
+            if size + len(chunk) > len(out):
+                return None
+            out[size : size + len(chunk)] = np.frombuffer(chunk, np.uint8)
+            size += len(chunk)
+    except Refused:
+        return None
+    return None if content.cut_short else out[:size].data

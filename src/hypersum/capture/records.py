@@ -1,0 +1,257 @@
+"""Walk the records of a capture that arrives in chunks of any size.
+
+The native loop reads packet records. This module reads the headers that describe them, joins
+records that span chunks, and words every refusal. Offsets count decompressed bytes.
+"""
+
+import struct
+from collections.abc import Iterable, Iterator
+from enum import IntEnum, auto
+
+import numpy as np
+import numpy.typing as npt
+
+from hypersum.capture.compression import Chunk
+from hypersum.capture.formats import (
+    PCAP_MAGICS,
+    SECTION_MAGIC,
+    SNIFF_BYTES,
+    Format,
+    NotACapture,
+    format_of,
+    is_erf_header,
+)
+from hypersum.capture.window import Window
+from hypersum.errors import Refused
+from hypersum.native import _loops
+
+MAX_INTERFACES = 65_536  # In one pcapng section.
+USUAL_SNAP_LENGTH = 262_144
+
+# What the walk can tell of each packet. `start` (of its record) and `frame` are offsets in `Records.data`.
+DETAIL = np.dtype(
+    [(name, np.int64) for name in ("start", "frame", "captured", "wire", "link", "second")]
+    + [(name, np.uint64) for name in ("ticks", "ticks_per_s", "section")]
+)
+_NO_DETAILS = np.empty(0, DETAIL)
+_INTERFACE = struct.Struct("qqQq")  # Link type, snap length, ticks in a second, offset in seconds.
+
+_LINK_NAMES = {
+    6: "Token Ring",
+    8: "SLIP",
+    10: "FDDI",
+    105: "802.11",
+    107: "Frame Relay",
+    117: "pflog",
+    119: "802.11 with Prism header",
+    127: "802.11 with radiotap",
+    187: "Bluetooth HCI",
+    189: "Linux USB",
+    192: "PPI",
+    195: "802.15.4",
+    201: "Bluetooth HCI",
+    220: "Linux USB",
+    227: "SocketCAN",
+    239: "NFLOG",
+    249: "USBPcap",
+    252: "Wireshark upper PDU",
+    253: "Netlink",
+    258: "PKTAP",
+    288: "USB 2.0",
+}
+
+
+class Stop(IntEnum):
+    """Why the native walk returned. It knows these numbers."""
+
+    FULL = 0
+    SHORT = auto()
+    HEADER = auto()
+    TOO_LARGE = auto()
+    DAMAGED = auto()
+    NO_INTERFACE = auto()
+    BAD_LINK = auto()
+    BAD_ERF_TYPE = auto()
+    BAD_TIME = auto()
+    DEEP = auto()
+
+
+_CAUSES = {
+    Stop.TOO_LARGE: "a record claims {size:,} bytes, over the limit of 16 MiB: the file is damaged",
+    Stop.DAMAGED: "a record's lengths make no sense: the file is damaged",
+    Stop.NO_INTERFACE: "a packet names an interface that was never described: the file is damaged",
+    Stop.BAD_LINK: "link type {link} ({name}) is not supported: capture on an Ethernet or IP interface",
+    Stop.BAD_ERF_TYPE: "ERF record type {link} is not supported: only Ethernet, POS and IP records are",
+    Stop.BAD_TIME: "a timestamp is outside the years 1970 to 9999",
+    Stop.DEEP: "a packet has more than the limit of 4,096 VLAN tags and MPLS labels",
+}
+
+
+class Records:
+    """A cursor over a capture's packets. It needs each chunk only until it asks for the next."""
+
+    def __init__(self, chunks: Iterable[Chunk]) -> None:
+        self._chunks: Iterator[Chunk] = iter(chunks)
+        self.data = memoryview(b"")  # Holds the records of the latest `walk`, which end at `at`.
+        self.at = 0
+        self._rest = memoryview(b"")  # What follows `data` in the latest chunk.
+        self._data_offset = 0
+        self._needed = 1
+        self._big_endian = False
+        self._interfaces = bytearray()
+        self.ended = False
+        self.cut_short = False
+
+        self._gather(SNIFF_BYTES)
+        format = format_of(bytes(self.data[:SNIFF_BYTES]))
+        if format is None or (format == Format.ERF and not self._erf_follows()):
+            raise NotACapture("offset 0: it is not a pcap, pcapng or ERF capture, or its start is damaged")
+        self._format = format
+        if format in (Format.PCAP, Format.PCAP_MODIFIED):
+            self._read_pcap_header()
+
+    @property
+    def offset(self) -> int:
+        return self._data_offset + self.at
+
+    @property
+    def size(self) -> int:
+        """All the bytes of a capture that has ended."""
+        return self._data_offset + len(self.data)
+
+    def walk(self, window: Window, limit: int, details: npt.NDArray[np.void] = _NO_DETAILS) -> None:
+        """Append from 0 to `limit` packets that lie together in `data`. Call again until `ended`."""
+        if not self._gather(self._needed):
+            self._end()
+            return
+        reasons, keys4, keys6 = window.keys
+        stop, self.at, size, link = _loops.walk(
+            self._format,
+            self._big_endian,
+            self.at,
+            limit,
+            self.data,
+            self._interfaces,
+            window.filled,
+            window.runs,
+            reasons,
+            keys4,
+            keys6,
+            details,
+        )
+        self._needed = size if stop == Stop.SHORT and self.at < len(self.data) else 1
+        if stop == Stop.HEADER:
+            self._read_block(self.data[self.at : self.at + size])
+            self.at += size
+        elif stop > Stop.HEADER:
+            raise self.refusal(self._explain(Stop(stop), size, link))
+
+    def fill(self, window: Window, packets: int) -> None:
+        """Append until the window has `packets`, or the capture ends."""
+        while not self.ended and (room := packets - len(window)):
+            self.walk(window, room)
+
+    def _gather(self, size: int) -> bool:
+        """Make `data` hold `size` bytes from `at`, if the capture has them. Only a split record is copied."""
+        if self.at == len(self.data):
+            self._data_offset, self.at = self.offset, 0
+            self.data, self._rest = self._rest or self._next_chunk(), memoryview(b"")
+        if len(self.data) - self.at >= size:
+            return True
+        joined = bytearray(self.data[self.at :])
+        while len(joined) < size and (rest := self._rest or self._next_chunk()):
+            missing = size - len(joined)
+            joined += rest[:missing]
+            self._rest = rest[missing:]
+        self._data_offset, self.at, self.data = self.offset, 0, memoryview(joined)
+        return len(joined) == size
+
+    def _next_chunk(self) -> memoryview:
+        return memoryview(next(self._chunks, b""))
+
+    def _end(self) -> None:
+        """Tell a record that was cut off from a damaged length that points past the end."""
+        tail = self.data[self.at :]
+        self.ended, self.cut_short = True, len(tail) > 0
+        if self._format == Format.ERF:
+            damaged = len(tail) >= 16 and not is_erf_header(bytes(tail[:16]))
+        elif self._format == Format.PCAPNG:
+            # A whole packet block repeats its length after the packet and any options.
+            damaged = len(tail) >= 32 and self._block_ends_within(tail)
+        elif damaged := len(tail) >= 16 and bool(self._interfaces):
+            _, snap_length, ticks_per_s, _ = _INTERFACE.unpack(self._interfaces)
+            ticks, captured = self._unpack("II", tail, 4)
+            damaged = ticks > ticks_per_s or captured > (snap_length or USUAL_SNAP_LENGTH)
+        if damaged:
+            raise self.refusal(_CAUSES[Stop.DAMAGED])
+
+    def _block_ends_within(self, tail: memoryview) -> bool:
+        kind, size = self._unpack("II", tail)
+        if kind != 6:
+            return False
+        end = 28 + (self._unpack("I", tail, 20)[0] + 3) // 4 * 4
+        words = np.frombuffer(tail[: len(tail) // 4 * 4], ">u4" if self._big_endian else "<u4")
+        return end >= size or bool((words == 4 * np.arange(1, len(words) + 1))[end // 4 :].any())
+
+    def _erf_follows(self) -> bool:
+        """One plausible ERF header could be chance, so ask for a whole record and a second header."""
+        size = int.from_bytes(self.data[10:12])
+        if self._gather(size + 16):
+            return is_erf_header(bytes(self.data[size : size + 16]))
+        return len(self.data) >= size
+
+    def _read_pcap_header(self) -> None:
+        if not self._gather(24):
+            self._end()
+            return
+        magic = bytes(self.data[:4])
+        self._big_endian = magic in PCAP_MAGICS
+        _, ticks_per_s = PCAP_MAGICS[magic if self._big_endian else magic[::-1]]
+        major, snap_length, link = self._unpack("H10xII", self.data, 4)
+        if major != 2:
+            raise self.refusal(f"pcap version {major} is not supported")
+        # The field's high bits describe the frame check sequence.
+        self._interfaces += _INTERFACE.pack(link & 0xFFFF, snap_length, ticks_per_s, 0)
+        self.at = 24
+
+    def _read_block(self, block: memoryview) -> None:
+        """Take in a pcapng section header or interface description, whose two lengths agree."""
+        if len(block) < 20:
+            raise self.refusal(_CAUSES[Stop.DAMAGED])
+        if block[:4] == SECTION_MAGIC:
+            self._big_endian = block[8] == 0x1A
+            if self._unpack("IH", block, 8) != (0x1A2B3C4D, 1):
+                raise self.refusal("a section header is damaged, or is not of pcapng version 1")
+            self._interfaces.clear()
+            return
+        if len(self._interfaces) == MAX_INTERFACES * _INTERFACE.size:
+            raise self.refusal(f"a section has more than the limit of {MAX_INTERFACES:,} interfaces")
+        ticks_per_s, offset_s, at = 10**6, 0, 16
+        while at < len(block) - 4 and (option := self._unpack("HH", block, at))[0]:
+            value = block[at + 4 : -4][: option[1]]
+            if len(value) < option[1]:
+                raise self.refusal(_CAUSES[Stop.DAMAGED])
+            if option == (9, 1):  # if_tsresol
+                ticks_per_s = (2 if value[0] & 0x80 else 10) ** (value[0] & 0x7F)
+            elif option == (14, 8):  # if_tsoffset
+                (offset_s,) = self._unpack("q", value)
+            at += 4 + (len(value) + 3) // 4 * 4
+        if ticks_per_s >> 64:
+            raise self.refusal(
+                "an interface's time resolution is too fine for its timestamps to hold a second"
+            )
+        self._interfaces += _INTERFACE.pack(*self._unpack("H2xI", block, 8), ticks_per_s, offset_s)
+
+    def _unpack(self, layout: str, data: memoryview, at: int = 0) -> tuple[int, ...]:
+        return struct.unpack_from((">" if self._big_endian else "<") + layout, data, at)
+
+    def _explain(self, stop: Stop, size: int, link: int) -> str:
+        head = bytes(self.data[self.at : self.at + 12])
+        if not any(head):
+            return "zeros stand where a record should: the file is damaged, as after a power cut"
+        if self._format != Format.PCAPNG and format_of(head) is not None:
+            return "another capture's header follows: give the files one by one, or join them with mergecap"
+        return _CAUSES[stop].format(size=size, link=link, name=_LINK_NAMES.get(link, "unknown"))
+
+    def refusal(self, cause: str) -> Refused:
+        return Refused(f"offset {self.offset}: {cause}")

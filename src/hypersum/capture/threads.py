@@ -1,0 +1,33 @@
+"""Spread a pipeline of iterators over threads, without changing what it yields or in what order."""
+
+from collections import deque
+from collections.abc import Callable, Generator, Iterable, Iterator
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from itertools import repeat
+from typing import TypeVar
+
+T = TypeVar("T")
+U = TypeVar("U")
+
+
+def in_order(pool: Executor, depth: int, work: Callable[[T], U], items: Iterable[T]) -> Iterator[U]:
+    """Like `map`, with at most `depth` items taken whose results have not been yielded."""
+    pending: deque[Future[U]] = deque()
+    for item in items:
+        pending.append(pool.submit(work, item))
+        while pending and (len(pending) >= depth or pending[0].done()):
+            yield pending.popleft().result()
+    while pending:
+        yield pending.popleft().result()
+
+
+def ahead(items: Iterator[T], depth: int) -> Generator[T, None, None]:
+    """Run `items`, none of which is None, up to `depth` ahead in a thread of its own. Close to end it."""
+    thread = ThreadPoolExecutor(1)
+    try:
+        for item in in_order(thread, depth, lambda _: next(items, None), repeat(None)):
+            if item is None:
+                return
+            yield item
+    finally:
+        thread.shutdown(cancel_futures=True)

@@ -1,0 +1,75 @@
+"""Count a capture, check what must hold of any result, and give it back as plain dictionaries."""
+
+import io
+import ipaddress
+from collections import Counter
+from dataclasses import dataclass
+
+from hypersum.capture.census import Census
+from hypersum.capture.count import count_capture
+from hypersum.matrix.cells import fingerprint
+from hypersum.matrix.keys import Section, reason_text
+from hypersum.matrix.tile import decode
+
+
+@dataclass
+class Counted:
+    census: Census
+    leaves: list
+    cells: Counter  # (epoch hour, source, destination), or (epoch hour, "unaddressed", reason)
+
+
+class Trickle:
+    """A stream that can't seek, and whose reads are short."""
+
+    def __init__(self, data, sizes):
+        self.file, self.sizes = io.BytesIO(data), iter(sizes)
+
+    def read(self, size):
+        return self.file.read(min(size, next(self.sizes)))
+
+    def readinto(self, buffer):
+        return self.file.readinto(buffer[: next(self.sizes)])
+
+
+def pairs(cells):
+    half = cells.section.address_size
+    for index, packets in enumerate(cells.counts.tolist()):
+        key = cells.key(index)[1:]
+        if cells.section == Section.UNADDRESSED:
+            yield ("unaddressed", reason_text(int.from_bytes(key))), packets
+        else:
+            yield (str(ipaddress.ip_address(key[:half])), str(ipaddress.ip_address(key[half:]))), packets
+
+
+def count(capture, **options):
+    stream = io.BytesIO(capture) if isinstance(capture, bytes) else capture
+    leaves, starts = [], []
+    census = count_capture(stream, on_leaf=leaves.append, on_start=starts.append, sample_stride=16, **options)
+    assert stream.read(1) == b""
+    assert starts == ([census.first_hour] if census.packets else [])
+
+    cells, transposed, packets, fingerprints = Counter(), Counter(), Counter(), Counter()
+    for leaf in leaves:
+        chunks = list(decode(leaf.data))
+        assert leaf.cells == sum(map(len, chunks))
+        assert leaf.cells // 16 <= len(leaf.samples) <= leaf.cells // 16 + 1
+        for chunk in chunks:
+            if chunk.section.by_destination:
+                transposed.update({(leaf.epoch_hour, src, dst): n for (dst, src), n in pairs(chunk)})
+            else:
+                cells.update({(leaf.epoch_hour, *key): n for key, n in pairs(chunk)})
+                packets[leaf.epoch_hour] += int(chunk.counts.sum())
+                fingerprints[leaf.epoch_hour] += fingerprint(chunk)
+
+    reasons = Counter()
+    for (_, src, reason), n in cells.items():
+        if src == "unaddressed":
+            reasons[reason] += n
+    assert census.unaddressed == reasons
+    assert transposed == {key: n for key, n in cells.items() if key[1] != "unaddressed"}
+    assert [(hour.epoch_hour, hour.packets, hour.fingerprint) for hour in census.hours] == [
+        (hour, packets[hour], fingerprints[hour] % 2**64) for hour in sorted(packets)
+    ]
+    assert census.packets == census.skipped + cells.total()
+    return Counted(census, leaves, cells)
