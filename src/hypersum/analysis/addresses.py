@@ -7,6 +7,7 @@ import ipaddress
 import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from msgspec import Struct
@@ -85,7 +86,7 @@ class Addresses(Struct, frozen=True, array_like=True):
 
     def holds(self, addresses: Words) -> NDArray[np.bool_]:
         """Say which of these addresses, all of one family, are in the set."""
-        bounds: NDArray[np.generic]
+        bounds: NDArray[Any]
         if addresses.shape[1] == 1:
             bounds = np.frombuffer(self.v4, ">u4").astype(np.uint64)
         else:
@@ -94,12 +95,12 @@ class Addresses(Struct, frozen=True, array_like=True):
         if not len(bounds):
             return np.zeros(len(values), bool)
         if len(bounds) == 2:
-            return np.logical_and(values >= bounds[0], values <= bounds[1])
+            return np.asarray((values >= bounds[0]) & (values <= bounds[1]))
         after = np.searchsorted(bounds[::2], values, "right")
-        return np.logical_and(after > 0, values <= bounds[1::2][after - 1])
+        return np.asarray((after > 0) & (values <= bounds[1::2][after - 1]))
 
 
-def comparable(words: Words) -> NDArray[np.generic]:
+def comparable(words: Words) -> NDArray[Any]:
     """Return one value for each row of words, in the same order, for sorting and searching."""
     if words.shape[1] == 1:
         return words[:, 0]
@@ -112,7 +113,9 @@ def packed(address: Words) -> bytes:
 
 def address_text(address: bytes, bits: int = 128) -> str:
     """Return the usual short form, with `/bits` if that is less than the whole address."""
-    text = str(ipaddress.ip_address(address))
+    # Python writes a mapped IPv4 address as RFC 5952 does only from 3.13 on.
+    mapped = address.startswith(bytes(10) + b"\xff\xff")
+    text = f"::ffff:{ipaddress.ip_address(address[12:])}" if mapped else str(ipaddress.ip_address(address))
     return f"{text}/{bits}" if bits < 8 * len(address) else text
 
 

@@ -11,8 +11,9 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from hypersum.analysis.addresses import V4, Addresses
+from hypersum.analysis.addresses import V4, Addresses, address_text
 from hypersum.errors import HypersumError
+from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY, parse_day
 
 MAX_DAYS = 366
@@ -43,6 +44,16 @@ class Rollup(Struct, frozen=True, array_like=True):
 
     def bits(self, width: int) -> int:
         return self.v4 if width == V4 else self.v6
+
+    def text(self, address: bytes) -> str:
+        """Name the prefix that holds an address."""
+        bits = self.bits(len(address))
+        spare = 8 * len(address) - bits
+        return address_text((int.from_bytes(address) >> spare << spare).to_bytes(len(address)), bits)
+
+    def ends(self, key: bytes) -> tuple[str, str]:
+        """Name the row and the column of a key without its section."""
+        return self.text(key[: len(key) // 2]), self.text(key[len(key) // 2 :])
 
 
 class Selection(Struct, frozen=True):
@@ -97,9 +108,21 @@ class Selection(Struct, frozen=True):
         """The fewest stored periods of each day that add up to the hours."""
         return (WHOLE_DAY,) if len(self.hours) == len(HOURS) else self.hours
 
-    @property
-    def keeps_all_cells(self) -> bool:
-        return self.filter == Filter() and self.rollup == Rollup() and self.min_packets <= 1
+    def keeps_all(self, section: Section) -> bool:
+        """Whether the sum of the periods comes through unchanged in this section."""
+        by, width = self.filter, section.address_size
+        if self.min_packets > 1:
+            return False
+        if section is Section.UNADDRESSED:
+            return by.keeps_unaddressed
+        everything = (bytes(width), b"\xff" * width)
+        return (
+            self.rollup.bits(width) == 8 * width
+            and all(
+                s is None or next(s.ranges(width), None) == everything for s in (by.src, by.dst, by.either)
+            )
+            and (by.exclude is None or not any(by.exclude.ranges(width)))
+        )
 
 
 def parse_days(text: str) -> tuple[str, ...]:

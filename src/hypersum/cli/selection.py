@@ -14,6 +14,7 @@ if TYPE_CHECKING:
 
 Command = Callable[..., None]
 CELL_OPTIONS = ("src", "dst", "either", "exclude", "rollup", "min_packets")
+Length = Annotated[int, typer.Option("-n", metavar="N", help="How many to list.")]
 
 
 def _addresses(meaning: str) -> Any:

@@ -1,0 +1,45 @@
+"""A manifest as people and scripts read it. It needs nothing but the manifest itself."""
+
+from datetime import UTC, datetime
+
+from msgspec import Struct
+
+from hypersum.analysis.view import View
+from hypersum.periods import HOURS, WHOLE_DAY
+
+
+class HourTotals(Struct, frozen=True):
+    hour: int
+    packets: int
+    cells: int
+    unaddressed: int
+
+
+class Overview(Struct, frozen=True):
+    day: str
+    version: int  # 0 for a snapshot that isn't a publication.
+    created: str
+    files: int
+    packets: int
+    cells: int
+    unaddressed: int
+    hours: list[HourTotals]
+    taps: dict[str, int]  # Packets.
+    unsigned_taps: tuple[str, ...]
+    timeline: dict[str, float]
+
+
+def overview(view: View, day: str) -> Overview:
+    manifest = view.manifests[day]
+    totals = {n: (period.packets, period.cells, period.unaddressed) for n, period in manifest.periods.items()}
+    return Overview(
+        day,
+        manifest.version,
+        f"{datetime.fromtimestamp(manifest.created_s, UTC):%FT%TZ}",
+        manifest.cutoff,
+        *totals.get(WHOLE_DAY, (0, 0, 0)),
+        hours=[HourTotals(hour, *totals.get(hour, (0, 0, 0))) for hour in HOURS],
+        taps={name: sum(tap.packets) for name, tap in sorted(manifest.taps.items())},
+        unsigned_taps=manifest.unsigned_taps,
+        timeline=manifest.timeline,
+    )

@@ -1,0 +1,118 @@
+"""What a scan can do with the cells of a key range, so that only a small result crosses the network.
+
+A reduction is a pure function of one `Cells` for each layer of the scan. A range may begin or end
+inside a row, so a reduction that judges rows always reports the first and the last.
+"""
+
+from collections.abc import Sequence
+from typing import Annotated, Generic, Literal, TypeVar
+
+import numpy as np
+from msgspec import Meta, Struct
+
+from hypersum.analysis.addresses import Words
+from hypersum.analysis.rows import Rows, distinct, largest, rows_of, table
+from hypersum.analysis.selection import Count
+from hypersum.errors import HypersumError
+from hypersum.matrix.cells import Cells, add
+from hypersum.matrix.keys import FIRST, LAST
+from hypersum.matrix.summarize import summarize
+from hypersum.matrix.summary import Summary
+from hypersum.matrix.tile import encode
+
+R = TypeVar("R")
+
+MAX_TOP = 100_000
+MAX_TABLE = 4_000_000  # Rows times layers: 64 MB.
+Top = Annotated[int, Meta(ge=1, le=MAX_TOP)]
+
+
+class Reduction(Struct, Generic[R], frozen=True, tag=True):
+    def apply(self, layers: Sequence[Cells]) -> R:
+        raise NotImplementedError
+
+    @classmethod
+    def result(cls) -> type[R]:
+        return cls.__orig_bases__[0].__args__[0]  # type: ignore[attr-defined,no-any-return]
+
+
+class Piece(Struct, frozen=True, array_like=True):
+    """The cells of a tile with keys in [lo, hi)."""
+
+    tile: bytes
+    lo: bytes = FIRST
+    hi: bytes = LAST
+
+
+class Take(Reduction[Piece], frozen=True):
+    """The cells themselves, or only the `top` largest."""
+
+    top: Top | None = None
+
+    def apply(self, layers: Sequence[Cells]) -> Piece:
+        cells = layers[0]
+        if self.top is not None:
+            kept = largest(cells.counts, self.top)
+            cells = Cells(cells.section, cells.keys[kept], cells.counts[kept])
+        return Piece(encode([cells]))
+
+
+class Summarize(Reduction[Summary], frozen=True):
+    def apply(self, layers: Sequence[Cells]) -> Summary:
+        return summarize(layers[:1])
+
+
+class Tally(Reduction[Rows], frozen=True):
+    """Every row's packets and degree, or only those of rows that may be among the `top`."""
+
+    top: Top | None = None
+    by: Literal["packets", "degree"] = "packets"
+
+    def apply(self, layers: Sequence[Cells]) -> Rows:
+        rows = rows_of(layers[0])
+        if self.top is None or len(rows) <= 2:
+            return rows
+        inner = largest(getattr(rows, self.by)[1:-1], self.top) + 1
+        return rows[np.concatenate([[0], inner, [len(rows) - 1]])]
+
+
+class Tabulate(Reduction[Rows], frozen=True):
+    """A table of every row in every layer. It is meant for a few rows."""
+
+    def apply(self, layers: Sequence[Cells]) -> Rows:
+        rows = [rows_of(layer) for layer in layers]
+        addresses = distinct([layer.addresses for layer in rows])
+        if len(addresses) * len(layers) > MAX_TABLE:
+            raise HypersumError("too many addresses for a table by period: select fewer")
+        return table(addresses, rows)
+
+
+class Changes(Struct, frozen=True, array_like=True):
+    keys: Words
+    now: Words
+    before: Words
+    matched: int  # Before `top` was applied.
+
+
+class Compare(Reduction[Changes], frozen=True):
+    """The cells whose counts differ between two layers, of which one has at least `min_packets`."""
+
+    new: bool = False  # Only cells that the second layer lacks,
+    gone: bool = False  # or that the first lacks.
+    min_packets: Count = 1
+    top: Top | None = None
+
+    def apply(self, layers: Sequence[Cells]) -> Changes:
+        first = layers[0]
+        both = add(layers)
+        # Adding a layer to a matrix of ones on the union spreads it over the union, in one merge.
+        now = add([Cells(both.section, both.keys, np.ones_like(both.counts)), first]).counts - np.uint64(1)
+        before = both.counts - now
+        keep = (now != before) & (np.maximum(now, before) >= self.min_packets)
+        if self.new or self.gone:
+            keep &= (self.new & (before == 0)) | (self.gone & (now == 0))
+        kept = np.flatnonzero(keep)
+        matched = len(kept)
+        if self.top is not None:
+            kept = kept[largest((np.maximum(now, before) - np.minimum(now, before))[kept], self.top)]
+        return Changes(both.keys[kept], now[kept], before[kept], matched)

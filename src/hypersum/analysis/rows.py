@@ -1,0 +1,156 @@
+"""Array operations on the rows and ends of cells, for every key width and either orientation."""
+
+from collections.abc import Iterable, Iterator, Sequence
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from hypersum.analysis.addresses import Words, comparable
+from hypersum.analysis.selection import Filter
+from hypersum.matrix.cells import Cells, count_keys
+from hypersum.matrix.keys import Section
+from hypersum.matrix.summarize import fold_rows
+
+Indexes = NDArray[np.intp]
+
+
+class Rows(Struct, frozen=True, array_like=True):
+    """Rows of one family, in order. `packets` and `degree` are [n], or [n, layers] in a table."""
+
+    addresses: Words
+    packets: Words
+    degree: Words
+
+    def __len__(self) -> int:
+        return len(self.addresses)
+
+    def __getitem__(self, which: slice | Indexes | NDArray[np.bool_]) -> "Rows":
+        return Rows(self.addresses[which], self.packets[which], self.degree[which])
+
+
+def row_of(keys: Words) -> Words:
+    return keys >> np.uint64(32) if keys.shape[1] == 1 else keys[:, :2]
+
+
+def column_of(keys: Words) -> Words:
+    return keys & np.uint64(0xFFFFFFFF) if keys.shape[1] == 1 else keys[:, 2:]
+
+
+def rows_of(cells: Cells) -> Rows:
+    last_cells, packets, degree = fold_rows(cells)
+    return Rows(row_of(cells.keys.take(last_cells.view(np.int64), axis=0)), packets, degree)
+
+
+def prefixes_of(rows: Rows, bits: int) -> Rows:
+    """Add rows up by prefix. The degrees then count cells, not distinct peers."""
+    return _add_runs(Rows(rows.addresses & _mask(rows.addresses.shape[1], bits), rows.packets, rows.degree))
+
+
+def table(addresses: Words, layers: Sequence[Rows]) -> Rows:
+    """Look these sorted addresses up in each layer."""
+    shape = (len(addresses), len(layers))
+    out = Rows(addresses, np.zeros(shape, np.uint64), np.zeros(shape, np.uint64))
+    for n, layer in enumerate(layers):
+        wanted, found = find(addresses, layer.addresses)
+        out.packets[wanted, n], out.degree[wanted, n] = layer.packets[found], layer.degree[found]
+    return out
+
+
+def joined(pieces: Iterable[Rows]) -> Iterator[Rows]:
+    """Add up the parts of each row that was cut, so that every row comes out once and whole."""
+    last: Rows | None = None
+    for piece in filter(len, pieces):
+        if last is not None and np.array_equal(last.addresses[0], piece.addresses[0]):
+            piece = _add_runs(concatenate([last, piece]))
+        elif last is not None:
+            yield last
+        if len(piece) > 1:
+            yield piece[:-1]
+        last = piece[-1:]
+    if last is not None:
+        yield last
+
+
+def concatenate(parts: Sequence[Rows]) -> Rows:
+    return Rows(
+        np.concatenate([part.addresses for part in parts]),
+        np.concatenate([part.packets for part in parts]),
+        np.concatenate([part.degree for part in parts]),
+    )
+
+
+def distinct(parts: Sequence[Words]) -> Words:
+    """Return the union of arrays of addresses or keys, in order."""
+    words = np.concatenate(parts)
+    words = words[np.argsort(comparable(words))]
+    return words[_run_starts(words)]
+
+
+def find(wanted: Words, among: Words) -> tuple[Indexes, Indexes]:
+    """Return where each common value is in `wanted`, and where in the sorted `among`."""
+    needles, haystack = comparable(wanted), comparable(among)
+    if not len(haystack):
+        return np.empty(0, np.intp), np.empty(0, np.intp)
+    at = np.minimum(np.searchsorted(haystack, needles), len(haystack) - 1)
+    found = np.flatnonzero(haystack[at] == needles)
+    return found, at[found]
+
+
+def largest(values: Words, count: int) -> Indexes:
+    """Return the positions of the largest values, in order of position. The earlier wins a tie."""
+    if len(values) <= count:
+        return np.arange(len(values))
+    least = np.partition(values, -count)[-count]
+    above = np.flatnonzero(values > least)
+    return np.sort(np.concatenate([above, np.flatnonzero(values == least)[: count - len(above)]]))
+
+
+def filtered(cells: Cells, by: Filter) -> Cells:
+    if by == Filter():
+        return cells
+    if cells.section is Section.UNADDRESSED:
+        return cells if by.keeps_unaddressed else cells[:0]
+    src, dst = row_of(cells.keys), column_of(cells.keys)
+    if cells.section.by_destination:
+        src, dst = dst, src
+    keep = np.ones(len(cells), bool)
+    if by.src is not None:
+        keep &= by.src.holds(src)
+    if by.dst is not None:
+        keep &= by.dst.holds(dst)
+    if by.either is not None:
+        keep &= by.either.holds(src) | by.either.holds(dst)
+    if by.exclude is not None:
+        keep &= ~(by.exclude.holds(src) | by.exclude.holds(dst))
+    return cells if keep.all() else cells[keep]
+
+
+def rolled_up(cells: Cells, bits: int) -> Cells:
+    """Replace both ends of addressed cells with their prefixes."""
+    mask = _mask(1, bits) * np.uint64(2**32 + 1) if cells.section.words == 1 else np.tile(_mask(2, bits), 2)
+    keys = cells.keys & mask
+    # Neighbours often fall together, and adding them first leaves less to sort.
+    starts = _run_starts(keys)
+    return count_keys(cells.section, keys[starts], np.add.reduceat(cells.counts, starts))
+
+
+def _mask(words: int, bits: int) -> Words:
+    width = 32 if words == 1 else 128
+    mask = (1 << width) - (1 << width - bits)
+    return np.array(divmod(mask, 1 << 64)[-words:], np.uint64)
+
+
+def _add_runs(rows: Rows) -> Rows:
+    starts = _run_starts(rows.addresses)
+    return Rows(
+        rows.addresses[starts], np.add.reduceat(rows.packets, starts), np.add.reduceat(rows.degree, starts)
+    )
+
+
+def _run_starts(words: Words) -> Indexes:
+    changed = np.ones(len(words), bool)
+    np.not_equal(words[1:, 0], words[:-1, 0], out=changed[1:])
+    for n in range(1, words.shape[1]):
+        changed[1:] |= words[1:, n] != words[:-1, n]
+    return np.flatnonzero(changed)

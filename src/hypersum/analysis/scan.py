@@ -1,0 +1,175 @@
+"""The requests that run beside the tiles, and their answers.
+
+A request comes from any reader, so it is validated, and it may only read. A scan holds about one
+tile's worth of cells: given more, it answers with the keys at which to split it instead.
+"""
+
+from collections.abc import Sequence
+from itertools import chain, product
+from typing import Annotated, Any, Generic, TypeVar
+
+import msgspec
+import numpy as np
+from msgspec import Meta, Struct
+
+from hypersum.analysis.reductions import Compare, Piece, Reduction, Summarize, Tabulate, Take, Tally
+from hypersum.analysis.rows import filtered, rolled_up
+from hypersum.analysis.selection import Count, Filter, Rollup
+from hypersum.errors import Corrupt, HypersumError
+from hypersum.matrix.add import sum_tiles
+from hypersum.matrix.block import Block
+from hypersum.matrix.cells import Cells, concatenate
+from hypersum.matrix.keys import FIRST, LAST, Section
+from hypersum.matrix.summarize import summarize
+from hypersum.matrix.summary import Summary
+from hypersum.matrix.tile import block_index, decode, encode
+from hypersum.plan.manifest import TileEntry
+from hypersum.plan.receipt import Ref
+from hypersum.store.source import Slicer
+
+R = TypeVar("R")
+Span = tuple[bytes, bytes]
+
+SCAN_CELLS = 3_000_000  # More than a tile, so that a scan of one is never split. 120 MB of IPv6.
+MAX_SLICES = 1024  # Each may add a block to SCAN_CELLS.
+
+
+class Scan(Struct, frozen=True, tag=True):
+    """Add each layer's tiles over the spans, select as `Selection` describes, and reduce."""
+
+    section: Section
+    spans: Annotated[tuple[Span, ...], Meta(min_length=1, max_length=MAX_SLICES)]
+    layers: Annotated[tuple[tuple[Ref, ...], ...], Meta(min_length=1, max_length=MAX_SLICES)]
+    reduction: Take | Summarize | Tally | Tabulate | Compare
+    filter: Filter = Filter()
+    rollup: Rollup = Rollup()
+    min_packets: Count = 1
+
+
+class Check(Struct, frozen=True, tag=True):
+    """Read a whole tile, and answer with the `Summary` of what it really holds."""
+
+    tile: TileEntry
+
+
+class Edge(Struct, frozen=True, array_like=True):
+    """What a scan holds of a rolled-up row that may go on in its neighbour. A tile for each layer."""
+
+    row: bytes
+    layers: tuple[bytes, ...]
+
+
+class Answer(Struct, Generic[R], frozen=True, array_like=True):
+    cuts: tuple[bytes, ...] = ()  # If there are any, there is nothing else.
+    head: Edge | None = None
+    result: R | None = None
+    tail: Edge | None = None
+
+
+def answer(request: bytes, slicer: Slicer) -> bytes:
+    """The `Scanner` that every store runs."""
+    try:
+        asked = _REQUESTS.decode(request)
+    except msgspec.DecodeError as error:
+        raise HypersumError(f"a scan request is malformed ({error}): use the nodes' version") from None
+    if isinstance(asked, Check):
+        return pack(_check(asked.tile, slicer))
+    if len(asked.spans) * sum(map(len, asked.layers)) > MAX_SLICES:
+        raise HypersumError(f"a scan may read {MAX_SLICES} slices at most: select fewer periods")
+    bounds = [
+        asked.section.prefix,
+        *(key for span in asked.spans for key in span),
+        section_end(asked.section),
+    ]
+    if bounds != sorted(bounds):
+        raise HypersumError("a scan's spans must be in order, and inside its section")
+    return pack(evaluate(asked, slicer))
+
+
+def evaluate(scan: Scan, slicer: Slicer) -> Answer[Any]:
+    section, reduction = scan.section, scan.reduction
+    bits = scan.rollup.bits(section.address_size)
+    rolls = section is not Section.UNADDRESSED and bits < 8 * section.address_size
+    count = len(scan.spans) * sum(map(len, scan.layers))
+    unchanged = scan.filter == Filter() and not rolls and scan.min_packets <= 1
+    if count == 1 and scan.layers[0] and unchanged and reduction == Take():
+        return Answer(result=Piece(slicer(scan.layers[0][0], *scan.spans[0]), *scan.spans[0]))
+
+    slices: dict[tuple[Ref, Span], bytes] = {}
+    blocks: list[Block] = []
+    held = 0
+    for read, (ref, span) in enumerate(product(chain(*scan.layers), scan.spans), 1):
+        slices[ref, span] = tile = slicer(ref, *span)
+        inside = [block for block in block_index(tile) if block.first > span[0]]
+        blocks += inside
+        held += sum(block.cells for block in inside)
+        if held > SCAN_CELLS:
+            return Answer(cuts=_cuts(blocks, expected_cells=held * count // read))
+
+    def total(refs: Sequence[Ref]) -> Cells:
+        sums = (sum_tiles([slices[ref, span] for ref in refs], *span) for span in scan.spans)
+        cells = concatenate(
+            [filtered(chunk, scan.filter) for chunk in chain(*sums)] or [Cells.allocate(section, 0)]
+        )
+        return rolled_up(cells, bits) if rolls else cells
+
+    layers = [total(refs) for refs in scan.layers]
+    head = tail = None
+    if rolls:
+        head, layers = _take_edge(layers, first=True)
+        tail, layers = _take_edge(layers, first=False)
+    if scan.min_packets > 1:
+        layers = [layer[layer.counts >= scan.min_packets] for layer in layers]
+    return Answer((), head, reduction.apply(layers) if any(layers) else None, tail)
+
+
+def section_end(section: Section) -> bytes:
+    return bytes([section + 1])
+
+
+def after(prefix: bytes) -> bytes:
+    """Return the least bound above every key that starts with `prefix`."""
+    kept = prefix.rstrip(b"\xff")
+    return kept[:-1] + bytes([kept[-1] + 1])
+
+
+def pack(message: object) -> bytes:
+    return msgspec.msgpack.encode(message, enc_hook=lambda words: (words.shape, words.tobytes()))
+
+
+def unpack(data: bytes, reduction: Reduction[R]) -> Answer[R]:
+    kind = Answer[reduction.result()]  # type: ignore[misc,valid-type]
+    found: Answer[R] = msgspec.msgpack.decode(
+        data, type=kind, dec_hook=lambda _, array: np.frombuffer(array[1], np.uint64).reshape(array[0])
+    )
+    return found
+
+
+def _cuts(blocks: list[Block], expected_cells: int) -> tuple[bytes, ...]:
+    """Cut as if the slices not yet read were like those that were. If not, a piece is cut again."""
+    keys = sorted(block.first for block in blocks)
+    pieces = 2 * expected_cells // SCAN_CELLS
+    return tuple(sorted({keys[len(keys) * n // pieces] for n in range(1, pieces)}))
+
+
+def _take_edge(layers: list[Cells], *, first: bool) -> tuple[Edge | None, list[Cells]]:
+    ends = [layer.key(0 if first else -1)[: 1 + layer.section.address_size] for layer in layers if layer]
+    if not ends:
+        return None, layers
+    row = min(ends) if first else max(ends)
+    edge = Edge(row, tuple(encode([layer.between(row, after(row))]) for layer in layers))
+    return edge, [layer.between(after(row), LAST) if first else layer.between(FIRST, row) for layer in layers]
+
+
+def _check(entry: TileEntry, slicer: Slicer) -> Summary:
+    name = f"{entry.ref.blob}: the tile at offset {entry.ref.offset}"
+    tile = slicer(entry.ref, FIRST, LAST)
+    blocks = block_index(tile)
+    if blocks and not entry.lo <= blocks[0].first <= blocks[-1].last < entry.hi:
+        raise Corrupt(f"{name} holds keys outside its range")
+    if (cell_count := sum(block.cells for block in blocks)) != entry.cells:
+        raise Corrupt(f"{name} holds {cell_count} cells, and its page says {entry.cells}")
+    return summarize(decode(tile))  # Decoding checks each block's keys against the index.
+
+
+_REQUESTS: msgspec.msgpack.Decoder[Scan | Check] = msgspec.msgpack.Decoder(Scan | Check)

@@ -1,0 +1,234 @@
+"""Turns a selection into scans, runs them in parallel, and hands their results on in key order.
+
+Memory is bounded by the scans under way, plus the compressed cells of one rolled-up row, plus at
+most GATHER_CELLS compressed cells that were read in the other orientation.
+"""
+
+import os
+from bisect import bisect_left, bisect_right
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from itertools import islice, pairwise
+from operator import attrgetter, itemgetter
+from typing import Any, TypeVar
+
+from msgspec.structs import replace
+
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.reductions import Reduction, Take
+from hypersum.analysis.scan import (
+    MAX_SLICES,
+    Answer,
+    Edge,
+    Scan,
+    Span,
+    after,
+    evaluate,
+    pack,
+    section_end,
+    unpack,
+)
+from hypersum.analysis.selection import Filter, Rollup, Selection
+from hypersum.errors import HypersumError
+from hypersum.matrix.cells import concatenate, transpose
+from hypersum.matrix.keys import Section
+from hypersum.matrix.tile import decode, encode, slice_tile
+from hypersum.plan.manifest import Page, TileEntry
+from hypersum.plan.receipt import Ref
+from hypersum.store.source import Source
+
+R = TypeVar("R")
+Layers = Sequence[Sequence[Page]]  # The periods of a layer are added.
+
+GATHER_CELLS = 16_000_000  # About 64 MB.
+MAX_SPANS = 32  # With more in one tile, it is cheaper to read through the gaps.
+_SLICE_CELLS = 10_000  # What a narrow slice costs, about a block.
+
+
+def sweep(
+    source: Source, layers: Layers, section: Section, selection: Selection, reduction: Reduction[R]
+) -> Iterator[R]:
+    """Reduce the selected cells of one section, range by range. Empty ranges yield nothing."""
+    if sum(map(len, layers)) > MAX_SLICES:
+        raise HypersumError(f"a selection may add {MAX_SLICES} periods at most: use whole days, or fewer")
+    model = Scan(section, (), (), reduction, selection.filter, selection.rollup, selection.min_packets)  # type: ignore[arg-type]
+    gathered = _gather(source, layers, section, selection.filter)
+    if gathered is None:
+        return _results(model, _ask(source, layers, model))
+    return _reduce_here(gathered, replace(model, filter=Filter()))
+
+
+def parallelism(tiles: Sequence[TileEntry]) -> int:
+    """A few requests for each core of a folder, and about one for each node of a cluster."""
+    nodes = len({node for tile in tiles[:256] for node in tile.ref.holders})
+    return min(max(nodes, min(len(os.sched_getaffinity(0)), 12), 2), 64)
+
+
+def _spans(section: Section, by: Filter) -> list[Span]:
+    """Return the key ranges outside which no cell passes the filter."""
+    whole = [(section.prefix, section_end(section))]
+    if section is Section.UNADDRESSED:
+        return whole if by.keeps_unaddressed else []
+    width = section.address_size
+    if any(each is not None and not any(each.ranges(width)) for each in (by.src, by.dst, by.either)):
+        return []
+    rows, columns = (by.dst, by.src) if section.by_destination else (by.src, by.dst)
+    if rows is None:
+        return whole
+    ranges = list(rows.ranges(width))
+    if columns is not None and len(ranges) == 1 and ranges[0][0] == ranges[0][1]:
+        ranges = [(ranges[0][0] + first, ranges[0][0] + last) for first, last in columns.ranges(width)]
+    return [(section.prefix + first, after(section.prefix + last)) for first, last in ranges]
+
+
+def _overlapping(page: Page, lo: bytes, hi: bytes) -> Sequence[TileEntry]:
+    key = attrgetter("lo")
+    return page.tiles[bisect_right(page.tiles, lo, key=key) - 1 : bisect_left(page.tiles, hi, key=key)]
+
+
+def _clip(spans: Sequence[Span], lo: bytes, hi: bytes) -> tuple[Span, ...]:
+    inside = spans[bisect_right(spans, lo, key=itemgetter(1)) : bisect_left(spans, hi, key=itemgetter(0))]
+    return tuple((max(start, lo), min(end, hi)) for start, end in inside)
+
+
+def _cost(layers: Layers, section: Section, by: Filter) -> int:
+    """Estimate the cells read. A tile that is read only in part counts as a narrow slice."""
+    spans, cost = _spans(section, by), 0
+    for page in (page for layer in layers for page in layer if section in page.summary.sections):
+        whole = page.summary.sections[section].cells
+        if spans == [(section.prefix, section_end(section))]:
+            cost += whole
+        else:
+            tiles = ((tile, lo, hi) for lo, hi in spans for tile in _overlapping(page, lo, hi))
+            read = (
+                t.cells if lo <= t.lo and t.hi <= hi else min(t.cells, _SLICE_CELLS) for t, lo, hi in tiles
+            )
+            cost += min(whole, sum(read))
+    return cost
+
+
+def _gather(source: Source, layers: Layers, section: Section, by: Filter) -> list[list[bytes]] | None:
+    """Read a few columns as the rows of the other orientation. None if that saves little."""
+    if section is Section.UNADDRESSED:
+        return None
+    end = "src" if section.by_destination else "dst"
+    columns: Addresses | None = getattr(by, end)
+    if columns is not None:
+        passes = [(section.transposed, by)]
+    elif by.either is not None:
+        own = "dst" if section.by_destination else "src"
+        passes = [
+            (section, by.within(**{own: by.either})),
+            (section.transposed, by.within(**{own: ~by.either, end: by.either})),
+        ]
+    else:
+        return None
+    cost = sum(_cost(layers, *each) for each in passes)
+    if cost > GATHER_CELLS or 2 * cost >= _cost(layers, section, by):
+        return None
+    tiles: list[list[bytes]] = [[] for _ in layers]
+    room = GATHER_CELLS
+    for kept, layer in zip(tiles, layers, strict=True):
+        for read, narrowed in passes:
+            model = Scan(read, (), (), Take(), narrowed)
+            for piece in _results(model, _ask(source, [layer], model)):
+                if chunks := list(decode(piece.tile, piece.lo, piece.hi)):
+                    cells = concatenate(chunks)
+                    if (room := room - len(cells)) < 0:
+                        return None
+                    kept.append(encode([cells if read is section else transpose(cells)]))
+    return tiles
+
+
+def _plan(layers: Layers, model: Scan) -> list[Scan]:
+    """Cut the spans wherever any period is cut, so that a scan reads one tile of each at most."""
+    section = model.section
+    layers = [[page for page in layer if section in page.summary.sections] for layer in layers]
+    pages = [page for layer in layers for page in layer]
+    spans = _spans(section, model.filter)
+    if not spans or not pages:
+        return []
+    lo, hi = spans[0][0], spans[-1][1]
+    cuts = sorted({lo, hi, *(tile.lo for page in pages for tile in _overlapping(page, lo, hi)[1:])})
+    # Spans that are exact select the rows already.
+    exact = replace(model.filter, **{"dst" if section.by_destination else "src": None})
+    scans = []
+    for start, end in pairwise(cuts):
+        if inside := _clip(spans, start, end):
+            refs = tuple(tuple(_overlapping(page, start, end)[0].ref for page in layer) for layer in layers)
+            if len(inside) <= min(MAX_SPANS, MAX_SLICES // len(pages)):
+                scans.append(replace(model, spans=inside, layers=refs, filter=exact))
+            else:
+                scans.append(replace(model, spans=((inside[0][0], inside[-1][1]),), layers=refs))
+    return scans
+
+
+def _ask(source: Source, layers: Layers, model: Scan) -> Iterator[Answer[Any]]:
+    def ask(scan: Scan) -> Answer[Any]:
+        near = max((ref for refs in scan.layers for ref in refs), key=attrgetter("size"))
+        return unpack(source.scan(near, pack(scan)), scan.reduction)
+
+    tiles = [tile for layer in layers for page in layer[:4] for tile in page.tiles[:64]]
+    workers = parallelism(tiles)
+    # Only cells are bulky: about 8 MB an answer.
+    return _in_order(ask, _plan(layers, model), min(workers, 16) if model.reduction == Take() else workers)
+
+
+def _reduce_here(tiles: list[list[bytes]], model: Scan) -> Iterator[Any]:
+    """Run a scan over tiles that this process holds, a list of them for each layer."""
+
+    def slicer(ref: Ref, lo: bytes, hi: bytes) -> bytes:
+        tile = tiles[int(ref.blob)][ref.offset]
+        return slice_tile(lambda at, size: tile[at : at + size], len(tile), lo, hi)
+
+    refs = tuple(tuple(Ref(str(n), (), i, 0) for i in range(len(layer))) for n, layer in enumerate(tiles))
+    scan = replace(model, spans=((model.section.prefix, section_end(model.section)),), layers=refs)
+    return _results(model, _in_order(lambda scan: evaluate(scan, slicer), [scan], workers=2))
+
+
+def _in_order(ask: Callable[[Scan], Answer[Any]], scans: list[Scan], workers: int) -> Iterator[Answer[Any]]:
+    """Yield the answers in order. A scan that was too large gives way to its pieces."""
+    queue: deque[Scan | Future[Answer[Any]]] = deque(scans)
+    asked: dict[Future[Answer[Any]], Scan] = {}
+    pool = ThreadPoolExecutor(workers)
+    try:
+        while queue:
+            # The first scan runs on this thread if it is alone, so a small query starts no thread.
+            for n, item in enumerate(list(islice(queue, 2 * workers if len(queue) > 1 else 0))):
+                if isinstance(item, Scan):
+                    queue[n] = future = pool.submit(ask, item)
+                    asked[future] = item
+            item = queue.popleft()
+            scan, answer = (item, ask(item)) if isinstance(item, Scan) else (asked.pop(item), item.result())
+            if answer.cuts:
+                bounds = pairwise([scan.spans[0][0], *answer.cuts, scan.spans[-1][1]])
+                pieces = [replace(scan, spans=_clip(scan.spans, lo, hi)) for lo, hi in bounds]
+                queue.extendleft(reversed(pieces))
+            else:
+                yield answer
+    finally:
+        pool.shutdown(cancel_futures=True)
+
+
+def _results(model: Scan, answers: Iterator[Answer[Any]]) -> Iterator[Any]:
+    """Finish here each rolled-up row that lies at the edge of a scan."""
+    edges: list[Edge] = []
+
+    def finish() -> Iterator[Any]:
+        if edges:
+            tiles = [list(layer) for layer in zip(*(edge.layers for edge in edges), strict=True)]
+            edges.clear()
+            yield from _reduce_here(tiles, replace(model, filter=Filter(), rollup=Rollup()))
+
+    for answer in answers:
+        if answer.head is not None:
+            if edges and edges[0].row != answer.head.row:
+                yield from finish()
+            edges.append(answer.head)
+        if answer.tail is not None:
+            yield from finish()
+            edges.append(answer.tail)
+        if answer.result is not None:  # It lies between the head, now finished, and the tail.
+            yield answer.result
+    yield from finish()

@@ -1,0 +1,88 @@
+"""What each tap contributed to a pinned snapshot, where it was silent, and whether its clock is off."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from statistics import median
+
+from msgspec import Struct
+
+from hypersum.analysis.view import View
+from hypersum.errors import Corrupt
+from hypersum.periods import HOURS, start_s
+from hypersum.plan.manifest import Manifest
+from hypersum.plan.receipt import Receipt
+from hypersum.store.source import Source
+
+MIN_GAP_S = 60
+GAP_PACKETS = 20  # A silence is a gap if this many packets would have come at the tap's own rate.
+
+
+class TapReport(Struct, frozen=True):
+    day: str
+    tap: str
+    files: int
+    packets: int
+    hours: tuple[int, ...]
+    # Half-open, in seconds from midnight. Receipts show only those that touch the end of a file or an hour.
+    gaps: list[tuple[int, int]]
+    # How much sooner after their last packet its files arrive than the median tap's: + is a fast clock.
+    # None for files that were read from a folder, since they have no time of arrival.
+    skew_s: int | None
+    unsigned: bool  # It is listed, and had not signed the day off.
+
+
+def included(source: Source, manifest: Manifest) -> list[Receipt]:
+    """Return the receipts that a snapshot covers, checked against its own list of them."""
+    receipts = source.receipts(manifest.day)[: manifest.cutoff]
+    if b"".join(receipt.census.digest for receipt in receipts) != source.part(manifest.coverage):
+        raise Corrupt(f"{manifest.day}: its first {manifest.cutoff} receipts are not those of its manifest")
+    return receipts
+
+
+def taps(view: View) -> list[TapReport]:
+    return [report for manifest in view.manifests.values() for report in _reports(view, manifest)]
+
+
+def _reports(view: View, manifest: Manifest) -> list[TapReport]:
+    midnight = start_s(manifest.day)
+    heard: dict[str, list[tuple[int, int]]] = defaultdict(list)
+    delays: dict[str, float] = {}
+    for receipt in included(view.source, manifest):
+        counts = receipt.census.hours
+        today = (count for count in counts if count.epoch_hour // 24 == midnight // 86400)
+        heard[receipt.tap] += ((count.first_s - midnight, count.last_s + 1 - midnight) for count in today)
+        if counts and receipt.path is None:
+            # The promptest file bounds the clock best: the others may have waited in a queue.
+            delay = receipt.received_s - max(count.last_s for count in counts)
+            delays[receipt.tap] = min(delay, delays.get(receipt.tap, delay))
+    end = 86400
+    if view.selection.so_far:
+        end = max((last for stretches in heard.values() for _, last in stretches), default=0)
+    reports = []
+    for tap in sorted({*manifest.taps, *manifest.unsigned_taps}):
+        seen = manifest.taps.get(tap)
+        hours = seen.packets if seen else (0,) * len(HOURS)
+        reports.append(
+            TapReport(
+                day=manifest.day,
+                tap=tap,
+                files=seen.files if seen else 0,
+                packets=sum(hours),
+                hours=hours,
+                gaps=_gaps(heard[tap], end, hours),
+                skew_s=round(median(delays.values()) - delays[tap]) if tap in delays else None,
+                unsigned=tap in manifest.unsigned_taps,
+            )
+        )
+    return reports
+
+
+def _gaps(heard: list[tuple[int, int]], end: int, hours: Sequence[int]) -> list[tuple[int, int]]:
+    spacing_s = 3600 * sum(map(bool, hours)) / max(sum(hours), 1)
+    least_s = min(max(MIN_GAP_S, GAP_PACKETS * spacing_s), 3600)
+    gaps, reached = [], 0
+    for first, last in [*sorted(heard), (end, end)]:
+        if first - reached >= least_s:
+            gaps.append((reached, first))
+        reached = max(reached, last)
+    return gaps

@@ -1,0 +1,85 @@
+"""Exact top lists. The largest value comes first; a tie goes to IPv4, then to the lower address."""
+
+from collections.abc import Iterable
+from operator import itemgetter
+from typing import Literal, TypeVar, get_args
+
+from msgspec import Struct
+
+from hypersum.analysis.addresses import Words, packed
+from hypersum.analysis.reductions import MAX_TOP, Take, Tally
+from hypersum.analysis.rows import joined, largest
+from hypersum.analysis.view import View
+from hypersum.errors import HypersumError
+from hypersum.matrix.keys import addressed_sections
+from hypersum.matrix.summary import TOP
+from hypersum.matrix.tile import decode
+
+T = TypeVar("T")
+Measure = Literal["fan-out", "fan-in", "src-packets", "dst-packets", "links"]
+
+
+class Ranked(Struct, frozen=True):
+    address: str
+    value: int
+
+
+class Link(Struct, frozen=True):
+    src: str
+    dst: str
+    value: int
+
+
+def top(view: View, by: str, n: int = 20) -> list[Ranked] | list[Link]:
+    if by not in get_args(Measure):
+        raise HypersumError(f"can't rank by {by!r}: use one of {', '.join(get_args(Measure))}")
+    check_length(n)
+    if by == "links":
+        return top_links(view, n)
+    by_destination = by in ("fan-in", "dst-packets")
+    measure: Literal["packets", "degree"] = "degree" if by.startswith("fan") else "packets"
+    sections = addressed_sections(by_destination)
+    ranking: list[tuple[bytes, int]] = []
+    if n <= TOP:
+        ranking += getattr(view.summary(sections).rows(by_destination), f"by_{measure}")[:n]
+    else:
+        for section in sections:
+            for rows in joined(view.reduce(section, Tally(n, measure))):
+                values = getattr(rows, measure)
+                found = ((packed(rows.addresses[i]), int(values[i])) for i in contenders(values, ranking, n))
+                ranking = best(ranking, found, n)
+    return [Ranked(view.selection.rollup.text(address), value) for address, value in ranking]
+
+
+def top_links(view: View, n: int, *, by_destination: bool = False) -> list[Link]:
+    """`by_destination` reads columns, and breaks ties by destination first."""
+    ranking: list[tuple[bytes, int]] = []
+    sections = addressed_sections(by_destination)
+    if n <= TOP and view.is_stored and not by_destination:
+        ranking += ((src + dst, value) for src, dst, value in view.summary(sections).top_cells()[:n])
+    else:
+        for section in sections:
+            for piece in view.reduce(section, Take(n)):
+                for cells in decode(piece.tile):
+                    found = (
+                        (cells.key(i)[1:], int(cells.counts[i])) for i in contenders(cells.counts, ranking, n)
+                    )
+                    ranking = best(ranking, found, n)
+    named = ((*view.selection.rollup.ends(key), value) for key, value in ranking)
+    return [Link(b, a, value) if by_destination else Link(a, b, value) for a, b, value in named]
+
+
+def contenders(values: Words, ranking: list[tuple[T, int]], n: int) -> list[int]:
+    """Return the positions of the values that may enter the ranking."""
+    kept = largest(values, n)
+    return list(kept[values[kept] > (ranking[-1][1] if len(ranking) == n else 0)])
+
+
+def best(ranking: list[tuple[T, int]], later: Iterable[tuple[T, int]], n: int) -> list[tuple[T, int]]:
+    """Take in entries whose keys follow the ranking's. The sort is stable, so they lose ties."""
+    return sorted([*ranking, *later], key=itemgetter(1), reverse=True)[:n]
+
+
+def check_length(n: int) -> None:
+    if not 1 <= n <= MAX_TOP:
+        raise HypersumError(f"-n {n}: a top list has 1 to {MAX_TOP:,} entries: export for more")

@@ -1,0 +1,145 @@
+"""A selection of cells, pinned to one version of each of its days.
+
+A view and everything derived from it read the manifests that were current when it was opened, so
+a later publication never shows through. Views are immutable and thread-safe.
+"""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from datetime import UTC, datetime
+from typing import Any, TypeVar
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from hypersum.analysis.reductions import Reduction, Summarize, Take, Tally
+from hypersum.analysis.rows import Rows, joined
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.sweep import sweep
+from hypersum.matrix.cells import Cells
+from hypersum.matrix.keys import Section, addressed_sections
+from hypersum.matrix.summary import Summary, merge
+from hypersum.matrix.tile import decode
+from hypersum.plan import records
+from hypersum.plan.manifest import Manifest, Page, Part
+from hypersum.store.source import Source
+
+T = TypeVar("T")
+R = TypeVar("R")
+
+_READERS = 8
+
+
+class Totals(Struct, frozen=True):
+    packets: int  # With the unaddressed.
+    cells: int  # Addressed cells.
+    unaddressed: int  # Packets.
+
+
+@dataclass(frozen=True)
+class View:
+    source: Source
+    selection: Selection
+    manifests: dict[str, Manifest]
+    _pages: dict[Part, Page] = field(default_factory=dict, repr=False, compare=False)
+
+    @classmethod
+    def open(cls, source: Source, selection: Selection) -> "View":
+        """Raises NotFound if any day is missing, since a sum without it would pass for the whole."""
+        manifests = each(
+            lambda day: source.manifest(day, version=selection.version, so_far=selection.so_far),
+            selection.days,
+        )
+        return cls(source, selection, dict(zip(selection.days, manifests, strict=True)))
+
+    def where(self, **changes: Any) -> "View":
+        """Replace fields of the selection. `days` may only be narrowed."""
+        selection = replace(self.selection, **changes)
+        return View(self.source, selection, {day: self.manifests[day] for day in selection.days}, self._pages)
+
+    def caveats(self) -> list[str]:
+        """Say why the matrices may hold less than the whole of their days."""
+        notes = []
+        for day, manifest in self.manifests.items():
+            if self.selection.so_far:
+                taken = datetime.fromtimestamp(manifest.created_s, UTC)
+                notes.append(
+                    f"{day} so far: a snapshot of {manifest.cutoff:,} files, taken {taken:%F %T} UTC"
+                )
+            if manifest.unsigned_taps:
+                notes.append(f"{day} may be incomplete: no sign-off from {', '.join(manifest.unsigned_taps)}")
+        return notes
+
+    def pages(self) -> list[Page]:
+        """Return the pages of the selected periods that have packets."""
+        return pages_of([self])[0]
+
+    def cells(self, by_destination: bool = False) -> Iterator[Cells]:
+        """Stream the cells in key order, the unaddressed first. No chunk is empty."""
+        for section in (Section.UNADDRESSED, *addressed_sections(by_destination)):
+            for piece in self.reduce(section, Take()):
+                yield from filter(len, decode(piece.tile, piece.lo, piece.hi))
+
+    def rows(self, by_destination: bool = False) -> Iterator[Rows]:
+        """Stream the packets and degree of each source, or of each destination, in order."""
+        for section in addressed_sections(by_destination):
+            yield from joined(self.reduce(section, Tally()))
+
+    def totals(self) -> Totals:
+        if self.is_stored:
+            (manifest,), (period,) = self.manifests.values(), self.selection.periods
+            held = manifest.periods.get(period)
+            return Totals(held.packets, held.cells, held.unaddressed) if held else Totals(0, 0, 0)
+        # Either orientation has the same totals, so read the one whose rows are selected.
+        by_destination = self.selection.filter.src is None and self.selection.filter.dst is not None
+        summary = self.summary([Section.UNADDRESSED, *addressed_sections(by_destination)])
+        cells = sum(part.cells for at, part in summary.sections.items() if at is not Section.UNADDRESSED)
+        return Totals(summary.total(by_destination)[0], cells, summary.unaddressed)
+
+    @property
+    def is_stored(self) -> bool:
+        """Whether this is one period as it was published, which its page already summarizes."""
+        chosen = self.selection
+        return len(chosen.days) == len(chosen.periods) == 1 and all(map(chosen.keeps_all, Section))
+
+    def summary(self, sections: Iterable[Section] = Section) -> Summary:
+        """Summarize these sections, given in order. It reads no tile where a page has the answer."""
+        self.pages()  # Fetched once, before the threads start.
+        return merge(each(self._summary, list(sections), workers=1 if self.is_stored else _READERS))
+
+    def _summary(self, section: Section) -> Summary:
+        pages = self.pages()
+        if len(pages) == 1 and self.selection.keeps_all(section):
+            stored = pages[0].summary.sections
+            return Summary({section: stored[section]} if section in stored else {})
+        return merge(self.reduce(section, Summarize()))
+
+    def reduce(self, section: Section, reduction: Reduction[R], layers: Sequence["View"] = ()) -> Iterator[R]:
+        """Run a reduction beside the tiles. With `layers`, their periods replace this view's."""
+        return sweep(self.source, pages_of(layers or [self]), section, self.selection, reduction)
+
+    def _parts(self) -> list[Part]:
+        periods = (m.periods.get(n) for m in self.manifests.values() for n in self.selection.periods)
+        return [period.page for period in periods if period is not None]
+
+
+def pages_of(views: Sequence[View]) -> list[list[Page]]:
+    """Return each view's pages. Those not yet held are fetched together."""
+
+    def fetch(wanted: tuple[Part, View]) -> None:
+        part, view = wanted
+        view._pages[part] = records.decode(view.source.part(part), Page)
+
+    parts = [view._parts() for view in views]
+    pairs = [(part, view) for view, own in zip(views, parts, strict=True) for part in own]
+    each(fetch, [(part, view) for part, view in pairs if part not in view._pages])
+    return [[view._pages[part] for part in own] for view, own in zip(views, parts, strict=True)]
+
+
+def each(function: Callable[[T], R], items: Sequence[T], workers: int = _READERS) -> list[R]:
+    """Map over items that wait on the store, several at a time."""
+    if min(len(items), workers) <= 1:
+        return [function(item) for item in items]
+    with ThreadPoolExecutor(workers) as pool:
+        return list(pool.map(function, items))
