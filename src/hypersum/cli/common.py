@@ -1,12 +1,16 @@
 """Options and output that commands share. Users' text is printed as text: it can't drive a terminal."""
 
+import math
 import sys
 from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
+
+if TYPE_CHECKING:
+    from hypersum.client.cluster import Cluster
 
 STORE_VARIABLE = "HYPERSUM_STORE"
 
@@ -15,6 +19,13 @@ Store = Annotated[
 ]
 Json = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 Day = Annotated[str, typer.Argument(metavar="DAY", help="YYYY-MM-DD in UTC, today or yesterday.")]
+
+
+def connect(store: Path, patience_s: float = math.inf) -> "Cluster":
+    """Return the cluster that a client file names. `patience_s` can only shorten the usual wait."""
+    from hypersum.client.cluster import PATIENCE_S, Cluster
+
+    return Cluster(store, patience_s=min(patience_s, PATIENCE_S))
 
 
 def printable(text: str) -> str:

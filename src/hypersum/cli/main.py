@@ -19,7 +19,8 @@ COMMANDS = {
     "reading": "days manifest verify query top stats host diff hunt taps packets",
     "export": "export",
     "console": "console",
-    "operating": "status health usage delete tap token",
+    "status": "status health usage",
+    "operating": "delete tap token",
     "cluster": "cluster",
     "node": "node",
 }

@@ -45,11 +45,16 @@ NODE_FAULTS = 3  # Nodes that may fail one upload for reasons of their own, such
 
 
 class Cluster:
-    def __init__(self, client_file: Path | str, *, patience_s: float = PATIENCE_S) -> None:
+    def __init__(
+        self, client_file: Path | str, *, token: str | None = None, patience_s: float = PATIENCE_S
+    ) -> None:
+        """Read a client file, without connecting yet. A `token` replaces the file's."""
         path = Path(client_file)
         if path.is_dir():
             raise HypersumError(f"{path} is a folder: this needs a cluster's client file, client.toml")
         self.config = load(path, ClientConfig)
+        if token is not None:
+            self.config = msgspec.structs.replace(self.config, token=token)
         try:
             self._transport = Transport(self.config)
         except ValueError as error:

@@ -1,7 +1,7 @@
 """Judges a cluster from its status, with the exit codes that monitoring systems expect."""
 
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from enum import IntEnum
 
 from msgspec import Struct
@@ -29,9 +29,10 @@ class Reason(Struct, frozen=True):
     message: str
 
 
-def check(cluster: Cluster) -> list[Reason]:
+def check(connect: Callable[[], Cluster]) -> list[Reason]:
     """Return what is wrong, worst first. A cluster that can't be asked is critical."""
     try:
+        cluster = connect()
         return judge(cluster.call(api.GetStatus()), cluster.call(api.ListTaps()), time.time())
     except HypersumError as error:
         return [Reason(Level.CRITICAL, "unreachable", str(error))]

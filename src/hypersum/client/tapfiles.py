@@ -9,10 +9,13 @@ import fcntl
 import os
 import signal
 import time
+from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
 
 from hypersum.errors import HypersumError
+from hypersum.periods import day_of
 
 
 class Stamp(NamedTuple):
@@ -40,6 +43,26 @@ def is_being_written(path: Path) -> bool | None:
         except OSError as error:
             return True if error.errno == errno.EAGAIN else None
     return False
+
+
+class _Started(Exception):
+    pass
+
+
+@lru_cache(maxsize=1024)
+def first_day(path: Path, stamp: Stamp) -> str | None:
+    """Return the day of a file's first packet, or None if none can be read. `stamp` keys the cache."""
+    from hypersum.capture.count import count_capture
+
+    def stop(epoch_hour: int) -> None:
+        raise _Started(epoch_hour)
+
+    try:
+        with suppress(HypersumError, OSError), path.open("rb") as file:
+            count_capture(file, on_leaf=lambda _: None, on_start=stop, sample_stride=1)
+    except _Started as started:
+        return day_of(started.args[0])
+    return None
 
 
 def remove_sent(path: Path, sent: Stamp) -> bool:

@@ -9,7 +9,7 @@ from http.client import HTTPException, HTTPResponse, HTTPSConnection, Incomplete
 
 import msgspec
 
-from hypersum.cluster.config import ClientConfig
+from hypersum.cluster.config import ClientConfig, host_of
 from hypersum.errors import Denied, HypersumError, Unavailable, from_status
 
 READ_BYTES = 1 << 20
@@ -64,10 +64,10 @@ class Transport:
     """Thread-safe: a connection belongs to one thread from `take` until `give_back`."""
 
     def __init__(self, config: ClientConfig) -> None:
-        if not config.addresses or not all(re.fullmatch(r"[!-~]+:[0-9]{1,5}", a) for a in config.addresses):
-            raise ValueError("`addresses` must list at least one node, each as host:port")
+        if not [host_of(address) for address in config.addresses]:
+            raise ValueError("`addresses` must list at least one node")
         if not re.fullmatch(r"[!-~]+", config.token):
-            raise ValueError("`token` must be as `hypersum token create` printed it")
+            raise Denied("the token is malformed: give it as `hypersum token create` printed it")
         self.headers = {"Authorization": f"Bearer {config.token}"}
         self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         try:

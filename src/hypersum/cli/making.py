@@ -1,0 +1,172 @@
+"""`build`, `send`, `publish` and `rebuild`."""
+
+import sys
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from hypersum.cli.common import Day, Json, Store, connect, note, print_json, print_table, printable
+from hypersum.errors import HypersumError
+from hypersum.periods import parse_day
+
+if TYPE_CHECKING:
+    from hypersum.cluster.api import DayStatus
+    from hypersum.plan.receipt import Ack
+
+LARGE_UNADDRESSED_SHARE = 0.05  # ARP, STP and the like are well under 1% of a busy link.
+REASONS_SHOWN = 4
+
+Tap = Annotated[str | None, typer.Option(metavar="NAME", help="The tap. The default is each file's folder.")]
+Timeout = Annotated[float, typer.Option("--timeout", metavar="S", min=0.001, help="Seconds to wait.")]
+
+
+def build(
+    paths: Annotated[
+        list[Path], typer.Argument(metavar="PATH...", help="Captures, folders, or - for stdin.")
+    ],
+    out: Annotated[Path, typer.Option(metavar="FOLDER", help="Where the matrices go.")],
+    jobs: Annotated[int | None, typer.Option(min=1, help="Cores to use. The default is all.")] = None,
+    tap: Tap = None,
+    skip_refused: Annotated[
+        bool, typer.Option("--skip-refused", help="Publish without the files that can't be read.")
+    ] = False,
+    as_json: Json = False,
+) -> None:
+    """Publish every day found in some captures, with no cluster. Run it again to add files."""
+    from hypersum.build import build
+
+    result = build(paths, out, jobs=jobs, tap=tap, skip_refused=skip_refused, on_file=_warn)
+    for path, reason in result.skipped:
+        note(f"{path}: skipped: {reason}")
+    if result.refused and not skip_refused:
+        raise HypersumError(
+            f"{out}: nothing published, since {_files(len(result.refused))} could not be read: "
+            "repair or remove them, or pass --skip-refused"
+        )
+    if as_json:
+        print_json(result.days)
+    else:
+        print_table(["day", "version", "packets"], [(d.day, d.version, d.packets) for d in result.days])
+    if result.refused:
+        raise HypersumError(f"{out}: published without {_files(len(result.refused))} that could not be read")
+
+
+def send(
+    store: Store,
+    paths: Annotated[
+        list[Path] | None, typer.Argument(metavar="PATH...", help="Captures, folders, or - for stdin.")
+    ] = None,
+    tap: Tap = None,
+    done: Annotated[
+        str | None, typer.Option(metavar="DAY", help="Sign this day off once every file is acknowledged.")
+    ] = None,
+    watch: Annotated[
+        bool, typer.Option("--watch", help="Follow folders that tcpdump rotates into, and sign days off.")
+    ] = False,
+    remove_sent: Annotated[
+        bool, typer.Option("--remove-sent", help="Remove each file once it is acknowledged.")
+    ] = False,
+    jobs: Annotated[int, typer.Option(min=1, max=256, help="Files to send at once.")] = 8,
+    timeout_s: Timeout = 600,
+    as_json: Json = False,
+) -> None:
+    """Send captures to a cluster. Sending one again never counts it twice."""
+    from hypersum.client import sending
+
+    def report(result: "Ack | HypersumError") -> None:
+        _warn(result)
+        if not isinstance(result, HypersumError):
+            print_json(result) if as_json else print(_describe(result), flush=True)
+
+    day = parse_day(done) if done is not None else None
+    if watch and (day or not paths):
+        raise HypersumError("--watch takes folders, and no --done: it signs each day off by itself")
+    sender = sending.Sender(connect(store, timeout_s), tap, jobs, timeout_s, on_file=report, on_note=note)
+    if watch and paths:
+        from hypersum.client.watch import Watcher
+
+        return Watcher(sender, paths, remove_sent=remove_sent).run()
+    with _progress_bar() as (start, sender.on_bytes):
+        result = sending.send(sender, paths or [], done=day, remove_sent=remove_sent, on_start=start)
+    if len(result.acks) > 1:
+        new_packets = sum(ack.new_packets for ack in result.acks)
+        note(f"{_files(len(result.acks))} acknowledged, {new_packets:,} new packets")
+    if result.failures:
+        raise typer.Exit(1)
+
+
+def publish(day: Day, store: Store, timeout_s: Timeout = 600, as_json: Json = False) -> None:
+    """Publish a day with every capture acknowledged so far. Returns once it is readable."""
+    _print_publication(connect(store).publish(parse_day(day), timeout_s), as_json)
+
+
+def rebuild(day: Day, store: Store, timeout_s: Timeout = 3600, as_json: Json = False) -> None:
+    """Count a day's stored captures again, and publish the result as a new version."""
+    _print_publication(connect(store).rebuild(parse_day(day), timeout_s), as_json)
+
+
+def _print_publication(status: "DayStatus", as_json: bool) -> None:
+    if status.unsigned_taps:
+        note(f"{status.day} is not signed off by {', '.join(status.unsigned_taps)}")
+    if as_json:
+        print_json(status)
+    else:
+        print(f"{status.day} is published as version {status.version}, from {_files(status.published)}")
+
+
+def _describe(ack: "Ack") -> str:
+    text = f"{printable(ack.file)}: {ack.packets:,} packets"
+    if ack.duplicate:
+        return f"{text}, already counted"
+    return text if ack.new_packets == ack.packets else f"{text}, {ack.new_packets:,} of them new"
+
+
+def _warn(result: "Ack | HypersumError") -> None:
+    if isinstance(result, HypersumError):
+        return note(f"hypersum: {result}")
+    if result.cut_short:
+        note(f"{result.file}: cut short: its {result.packets:,} whole packets are counted")
+    unaddressed = sum(result.unaddressed.values())
+    if result.new_packets and unaddressed >= LARGE_UNADDRESSED_SHARE * result.new_packets:
+        largest = sorted(result.unaddressed.items(), key=lambda item: -item[1])[:REASONS_SHOWN]
+        reasons = ", ".join(f"{packets:,} {reason}" for reason, packets in largest)
+        note(f"{result.file}: {unaddressed / result.new_packets:.0%} of packets are unaddressed: {reasons}")
+
+
+def _files(count: int) -> str:
+    return f"{count:,} file{'s' * (count != 1)}"
+
+
+@contextmanager
+def _progress_bar() -> Iterator[tuple[Callable[[Sequence[Path]], None], Callable[[int], None]]]:
+    """Yield what to call with the files to send, and with each number of bytes sent."""
+    if not sys.stderr.isatty():
+        yield lambda _: None, lambda _: None
+        return
+    from rich import progress
+    from rich.console import Console
+
+    with progress.Progress(
+        progress.BarColumn(),
+        progress.DownloadColumn(),
+        progress.TransferSpeedColumn(),
+        progress.TimeRemainingColumn(),
+        console=Console(stderr=True, soft_wrap=True),
+        transient=True,
+        redirect_stdout=sys.stdout.isatty(),
+    ) as bar:
+        task = bar.add_task("", total=None)
+
+        def start(paths: Sequence[Path]) -> None:
+            with suppress(OSError):  # Standard input has no size.
+                bar.update(task, total=sum(path.stat().st_size for path in paths))
+
+        yield start, lambda size: bar.advance(task, size)
+
+
+def register(app: typer.Typer) -> None:
+    for command in (build, send, publish, rebuild):
+        app.command()(command)

@@ -1,0 +1,142 @@
+"""`tap`, `token` and `delete`."""
+
+from datetime import UTC, datetime
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from hypersum.cli.common import Day, Json, Store, connect, note, print_json, print_table, size_text
+from hypersum.errors import HypersumError, NotFound
+from hypersum.periods import parse_day
+
+Taps = Annotated[list[str], typer.Argument(metavar="NAME...")]
+Name = Annotated[str, typer.Argument(metavar="NAME")]
+
+
+class Role(StrEnum):
+    tap = "tap"
+    read = "read"
+    admin = "admin"
+
+
+def add_taps(names: Taps, store: Store) -> None:
+    """List taps. A day is published as soon as every listed tap has signed it off."""
+    from hypersum.cluster import api
+
+    cluster = connect(store)
+    for name in names:
+        cluster.call(api.SetTap(name, listed=True))
+
+
+def retire_taps(names: Taps, store: Store) -> None:
+    """Stop waiting for taps. What they have sent stays, and they can still send."""
+    from hypersum.cluster import api
+
+    cluster = connect(store)
+    if unknown := set(names) - {tap.name for tap in cluster.call(api.ListTaps())}:
+        raise NotFound(f"no tap is named {', '.join(sorted(unknown))}: see `hypersum tap list`")
+    for name in names:
+        cluster.call(api.SetTap(name, listed=False))
+
+
+def list_taps(store: Store, as_json: Json = False) -> None:
+    """Show the taps, and when each was last heard."""
+    from hypersum.cluster import api
+
+    taps = connect(store).call(api.ListTaps())
+    if as_json:
+        return print_json(taps)
+    print_table(
+        ["tap", "listed", "last heard"], [(t.name, t.listed, _time_text(t.last_heard_s)) for t in taps]
+    )
+
+
+def create_token(
+    name: Name,
+    role: Annotated[Role, typer.Option(help="What it allows: sending, reading, or everything.")],
+    store: Store,
+    tap: Annotated[str | None, typer.Option(metavar="NAME", help="Let it send as this tap only.")] = None,
+    out: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Write a client file instead of printing it.")
+    ] = None,
+    as_json: Json = False,
+) -> None:
+    """Create a token. The cluster can't show it again."""
+    from hypersum.client.tokens import create
+
+    if tap is not None and role != Role.tap:
+        raise HypersumError("--tap binds only a token of --role tap")
+    secret = create(connect(store), name, role.value, tap, out)
+    if as_json:
+        print_json(
+            {"name": name, "role": role, "tap": tap} | ({"file": str(out)} if out else {"token": secret})
+        )
+    elif out:
+        note(f"{out}: written; use it with --store")
+    else:
+        print(secret)
+
+
+def list_tokens(store: Store, as_json: Json = False) -> None:
+    """Show the tokens, without their secrets."""
+    from hypersum.cluster import api
+
+    tokens = connect(store).call(api.ListTokens())
+    if as_json:
+        return print_json(tokens)
+    print_table(
+        ["token", "role", "tap", "created"],
+        [(t.name, t.role, t.tap, _time_text(t.created_s)) for t in tokens],
+    )
+
+
+def revoke_token(name: Name, store: Store) -> None:
+    """Revoke a token on every node."""
+    from hypersum.cluster import api
+
+    cluster = connect(store)
+    # The call succeeds when repeated, so it can't tell a typing error from a revocation.
+    if name not in {token.name for token in cluster.call(api.ListTokens())}:
+        raise NotFound(f"no token is named {name}: see `hypersum token list`")
+    cluster.call(api.RevokeToken(name))
+
+
+def delete(
+    day: Day,
+    store: Store,
+    captures: Annotated[bool, typer.Option("--captures", help="Delete only the stored captures.")] = False,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only say what would go.")] = False,
+    as_json: Json = False,
+) -> None:
+    """Delete a published day from a cluster. Refuses while any of it is unpublished."""
+    from hypersum.cluster import api
+
+    day = parse_day(day)
+    gone = connect(store).call(api.Delete(day, captures_only=captures, dry_run=dry_run))
+    if as_json:
+        return print_json(gone)
+    print(
+        f"{day}: {'would delete' if dry_run else 'deleted'} {gone.captures:,} captures "
+        f"({size_text(gone.capture_bytes)})"
+        + ("" if captures else f" and the matrices ({size_text(gone.matrix_bytes)})")
+    )
+
+
+def _time_text(time_s: float) -> str | None:
+    return f"{datetime.fromtimestamp(time_s, UTC):%Y-%m-%d %H:%M:%SZ}" if time_s else None
+
+
+def register(app: typer.Typer) -> None:
+    app.command()(delete)
+    tap = typer.Typer(help="Say who must sign a day off.", no_args_is_help=True)
+    tap.command("add")(add_taps)
+    tap.command("list")(list_taps)
+    tap.command("retire")(retire_taps)
+    app.add_typer(tap, name="tap")
+    token = typer.Typer(help="Say who may send, read and administer.", no_args_is_help=True)
+    token.command("create")(create_token)
+    token.command("list")(list_tokens)
+    token.command("revoke")(revoke_token)
+    app.add_typer(token, name="token")

@@ -1,0 +1,172 @@
+"""`status`, `health` and `usage`."""
+
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+import typer
+
+from hypersum.cli.common import Json, Store, connect, print_json, print_table, printable, size_text
+from hypersum.errors import HypersumError
+from hypersum.periods import parse_day
+
+if TYPE_CHECKING:
+    from hypersum.client.windows import Progress
+    from hypersum.cluster.api import ClusterStatus, DayStatus
+
+NODES_SHOWN = 40  # Of a larger cluster, only those that need attention are listed.
+HEALTH_PATIENCE_S = 8.0  # Monitoring systems commonly give a check ten seconds.
+
+
+def status(
+    store: Store,
+    day: Annotated[str | None, typer.Argument(metavar="[DAY]", help="The default is every day.")] = None,
+    windows: Annotated[
+        bool, typer.Option("--windows", help="List each receipt's windows, and whether they are included.")
+    ] = False,
+    as_json: Json = False,
+) -> None:
+    """Show the nodes, and exactly what each day does and does not include so far."""
+    from hypersum.analysis.store import open_source
+    from hypersum.client.cluster import Cluster
+    from hypersum.client.windows import progress
+    from hypersum.cluster import api
+
+    day = parse_day(day) if day is not None else None
+    source = open_source(store)
+    cluster = source.call(api.GetStatus()) if isinstance(source, Cluster) else None
+    if day is None:
+        if windows:
+            raise HypersumError("--windows needs a day: `hypersum status DAY --windows`")
+        if as_json:
+            print_json(cluster or {"days": source.days()})
+        elif cluster:
+            _print_nodes(cluster)
+            _print_days(cluster.days)
+        else:
+            print_table(["day", "version", "packets"], map(msgspec.structs.astuple, source.days()))
+        return
+    report = progress(source, day)
+    state = next((known for known in cluster.days if known.day == day), None) if cluster else None
+    if as_json:
+        fields = msgspec.structs.asdict(report)
+        if not windows:
+            del fields["receipts"]
+        return print_json(fields | {"status": state, "roster": cluster.roster if cluster else None})
+    if cluster:
+        _print_nodes(cluster)
+    _print_progress(report, windows)
+    if state:
+        _print_waits(state)
+
+
+def _print_nodes(cluster: "ClusterStatus") -> None:
+    members, down = cluster.roster.members, cluster.roster.down
+    print(
+        f"{sum(member.id not in down for member in members)} of {len(members)} nodes up; "
+        f"coordinator {printable(cluster.coordinator)}, term {cluster.term}; "
+        f"data survives the loss of {cluster.copies - 1} of them"
+    )
+    if cluster.halted:
+        print(f"HALTED: {printable(cluster.halted)}")
+    rows = []
+    for member in members:
+        report = cluster.reports.get(member.id)
+        state: str = "down" if member.id in down and member.state == "in" else member.state
+        state = "full" if state == "in" and report and report.full else state
+        if len(members) <= NODES_SHOWN or state != "in":
+            load = (size_text(report.used_bytes), size_text(report.free_bytes)) if report else (None, None)
+            rows.append((member.id, member.address, member.zone, state, *load))
+    if rows:
+        print_table(["node", "address", "zone", "state", "used", "free"], rows)
+    print()
+
+
+def _print_days(days: "tuple[DayStatus, ...]") -> None:
+    print_table(
+        ["day", "files", "included", "published", "version", "packets", "included packets"],
+        [
+            (d.day, d.receipts, d.included, d.published, d.version, d.packets, d.included_packets)
+            for d in days
+        ],
+    )
+    for day in days:
+        _print_waits(day)
+
+
+def _print_waits(day: "DayStatus") -> None:
+    if day.waiting_for:
+        print(printable(f"{day.day} is waiting: {day.waiting_for}"))
+    if day.unsigned_taps and day.published < day.receipts:
+        print(printable(f"{day.day} is not signed off by {', '.join(day.unsigned_taps)}"))
+
+
+def _print_progress(report: "Progress", windows: bool) -> None:
+    from hypersum.client.windows import runs_text
+
+    print(
+        f"{report.day}: " + (f"published as version {report.version}" if report.version else "not published")
+    )
+    included = sum(receipt.included for receipt in report.receipts)
+    print_table(
+        ["", "files", "windows", "packets"],
+        [
+            ("included", included, report.included_windows, report.included_packets),
+            ("not yet", len(report.receipts) - included, report.pending_windows, report.pending_packets),
+        ],
+    )
+    if not windows:
+        return
+    print()
+    print_table(
+        ["number", "receipt", "tap", "file", "state", "packets", "windows", "by hour", "counted elsewhere"],
+        [
+            (
+                *(r.number, r.receipt, r.tap, r.file),
+                "published" if r.published else "included" if r.included else "not yet",
+                r.packets,
+                runs_text(r.windows),
+                " ".join(f"{hour:02}h:{runs_text(runs)}" for hour, runs in r.hours.items()),
+                ", ".join(
+                    [f"first {r.skipped_packets:,} packets"] * bool(r.skipped_packets) + [*r.other_days]
+                ),
+            )
+            for r in report.receipts
+        ],
+    )
+
+
+def health(store: Store, as_json: Json = False) -> None:
+    """Check a cluster. Exits 0 if all is well, 1 on a warning, and 2 if anything is critical."""
+    from hypersum.client.health import Level, check
+
+    reasons = check(lambda: connect(store, HEALTH_PATIENCE_S))
+    level = max((reason.level for reason in reasons), default=Level.OK)
+    if as_json:
+        print_json({"status": level.name.lower(), "code": level, "reasons": reasons})
+    else:
+        print("\n".join(printable(f"{r.level.name.lower()}: {r.message}") for r in reasons) or "ok")
+    raise typer.Exit(level.value)
+
+
+def usage(store: Store, as_json: Json = False) -> None:
+    """Show the space that each day takes in a cluster, with all its copies, and the space left."""
+    from hypersum.cluster import api
+
+    cluster = connect(store).call(api.GetStatus())
+    live = [report for node, report in cluster.reports.items() if node not in cluster.roster.down]
+    used, free = sum(report.used_bytes for report in live), sum(report.free_bytes for report in live)
+    if as_json:
+        return print_json({"days": cluster.usage, "used_bytes": used, "free_bytes": free})
+    print_table(
+        ["day", "captures", "matrices", "missing copies"],
+        [
+            (u.day, size_text(u.capture_bytes), size_text(u.matrix_bytes), u.missing_copies)
+            for u in cluster.usage
+        ],
+    )
+    print(f"\n{size_text(used)} used and {size_text(free)} free on {len(live)} nodes")
+
+
+def register(app: typer.Typer) -> None:
+    for command in (status, health, usage):
+        app.command()(command)

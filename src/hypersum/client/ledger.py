@@ -1,0 +1,63 @@
+"""What a watcher remembers across restarts. Losing it costs re-sends, which count nothing twice."""
+
+import hashlib
+import os
+import sqlite3
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+from hypersum.client.tapfiles import Stamp
+from hypersum.errors import HypersumError
+
+SCHEMA = """
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = NORMAL;
+CREATE TABLE IF NOT EXISTS sent (path BLOB PRIMARY KEY, stamp TEXT);
+CREATE TABLE IF NOT EXISTS days (tap TEXT, day TEXT, signed INTEGER, PRIMARY KEY (tap, day));
+"""
+
+
+class Ledger:
+    def __init__(self, cluster_id: str, tap: str | None, folders: Sequence[Path]) -> None:
+        """Open the one for this cluster, tap and folders, so that another cluster gets every file."""
+        identity = repr((cluster_id, tap, sorted(str(folder.resolve()) for folder in folders)))
+        home = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "hypersum"
+        home.mkdir(parents=True, exist_ok=True)
+        path = home / f"watch-{hashlib.sha256(identity.encode()).hexdigest()[:16]}.sqlite"
+        try:
+            self._db = sqlite3.connect(path)
+            self._db.executescript(SCHEMA)
+        except sqlite3.Error as error:
+            raise HypersumError(f"{path}: {error}: remove it, and files will be sent again") from error
+
+    def close(self) -> None:
+        self._db.close()
+
+    def was_sent(self, path: Path, stamp: Stamp) -> bool:
+        row = self._db.execute("SELECT stamp FROM sent WHERE path = ?", [_key(path)]).fetchone()
+        return bool(row == (repr(stamp),))
+
+    def record(self, path: Path, stamp: Stamp, tap: str, days: Iterable[str]) -> None:
+        with self._db:
+            self._db.execute("REPLACE INTO sent VALUES (?, ?)", [_key(path), repr(stamp)])
+            self._db.executemany("INSERT OR IGNORE INTO days VALUES (?, ?, 0)", [(tap, d) for d in days])
+
+    def keep_only(self, paths: Iterable[Path]) -> None:
+        gone = set(self._db.execute("SELECT path FROM sent")) - {(_key(path),) for path in paths}
+        with self._db:
+            self._db.executemany("DELETE FROM sent WHERE path = ?", gone)
+
+    def unsigned(self, *, before: str) -> list[tuple[str, str]]:
+        """Return each (tap, day) with acknowledged packets and no sign-off."""
+        return self._db.execute("SELECT tap, day FROM days WHERE NOT signed AND day < ?", [before]).fetchall()
+
+    def days(self, tap: str) -> list[str]:
+        return [day for (day,) in self._db.execute("SELECT day FROM days WHERE tap = ?", [tap])]
+
+    def sign(self, tap: str, day: str) -> None:
+        with self._db:
+            self._db.execute("UPDATE days SET signed = 1 WHERE tap = ? AND day = ?", [tap, day])
+
+
+def _key(path: Path) -> bytes:
+    return os.fsencode(path.absolute())

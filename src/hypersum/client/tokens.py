@@ -1,0 +1,31 @@
+"""New tokens, and client files that hold them."""
+
+import secrets
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from hypersum.client.cluster import Cluster
+from hypersum.cluster import api
+from hypersum.cluster.config import save_secret, to_toml
+from hypersum.errors import HypersumError, Unavailable
+
+
+def create(
+    cluster: Cluster, name: str, role: Literal["tap", "read", "admin"], tap: str | None, out: Path | None
+) -> str:
+    """Return a new token's secret, and write a client file with it to `out` if that is given."""
+    secret = secrets.token_hex(32)
+    if out:
+        if out.exists():  # It may hold the only copy of another token.
+            raise HypersumError(f"{out} exists: name a new file")
+        # First, so that a path that can't be written leaves no token that nobody holds.
+        save_secret(out, to_toml(msgspec.structs.replace(cluster.config, token=secret)))
+    try:
+        cluster.call(api.CreateToken(name, secret, role, tap))
+    except HypersumError as error:
+        if out and not isinstance(error, Unavailable):  # After a timeout, the token may exist.
+            out.unlink()
+        raise
+    return secret
