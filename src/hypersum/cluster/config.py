@@ -1,6 +1,10 @@
 """The two settings files: `cluster.toml`, which every node shares, and `client.toml`."""
 
+import math
+import os
+import re
 import tomllib
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -11,14 +15,20 @@ from hypersum.errors import HypersumError
 
 T = TypeVar("T")
 
+CatalogKind = Literal["sqlite", "etcd"]
+MAX_CONTROL = 3
+
 
 class Control(Struct, frozen=True, forbid_unknown_fields=True):
-    """A node that can coordinate, and that runs an etcd member if the catalog is etcd."""
+    """A node that can coordinate, and that runs an etcd member if it has ports for one."""
 
     id: str
     address: str  # host:port
     etcd_client_port: int = 0
     etcd_peer_port: int = 0
+
+    def __post_init__(self) -> None:
+        host_of(self.address)
 
 
 class Settings(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -37,6 +47,22 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tr
     tile_cells: int = 2_000_000
     fan_in: int = 32
 
+    def __post_init__(self) -> None:
+        least = {"data_stripes": 1, "tile_cells": 1, "fan_in": 2}
+        for name, value in msgspec.structs.asdict(self).items():
+            if not least.get(name, 0) <= value < math.inf:
+                raise ValueError(f"{name} is {value}, but must be finite and at least {least.get(name, 0)}")
+
+    def changed(self, assignments: Iterable[str]) -> "Settings":
+        """Return a copy with each `name=value` applied."""
+        values = msgspec.structs.asdict(self)
+        try:
+            for assignment in assignments:
+                name, _, values[name] = assignment.partition("=")
+            return msgspec.convert(values, Settings, strict=False)
+        except msgspec.ValidationError as error:
+            raise HypersumError(f"{error}; the settings are {', '.join(self.__struct_fields__)}") from error
+
 
 class ClusterConfig(Struct, frozen=True, forbid_unknown_fields=True):
     """Paths are relative to the file's folder."""
@@ -45,12 +71,22 @@ class ClusterConfig(Struct, frozen=True, forbid_unknown_fields=True):
     secret: str  # The token that nodes show each other.
     admin_token: str  # The first admin token. It can be revoked like any other.
     control: tuple[Control, ...]
-    catalog: Literal["sqlite", "etcd"]
+    catalog: CatalogKind
     ca_certificate: str = "ca.pem"
     ca_key: str = "ca.key"
     sqlite_path: str = "catalog.sqlite"
     etcd_program: str = "etcd"
     settings: Settings = Settings()
+
+    def __post_init__(self) -> None:
+        if not self.control or len({control.id for control in self.control}) < len(self.control):
+            raise ValueError("there must be a control node, and each needs an id of its own")
+        if self.catalog == "etcd" and len(self.etcd_members) not in (1, 3):
+            raise ValueError("one or three control nodes must have etcd ports")
+
+    @property
+    def etcd_members(self) -> tuple[Control, ...]:
+        return tuple(control for control in self.control if self.catalog == "etcd" and control.etcd_peer_port)
 
 
 class ClientConfig(Struct, frozen=True, forbid_unknown_fields=True):
@@ -62,5 +98,29 @@ class ClientConfig(Struct, frozen=True, forbid_unknown_fields=True):
 def load(path: Path, kind: type[T]) -> T:
     try:
         return msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), kind)
-    except (OSError, ValueError) as error:
+    except (OSError, ValueError, msgspec.ValidationError) as error:
         raise HypersumError(f"{path}: can't read the settings: {error}") from error
+
+
+def to_toml(config: ClusterConfig | ClientConfig) -> bytes:
+    import tomli_w
+
+    return tomli_w.dumps(msgspec.to_builtins(config), multiline_strings=True).encode()
+
+
+def save_secret(path: Path, data: bytes) -> None:
+    """Replace a file that only its owner may read."""
+    draft = path.with_name(path.name + ".new")
+    with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file)
+    draft.rename(path)
+
+
+def host_of(address: str) -> str:
+    """Return the host of `host:port`. An IPv6 host keeps its brackets."""
+    match = re.fullmatch(r"([A-Za-z0-9_.-]+|\[[0-9A-Fa-f:.]+\]):([0-9]{1,5})", address)
+    if not match or not 0 < int(match[2]) < 2**16:
+        raise HypersumError(f"{address}: an address must be HOST:PORT, with an IPv6 host in brackets")
+    return match[1]

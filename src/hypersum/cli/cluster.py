@@ -1,0 +1,169 @@
+"""`hypersum cluster`: starting, stopping, setting up and recovering a cluster."""
+
+import signal
+import sys
+import time
+from enum import StrEnum
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from hypersum.cli.common import Json, Store, note, print_json, print_table
+from hypersum.errors import HypersumError
+
+if TYPE_CHECKING:
+    from hypersum.cluster.local import LocalCluster
+
+POLL_S = 0.5
+RESTORE_PATIENCE_S = 600.0
+
+
+class Backend(StrEnum):
+    SQLITE = "sqlite"
+    ETCD = "etcd"
+
+
+Directory = Annotated[Path, typer.Option("--dir", help="The cluster's folder.")]
+Changes = Annotated[
+    list[str] | None, typer.Option("--set", metavar="NAME=VALUE", help="Change a setting. May be repeated.")
+]
+
+
+def up(
+    directory: Directory,
+    nodes: Annotated[int | None, typer.Option(help="How many. Default: as before, or 3.")] = None,
+    catalog: Annotated[Backend | None, typer.Option(help="Default: as before, or sqlite.")] = None,
+    detach: Annotated[bool, typer.Option("--detach", help="Return, and leave the nodes running.")] = False,
+    changes: Changes = None,
+) -> None:
+    """Start a cluster on this machine, or the folder's cluster again. Writes DIR/client.toml."""
+    from hypersum.cluster import local
+    from hypersum.cluster.local_processes import find_nodes
+    from hypersum.cluster.setup import CONFIG_FILE
+
+    for stop_signal in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(stop_signal) is not signal.SIG_IGN:  # As under nohup.
+            signal.signal(stop_signal, signal.default_int_handler)
+    settings = local.read_settings(directory).changed(changes or ())
+    cluster = local.up(directory, nodes, catalog.value if catalog else None, settings)
+    try:
+        _describe(cluster)
+        if not detach:
+            note("Press Ctrl-C to stop it.")
+            while find_nodes(cluster.directory / CONFIG_FILE):
+                time.sleep(POLL_S)
+            note("Every node has stopped.")
+    except KeyboardInterrupt:
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+        down(directory)
+
+
+def _describe(cluster: "LocalCluster") -> None:
+    count, copies = len(cluster.nodes), cluster.status.copies
+    note(f"{count} {'node is' if count == 1 else 'nodes are'} up. Use --store {cluster.client_file}")
+    if copies < 3:
+        kept = "1 copy, so losing the node" if copies == 1 else "2 copies, so losing both nodes"
+        note(f"It keeps only {kept} loses data. Three nodes or more survive the loss of any two.")
+    if len(cluster.config.etcd_members) == 1:
+        note("Its catalog has one etcd member, and stops whenever node 0 does.")
+    if cluster.status.halted:
+        note(f"It is halted: {cluster.status.halted}")
+
+
+def down(directory: Directory) -> None:
+    """Stop a cluster that `cluster up` started. Its data stays."""
+    from hypersum.cluster import local
+
+    count = local.down(directory)
+    note(f"Stopped {count} node{'' if count == 1 else 's'}.")
+
+
+def init(
+    directory: Annotated[Path, typer.Option("--dir", help="A new folder for the cluster's files.")],
+    control: Annotated[
+        list[str], typer.Option(metavar="HOST[:PORT]", help="A control machine. Give three, in three zones.")
+    ],
+    port: Annotated[int, typer.Option(min=1, max=65535, help="The nodes' port.")] = 7400,
+    etcd_client_port: Annotated[int, typer.Option(min=1, max=65535)] = 7401,
+    etcd_peer_port: Annotated[int, typer.Option(min=1, max=65535)] = 7402,
+    program: Annotated[
+        str | None, typer.Option(help="Where the machines have `hypersum`. Default: where this one does.")
+    ] = None,
+    changes: Changes = None,
+) -> None:
+    """Write the config, certificates, tokens and systemd unit for a cluster of several machines."""
+    from hypersum.cluster import setup
+    from hypersum.cluster.config import Settings
+
+    setup.init(
+        directory,
+        [host.strip() for hosts in control for host in hosts.split(",")],
+        port=port,
+        etcd_client_port=etcd_client_port,
+        etcd_peer_port=etcd_peer_port,
+        program=program or str(Path(sys.executable).with_name("hypersum")),
+        settings=Settings().changed(changes or ()),
+    )
+    note(f"Copy cluster.toml, ca.pem and ca.key from {directory} to /etc/hypersum on every machine, and run:")
+    note(f"  hypersum node --config /etc/hypersum/cluster.toml --dir /var/lib/hypersum --address HOST:{port}")
+    note(f"or install {setup.UNIT_FILE}. Keep {setup.CLIENT_FILE}: it holds the admin token.")
+
+
+def drain(
+    node: Annotated[str, typer.Argument(help="The node's id, as `hypersum status` shows it.")],
+    store: Store,
+    timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait.")] = 86400,
+) -> None:
+    """Move a node's copies to other nodes, and return when it can be switched off."""
+    from hypersum.client.cluster import Cluster
+    from hypersum.cluster import api
+
+    deadline = time.monotonic() + timeout
+    with Cluster(store) as cluster:
+        while not cluster.call(api.Drain(node)):
+            if time.monotonic() > deadline:
+                raise HypersumError(f"node {node} is still draining; leave it on, and run this again")
+            time.sleep(POLL_S)
+    note(f"Node {node} can be switched off.")
+
+
+def backup(
+    out: Annotated[Path, typer.Argument(metavar="FILE", help="Where to write it.")], store: Store
+) -> None:
+    """Save the catalog: receipts, pointers, nodes, taps and tokens. Matrices and captures aren't in it."""
+    from hypersum.client.cluster import Cluster
+    from hypersum.cluster import api, backups
+
+    with Cluster(store) as cluster:
+        records = cluster.call(api.Backup())
+        backups.write(out, records, cluster.config.ca_certificate)
+    note(f"Saved {len(records):,} records in {out}.")
+
+
+def restore(
+    store: Store,
+    source: Annotated[
+        Path | None, typer.Argument(metavar="[FILE]", help="The newest backup, if any.")
+    ] = None,
+    as_json: Json = False,
+) -> None:
+    """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
+    from hypersum.client.cluster import Cluster
+    from hypersum.cluster import api, backups
+
+    with Cluster(store) as cluster:
+        records = backups.read(source, cluster.config.ca_certificate) if source else {}
+        days = cluster.call(api.Restore(records), busy_s=RESTORE_PATIENCE_S)
+    if as_json:
+        print_json(days)
+    else:
+        rows = [(day.day, day.receipts, day.packets, day.version) for day in days]
+        print_table(("day", "captures", "packets", "version"), rows)
+
+
+def register(app: typer.Typer) -> None:
+    group = typer.Typer(no_args_is_help=True, help="Start, stop, set up and recover a cluster.")
+    for command in (up, down, init, drain, backup, restore):
+        group.command()(command)
+    app.add_typer(group, name="cluster")

@@ -1,0 +1,39 @@
+"""The file that `cluster backup` writes. One that is damaged, or from another cluster, is refused."""
+
+from pathlib import Path
+
+import msgspec
+import zstandard
+from msgspec import Struct
+
+from hypersum.cluster.config import save_secret
+from hypersum.errors import HypersumError
+
+MAGIC = b"hypersum backup "
+VERSION = b"1"
+
+
+class Backup(Struct):
+    authority: str  # The cluster's certificate, which identifies it.
+    records: dict[str, bytes]
+
+
+def write(path: Path, records: dict[str, bytes], authority: str) -> None:
+    body = msgspec.msgpack.encode(Backup(authority, records))
+    save_secret(path, MAGIC + VERSION + b"\n" + zstandard.ZstdCompressor(write_checksum=True).compress(body))
+
+
+def read(path: Path, authority: str) -> dict[str, bytes]:
+    with path.open("rb") as file:
+        if file.read(len(MAGIC)) != MAGIC:
+            raise HypersumError(f"{path}: isn't a file from `hypersum cluster backup`")
+        if file.read(len(VERSION) + 1) != VERSION + b"\n":
+            raise HypersumError(f"{path}: was written by a newer hypersum; upgrade to read it")
+        try:
+            body = zstandard.ZstdDecompressor().decompressobj().decompress(file.read())
+            backup = msgspec.msgpack.decode(body, type=Backup)
+        except (zstandard.ZstdError, msgspec.DecodeError) as error:
+            raise HypersumError(f"{path}: is damaged ({error}); use another backup, or none") from error
+    if backup.authority.split() != authority.split():
+        raise HypersumError(f"{path}: is a backup of another cluster")
+    return backup.records

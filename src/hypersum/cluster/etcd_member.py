@@ -1,0 +1,256 @@
+"""The supervisor of a control node's etcd member. etcd is never started any other way.
+
+Plain etcd loses acknowledged writes when a member returns on an old or empty disk. Here a member
+starts only after the other two have committed without it, or else through `etcd_gate`.
+"""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import shutil
+import subprocess
+import time
+from pathlib import Path
+from typing import NoReturn, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from hypersum.cluster import etcd_process
+from hypersum.cluster.config import ClusterConfig
+from hypersum.cluster.etcd_gate import Advert, Start, cold_start, should_stop
+from hypersum.cluster.etcd_log import Tail, read_tail
+from hypersum.cluster.tls import Identity
+from hypersum.errors import Corrupt, Unavailable
+from hypersum.store.catalog import Catalog
+from hypersum.store.etcd import EtcdCatalog, Gateway, Header, Json, parse
+from hypersum.store.sqlite import SqliteCatalog
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+ADVERT_ROUTE = "/peer/etcd-advert"
+ASK_S = 1.0
+WRITE_S = 5.0  # A write that a slow disk can finish.
+GATE_POLL_S = 0.1
+WATCH_POLL_S = 0.5
+CATCH_UP_S = 300.0  # For a member to serve once the others do, with a whole snapshot to fetch.
+AUDIT_EVERY_S = 600.0
+REPORT_EVERY_S = 10.0
+PROBE = {"key": b"gate"}
+
+
+class Answer(Struct):
+    header: Header
+
+
+class Status(Struct):
+    header: Header
+    leader: int = 0
+
+
+class Listed(Struct):
+    ID: int
+    name: str = ""
+
+
+class Listing(Struct):
+    members: tuple[Listed, ...]
+
+
+def open_catalog(config: ClusterConfig, config_dir: Path, identity: Identity) -> Catalog:
+    if config.catalog == "sqlite":
+        return SqliteCatalog(config_dir / config.sqlite_path)
+    addresses = [etcd_process.client_address(member) for member in config.etcd_members]
+    return EtcdCatalog(addresses, identity.peer_context)
+
+
+class EtcdMember:
+    """Any node may make and run one. It does nothing on a node that `config.etcd_members` omits."""
+
+    def __init__(
+        self, config: ClusterConfig, config_dir: Path, data_dir: Path, node_id: str, identity: Identity
+    ) -> None:
+        ids = [member.id for member in config.etcd_members]
+        self._idle = node_id not in ids
+        self._advert = Advert()
+        if self._idle:
+            return
+        self._config, self._identity = config, identity
+        self._program = etcd_process.find_program(config, config_dir)
+        self._folder = data_dir / "etcd"
+        self._me = ids.index(node_id)
+        self._others = [i for i in range(len(ids)) if i != self._me]
+        self._addresses = [etcd_process.client_address(member) for member in config.etcd_members]
+        self._gateway = Gateway(identity.peer_context)
+        self._failed = False
+
+    def advert(self) -> bytes:
+        return msgspec.json.encode(self._advert)
+
+    async def run(self) -> NoReturn:
+        if self._idle:
+            await asyncio.Future()
+        async with contextlib.aclosing(self), etcd_process.locked(self._folder.with_suffix(".lock")) as lock:
+            while True:
+                try:
+                    await self._run_once(lock)
+                except OSError as error:
+                    log.error("etcd can't start: %s", error)
+                    self._failed = True
+                self._advert = Advert()
+                if self._failed:
+                    await asyncio.sleep(ASK_S)
+
+    async def aclose(self) -> None:
+        await self._gateway.close()
+
+    async def _run_once(self, lock: int) -> None:
+        cold = await self._pass_gate() if self._others else Start(founding=True)
+        start = cold or Start(founding=False)
+        self._advert = Advert("running", invites=start.invites, founding=start.founding)
+        if self._failed and not cold:
+            log.warning("etcd failed on %s; it gets a new copy from the other two members", self._folder)
+            await asyncio.to_thread(self._discard_folder)
+        log.info("starting etcd, %s", "cold" if cold else "behind the other two members")
+        flags = etcd_process.flags(
+            self._config, self._me, self._folder, self._identity, founding=start.founding
+        )
+        # In a cold start no peer answers yet, and the comparison would only wait for them.
+        async with etcd_process.running(
+            [self._program, *flags], lock, compare_with_peers=not cold
+        ) as process:
+            failure = await self._watch(process)
+        self._failed = bool(failure)
+        if failure:
+            log.error("etcd %s", failure)
+
+    def _discard_folder(self) -> None:
+        # The rename makes it all or nothing.
+        discarded = self._folder.with_suffix(".discarded")
+        shutil.rmtree(discarded, ignore_errors=True)
+        with contextlib.suppress(FileNotFoundError):
+            shutil.rmtree(self._folder.rename(discarded))
+
+    async def _pass_gate(self) -> Start | None:
+        """Return how to start cold, or None to start behind the other two."""
+        tail: Tail | None = None
+        report_at = time.monotonic() + REPORT_EVERY_S
+        while True:
+            adverts = await self._other_adverts()
+            if (
+                not any(advert and advert.state == "waiting" for advert in adverts)
+                and await self._pass_warm()
+            ):
+                return None
+            if self._advert.state == "waiting":
+                adverts.insert(self._me, self._advert)
+                decision = cold_start(self._me, adverts)
+                if isinstance(decision, Start):
+                    return decision
+                if time.monotonic() > report_at:
+                    log.warning("etcd isn't started: %s", decision.reason)
+                    report_at = time.monotonic() + REPORT_EVERY_S
+            else:
+                tail = tail or await asyncio.to_thread(read_tail, self._folder)
+                self._advert = Advert("waiting", secrets.token_hex(8), tail, self._failed)
+            await asyncio.sleep(GATE_POLL_S)
+
+    async def _pass_warm(self) -> bool:
+        """Show that the other two hold every write, and that neither remembers our log or our vote."""
+        statuses = await asyncio.gather(*(self._status(i) for i in self._others))
+        leaders = [
+            self._addresses[i]
+            for i, status in zip(self._others, statuses, strict=True)
+            if status and status.leader == status.header.member_id
+        ]
+        if not leaders:
+            return False
+        # From here on no cold start may count on us: the proof below must be newer than any "waiting".
+        self._advert = Advert()
+        try:
+            before = await self._post(leaders[0], "kv/put", PROBE, Answer, WRITE_S)
+            listing = await self._post(leaders[0], "cluster/member/list", {}, Listing)
+            # A new leader has no record of how far our log reached, which is what makes etcd panic
+            # on a shorter log or apply writes that were never committed.
+            status = await self._post(leaders[0], "maintenance/status", {}, Status)
+            for member in listing.members:
+                if member.name != f"m{self._me}" and status.leader != member.ID:
+                    await self._post(
+                        leaders[0], "maintenance/transfer-leadership", {"targetID": member.ID}, Json
+                    )
+            after = await self._post(leaders[0], "kv/put", PROBE, Answer, WRITE_S)
+        except Unavailable as error:
+            log.info("etcd's other members can't commit yet: %s", error)
+            return False
+        return after.header.raft_term > before.header.raft_term
+
+    async def _watch(self, process: subprocess.Popen[bytes]) -> str:
+        """Return how etcd failed, or nothing if it should stop for a cold start."""
+        led_at = excused_at = audit_at = time.monotonic()
+        while process.poll() is None:
+            await asyncio.sleep(WATCH_POLL_S)
+            if not self._others:
+                continue
+            status = await self._status(self._me)
+            if status and status.leader:
+                led_at = excused_at = time.monotonic()
+                if led_at >= audit_at:
+                    audit_at = led_at + AUDIT_EVERY_S
+                    if failure := await self._audit():
+                        return failure
+                continue
+            if should_stop(self._advert, await self._other_adverts(), time.monotonic() - led_at):
+                return ""
+            if not all(
+                status and status.leader for status in await asyncio.gather(*map(self._status, self._others))
+            ):
+                excused_at = time.monotonic()
+            if time.monotonic() - excused_at > CATCH_UP_S:
+                return "doesn't serve, although the other members do"
+        # A kill says nothing against the disk.
+        return "" if process.returncode in (-9, -15) else f"exited with status {process.returncode}"
+
+    async def _audit(self) -> str:
+        """Return what is wrong with our copy, if anything is shown to be."""
+        catalog = EtcdCatalog([self._addresses[self._me]], self._identity.peer_context)
+        try:
+            *theirs, ours = [
+                (await self._post(self._addresses[i], "kv/range", PROBE, Answer)).header.revision
+                for i in (*self._others, self._me)
+            ]
+            if ours < min(theirs):
+                return "has diverged from the other members"
+            await catalog.read("")
+        except Corrupt as error:
+            return f"is damaged: {error}"
+        except Unavailable as error:
+            log.info("etcd's copy wasn't checked: %s", error)
+        finally:
+            await catalog.close()
+        return ""
+
+    async def _other_adverts(self) -> list[Advert | None]:
+        async def fetch(member: int) -> Advert | None:
+            url = f"https://{self._config.etcd_members[member].address}{ADVERT_ROUTE}"
+            headers = {"Authorization": f"Bearer {self._config.secret}"}
+            with contextlib.suppress(Unavailable, TimeoutError):
+                return parse(
+                    await asyncio.wait_for(self._gateway.fetch("GET", url, None, headers), ASK_S), Advert
+                )
+            return None
+
+        return await asyncio.gather(*map(fetch, self._others))
+
+    async def _status(self, member: int) -> Status | None:
+        with contextlib.suppress(Unavailable):
+            return await self._post(self._addresses[member], "maintenance/status", {}, Status)
+        return None
+
+    async def _post(self, address: str, path: str, body: Json, kind: type[T], timeout_s: float = ASK_S) -> T:
+        try:
+            async with asyncio.timeout(timeout_s):
+                return parse(await self._gateway.post(address, path, msgspec.json.encode(body)), kind)
+        except TimeoutError as error:
+            raise Unavailable(f"{address}: no answer to {path}") from error

@@ -1,0 +1,133 @@
+"""Running the etcd program: its flags, and a process that can't outlive its node."""
+
+import asyncio
+import contextlib
+import fcntl
+import ipaddress
+import os
+import shutil
+import subprocess
+import sys
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from hypersum.cluster.config import ClusterConfig, Control, host_of
+from hypersum.cluster.tls import Identity
+from hypersum.errors import HypersumError
+from hypersum.store.catalog import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
+
+HEARTBEAT_MS = 100
+ELECTION_MS = 700  # A follower stands after one to two of these.
+STOP_S = 1.0  # Time for a leader to hand over.
+POLL_S = 0.02
+
+# Asks the kernel for SIGKILL when the parent dies, checks that it hasn't already, and becomes etcd.
+# A `preexec_fn` could do it, but isn't safe in a process with threads.
+TETHER = """
+import ctypes, os, signal, sys
+PR_SET_PDEATHSIG = 1
+if ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL) == 0 and os.getppid() == int(sys.argv[1]):
+    os.execv(sys.argv[2], sys.argv[2:])
+"""
+
+
+def find_program(config: ClusterConfig, config_dir: Path) -> str:
+    """A bare name is looked for on PATH, and then beside Python."""
+    name = config.etcd_program
+    path = os.pathsep.join([*os.get_exec_path(), str(Path(sys.executable).parent)])
+    if found := shutil.which(config_dir / name if "/" in name else name, path=path):
+        return str(found)
+    raise HypersumError(f"{name}: no such program; install etcd 3.4 or newer, or set etcd_program")
+
+
+def client_address(member: Control) -> str:
+    return f"{host_of(member.address)}:{member.etcd_client_port}"
+
+
+def flags(config: ClusterConfig, me: int, folder: Path, identity: Identity, *, founding: bool) -> list[str]:
+    members = config.etcd_members
+    peer_urls = [f"https://{host_of(member.address)}:{member.etcd_peer_port}" for member in members]
+    # etcd binds only to addresses, and a machine's own name often resolves to loopback.
+    listen = host_of(members[me].address)
+    try:
+        ipaddress.ip_address(identity.host)
+    except ValueError:
+        listen = listen if listen == "localhost" else "0.0.0.0"
+    values: dict[str, object] = {
+        "name": f"m{me}",
+        "data-dir": folder,
+        "listen-client-urls": f"https://{listen}:{members[me].etcd_client_port}",
+        "listen-peer-urls": f"https://{listen}:{members[me].etcd_peer_port}",
+        "advertise-client-urls": f"https://{client_address(members[me])}",
+        "initial-advertise-peer-urls": peer_urls[me],
+        "initial-cluster": ",".join(f"m{i}={url}" for i, url in enumerate(peer_urls)),
+        "initial-cluster-token": config.name,
+        "initial-cluster-state": "new" if founding else "existing",
+        "heartbeat-interval": HEARTBEAT_MS,
+        "election-timeout": ELECTION_MS,
+        "pre-vote": "true",
+        "max-txn-ops": MAX_COMMIT_KEYS + 1,  # And the head.
+        "max-request-bytes": MAX_COMMIT_BYTES + 2**20,  # And checksums and framing.
+        "quota-backend-bytes": 8 * 2**30,
+        "auto-compaction-mode": "periodic",
+        "auto-compaction-retention": "2m",  # A read's pages share one revision, and take seconds.
+        "snapshot-count": 5000,  # Entries stay in memory until the next snapshot.
+        "logger": "zap",
+        "log-outputs": "stderr",
+        "log-level": "error",
+    }
+    for side in ("", "peer-"):
+        values[side + "cert-file"] = values[side + "key-file"] = identity.path
+        values[side + "trusted-ca-file"] = identity.ca_path
+        values[side + "client-cert-auth"] = "true"
+    return [f"--{name}={value}" for name, value in values.items()]
+
+
+@contextlib.asynccontextmanager
+async def locked(path: Path) -> AsyncIterator[int]:
+    """Wait until no earlier etcd of this node is left. Each inherits the lock's descriptor."""
+    with path.open("a") as file:
+        while True:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                await asyncio.sleep(POLL_S)
+        yield file.fileno()
+
+
+@contextlib.asynccontextmanager
+async def running(
+    command: list[str], lock: int, *, compare_with_peers: bool
+) -> AsyncIterator[subprocess.Popen[bytes]]:
+    """Run etcd in this process group. The signal at death follows the calling thread, so use the main one."""
+    # These two are flags only in some versions. A variable that etcd doesn't know is ignored.
+    environment = {
+        # A machine with several addresses may dial from one that its certificate doesn't name.
+        "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
+        "ETCD_EXPERIMENTAL_INITIAL_CORRUPT_CHECK": str(compare_with_peers).lower(),
+    }
+    if os.uname().machine == "aarch64":
+        environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # 3.4 won't start there without it.
+    process = subprocess.Popen(
+        [sys.executable, "-I", "-S", "-c", TETHER, str(os.getpid()), *command],
+        env=environment,
+        stdin=subprocess.DEVNULL,
+        pass_fds=[lock],
+    )
+    try:
+        yield process
+    finally:
+        process.terminate()
+        try:
+            await asyncio.wait_for(_exited(process), STOP_S)
+        except TimeoutError:
+            pass
+        finally:
+            process.kill()
+        await _exited(process)
+
+
+async def _exited(process: subprocess.Popen[bytes]) -> None:
+    while process.poll() is None:
+        await asyncio.sleep(POLL_S)

@@ -1,0 +1,99 @@
+"""The ports and processes of a cluster on this machine."""
+
+import contextlib
+import fcntl
+import os
+import random
+import signal
+import socket
+import tempfile
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from hypersum.errors import HypersumError
+
+HOST = "127.0.0.1"
+# Below the ports that Linux gives to outgoing connections, which would take a stopped node's.
+PORTS = range(10_000, 32_768)
+STOP_S = 10.0
+POLL_S = 0.05
+
+
+def free_ports(count: int) -> list[int]:
+    """Take ports in turn from a cursor that this user's clusters share.
+
+    A port that is free now may belong to a node that is starting or stopped. The cursor comes back to
+    it only after all the others.
+    """
+    cursor = Path(tempfile.gettempdir(), f"hypersum-ports-{os.getuid()}")
+    with os.fdopen(
+        os.open(cursor, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "rb+", buffering=0
+    ) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        start = int.from_bytes(file.read(2) or random.randbytes(2))
+        ports: list[int] = []
+        for step in range(len(PORTS) + 1):
+            index = (start + step) % len(PORTS)
+            if len(ports) == count:
+                os.pwrite(file.fileno(), index.to_bytes(2), 0)
+                return ports
+            with socket.socket() as probe, contextlib.suppress(OSError):
+                probe.bind((HOST, PORTS[index]))
+                ports.append(PORTS[index])
+    raise HypersumError(f"{HOST} doesn't have {count} free ports")
+
+
+def spawn(command: Sequence[str], log: Path) -> int:
+    """Start a node in a session of its own, so that one signal reaches it and its etcd member."""
+    actions = [
+        (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
+        (os.POSIX_SPAWN_OPEN, 1, str(log), os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600),
+        (os.POSIX_SPAWN_DUP2, 1, 2),
+    ]
+    return os.posix_spawn(command[0], list(command), os.environ, file_actions=actions, setsid=True)
+
+
+def find_nodes(config_path: Path) -> dict[int, Path]:
+    """Return the data folder of each process that runs `hypersum node` with this config file.
+
+    Recorded ids aren't used: a node may have been started again since, and an id given to another program.
+    """
+    found = {}
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError, ValueError, IndexError):
+            words = os.fsdecode((process / "cmdline").read_bytes()).split("\0")
+            options = words.index("node")
+            if Path(words[options - 1]).name != "hypersum":
+                continue
+            config, data = (
+                process / "cwd" / words[words.index(o, options) + 1] for o in ("--config", "--dir")
+            )
+            if config.samefile(config_path):
+                found[int(process.name)] = data.resolve()
+    return found
+
+
+def has_ended(pid: int) -> bool:
+    """Also reaps it, if it is our child."""
+    with contextlib.suppress(ChildProcessError):
+        os.waitpid(pid, os.WNOHANG)
+    try:
+        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[0] == b"Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+
+
+def stop(pids: Sequence[int]) -> None:
+    """Return once all have ended."""
+    left = list(pids)
+    for how in (signal.SIGTERM, signal.SIGKILL):
+        for pid in left:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, how)
+                os.kill(pid, signal.SIGCONT)  # A paused process holds SIGTERM back.
+        deadline = time.monotonic() + STOP_S
+        while (left := [pid for pid in left if not has_ended(pid)]) and time.monotonic() < deadline:
+            time.sleep(POLL_S)
+    if left:
+        raise HypersumError(f"process {left[0]} doesn't end, even when killed")

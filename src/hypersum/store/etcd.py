@@ -1,0 +1,204 @@
+"""The catalog in etcd, through its JSON gateway.
+
+Every request may be repeated, so one that is slow is sent again to the next member while the first
+attempt stays open. A paused member or leader then costs a fraction of a second beyond the election.
+"""
+
+import asyncio
+import itertools
+import ssl
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+
+from hypersum.errors import Corrupt, HypersumError, Unavailable
+from hypersum.store.catalog import HEAD, key_range, seal, sealed_puts, unseal
+
+T = TypeVar("T")
+
+NAMESPACE = b"catalog/"
+HEDGE_S = 0.25
+RETRY_S = 0.05  # After a quick refusal, as during an election.
+DEADLINE_S = 4.0
+# A large request gets more time before it is repeated, or the repeats would be what slows it.
+SLOWEST_BYTES_PER_S = 2e6
+PAGE_KEYS = 1000
+
+Json = dict[str, Any]
+
+
+class Gateway:
+    """Single attempts. Bytes travel as base64 and 64-bit numbers as text; zero and false are left out."""
+
+    def __init__(self, ssl_context: ssl.SSLContext) -> None:
+        self._ssl_context = ssl_context
+        self._session: aiohttp.ClientSession | None = None
+
+    async def fetch(self, method: str, url: str, body: bytes | None, headers: Mapping[str, str]) -> bytes:
+        # The deadline is the caller's.
+        self._session = self._session or aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=self._ssl_context), timeout=aiohttp.ClientTimeout()
+        )
+        try:
+            async with self._session.request(method, url, data=body, headers=headers) as response:
+                data = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise Unavailable(f"{url}: {error or type(error).__name__}") from error
+        if response.status != 200:
+            raise Unavailable(f"{url}: {data[:300].decode(errors='replace').strip()}")
+        return data
+
+    async def post(self, address: str, path: str, body: bytes) -> bytes:
+        # Without this header, a member that has no leader holds the request for seven seconds.
+        headers = {"Grpc-Metadata-hasleader": "true"}
+        return await self.fetch("POST", f"https://{address}/v3/{path}", body, headers)
+
+    async def close(self) -> None:
+        if self._session:
+            await self._session.close()
+
+
+class Header(Struct):
+    member_id: int = 0
+    revision: int = 0
+    raft_term: int = 0
+
+
+class Pair(Struct):
+    key: bytes
+    value: bytes = b""
+
+
+class Range(Struct):
+    kvs: tuple[Pair, ...] = ()
+    more: bool = False
+
+
+class Response(Struct):
+    response_range: Range = msgspec.field(default_factory=Range)
+
+
+class Txn(Struct):
+    header: Header
+    succeeded: bool = False
+    responses: tuple[Response, ...] = ()
+
+
+def parse(data: bytes, kind: type[T]) -> T:
+    try:
+        return msgspec.json.decode(data, type=kind, strict=False)
+    except msgspec.DecodeError as error:
+        raise Unavailable(f"etcd's reply can't be read: {error}") from error
+
+
+class Page(Struct):
+    records: dict[str, bytes]
+    more: bool
+    revision: int = 0
+    succeeded: bool = False
+
+
+def _range_page(found: Range) -> Page:
+    return Page(dict(unseal(pair.key[len(NAMESPACE) :], pair.value) for pair in found.kvs), found.more)
+
+
+def _parse_range(data: bytes) -> Page:
+    return _range_page(parse(data, Range))
+
+
+def _parse_txn(data: bytes) -> Page:
+    txn = parse(data, Txn)
+    page = _range_page(txn.responses[0].response_range)
+    return Page(page.records, page.more, txn.header.revision, txn.succeeded)
+
+
+def _span(prefix: str) -> Json:
+    lo, hi = key_range(prefix)
+    return {"key": NAMESPACE + lo, "range_end": NAMESPACE + hi}
+
+
+class EtcdCatalog:
+    def __init__(self, addresses: Sequence[str], ssl_context: ssl.SSLContext) -> None:
+        self._addresses = list(addresses)  # The last to answer comes first.
+        self._gateway = Gateway(ssl_context)
+
+    async def read(self, prefix: str) -> dict[str, bytes]:
+        span = _span(prefix) | {"limit": PAGE_KEYS}
+        # A plain read can be stale after a pause, before etcd 3.5.28. The put is never reached,
+        # but it sends the read through the log.
+        first = {"success": [{"request_range": span}], "failure": [{"request_put": {"key": b"unused"}}]}
+        page, _ = await self._hedged("kv/txn", first, _parse_txn)
+        records, span["revision"] = page.records, page.revision
+        while page.more:
+            span["key"] = NAMESPACE + next(reversed(records)).encode() + b"\0"
+            page, _ = await self._hedged("kv/range", span, _parse_range)
+            records |= page.records
+        return records
+
+    async def commit(
+        self, *, old_head: bytes | None, new_head: bytes, puts: Mapping[str, bytes], deletes: Sequence[str]
+    ) -> bool:
+        head = {"key": NAMESPACE + HEAD.encode()}
+        expected: Json = {"target": "CREATE", "create_revision": 0}
+        if old_head is not None:
+            expected = {"target": "VALUE", "value": seal(HEAD, old_head)}
+        request = {
+            "compare": [head | expected],
+            "success": [
+                *({"request_delete_range": _span(prefix)} for prefix in deletes),
+                *(
+                    {"request_put": {"key": NAMESPACE + key, "value": value}}
+                    for key, value in sealed_puts(new_head, puts, deletes)
+                ),
+            ],
+            "failure": [{"request_range": head}],
+        }
+        page, attempts = await self._hedged("kv/txn", request, _parse_txn)
+        if page.succeeded or page.records == {HEAD: new_head}:
+            return True
+        if attempts > 1:
+            raise Unavailable("the catalog has moved on, and an earlier attempt may have been committed")
+        return False
+
+    async def close(self) -> None:
+        await self._gateway.close()
+
+    async def _hedged(self, path: str, request: Json, to_page: Callable[[bytes], Page]) -> tuple[Page, int]:
+        """Return the first good answer, and how many attempts were started."""
+        body = msgspec.json.encode(request)
+        transfer_s = len(body) / SLOWEST_BYTES_PER_S
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + DEADLINE_S + 3 * transfer_s
+        pending: set[asyncio.Task[tuple[str, Page]]] = set()
+        cause: HypersumError = Unavailable("no answer")
+
+        async def attempt(address: str) -> tuple[str, Page]:
+            return address, to_page(await self._gateway.post(address, path, body))
+
+        try:
+            for attempts, address in enumerate(itertools.cycle(tuple(self._addresses)), 1):
+                pending.add(asyncio.create_task(attempt(address)))
+                done, _ = await asyncio.wait(
+                    pending, timeout=HEDGE_S + transfer_s, return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in done:
+                    pending.remove(task)
+                    try:
+                        winner, page = task.result()
+                    except (Unavailable, Corrupt) as error:
+                        cause = error
+                    else:
+                        self._addresses.sort(key=winner.__ne__)
+                        return page, attempts
+                if loop.time() > deadline:
+                    break
+                if done:
+                    await asyncio.sleep(RETRY_S)
+        finally:
+            for task in pending:
+                task.cancel()
+            await asyncio.gather(*pending, return_exceptions=True)
+        raise type(cause)(f"the catalog (etcd) is not serving: {cause}")

@@ -1,0 +1,70 @@
+"""The catalog in one SQLite file, which the processes of one machine share.
+
+A commit is synced before it returns. A process that is paused never blocks the others, because the
+locks are taken by a worker process in a session of its own, which a signal to this one misses.
+"""
+
+import asyncio
+import contextlib
+import subprocess
+import sys
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+
+from hypersum.errors import Unavailable
+from hypersum.store import sqlite_worker
+from hypersum.store.catalog import HEAD, key_range, seal, sealed_puts, unseal
+from hypersum.store.sqlite_worker import Commit, Read, Reply
+
+
+class SqliteCatalog:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._worker: subprocess.Popen[bytes] | None = None
+        # One thread, so that a cancelled call still takes its reply off the pipe before the next.
+        self._thread = ThreadPoolExecutor(1, "catalog")
+
+    async def read(self, prefix: str) -> dict[str, bytes]:
+        return await asyncio.wrap_future(self._thread.submit(self._ask, Read(*key_range(prefix))))
+
+    async def commit(
+        self, *, old_head: bytes | None, new_head: bytes, puts: Mapping[str, bytes], deletes: Sequence[str]
+    ) -> bool:
+        request = Commit(
+            head_key=HEAD.encode(),
+            old_head=None if old_head is None else seal(HEAD, old_head),
+            puts=sealed_puts(new_head, puts, deletes),
+            deletes=[key_range(prefix) for prefix in deletes],
+        )
+        return await asyncio.wrap_future(self._thread.submit(self._ask, request)) == {HEAD: new_head}
+
+    async def close(self) -> None:
+        await asyncio.wrap_future(self._thread.submit(self._end_worker))
+        self._thread.shutdown()
+
+    def _ask(self, request: Read | Commit) -> dict[str, bytes]:
+        try:
+            self._worker = self._worker or subprocess.Popen(
+                [sys.executable, "-P", sqlite_worker.__file__, str(self._path)],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                start_new_session=True,
+            )
+            assert self._worker.stdin and self._worker.stdout
+            sqlite_worker.send(self._worker.stdin, request)
+            reply = msgspec.msgpack.decode(sqlite_worker.receive(self._worker.stdout), type=Reply)
+        except (OSError, EOFError) as error:
+            self._end_worker()
+            reply = Reply([], str(error))
+        if reply.error:
+            raise Unavailable(f"{self._path}: can't use the catalog: {reply.error}")
+        return dict(unseal(key, value) for key, value in reply.rows)
+
+    def _end_worker(self) -> None:
+        if self._worker:
+            # Leaving the block closes the pipes and waits.
+            with contextlib.suppress(BrokenPipeError), self._worker:
+                self._worker = None

@@ -1,0 +1,95 @@
+"""The process that holds SQLite's locks for a `SqliteCatalog`.
+
+It takes a whole request before it locks anything, and unlocks before it replies, so nothing that
+happens to its parent can block the other users of the file. It ends when its parent's pipe closes.
+"""
+
+import sqlite3
+import sys
+from pathlib import Path
+from typing import IO
+
+import msgspec
+from msgspec import Struct
+
+BUSY_S = 4.0
+LENGTH_BYTES = 8
+
+Rows = list[tuple[bytes, bytes]]
+
+
+class Read(Struct, tag=True):
+    lo: bytes
+    hi: bytes
+
+
+class Commit(Struct, tag=True):
+    head_key: bytes
+    old_head: bytes | None
+    puts: Rows
+    deletes: Rows  # Half-open ranges.
+
+
+class Reply(Struct):
+    rows: Rows  # What was read; or after a commit, the head.
+    error: str = ""
+
+
+def send(pipe: IO[bytes], message: Struct) -> None:
+    data = msgspec.msgpack.encode(message)
+    pipe.write(len(data).to_bytes(LENGTH_BYTES))
+    pipe.write(data)
+    pipe.flush()
+
+
+def receive(pipe: IO[bytes]) -> bytes:
+    size = int.from_bytes(pipe.read(LENGTH_BYTES))
+    data = pipe.read(size)
+    if not size or len(data) < size:
+        raise EOFError("its worker process ended")
+    return data
+
+
+def connect(path: Path) -> sqlite3.Connection:
+    # The catalog holds what tokens are checked against.
+    path.touch(mode=0o600)
+    database = sqlite3.connect(path, timeout=BUSY_S, isolation_level=None)
+    # A rollback journal, because the switch to a write-ahead log ignores the busy timeout when
+    # processes start together. Keeping the journal file saves a directory sync on each commit.
+    database.execute("PRAGMA journal_mode = TRUNCATE")
+    database.execute("PRAGMA synchronous = FULL")
+    database.execute("CREATE TABLE IF NOT EXISTS catalog (key BLOB PRIMARY KEY, value BLOB NOT NULL)")
+    return database
+
+
+def perform(database: sqlite3.Connection, request: Read | Commit) -> Rows:
+    if isinstance(request, Read):
+        query = "SELECT key, value FROM catalog WHERE key >= ? AND key < ? ORDER BY key"
+        return database.execute(query, (request.lo, request.hi)).fetchall()
+    head = "SELECT key, value FROM catalog WHERE key = ?", (request.head_key,)
+    with database:
+        database.execute("BEGIN IMMEDIATE")
+        if dict(database.execute(*head)).get(request.head_key) == request.old_head:
+            database.executemany("DELETE FROM catalog WHERE key >= ? AND key < ?", request.deletes)
+            database.executemany("REPLACE INTO catalog VALUES (?, ?)", request.puts)
+        return database.execute(*head).fetchall()
+
+
+def serve(path: Path) -> None:
+    decoder = msgspec.msgpack.Decoder(Read | Commit)
+    database = None
+    try:
+        while True:
+            request = decoder.decode(receive(sys.stdin.buffer))
+            try:
+                database = database or connect(path)
+                reply = Reply(perform(database, request))
+            except (sqlite3.Error, OSError) as error:
+                reply = Reply([], str(error))
+            send(sys.stdout.buffer, reply)
+    except (EOFError, BrokenPipeError):
+        return
+
+
+if __name__ == "__main__":
+    serve(Path(sys.argv[1]))

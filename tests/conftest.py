@@ -1,0 +1,39 @@
+"""Fixtures that several areas share."""
+
+import itertools
+
+import pytest
+
+from hypersum.cluster import local
+from hypersum.cluster.config import Settings
+
+
+def _clusters(folder):
+    directories, numbers = [], itertools.count()
+
+    def start(nodes=3, catalog="sqlite", **settings):
+        directories.append(folder / f"cluster-{next(numbers)}")
+        return local.up(directories[-1], nodes, catalog, Settings(**settings))
+
+    yield start
+    for directory in directories:
+        if (directory / "cluster.toml").exists():
+            local.down(directory)
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """`start_cluster(nodes, catalog, **settings)` returns a `LocalCluster`, stopped after the test."""
+    yield from _clusters(tmp_path)
+
+
+@pytest.fixture(scope="module")
+def start_module_cluster(tmp_path_factory):
+    """The same, for fixtures that last for a module."""
+    yield from _clusters(tmp_path_factory.mktemp("clusters"))
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    """Three nodes with default settings, shared by a module's tests. Give each test a day of its own."""
+    return start_module_cluster()

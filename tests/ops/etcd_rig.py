@@ -1,0 +1,187 @@
+"""Three real etcd members, each under its supervisor in a process of its own, as on control nodes."""
+
+import asyncio
+import logging
+import os
+import shutil
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+from aiohttp import web
+
+from hypersum.cluster import setup
+from hypersum.cluster.config import ClusterConfig, Control, Settings, load
+from hypersum.cluster.etcd_member import ADVERT_ROUTE, EtcdMember, open_catalog
+from hypersum.cluster.etcd_process import client_address
+from hypersum.cluster.local_processes import HOST, free_ports, spawn
+from hypersum.cluster.tls import Identity
+from hypersum.errors import Unavailable
+from hypersum.store.catalog import HEAD
+from hypersum.store.etcd import EtcdCatalog, Gateway
+
+needs_etcd = pytest.mark.skipif(
+    not shutil.which("etcd", path=f"{os.environ['PATH']}:{Path(sys.executable).parent}"), reason="needs etcd"
+)
+
+
+class Rig:
+    program = __file__
+
+    def __init__(self, directory, members=3):
+        self.directory = directory
+        ports = iter(free_ports(3 * members))
+        control = [Control(str(i), f"{HOST}:{next(ports)}", next(ports), next(ports)) for i in range(members)]
+        self.config = setup.new_cluster(directory, control, "etcd", Settings())
+        setup.save(directory, self.config, self.config.admin_token)
+        self.identity = Identity(self.config, directory, directory / "client", HOST)
+        self.addresses = [client_address(member) for member in control]
+        self.pids = {}
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.kill(*self.pids)
+
+    def start(self, *members):
+        for i in members:
+            command = [sys.executable, self.program, str(self.directory), str(i)]
+            self.pids[i] = spawn(command, self.directory / f"{i}.log")
+
+    def signal(self, member, how):
+        os.killpg(self.pids[member], how)
+
+    def kill(self, *members):
+        for i in members:
+            self.signal(i, signal.SIGKILL)
+        for i in members:
+            os.waitpid(self.pids.pop(i), 0)
+
+    def disk(self, member):
+        return self.directory / str(member) / "etcd"
+
+    def copy_disk(self, member):
+        """Keep the disk as it is now. The member may be running."""
+        old = self.directory / f"old-{member}"
+        shutil.rmtree(old, ignore_errors=True)
+        self.signal(member, signal.SIGSTOP)
+        shutil.copytree(self.disk(member), old)
+        self.signal(member, signal.SIGCONT)
+
+    def spoil(self, member, how):
+        """Leave a stopped member's disk "intact", or make it "old", "empty" or "flipped"."""
+        if how in ("old", "empty"):
+            shutil.rmtree(self.disk(member))
+        if how == "old":
+            shutil.copytree(self.directory / f"old-{member}", self.disk(member))
+        if how == "flipped":
+            with max(self.disk(member).glob("member/wal/*.wal")).open("r+b") as file:
+                file.seek(1000)
+                byte = file.read(1)[0]
+                file.seek(1000)
+                file.write(bytes([byte ^ 4]))
+
+    def catalog(self, *members):
+        if members:
+            return EtcdCatalog([self.addresses[i] for i in members], self.identity.peer_context)
+        return open_catalog(self.config, self.directory, self.identity)
+
+    async def read(self, member, prefix=""):
+        """Wait until this member itself serves."""
+        catalog = self.catalog(member)
+        try:
+            async with asyncio.timeout(120):
+                while True:
+                    try:
+                        return await catalog.read(prefix)
+                    except Unavailable:
+                        continue
+        finally:
+            await catalog.close()
+
+    async def all_serving(self):
+        for member in self.pids:
+            await self.read(member, HEAD)
+
+    async def leader(self):
+        from hypersum.cluster.etcd_member import Status
+        from hypersum.store.etcd import parse
+
+        gateway = Gateway(self.identity.peer_context)
+        try:
+            while True:
+                for i in self.pids:
+                    status = parse(await gateway.post(self.addresses[i], "maintenance/status", b"{}"), Status)
+                    if status.leader == status.header.member_id:
+                        return i
+        finally:
+            await gateway.close()
+
+
+class Writer:
+    """Commits numbered keys without pause, and fails if the head is ever not the one acknowledged."""
+
+    def __init__(self, catalog):
+        self.catalog = catalog
+        self.acknowledged = 0
+        self.task = asyncio.create_task(self._run())
+
+    async def _run(self):
+        head = None
+        while True:
+            value = b"%d" % self.acknowledged
+            puts = {f"n/{self.acknowledged:08}": value}
+            try:
+                won = await self.catalog.commit(old_head=head, new_head=value, puts=puts, deletes=())
+            except Unavailable as error:
+                assert "moved on" not in str(error), f"write {self.acknowledged - 1} was lost"
+                continue
+            assert won, f"write {self.acknowledged - 1} was lost"
+            head = value
+            self.acknowledged += 1
+            await asyncio.sleep(0.02)
+
+    async def more(self, count=5):
+        goal = self.acknowledged + count
+        async with asyncio.timeout(120):
+            while self.acknowledged < goal:
+                if self.task.done():
+                    self.task.result()
+                await asyncio.sleep(0.005)
+
+    async def check(self, rig):
+        """Every member holds every acknowledged write."""
+        await self.more()
+        expected = {f"n/{n:08}": b"%d" % n for n in range(self.acknowledged)}
+        for member in rig.pids:
+            assert (await rig.read(member, "n/")).items() >= expected.items()
+
+    async def aclose(self):
+        self.task.cancel()
+        await asyncio.wait([self.task])
+        await self.catalog.close()
+
+
+async def supervise(directory, node_id, kind=EtcdMember):
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    config = load(directory / setup.CONFIG_FILE, ClusterConfig)
+    identity = Identity(config, directory, directory / node_id, HOST)
+    member = kind(config, directory, directory / node_id, node_id, identity)
+
+    async def advert(request):
+        assert request.headers["Authorization"] == f"Bearer {config.secret}"
+        return web.Response(body=member.advert())
+
+    app = web.Application()
+    app.router.add_get(ADVERT_ROUTE, advert)
+    runner = web.AppRunner(app, access_log=None)
+    await runner.setup()
+    port = int(config.control[int(node_id)].address.rpartition(":")[2])
+    await web.TCPSite(runner, HOST, port, ssl_context=identity.server_context).start()
+    await member.run()
+
+
+if __name__ == "__main__":
+    asyncio.run(supervise(Path(sys.argv[1]), sys.argv[2]))
