@@ -1,12 +1,12 @@
 """Count a capture in one streaming pass, in bounded memory.
 
-    stream -> content -> digest -> records -> windows -> sums by hour -> leaves
+    stream -> content -> digest -> records -> windows -> batches -> leaves
 
 Every step is an iterator. With more threads the same steps overlap, and give the same result.
 Leaves are handed over before the end is known, so a caller must drop them if the file is refused.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
@@ -23,15 +23,13 @@ from hypersum.capture.formats import NotACapture
 from hypersum.capture.parallel import ParallelContent
 from hypersum.capture.records import Records
 from hypersum.capture.threads import ahead, in_order
-from hypersum.capture.window import Window
+from hypersum.capture.window import HourKeys
+from hypersum.matrix.cells import count_keys, fingerprint_keys
 from hypersum.matrix.keys import Section, reason_text
 
 __all__ = ["NotACapture", "count_capture", "digest_prefix"]
 
 _CHUNKS_AHEAD = 4
-
-# A window's index and, for each of its hours, the first second, the last second and the sum.
-_Counted = tuple[int, list[tuple[int, int, leaves.Sum]]]
 
 
 def count_capture(
@@ -63,10 +61,10 @@ def count_capture(
             chunks = stack.enter_context(closing(ahead(_digested(chunks, digest), _CHUNKS_AHEAD)))
 
         records = Records(chunks)
-        cutter = Cutter(records, on_start, skip=skip, keep=threads)
-        sums = tally.observe(spread(_count_window, cutter.windows()))
-        sums = spread(leaves.add_sums, leaves.steps(sums))
-        for leaf in spread(partial(leaves.make_leaf, sample_stride=sample_stride), leaves.leaf_groups(sums)):
+        cutter = Cutter(records, on_start, skip)
+        counted = spread(leaves.count_batch, leaves.batches(map(tally.observe, cutter)))
+        make_leaf = partial(leaves.make_leaf, sample_stride=sample_stride)
+        for leaf in spread(make_leaf, leaves.leaf_groups(counted)):
             on_leaf(leaf)
 
     return Census(
@@ -75,7 +73,7 @@ def count_capture(
         head=cutter.head,
         packets=cutter.packets,
         cut_short=records.cut_short or content.cut_short,
-        first_hour=cutter.first_hour,
+        first_hour=None if cutter.first_s is None else cutter.first_s // 3600,
         skipped=min(skip, cutter.packets),
         hours=tally.hours(),
         unaddressed={reason_text(code): packets for code, packets in sorted(tally.reasons.items())},
@@ -97,38 +95,33 @@ def _digested(chunks: Iterator[Chunk], digest: xxh3_128) -> Iterator[Chunk]:
         yield chunk
 
 
-def _count_window(numbered: tuple[int, Window]) -> _Counted:
-    index, window = numbered
-    return index, [(hour.first_s, hour.last_s, leaves.sum_keys(hour)) for hour in window.by_hour()]
-
-
 class _Tally:
-    """The census's counts, kept as the windows go by."""
+    """The census's counts. They come from the parsed packets, so that they check every later step."""
 
     def __init__(self) -> None:
         self.reasons: Counter[int] = Counter()
         self._totals: dict[int, tuple[int, int, int, int]] = {}
-        self._windows: dict[int, list[tuple[int, int]]] = {}
+        self._windows: dict[int, list[tuple[int, int]]] = defaultdict(list)
 
-    def observe(self, windows: Iterable[_Counted]) -> Iterator[leaves.Sum]:
-        for index, hours in windows:
-            for first_s, last_s, part in hours:
-                self._add(index, first_s, last_s, part)
-                yield part
-
-    def _add(self, index: int, first_s: int, last_s: int, part: leaves.Sum) -> None:
-        packets, fingerprint, earliest, latest = self._totals.get(part.epoch_hour, (0, 0, first_s, last_s))
-        self._totals[part.epoch_hour] = (
-            packets + part.packets,
-            (fingerprint + part.fingerprint) % 2**64,
-            min(earliest, first_s),
-            max(latest, last_s),
+    def observe(self, part: HourKeys) -> HourKeys:
+        hour = part.epoch_hour
+        packets, fingerprint, first_s, last_s = self._totals.get(hour, (0, 0, part.first_s, part.last_s))
+        for section, keys in part.keys.items():
+            packets += len(keys)
+            fingerprint += fingerprint_keys(section, keys)
+            if section == Section.UNADDRESSED:
+                cells = count_keys(section, keys)
+                self.reasons.update(dict(zip(cells.keys[:, 0].tolist(), cells.counts.tolist(), strict=True)))
+        self._totals[hour] = (
+            packets,
+            fingerprint % 2**64,
+            min(first_s, part.first_s),
+            max(last_s, part.last_s),
         )
-        runs = self._windows.setdefault(part.epoch_hour, [])
-        start = runs.pop()[0] if runs and runs[-1][1] == index else index
-        runs.append((start, index + 1))
-        if cells := part.cells.get(Section.UNADDRESSED):
-            self.reasons.update(dict(zip(cells.keys[:, 0].tolist(), cells.counts.tolist(), strict=True)))
+        runs = self._windows[hour]
+        start = runs.pop()[0] if runs and runs[-1][1] >= part.window else part.window
+        runs.append((start, part.window + 1))
+        return part
 
     def hours(self) -> tuple[HourCount, ...]:
         return tuple(

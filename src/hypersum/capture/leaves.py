@@ -1,104 +1,110 @@
 """Add windows into leaves: each packet goes into exactly one leaf, of its own hour.
 
-Which windows share a leaf depends only on the packets, so counting a capture again, on any
-number of threads, gives the same leaves.
+Windows are added in two steps. A batch of them is sorted into cells while the file is still
+arriving, which removes most repeats, and batches are then merged. Which windows share a leaf
+depends only on the packets, so counting again, on any number of threads, gives the same leaves.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import Generic, TypeVar
+
+import numpy as np
+from xxhash import xxh3_64_intdigest
 
 from hypersum.capture.census import LEAF_WINDOWS, Leaf
 from hypersum.capture.window import SECTIONS, HourKeys
-from hypersum.matrix.cells import Cells, add, count_keys, fingerprint_keys, sample_keys, transpose
+from hypersum.matrix.cells import Cells, Words, add, count_keys, sample_keys, transpose
 from hypersum.matrix.keys import Section
 from hypersum.matrix.tile import encode
 
-# Windows are added in two steps. Most of the work is then done while the file is still arriving,
-# and what waits for a leaf has lost most of its repeats.
-STEP_WINDOWS = 8
-STEP_BYTES = 12 << 20
+T = TypeVar("T")
+
+BATCH_WINDOWS = 8  # One vector sort of 8 windows is cheaper than 8 sorts and 7 merges.
+BATCH_BYTES = 8 << 20
 LEAF_BYTES = 28 << 20  # Making a leaf needs about three times what waits for it.
-_SUM_BYTES = 1024  # Python's own objects, which matter when windows are split over many hours.
+_OBJECT_BYTES = 512  # Python's own share of an array, which matters when a window has many hours.
 
 
-@dataclass(frozen=True, slots=True)
-class Sum:
-    """The matrix of some windows' packets in one hour."""
+@dataclass(slots=True)
+class Group(Generic[T]):
+    """Parts of some windows in one hour, not yet added together: packets' keys, or cells."""
 
     epoch_hour: int
-    windows: int
-    packets: int
-    fingerprint: int  # Of the packets as they were parsed, so that it checks every later step.
-    cells: dict[Section, Cells]
+    windows: int = 0
+    size: int = 0
+    parts: dict[Section, list[T]] = field(default_factory=lambda: defaultdict(list))
 
-    @property
-    def size(self) -> int:
-        return _SUM_BYTES + sum(cells.keys.nbytes + cells.counts.nbytes for cells in self.cells.values())
+    def put(self, section: Section, part: T, size: int) -> None:
+        self.parts[section].append(part)
+        self.size += size + _OBJECT_BYTES
 
-
-def sum_keys(hour: HourKeys) -> Sum:
-    return Sum(
-        hour.epoch_hour,
-        windows=1,
-        packets=sum(map(len, hour.keys.values())),
-        fingerprint=sum(fingerprint_keys(*item) for item in hour.keys.items()) % 2**64,
-        cells={section: count_keys(section, keys) for section, keys in hour.keys.items()},
-    )
+    def absorb(self, other: "Group[T]") -> None:
+        self.windows += other.windows
+        self.size += other.size
+        for section, parts in other.parts.items():
+            self.parts[section] += parts
+        other.parts.clear()
 
 
-def add_sums(sums: Sequence[Sum]) -> Sum:
-    parts = {section: [each.cells[section] for each in sums if section in each.cells] for section in SECTIONS}
-    return Sum(
-        sums[0].epoch_hour,
-        windows=sum(each.windows for each in sums),
-        packets=sum(each.packets for each in sums),
-        fingerprint=sum(each.fingerprint for each in sums) % 2**64,
-        cells={section: add(cells) for section, cells in parts.items() if cells},
-    )
+def batches(windows: Iterable[HourKeys]) -> Iterator[Group[Words]]:
+    return _gather(map(_as_group, windows), BATCH_WINDOWS, BATCH_BYTES)
 
 
-def steps(sums: Iterable[Sum]) -> Iterator[list[Sum]]:
-    return _groups(sums, STEP_WINDOWS, STEP_BYTES)
+def count_batch(batch: Group[Words]) -> Group[Cells]:
+    """Empties `batch`, so that its memory is freed whoever still refers to it."""
+    counted = Group[Cells](batch.epoch_hour, batch.windows)
+    while batch.parts:
+        section = next(iter(batch.parts))
+        cells = count_keys(section, np.concatenate(batch.parts.pop(section)))
+        # The result is a view, which would keep room for every packet while it waits.
+        cells = Cells(section, cells.keys.copy(), cells.counts.copy())
+        counted.put(section, cells, cells.keys.nbytes + cells.counts.nbytes)
+    return counted
 
 
-def leaf_groups(sums: Iterable[Sum]) -> Iterator[list[Sum]]:
-    return _groups(sums, LEAF_WINDOWS, LEAF_BYTES)
+def leaf_groups(counted: Iterable[Group[Cells]]) -> Iterator[Group[Cells]]:
+    return _gather(counted, LEAF_WINDOWS, LEAF_BYTES)
 
 
-def _groups(sums: Iterable[Sum], max_windows: int, max_bytes: int) -> Iterator[list[Sum]]:
-    """Gather sums by hour. When too much is waiting, the hour with the most goes first."""
-    groups: dict[int, list[Sum]] = defaultdict(list)
-    sizes: dict[int, int] = defaultdict(int)
+def make_leaf(group: Group[Cells], sample_stride: int) -> Leaf:
+    """Empties `group`, as `count_batch` does."""
+    chunks = [add(group.parts.pop(section)) for section in SECTIONS if section in group.parts]
+    chunks += [transpose(cells) for cells in chunks if cells.section != Section.UNADDRESSED]
+    data = encode(chunks)
+    samples = sample_keys(chunks, sample_stride, offset=xxh3_64_intdigest(data))
+    return Leaf(group.epoch_hour, data, sum(map(len, chunks)), samples)
+
+
+def _as_group(window: HourKeys) -> Group[Words]:
+    group = Group[Words](window.epoch_hour, windows=1)
+    for section, keys in window.keys.items():
+        group.put(section, keys, keys.nbytes)
+    return group
+
+
+def _gather(items: Iterable[Group[T]], max_windows: int, max_bytes: int) -> Iterator[Group[T]]:
+    """Join groups of the same hour. When too much is waiting, the largest go first."""
+    groups: dict[int, Group[T]] = {}
     waiting = 0
 
-    def release(hour: int) -> list[Sum]:
+    def release(epoch_hour: int) -> Group[T]:
         nonlocal waiting
-        waiting -= sizes.pop(hour)
-        return groups.pop(hour)
+        waiting -= groups[epoch_hour].size
+        return groups.pop(epoch_hour)
 
-    for item in sums:
+    for item in items:
         hour = item.epoch_hour
-        windows = item.windows + sum(each.windows for each in groups[hour])
-        if windows > max_windows:
-            windows = item.windows
+        if hour in groups and groups[hour].windows + item.windows > max_windows:
             yield release(hour)
-        groups[hour].append(item)
-        sizes[hour] += item.size
         waiting += item.size
-        if windows == max_windows:
+        groups.setdefault(hour, Group(hour)).absorb(item)
+        if groups[hour].windows == max_windows:
             yield release(hour)
-        while waiting > max_bytes:
-            yield release(max(sizes, key=sizes.__getitem__))
+        if waiting > max_bytes:
+            largest_last = sorted(groups, key=lambda hour: groups[hour].size)
+            while waiting > max_bytes // 2:  # Down to half, so that the sort is rare.
+                yield release(largest_last.pop())
     for hour in sorted(groups):
         yield release(hour)
-
-
-def make_leaf(sums: list[Sum], sample_stride: int) -> Leaf:
-    """Empties `sums`, to free their memory before the transposition takes more."""
-    total = add_sums(sums)
-    sums.clear()
-    chunks = list(total.cells.values())
-    chunks += [transpose(cells) for cells in chunks if cells.section != Section.UNADDRESSED]
-    samples = sample_keys(chunks, sample_stride, offset=total.fingerprint)
-    return Leaf(total.epoch_hour, encode(chunks), sum(map(len, chunks)), samples)

@@ -124,7 +124,7 @@ class Records:
         if not self._gather(self._needed):
             self._end()
             return
-        reasons, keys4, keys6 = window.keys
+        reasons, keys4, keys6 = window.buffers
         stop, self.at, size, link = _loops.walk(
             self._format,
             self._big_endian,

@@ -13,8 +13,8 @@ enum { FULL, SHORT, HEADER, TOO_LARGE, DAMAGED, NO_INTERFACE, BAD_LINK, BAD_ERF_
 #define END_OF_TIME 253402300800 /* The year 10000. */
 
 typedef struct { int64_t link, snap_length; uint64_t ticks_per_s; int64_t offset_s; } Interface;
-/* Consecutive packets with the same second, and how many of them went to each section. */
-typedef struct { int64_t second, packets[3]; } Run;
+/* Consecutive packets with the same second, and where they start in each section's keys. */
+typedef struct { int64_t second, starts[3]; } Run;
 typedef struct { uint64_t start, frame, captured, wire, link, second, ticks, ticks_per_s, section; } Detail;
 typedef struct { int64_t keys[3], runs, second; } Filled;
 
@@ -100,24 +100,20 @@ INLINE int read_pcapng(Record *r, Bytes p, int64_t left, int big, const Interfac
 
 enum { DATA, INTERFACES, FILLED, RUNS, REASONS, KEYS4, KEYS6, DETAILS, BUFFERS };
 
-/* Inlined for the two usual formats, so that their loops have no test of format or byte order. */
-INLINE int walk_records(int format, int big, const Py_buffer *buffers, int64_t limit, Py_ssize_t *at, Record *last) {
+/* Inlined with constants for the usual cases, whose loops then lose most of their tests. */
+INLINE int walk_records(int format, int big, const Interface *interfaces, Detail *detail, const Py_buffer *buffers,
+                        int64_t limit, Py_ssize_t *at, Record *last) {
     Bytes data = buffers[DATA].buf, p = data + *at, end = data + buffers[DATA].len;
-    const Interface *interfaces = buffers[INTERFACES].buf;
     uint64_t known = buffers[INTERFACES].len / sizeof(Interface);
-    Filled *filled = buffers[FILLED].buf;
-    Run *runs = buffers[RUNS].buf, *run = filled->runs ? runs + filled->runs - 1 : NULL;
-    uint64_t *reasons = (uint64_t *)buffers[REASONS].buf + filled->keys[UNADDRESSED];
-    uint64_t *keys4 = (uint64_t *)buffers[KEYS4].buf + filled->keys[SRC4];
-    uint64_t *keys6 = (uint64_t *)buffers[KEYS6].buf + 4 * filled->keys[SRC6];
-    Detail *detail = buffers[DETAILS].len ? buffers[DETAILS].buf : NULL;
-    int64_t second = filled->second;
+    Filled filled = *(Filled *)buffers[FILLED].buf;
+    Run *runs = buffers[RUNS].buf;
+    uint64_t *reasons = buffers[REASONS].buf, *keys4 = buffers[KEYS4].buf, *keys6 = buffers[KEYS6].buf;
     Record r = {0};
     int stop = FULL;
 
     for (; limit > 0; p += r.size) {
         __builtin_prefetch(p + 1024);
-        r.second = second;
+        r.second = filled.second;
         int read = format == PCAPNG ? read_pcapng(&r, p, end - p, big, interfaces, known)
                    : format == ERF  ? read_erf(&r, p, end - p)
                                     : read_pcap(&r, p, end - p, big, format == PCAP ? 16 : 24, interfaces);
@@ -125,21 +121,19 @@ INLINE int walk_records(int format, int big, const Py_buffer *buffers, int64_t l
         if (read == OTHER) continue;
         if (read != PACKET) { stop = read; break; }
         Found found = find_addresses(r.link, r.frame, r.end);
-        if (found.outcome == SRC4) *keys4++ = be64(found.addresses);
-        else if (found.outcome == SRC6) for (int i = 0; i < 4; i++) *keys6++ = be64(found.addresses + 8 * i);
-        else if (found.outcome == UNADDRESSED) *reasons++ = found.reason;
-        else { stop = found.outcome == UNKNOWN_LINK ? BAD_LINK : DEEP; break; }
+        if (found.outcome > SRC6) { stop = found.outcome == UNKNOWN_LINK ? BAD_LINK : DEEP; break; }
 
-        if (!run || r.second != second) *(run = run ? run + 1 : runs) = (Run){second = r.second, {0}};
-        run->packets[found.outcome]++;
+        if (r.second != filled.second || !filled.runs)
+            runs[filled.runs++] = (Run){filled.second = r.second, {filled.keys[0], filled.keys[1], filled.keys[2]}};
+        if (found.outcome == SRC4) keys4[filled.keys[SRC4]++] = be64(found.addresses);
+        else if (found.outcome == UNADDRESSED) reasons[filled.keys[UNADDRESSED]++] = found.reason;
+        else for (int64_t i = 0, n = filled.keys[SRC6]++; i < 4; i++) keys6[4 * n + i] = be64(found.addresses + 8 * i);
         limit--;
         if (detail)
             *detail++ = (Detail){p - data, r.frame - data, r.end - r.frame, r.wire, r.link,
-                                 second,   r.ticks,        r.ticks_per_s,   found.outcome};
+                                 r.second, r.ticks,        r.ticks_per_s,   found.outcome};
     }
-    *filled = (Filled){{reasons - (uint64_t *)buffers[REASONS].buf, keys4 - (uint64_t *)buffers[KEYS4].buf,
-                        (keys6 - (uint64_t *)buffers[KEYS6].buf) / 4},
-                       run ? run - runs + 1 : 0, second};
+    *(Filled *)buffers[FILLED].buf = filled;
     *at = p - data, last->size = r.size, last->link = r.link;
     return stop;
 }
@@ -171,11 +165,15 @@ static PyObject *walk(PyObject *self, PyObject *args) {
         PyErr_SetString(PyExc_ValueError, "walk's buffers don't fit its arguments");
     } else {
         Record last;
+        const Interface *interfaces = b[INTERFACES].buf;
+        Detail *details = b[DETAILS].len ? b[DETAILS].buf : NULL;
+        int usual = !big && !details;
         /* Taking the GIL back costs more than walking the one record that spans two chunks. */
         PyThreadState *released = b[DATA].len - at > 4096 ? PyEval_SaveThread() : NULL;
-        stop = format == PCAP && !big     ? walk_records(PCAP, 0, b, limit, &at, &last)
-               : format == PCAPNG && !big ? walk_records(PCAPNG, 0, b, limit, &at, &last)
-                                          : walk_records(format, big, b, limit, &at, &last);
+        if (usual && format == PCAP && interfaces->link == LINK_ETHERNET)
+            stop = walk_records(PCAP, 0, &(Interface){.link = LINK_ETHERNET}, NULL, b, limit, &at, &last);
+        else if (usual && format == PCAPNG) stop = walk_records(PCAPNG, 0, interfaces, NULL, b, limit, &at, &last);
+        else stop = walk_records(format, big, interfaces, details, b, limit, &at, &last);
         if (released) PyEval_RestoreThread(released);
         result = Py_BuildValue("inLL", stop, at, (long long)last.size, (long long)last.link);
     }
