@@ -1,0 +1,146 @@
+"""Addresses and counts as text, whole arrays at a time.
+
+A column of text is a two-dimensional array of 64-bit words, one row a value, filled from tables.
+NUL bytes are padding, wherever they stand, and `squeeze` drops them. Addresses read as `address_text`
+writes them, or at `fixed_width` with leading zeros, so that text order is address order.
+"""
+
+from collections.abc import Sequence
+from functools import cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hypersum.analysis.addresses import address_text
+from hypersum.analysis.rows import column_of, row_of
+from hypersum.analysis.selection import Rollup
+from hypersum.matrix.cells import Cells, Words
+from hypersum.matrix.keys import Section, reason_text
+
+_DIGITS = 10**4  # One table look-up writes four digits.
+_GROUP = 1 << 16
+
+
+def key_text(cells: Cells, rollup: Rollup, *, fixed_width: bool = False) -> tuple[Words, Words]:
+    """Return the rows and the columns."""
+    if cells.section == Section.UNADDRESSED:
+        reasons = [reason_text(code) for code in cells.keys[:, 0].tolist()]
+        return _strings(["unaddressed"] * len(cells)), _strings(reasons)
+    size = cells.section.address_size
+    spell = _ipv4 if size == 4 else _ipv6
+    rows, columns = (spell(end(cells.keys), fixed_width) for end in (row_of, column_of))
+    if (bits := rollup.bits(size)) == 8 * size:
+        return rows, columns
+    suffix = np.repeat(_strings([f"/{bits}"]), len(cells), axis=0)
+    return np.hstack([rows, suffix]), np.hstack([columns, suffix])
+
+
+def squeeze(column: Words) -> NDArray[np.uint8]:
+    """Return all the values' bytes, joined."""
+    padded = column.reshape(-1).view(np.uint8)
+    text: NDArray[np.uint8] = padded[padded != 0]
+    return text
+
+
+def lengths(column: Words) -> NDArray[np.int32]:
+    in_word = np.bitwise_count((column.view(np.uint8) != 0).view(np.uint64))
+    return sum(in_word.T, np.zeros(len(column), np.int32))
+
+
+def lines(columns: Sequence[Words], separator: bytes) -> NDArray[np.uint8]:
+    """Join columns into lines. Every column's last byte must be padding, as it is in those made here."""
+    table = np.hstack(columns)
+    ends = np.cumsum([column.shape[1] * 8 for column in columns]) - 1
+    for end, byte in zip(ends, separator * (len(columns) - 1) + b"\n", strict=True):
+        table.view(np.uint8)[:, end] = byte
+    return squeeze(table)
+
+
+def to_list(column: Words) -> list[str]:
+    return lines([column], b"").tobytes().decode().splitlines()
+
+
+def _strings(values: Sequence[str]) -> Words:
+    words = max(map(len, values), default=0) // 8 + 1
+    return np.array(values, f"S{8 * words}").view(np.uint64).reshape(len(values), words)
+
+
+def numbers(values: Words) -> Words:
+    table = _number_table()
+    groups = -(-len(str(values.max(initial=0))) // 4)
+    text = np.zeros((len(values), groups // 2 * 2 + 2), np.uint32)
+    for place in reversed(range(groups)):
+        higher = values // np.uint64(_DIGITS)
+        index = (values - higher * np.uint64(_DIGITS)).astype(np.intp) + (higher > 0) * _DIGITS
+        text[:, place] = table[index]
+        values = higher
+    # Only a number that is itself zero keeps its leading zero.
+    text[text[:, groups - 1] == 0, groups - 1] = table[_DIGITS] & 0xFF
+    return text.view(np.uint64)
+
+
+def _ipv4(addresses: Words, fixed_width: bool) -> Words:
+    high, low = _ipv4_tables(fixed_width)
+    signed = addresses[:, 0].view(np.int64)
+    text = np.empty((len(addresses), 2), np.uint64)
+    text[:, 0] = high[signed >> 16]
+    text[:, 1] = low[signed & 0xFFFF]
+    return text
+
+
+def _ipv6(addresses: Words, fixed_width: bool) -> Words:
+    packed = addresses.astype(">u8", order="C")
+    groups = packed.view(">u2")
+    table, shifts = _ipv6_tables(fixed_width)
+    zeros = 0 if fixed_width else np.packbits(groups == 0, axis=1)[:, 0]
+    text: Words = table[groups + shifts[zeros]]
+    text: Words = table[groups + shifts[np.packbits(groups == 0, axis=1)[:, 0]]]
+    # Mapped IPv4 addresses end in dotted form.
+    rare = np.flatnonzero((addresses[:, 0] == 0) & (addresses[:, 1] >> 32 == 0xFFFF))
+    if len(rare) and not fixed_width:
+        spelled = [address_text(packed[i].tobytes()) for i in rare]
+        text[rare] = np.array(spelled, "S64").view(np.uint64).reshape(-1, 8)
+    return text
+
+
+def _pairs(first: list[bytes], second: list[bytes]) -> NDArray[np.bytes_]:
+    return np.strings.add(np.array(first)[:, None], np.array(second)).reshape(-1)
+
+
+@cache
+def _number_table() -> NDArray[np.uint32]:
+    """A number's leading group, then from `_DIGITS` on the groups that follow it."""
+    two = [b"%02d" % i for i in range(100)]
+    full = _pairs(two, two)
+    return np.concatenate([np.strings.lstrip(full, b"0"), full]).astype("S4").view(np.uint32)
+
+
+@cache
+def _ipv4_tables(fixed_width: bool) -> tuple[Words, Words]:
+    bare = [(b"%03d" if fixed_width else b"%d") % i for i in range(256)]
+    dotted = [octet + b"." for octet in bare]
+    high = _pairs(dotted, dotted).astype("S8")
+    # Padding goes first, so that an address is one run of bytes, which `squeeze` copies faster.
+    padding_bits = (64 - 8 * np.strings.str_len(high)).astype(np.uint64)
+    return high.view(np.uint64) << padding_bits, _pairs(dotted, bare).astype("S8").view(np.uint64)
+
+
+@cache
+def _ipv6_tables(fixed_width: bool) -> tuple[Words, NDArray[np.intp]]:
+    """Return groups' text, and for each pattern of zero groups, where in it each group looks."""
+    two = [b"%02x" % i for i in range(256)]
+    bare = _pairs(two, two)
+    if not fixed_width:
+        bare = np.strings.lstrip(bare, b"0")
+        bare[0] = b"0"
+    table = np.concatenate([np.strings.add(bare, b":"), bare, [b"", b":", b"::"]]).astype("S8")
+    blank, colon, two_colons = range(2 * _GROUP, 2 * _GROUP + 3)
+    shifts = np.zeros((256, 8), np.intp)
+    shifts[:, 7] = _GROUP
+    for pattern in range(256):
+        zeros = f"{pattern:08b}"
+        if len(longest := max(zeros.split("0"), key=len)) >= 2:
+            start = zeros.index(longest)
+            shifts[pattern, start : start + len(longest)] = blank
+            shifts[pattern, start] = colon if start else two_colons
+    return table.view(np.uint64), shifts

@@ -1,0 +1,53 @@
+"""`hypersum export`."""
+
+import signal
+import sys
+from enum import StrEnum
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from hypersum.cli.common import note
+from hypersum.cli.selection import selects
+from hypersum.errors import HypersumError
+
+if TYPE_CHECKING:
+    from hypersum.analysis.view import View
+
+Format = StrEnum("Format", "csv parquet mtx grb d4m")
+
+
+def register(app: typer.Typer) -> None:
+    app.command()(export)
+
+
+@selects()
+def export(
+    view: "View",
+    out: Annotated[str, typer.Option(metavar="FILE|-", help="Where to write. - is standard output.")] = "-",
+    kind: Annotated[
+        Format | None, typer.Option("--format", help="By default FILE's ending, or else csv.")
+    ] = None,
+    anonymize: Annotated[
+        Path | None, typer.Option(metavar="KEYFILE", help="Apply Crypto-PAn with this 32-byte key.")
+    ] = None,
+) -> None:
+    """Write the selected cells for other tools."""
+    from hypersum.analysis import export
+
+    path = None if out in ("-", "/dev/stdout") else Path(out)
+    if path and not path.parent.is_dir():
+        raise HypersumError(f"{out}: the folder {path.parent} doesn't exist: make it first")
+    kind = kind or Format.__members__.get(Path(out).suffix[1:].lower(), Format.csv)
+    key = None
+    if anonymize is not None:
+        from hypersum.analysis.anonymize import read_key
+
+        key = read_key(anonymize)
+        if path and path.exists() and path.samefile(anonymize):
+            raise HypersumError(f"{out} is the key: write to another file")
+    # Unwind, as for Ctrl-C, so that the unfinished file is removed.
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    if rest := export.export(view, kind, path, key=key):
+        note(f"{kind} holds only IPv4: the IPv6 and unaddressed cells are in {rest}")
