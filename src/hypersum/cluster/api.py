@@ -45,9 +45,18 @@ class Member(Struct, frozen=True):
     address: str
     zone: str
     cores: int
+    control: bool = False
     # "in" takes new work. The copies of a "draining" or "out" node belong with its heirs.
     state: Literal["in", "draining", "out"] = "in"
     heirs: tuple[str, ...] = ()
+
+
+class Upload(Struct, frozen=True):
+    """An upload under way."""
+
+    id: str
+    tap: str
+    day: str  # Of its first packet; empty until that has been read.
 
 
 class NodeReport(Struct, frozen=True):
@@ -58,7 +67,7 @@ class NodeReport(Struct, frozen=True):
     used_bytes: int
     free_bytes: int
     full: bool
-    uploads: tuple[str, ...]  # Ids of the uploads under way.
+    uploads: tuple[Upload, ...]
     damaged: int  # Blobs quarantined since it started.
     certificate_expires_s: float
     memory_bytes: int  # Its peak resident size.

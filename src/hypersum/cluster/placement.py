@@ -1,1 +1,133 @@
-"""Where copies go, and where to look for them. Pure functions of the roster."""
+"""Where copies go, and where to look for them. Pure functions of the roster.
+
+A record names the nodes that a blob was first written to, and never changes. When one of those
+leaves, its copies belong with its heirs, which the roster lists.
+"""
+
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
+
+from hypersum.cluster.api import Member, Roster
+from hypersum.plan.receipt import Ref, Stored
+
+COPIES = 3
+GROUP = 6  # Copies stay within a fixed group, so that few sets of failures lose anything.
+MAX_HEIRS = 12
+SPARE_CONTROL_FROM = 32  # In a cluster this large, control nodes do no bulk work.
+
+
+def stripe_name(whole: str, index: int) -> str:
+    return f"{whole}-stripe{index}"
+
+
+class Layout:
+    """The members, arranged for placing and finding copies."""
+
+    def __init__(self, members: Sequence[Member]) -> None:
+        self.members = {member.id: member for member in members}
+
+    @cached_property
+    def ring(self) -> list[Member]:
+        """The nodes that take work, with each zone spread evenly among the others."""
+        active = [member for member in self.members.values() if member.state == "in"]
+        if len(active) >= SPARE_CONTROL_FROM:
+            active = [member for member in active if not member.control]
+        zones: dict[str, list[Member]] = defaultdict(list)
+        for member in sorted(active, key=lambda member: (len(member.id), member.id)):
+            zones[member.zone].append(member)
+        places = {m.id: (i + 0.5) / len(zone) for zone in zones.values() for i, m in enumerate(zone)}
+        return sorted(active, key=lambda member: (places[member.id], member.zone))
+
+    @cached_property
+    def _promised(self) -> list[Member]:
+        # A node that merely fell silent still counts: only an operator may lower the promise.
+        return [member for member in self.members.values() if member.state != "draining"]
+
+    @cached_property
+    def copies(self) -> int:
+        return min(COPIES, len(self._promised))
+
+    @cached_property
+    def zoned(self) -> bool:
+        return len({member.zone for member in self._promised}) > 1
+
+    def partners(self, node: str) -> list[Member]:
+        """Return the other nodes in the order that `node` sends them copies: its group first."""
+        ring, zone = self.ring, self.members[node].zone
+        at = next((index for index, member in enumerate(ring) if member.id == node), 0)
+        start = max(0, min(at // GROUP, len(ring) // GROUP - 1)) * GROUP
+        end = len(ring) if len(ring) - start < 2 * GROUP else start + GROUP
+        group = sorted(ring[at:end] + ring[start:at], key=lambda member: member.zone == zone)
+        return [member for member in group + ring[end:] + ring[:start] if member.id != node]
+
+    def own_zone_allowance(self, node: str, partners: Iterable[Member], count: int) -> Counter[str]:
+        """Return how many of `count` copies or stripes each zone may take."""
+        allowance = Counter({member.zone: count for member in partners})
+        if self.zoned:
+            # Losing the first holder's zone must leave a whole copy, or all stripes but one.
+            allowance[self.members[node].zone] = min(1, count - 1)
+        return allowance
+
+    def heirs(self, node: str, down: Iterable[str]) -> tuple[str, ...]:
+        zone, absent = self.members[node].zone, set(down)
+        partners = [member for member in self.partners(node) if member.id not in absent]
+        return tuple(m.id for m in sorted(partners, key=lambda member: member.zone != zone)[:MAX_HEIRS])
+
+    def _succession(self, node: str, blob: str) -> Iterator[Member]:
+        """Yield a node, its heirs, and theirs. Each blob starts at another heir, to share the load."""
+        line, seen = [node], {node}
+        for name in line:
+            if member := self.members.get(name):
+                yield member
+                near = [heir for heir in member.heirs if self.members[heir].zone == member.zone]
+                turn = zlib.crc32(blob.encode()) % len(near) if near else 0
+                fresh = [h for h in dict.fromkeys((*near[turn:], *member.heirs)) if h not in seen]
+                seen.update(fresh)
+                line += fresh
+
+    def _padded(self, holders: Sequence[str]) -> list[str]:
+        """A blob from when the cluster was tiny also belongs on the first nodes that joined."""
+        if len(holders) >= COPIES:
+            return list(holders)
+        return list(dict.fromkeys((*holders, *self.members)))[:COPIES]
+
+    def _resolve(self, holders: Sequence[str], blob: str) -> list[str | None]:
+        """Return who stands for each holder now, all different, or None where nobody can."""
+        taken = {h for h in holders if h in self.members and self.members[h].state == "in"}
+        resolved: list[str | None] = [holder if holder in taken else None for holder in holders]
+        for index, holder in enumerate(holders):
+            if resolved[index] is None:
+                line = (m.id for m in self._succession(holder, blob) if m.state == "in" and m.id not in taken)
+                if heir := next(line, None):
+                    resolved[index] = heir
+                    taken.add(heir)
+        return resolved
+
+    def homes(self, ref: Ref) -> list[str]:
+        """Return the nodes that should hold a blob now."""
+        return [node for node in self._resolve(self._padded(ref.holders), ref.blob) if node]
+
+    def capture_homes(self, stored: Stored) -> list[tuple[str, str]]:
+        """Return the (blob, node) pairs that keep a capture at full redundancy now."""
+        whole = stored.whole.blob
+        if not stored.stripe_holders:
+            return [(whole, node) for node in self.homes(stored.whole)]
+        nodes = self._resolve((*stored.whole.holders, *stored.stripe_holders), whole)
+        present = [node for node in nodes if node]
+        if len(present) < len(nodes):  # Too few machines are left for stripes.
+            return [(whole, node) for node in present[:COPIES]]
+        return [(whole, present[0]), *((stripe_name(whole, i), node) for i, node in enumerate(present[1:]))]
+
+    def candidates(self, ref: Ref, down: Iterable[str]) -> list[Member]:
+        """Return every node that may have a blob, the likeliest first."""
+        holders, absent = self._padded(ref.holders), frozenset(down)
+        found = {name: self.members[name] for name in (*self.homes(ref), *holders) if name in self.members}
+        for holder in holders:
+            found.update({member.id: member for member in self._succession(holder, ref.blob)})
+        return sorted(found.values(), key=lambda member: member.id in absent)
+
+
+def candidates(ref: Ref, roster: Roster) -> list[Member]:
+    return Layout(roster.members).candidates(ref, roster.down)

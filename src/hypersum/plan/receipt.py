@@ -1,8 +1,10 @@
 """Receipts: the catalog's record of each acknowledged capture, and of where its bytes are."""
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hypersum.capture.census import Census
+from hypersum.periods import day_of
 
 
 class Ref(Struct, frozen=True, array_like=True):
@@ -22,27 +24,43 @@ class LeafEntry(Struct, frozen=True, array_like=True):
 
 
 class Stored(Struct, frozen=True):
-    """A capture as it was sent: one whole copy, and stripes that can replace it."""
+    """A capture as it was sent: three whole copies, or one and the stripes that can replace it."""
 
     whole: Ref
-    data_stripes: int  # Any this many stripes rebuild the file. With 1, each is a whole copy.
-    stripe_holders: tuple[str, ...]
+    checksum: bytes
+    stripe_holders: tuple[str, ...] = ()  # All but any one of them rebuild the file.
 
 
 class Receipt(Struct, frozen=True):
-    """One capture. Every day that it touches has its own copy, under that day's next number."""
+    """One capture. Each of its `days` has a copy that holds only that day's hours and leaves."""
 
     tap: str
     name: str  # For people only: taps reuse names.
     received_s: float
     census: Census
-    leaves: tuple[LeafEntry, ...]
+    leaves: tuple[LeafEntry, ...]  # Empty once the capture has expired.
     stored: Stored | None = None  # None in a `build` folder, and once the capture has expired.
     path: str | None = None  # Where `build` read it.
+    packs: tuple[Ref, ...] = ()  # The blobs that hold its leaves, of all days.
+    days: tuple[str, ...] = ()  # First the day of its first packet, whose folder holds its blobs.
 
     @property
     def id(self) -> str:
         return self.census.digest.hex()
+
+    @property
+    def packets(self) -> int:
+        """The packets that this receipt adds."""
+        return sum(hour.packets for hour in self.census.hours)
+
+    def expired(self) -> "Receipt":
+        """Return what is remembered of a capture that is no longer kept."""
+        return replace(self, leaves=(), packs=(), stored=None)
+
+    def within(self, day: str) -> "Receipt":
+        hours = tuple(hour for hour in self.census.hours if day_of(hour.epoch_hour) == day)
+        leaves = tuple(leaf for leaf in self.leaves if day_of(leaf.epoch_hour) == day)
+        return replace(self, census=replace(self.census, hours=hours), leaves=leaves)
 
 
 class Ack(Struct, frozen=True):

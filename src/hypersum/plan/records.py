@@ -5,8 +5,8 @@ from typing import TypeVar
 import msgspec
 import xxhash
 
-from hypersum.errors import Corrupt
-from hypersum.plan.manifest import Part
+from hypersum.errors import Corrupt, HypersumError
+from hypersum.plan.manifest import FORMAT_VERSION, Manifest, Part
 
 T = TypeVar("T")
 
@@ -15,6 +15,16 @@ encode = msgspec.msgpack.encode
 
 def decode(data: bytes, kind: type[T]) -> T:
     return msgspec.msgpack.decode(data, type=kind)
+
+
+class _Versioned(msgspec.Struct):
+    format: int
+
+
+def decode_manifest(data: bytes) -> Manifest:
+    if (found := decode(data, _Versioned).format) > FORMAT_VERSION:
+        raise HypersumError(f"the manifest has format {found}, from a newer hypersum: upgrade this one")
+    return decode(data, Manifest)
 
 
 def digest(data: bytes) -> bytes:

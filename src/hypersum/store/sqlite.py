@@ -6,6 +6,7 @@ locks are taken by a worker process in a session of its own, which a signal to t
 
 import asyncio
 import contextlib
+import sqlite3
 import subprocess
 import sys
 from collections.abc import Mapping, Sequence
@@ -18,6 +19,15 @@ from hypersum.errors import Unavailable
 from hypersum.store import sqlite_worker
 from hypersum.store.catalog import HEAD, key_range, seal, sealed_puts, unseal
 from hypersum.store.sqlite_worker import Commit, Read, Reply
+
+
+def read_file(path: Path, prefix: str) -> dict[str, bytes]:
+    """Read at once in this process, as a folder's readers do. It needs no permission to write."""
+    try:
+        with contextlib.closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)) as database:
+            return dict(unseal(*row) for row in sqlite_worker.perform(database, Read(*key_range(prefix))))
+    except sqlite3.Error as error:
+        raise Unavailable(f"{path}: can't read the catalog: {error}") from error
 
 
 class SqliteCatalog:

@@ -1,0 +1,77 @@
+"""Where to cut a key range so that each task gets a like share of cells.
+
+Cuts fall on whole keys, so a scanner's row or a server's column spans as many ranges as it needs.
+They only balance the work: the sum is right wherever they fall.
+"""
+
+from bisect import bisect_left
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from hypersum.plan.manifest import TileEntry
+
+Mark = tuple[bytes, int]  # A key, and about how many cells lie from there to the next mark.
+
+
+class Stretch(NamedTuple):
+    lo: bytes
+    hi: bytes
+    cells: int  # An estimate of the input.
+
+
+def marks_within(marks: Sequence[Mark], lo: bytes, hi: bytes) -> Sequence[Mark]:
+    return marks[bisect_left(marks, (lo, 0)) : bisect_left(marks, (hi, 0))]
+
+
+def weight(marks: Iterable[Mark]) -> int:
+    return sum(cells for _, cells in marks)
+
+
+def thin(marks: Iterable[Mark], stride: int) -> list[Mark]:
+    """Join neighbouring marks until each stands for at least `stride` cells."""
+    joined: list[Mark] = []
+    for key, cells in marks:
+        if joined and joined[-1][1] < stride:
+            joined[-1] = joined[-1][0], joined[-1][1] + cells
+        else:
+            joined.append((key, cells))
+    return joined
+
+
+def split(lo: bytes, hi: bytes, marks: Sequence[Mark], parts: int) -> list[Stretch]:
+    """Cut [lo, hi) into at most `parts` stretches of like weight. `marks` are sorted and inside it."""
+    total, passed, start = weight(marks), 0, 0
+    stretches: list[Stretch] = []
+    for key, cells in marks:
+        if key > lo and len(stretches) + 1 < parts and passed * parts >= total * (len(stretches) + 1):
+            stretches.append(Stretch(lo, key, passed - start))
+            lo, start = key, passed
+        passed += cells
+    return [*stretches, Stretch(lo, hi, total - start)]
+
+
+def recut(lo: bytes, hi: bytes, old: Sequence[TileEntry], new: Sequence[Mark], target: int) -> list[Stretch]:
+    """Keep the old tiles' cuts, but split what `new` would overfill and join what is small."""
+    kept = [
+        # Only the new cells are sampled, so a tile that sticks out of the range counts as half.
+        Stretch(max(lo, tile.lo), min(hi, tile.hi), tile.cells // (1 if lo <= tile.lo < tile.hi <= hi else 2))
+        for tile in old
+    ]
+    stretches: list[Stretch] = []
+    for tile in kept or [Stretch(lo, hi, 0)]:
+        marks = marks_within(new, tile.lo, tile.hi)
+        parts = split(tile.lo, tile.hi, marks, round((tile.cells + weight(marks)) / target))
+        for part in parts:
+            cells = part.cells + tile.cells // len(parts)
+            if stretches and stretches[-1].cells + cells <= target:
+                before = stretches.pop()
+                stretches.append(Stretch(before.lo, part.hi, before.cells + cells))
+            else:
+                stretches.append(Stretch(part.lo, part.hi, cells))
+    return stretches
+
+
+def overlapping(tiles: Sequence[TileEntry], lo: bytes, hi: bytes) -> Sequence[TileEntry]:
+    """Return those of a run of neighbouring tiles that share keys with [lo, hi)."""
+    first = bisect_left(tiles, True, key=lambda tile: tile.hi > lo)
+    return tiles[first : bisect_left(tiles, hi, key=lambda tile: tile.lo)]

@@ -1,0 +1,122 @@
+"""A day's record in the catalog, and its transitions. Time is passed in."""
+
+from collections.abc import Collection
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from hypersum.errors import InvariantError, NotFound
+from hypersum.periods import start_s
+from hypersum.plan.manifest import DayInfo, Part
+
+DAY_S = 86400
+
+
+class Snapshot(Struct, frozen=True):
+    manifest: Part
+    version: int  # 0 if it isn't a publication.
+    cutoff: int
+    packets: int
+    committed_s: float
+
+
+class Day(Struct, frozen=True, omit_defaults=True):
+    day: str
+    receipts: int = 0
+    packets: int = 0
+    first_received_s: float = 0
+    last_received_s: float = 0
+    # Oldest first. Readers may be on any of them, and the last is the pointer.
+    snapshots: tuple[Snapshot, ...] = ()
+    last_version: int = 0  # Outlives a deletion, so that no number names two matrices.
+    requested: int = 0  # The cutoff that a publication must reach.
+    requested_s: float = 0
+    rebuild: int = 0  # The first version that must be counted again from the captures.
+    signed_off: tuple[str, ...] = ()
+    archive: Part | None = None  # Receipts that have left the catalog for the blob store.
+    archived: int = 0
+    expired: int = 0  # Receipts whose captures and leaves are no longer kept.
+
+    @property
+    def newest(self) -> Snapshot | None:
+        return self.snapshots[-1] if self.snapshots else None
+
+    @property
+    def publication(self) -> Snapshot | None:
+        return self.newest if self.newest and self.newest.version else None
+
+    @property
+    def included(self) -> int:
+        return self.newest.cutoff if self.newest else 0
+
+    @property
+    def published(self) -> int:
+        return self.publication.cutoff if self.publication else 0
+
+    @property
+    def awaited(self) -> bool:
+        """Whether someone is waiting for a publication."""
+        return self.requested > self.published or self.rebuild > self.last_version
+
+    def info(self) -> DayInfo | None:
+        return self.publication and DayInfo(self.day, self.publication.version, self.publication.packets)
+
+    def find(self, *, version: int | None, so_far: bool) -> Part:
+        if version is not None:
+            for snapshot in self.snapshots:
+                if snapshot.version == version > 0:
+                    return snapshot.manifest
+            if 0 < version <= self.last_version:
+                raise NotFound(f"{self.day} version {version} has expired: read the newest version")
+            raise NotFound(f"{self.day} has no version {version}: `hypersum days` shows the newest")
+        if found := self.newest if so_far else self.publication:
+            return found.manifest
+        if not self.receipts:
+            raise NotFound(f"{self.day} has no captures: `hypersum days` lists the published days")
+        if so_far:
+            raise NotFound(f"{self.day} has no snapshot yet: try again in a few seconds")
+        raise NotFound(f"{self.day} is not published: run `hypersum publish {self.day}`, or read --so-far")
+
+    def received(self, packets: int, now_s: float) -> "Day":
+        return replace(
+            self,
+            receipts=self.receipts + 1,
+            packets=self.packets + packets,
+            first_received_s=self.first_received_s or now_s,
+            last_received_s=now_s,
+        )
+
+    def request(self, now_s: float) -> "Day":
+        """Ask for a publication of every receipt so far."""
+        if not self.receipts:
+            raise NotFound(f"{self.day} has no captures to publish: send some, or check the date")
+        return replace(self, requested=self.receipts, requested_s=self.requested_s if self.awaited else now_s)
+
+    def is_due(self, listed_taps: Collection[str], now_s: float, publish_after_s: float) -> bool:
+        """Whether the day should be published though nobody asked."""
+        if not self.receipts or self.requested or self.publication:
+            return False
+        if listed_taps and set(listed_taps) <= set(self.signed_off):
+            return True
+        # A day that is sent late gets its time too, and one far in the future doesn't wait for years.
+        first_s = self.first_received_s
+        ends_s = min(max(start_s(self.day) + DAY_S, first_s), first_s + 2 * DAY_S)
+        return now_s >= ends_s + publish_after_s
+
+    def pointed_at(self, snapshot: Snapshot) -> "Day":
+        """Swap the pointer. Coverage only grows, and a published day stays published."""
+        if not self.included <= snapshot.cutoff <= self.receipts:
+            raise InvariantError(f"{self.day}: cutoff {snapshot.cutoff} can't follow {self.included}")
+        if snapshot.version != self.last_version + 1 and (snapshot.version or self.publication):
+            raise InvariantError(f"{self.day}: version {snapshot.version} can't follow {self.last_version}")
+        version = snapshot.version or self.last_version
+        return replace(self, snapshots=(*self.snapshots, snapshot), last_version=version)
+
+    def pruned(self, now_s: float, *, keep_versions_s: float, keep_snapshots_s: float) -> "Day":
+        """Forget the snapshots that were replaced longer ago than their grace period."""
+        kept = [
+            snapshot
+            for snapshot, successor in zip(self.snapshots, self.snapshots[1:], strict=False)
+            if now_s - successor.committed_s < (keep_versions_s if snapshot.version else keep_snapshots_s)
+        ]
+        return replace(self, snapshots=(*kept, *self.snapshots[-1:]))

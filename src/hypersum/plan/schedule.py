@@ -1,0 +1,167 @@
+"""Which worker attempts which of a band's tasks, and when. Events in, attempts out.
+
+One result is taken for each task, however many attempts finish. A slow task gets another attempt
+on an idle worker, without waiting for anyone to be declared dead.
+"""
+
+from collections import Counter, defaultdict, deque
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+
+from hypersum.errors import Unavailable
+from hypersum.plan.bands import Worker
+from hypersum.plan.receipt import Ref
+from hypersum.plan.task import Result
+from hypersum.plan.tree import Task
+
+TASKS_PER_CORE = 2  # One computes while the other waits for the network or the disk.
+SLOW_S = 0.7  # No attempt is slow before this,
+SLOW_FACTOR = 3  # nor before this many times the median of its level.
+MAX_ATTEMPTS_AT_ONCE = 3
+MAX_FAILURES = 8
+REST_S = 1.0  # For a worker whose attempt failed, so that a dead one doesn't eat the queue.
+
+
+class InputLost(Unavailable):
+    """No copy of a leaf or an old tile answers, so this plan can't be finished."""
+
+    def __init__(self, ref: Ref) -> None:
+        super().__init__(f"no copy of {ref.blob} answers on {', '.join(ref.holders)}")
+        self.ref = ref
+
+
+@dataclass(frozen=True, eq=False)
+class Attempt:
+    task: Task
+    worker: str
+    started_s: float
+
+
+class Schedule:
+    def __init__(self, team: Sequence[Worker]) -> None:
+        self.results: dict[int, Result] = {}
+        self.tasks: dict[int, Task] = {}
+        self._cores = {worker.id: worker.cores for worker in team}
+        self._free = {worker.id: TASKS_PER_CORE * worker.cores for worker in team}
+        self._queues: dict[str, deque[Task]] = {worker.id: deque() for worker in team}
+        self._blocked: list[Task] = []  # Waiting for a lost partial to be made again.
+        self._running: dict[int, list[Attempt]] = defaultdict(list)
+        self._took_s: dict[int, list[float]] = defaultdict(list)
+        self._failures: Counter[int] = Counter()
+        self._rests_until_s: dict[str, float] = {}
+        self._producers: dict[str, int] = {}  # Of every blob that was ever a result.
+
+    @property
+    def finished(self) -> bool:
+        return len(self.results) == len(self.tasks)
+
+    def add(self, tasks: Sequence[Task]) -> None:
+        """Queue each task near its inputs, unless that would overload a worker."""
+        load = dict.fromkeys(self._cores, 0.0)
+        fair = sum(task.stretch.cells for task in tasks) / sum(self._cores.values())
+        for task in sorted(tasks, key=lambda task: -task.stretch.cells):
+            near = [worker for worker in task.near if worker in load and load[worker] <= fair]
+            worker = min(near or load, key=load.__getitem__)
+            load[worker] += (task.stretch.cells + 1) / self._cores[worker]
+            self.tasks[task.id] = task
+            self._queues[worker].append(task)
+
+    def start(self, now_s: float, down: Collection[str]) -> list[Attempt]:
+        """Return the attempts to start now."""
+        usable = [w for w in self._free if w not in down and self._rests_until_s.get(w, 0) <= now_s]
+        if all(worker in down for worker in self._free):
+            raise Unavailable(f"no worker of {', '.join(self._free)} answers")
+        started = []
+        for worker in usable:
+            while self._free[worker] and (task := self._next(self._queues[worker], own=True)):
+                started.append(self._begin(task, worker, now_s))
+        while idle := [worker for worker in usable if self._free[worker]]:
+            if not (task := self._next(max(self._queues.values(), key=len), own=False)):
+                if any(self._queues.values()):
+                    continue
+                break
+            started.append(self._begin(task, max(idle, key=self._free.__getitem__), now_s))
+        for task in self._slow(now_s):
+            busy = {attempt.worker for attempt in self._running[task.id]}
+            if idle := [worker for worker in usable if self._free[worker] and worker not in busy]:
+                started.append(self._begin(task, max(idle, key=self._free.__getitem__), now_s))
+        return started
+
+    def on_result(self, attempt: Attempt, result: Result, now_s: float) -> None:
+        task = attempt.task
+        self._end(attempt)
+        if task.id in self.results:
+            return  # Another attempt has won.
+        if result.lost is None:
+            self.results[task.id] = result
+            self._producers.update({tile.ref.blob: task.id for tile in result.tiles})
+            self._took_s[task.level].append(now_s - attempt.started_s)
+            blocked, self._blocked = self._blocked, []
+            for waiting in blocked:
+                self._requeue(waiting)
+            return
+        producer = self._producers.get(result.lost.blob)
+        if producer is None or any(piece.ref == result.lost for piece in task.stored):
+            # One worker may be cut off from the holders, so a second must agree.
+            self._rests_until_s[attempt.worker] = now_s + REST_S
+            self._retry(task, InputLost(result.lost), cost=MAX_FAILURES // 2)
+            return
+        if producer in self.results and any(t.ref == result.lost for t in self.results[producer].tiles):
+            del self.results[producer]
+            self._rests_until_s[result.lost.holders[0]] = now_s + REST_S
+            self._requeue(self.tasks[producer])
+        self._retry(task, Unavailable(f"the partial {result.lost.blob} keeps getting lost"))
+
+    def on_failure(self, attempt: Attempt, error: Exception, now_s: float) -> None:
+        self._end(attempt)
+        self._rests_until_s[attempt.worker] = now_s + REST_S
+        if attempt.task.id not in self.results:
+            self._retry(attempt.task, error)
+
+    def _retry(self, task: Task, error: Exception, cost: int = 1) -> None:
+        self._failures[task.id] += cost
+        if self._failures[task.id] >= MAX_FAILURES:
+            raise error
+        if not self._running.get(task.id):
+            self._requeue(task)
+
+    def _requeue(self, task: Task) -> None:
+        min(self._queues.values(), key=len).appendleft(task)
+
+    def _is_ready(self, task: Task) -> bool:
+        return all(task_id in self.results for task_id, _ in task.computed)
+
+    def _next(self, queue: deque[Task], *, own: bool) -> Task | None:
+        """A worker takes its own largest task first, and others steal its smallest."""
+        while queue:
+            task = queue.popleft() if own else queue.pop()
+            if task.id in self.results:
+                continue
+            if self._is_ready(task):
+                return task
+            self._blocked.append(task)
+        return None
+
+    def _slow(self, now_s: float) -> list[Task]:
+        limit_s = {
+            level: max(SLOW_S, SLOW_FACTOR * sorted(took)[len(took) // 2])
+            for level, took in self._took_s.items()
+        }
+        return [
+            task
+            for attempts in self._running.values()
+            if 0 < len(attempts) < MAX_ATTEMPTS_AT_ONCE and (task := attempts[0].task).id not in self.results
+            if now_s - attempts[-1].started_s > len(attempts) * limit_s.get(task.level, 2 * SLOW_S)
+            if self._is_ready(task)
+        ]
+
+    def _begin(self, task: Task, worker: str, now_s: float) -> Attempt:
+        self._free[worker] -= 1
+        self._running[task.id].append(attempt := Attempt(task, worker, now_s))
+        return attempt
+
+    def _end(self, attempt: Attempt) -> None:
+        self._free[attempt.worker] += 1
+        self._running[attempt.task.id].remove(attempt)
+        if not self._running[attempt.task.id]:
+            del self._running[attempt.task.id]

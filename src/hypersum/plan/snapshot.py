@@ -1,0 +1,78 @@
+"""Join the bands' tiles into pages, and refuse a snapshot that doesn't add up to its receipts."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+
+from msgspec import Struct
+
+from hypersum.errors import InvariantError
+from hypersum.matrix.keys import FIRST, LAST
+from hypersum.matrix.summary import merge
+from hypersum.periods import WHOLE_DAY
+from hypersum.plan.manifest import Page, TapHours
+from hypersum.plan.receipt import Receipt, Ref
+
+
+class Level(Struct, frozen=True):
+    """What one level of a band's tree did."""
+
+    tasks: int
+    input_cells: int
+    largest_input_cells: int
+    ended_s: float  # Since the band started.
+
+
+class BandResult(Struct, frozen=True):
+    pages: dict[int, Page] = {}  # noqa: RUF012
+    levels: tuple[Level, ...] = ()
+    attempts: int = 0
+    lost: Ref | None = None  # Instead of all that: a leaf or an old tile that didn't answer.
+
+
+def join_pages(parts: Iterable[tuple[int, Page]]) -> dict[int, Page]:
+    """Join each period's parts, which come in key order."""
+    by_period: dict[int, list[Page]] = defaultdict(list)
+    for period, page in parts:
+        by_period[period].append(page)
+    return {
+        period: Page(merge([page.summary for page in pages]), tuple(t for page in pages for t in page.tiles))
+        for period, pages in by_period.items()
+    }
+
+
+def expected_totals(receipts: Iterable[Receipt]) -> dict[int, tuple[int, int]]:
+    """Return the packets and the fingerprint that each period must have."""
+    packets, fingerprints = Counter({WHOLE_DAY: 0}), Counter[int]()
+    for receipt in receipts:
+        for hour in receipt.census.hours:
+            for period in hour.epoch_hour % 24, WHOLE_DAY:
+                packets[period] += hour.packets
+                fingerprints[period] += hour.fingerprint
+    return {period: (packets[period], fingerprints[period] % 2**64) for period in packets if packets[period]}
+
+
+def check(day: str, pages: Mapping[int, Page], receipts: Iterable[Receipt]) -> None:
+    """Raise unless every period is whole, and holds just the receipts' packets in both orientations."""
+    expected = expected_totals(receipts)
+    if expected.keys() != pages.keys():
+        raise InvariantError(f"{day}: receipts have periods {sorted(expected)}, and tiles {sorted(pages)}")
+    for period, page in pages.items():
+        name = day if period == WHOLE_DAY else f"{day} hour {period}"
+        if [FIRST, *(tile.hi for tile in page.tiles)] != [*(tile.lo for tile in page.tiles), LAST]:
+            raise InvariantError(f"{name}: the tiles leave a gap or overlap")
+        for by_destination in False, True:
+            if (found := page.summary.total(by_destination)) != expected[period]:
+                raise InvariantError(
+                    f"{name}: packets and fingerprint are {found} in the tiles "
+                    f"but {expected[period]} in the receipts"
+                )
+
+
+def tap_hours(receipts: Sequence[Receipt]) -> dict[str, TapHours]:
+    packets: dict[str, list[int]] = defaultdict(lambda: [0] * 24)
+    for receipt in receipts:
+        hours = packets[receipt.tap]
+        for hour in receipt.census.hours:
+            hours[hour.epoch_hour % 24] += hour.packets
+    files = Counter(receipt.tap for receipt in receipts)
+    return {tap: TapHours(tuple(packets[tap]), files[tap]) for tap in sorted(packets)}

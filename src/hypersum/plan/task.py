@@ -1,0 +1,59 @@
+"""The one kind of task: add these inputs over this key range.
+
+A task is a pure function of immutable inputs, so its attempts are interchangeable.
+"""
+
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from hypersum.errors import InvariantError
+from hypersum.matrix.summary import Summary
+from hypersum.plan.cuts import Mark
+from hypersum.plan.manifest import TileEntry
+from hypersum.plan.receipt import Ref
+
+# A half-open run of the round's contributions: number 0 is the old snapshot, and the leaves follow.
+Coverage = tuple[int, int]
+OLD: Coverage = (0, 1)
+
+
+class Piece(Struct, frozen=True, array_like=True):
+    """Stored cells with keys in [lo, hi), and what they are the sum of."""
+
+    lo: bytes
+    hi: bytes
+    ref: Ref
+    covers: Coverage
+
+
+class Order(Struct, frozen=True):
+    """A task as its worker gets it."""
+
+    day: str
+    round_id: str
+    lo: bytes
+    hi: bytes
+    pieces: tuple[Piece, ...]
+    tile_cells: int
+    sample_stride: int
+    final: bool  # Its tiles are summarised and made durable. A partial is neither.
+
+
+class Result(Struct, frozen=True):
+    tiles: tuple[TileEntry, ...] = ()
+    summary: Summary | None = None
+    marks: tuple[Mark, ...] = ()
+    input_cells: int = 0
+    lost: Ref | None = None  # Instead of all that: an input of which no copy answered.
+
+
+def refuse_overlap(pieces: Sequence[Piece]) -> None:
+    """Raise if any key could get one contribution from two pieces."""
+    pieces = sorted(pieces, key=lambda piece: piece.covers)
+    for index, piece in enumerate(pieces):
+        for other in pieces[index + 1 :]:
+            if other.covers[0] >= piece.covers[1]:
+                break
+            if piece.lo < other.hi and other.lo < piece.hi:
+                raise InvariantError(f"{piece.ref.blob} and {other.ref.blob} would count packets twice")

@@ -1,0 +1,221 @@
+"""One disk's immutable blobs. A blob is its payload, then a trailer with the payload's checksum.
+
+A name is `<day>/<owner>.<part>` and is never reused, so a blob that is there is the right one.
+Every method blocks, and may be called from any thread.
+"""
+
+import io
+import os
+import re
+import shutil
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import BinaryIO
+
+import xxhash
+
+from hypersum.errors import Corrupt, HypersumError, NotFound
+from hypersum.matrix.tile import slice_tile
+from hypersum.plan.receipt import Ref
+from hypersum.store import durable
+
+MAGIC = b"hsblob01"
+TRAILER_BYTES = 16 + len(MAGIC)
+CHUNK_BYTES = 2**18
+_NAME = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}/[0-9]{1,19}-[0-9a-f]{16}\.[a-z0-9-]{1,40}")
+
+
+def new_owner(epoch: int) -> str:
+    """Return an id for an upload or a round. `epoch` is the newest catalog commit known."""
+    return f"{epoch}-{os.urandom(8).hex()}"
+
+
+def owner_of(blob: str) -> str:
+    return blob[11 : blob.index(".")]
+
+
+def epoch_of(owner: str) -> int:
+    return int(owner.partition("-")[0])
+
+
+def trailer(checksum: bytes) -> bytes:
+    return checksum + MAGIC
+
+
+class Draft:
+    """A blob being written. It can be read meanwhile, and has no name until it is committed."""
+
+    def __init__(self, blobs: "Blobs") -> None:
+        self._blobs = blobs
+        self.path = blobs.root / "drafts" / os.urandom(8).hex()
+        self._file = self.path.open("x+b")
+        self._hash = xxhash.xxh3_128()
+        self.size = 0
+
+    def write(self, data: bytes | memoryview) -> None:
+        self._file.write(data)
+        self._file.flush()
+        self._hash.update(data)
+        # Start writing back early, so that the fsync after the last byte has little left to do.
+        if (self.size + len(data)) >> 24 != self.size >> 24:
+            os.fdatasync(self._file.fileno())
+        self.size += len(data)
+
+    def read(self, offset: int, size: int) -> bytes:
+        return os.pread(self._file.fileno(), max(0, min(size, self.size - offset)), offset)
+
+    @property
+    def checksum(self) -> bytes:
+        return self._hash.digest()
+
+    def commit(self, name: str, *, synced: bool = True) -> None:
+        path = self._blobs.path(name)
+        self._file.write(trailer(self.checksum))
+        self._blobs.make_folder(path.parent)
+        if synced:
+            durable.settle(self._file, self.path, path)
+        else:
+            self._file.flush()
+            self.path.replace(path)
+        self._blobs.account(self.size + TRAILER_BYTES)
+
+    def close(self) -> None:
+        self.path.unlink(missing_ok=True)
+        with suppress(OSError):  # A full disk has already failed the write that this would flush.
+            self._file.close()
+
+
+class Payload(io.RawIOBase):
+    """A blob without its trailer, as a file."""
+
+    def __init__(self, file: BinaryIO) -> None:
+        self._file = file
+        self.size = os.fstat(file.fileno()).st_size - TRAILER_BYTES
+        self._position = 0
+
+    def at(self, offset: int, size: int) -> bytes:
+        return os.pread(self._file.fileno(), max(0, min(size, self.size - offset)), offset)
+
+    def recorded_trailer(self) -> bytes:
+        return os.pread(self._file.fileno(), TRAILER_BYTES, max(0, self.size))
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: memoryview) -> int:  # type: ignore[override]
+        room = memoryview(buffer)[: max(0, self.size - self._position)]
+        count = os.preadv(self._file.fileno(), [room], self._position)
+        self._position += count
+        return count
+
+    def close(self) -> None:
+        self._file.close()
+        super().close()
+
+
+class Blobs:
+    def __init__(self, root: Path) -> None:
+        self.root = root
+        self.used_bytes = 0
+        self.damaged = 0
+        self._folders: set[Path] = set()
+        self._lock = threading.Lock()
+
+    def prepare(self) -> None:
+        """Take inventory before the first write. Only one process may write to a root."""
+        shutil.rmtree(self.root / "drafts", ignore_errors=True)
+        durable.make_folder(self.root / "drafts")
+        durable.make_folder(self.root / "blobs")
+        self.used_bytes = sum(sum(self.inventory(day).values()) for day in self.days())
+
+    def path(self, name: str) -> Path:
+        if not _NAME.fullmatch(name):
+            raise HypersumError(f"{name[:80]!r} is not a blob's name")
+        return self.root / "blobs" / name
+
+    def make_folder(self, folder: Path) -> None:
+        if folder not in self._folders:
+            durable.make_folder(folder)
+            self._folders.add(folder)
+
+    def account(self, size: int) -> None:
+        with self._lock:
+            self.used_bytes += size
+
+    @contextmanager
+    def draft(self) -> Iterator[Draft]:
+        draft = Draft(self)
+        try:
+            yield draft
+        finally:
+            draft.close()
+
+    def put(self, name: str, data: bytes, *, synced: bool = True) -> None:
+        with self.draft() as draft:
+            draft.write(data)
+            draft.commit(name, synced=synced)
+
+    def open(self, name: str) -> Payload:
+        try:
+            return Payload(self.path(name).open("rb", buffering=0))
+        except FileNotFoundError:
+            raise NotFound(
+                f"{name} is not here: its version may have expired, so open the day again"
+            ) from None
+
+    def read(self, ref: Ref) -> bytes:
+        with self.open(ref.blob) as payload:
+            return payload.at(ref.offset, ref.size)
+
+    def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
+        """Return the blocks of a tile that may hold keys in [lo, hi), or raise Corrupt."""
+        with self.open(ref.blob) as payload:
+            try:
+                return slice_tile(lambda at, size: payload.at(ref.offset + at, size), ref.size, lo, hi)
+            except Corrupt as error:
+                raise Corrupt(f"{ref.blob}: {error}") from error
+
+    def is_sound(self, name: str) -> bool:
+        with self.open(name) as payload:
+            digest = xxhash.xxh3_128()
+            while chunk := payload.read(4 * CHUNK_BYTES):
+                digest.update(chunk)
+            return payload.size >= 0 and payload.recorded_trailer() == trailer(digest.digest())
+
+    def verify(self, name: str) -> None:
+        """Raise Corrupt for a damaged blob, and set it aside so that the next audit restores it."""
+        if not self.is_sound(name):
+            (self.root / "quarantine").mkdir(exist_ok=True)
+            self._remove(name, self.root / "quarantine" / name.replace("/", "_"))
+            self.damaged += 1
+            raise Corrupt(f"{name} fails its checksum, and has been quarantined")
+
+    def delete(self, name: str) -> None:
+        self._remove(name, None)
+
+    def _remove(self, name: str, destination: Path | None) -> None:
+        path = self.path(name)
+        with suppress(FileNotFoundError):
+            size = path.stat().st_size
+            path.replace(destination) if destination else path.unlink()
+            self.account(-size)
+
+    def empty_quarantine(self, before_s: float) -> None:
+        for path in self.root.glob("quarantine/*"):
+            if path.stat().st_ctime < before_s:
+                path.unlink()
+
+    def days(self) -> list[str]:
+        return sorted(path.name for path in self.root.glob("blobs/????-??-??"))
+
+    def inventory(self, day: str) -> dict[str, int]:
+        """Return the size of each of a day's blobs."""
+        sizes = {}
+        with suppress(FileNotFoundError), os.scandir(self.root / "blobs" / day) as entries:
+            for entry in entries:
+                with suppress(FileNotFoundError):
+                    if _NAME.fullmatch(name := f"{day}/{entry.name}"):
+                        sizes[name] = entry.stat().st_size
+        return sizes

@@ -1,0 +1,134 @@
+"""The only writer of the catalog: it orders changes, commits them in groups, and is fenced.
+
+Its owner changes its own memory first and stages the same change here. Nothing may be told to
+anyone else until `flush` has returned. After `Deposed`, that memory must be thrown away.
+"""
+
+import asyncio
+import os
+from collections import deque
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from hypersum.errors import HypersumError, Unavailable
+from hypersum.plan import records
+from hypersum.store.catalog import HEAD, MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, Catalog
+
+CATALOG_FORMAT = 1
+BEAT_S = 0.5  # An idle writer commits this often, to show that it is alive.
+PATIENCE_S = 6.0
+
+
+class Deposed(Unavailable):
+    """Another writer has the catalog, or it can't be reached."""
+
+
+class Head(Struct, frozen=True):
+    term: int
+    reign: str  # Drawn afresh for each term, since a catalog that goes backwards repeats numbers.
+    writer: str
+    commit: int
+    format: int = CATALOG_FORMAT
+
+
+def decode_head(data: bytes) -> Head:
+    head = records.decode(data, Head)
+    if head.format > CATALOG_FORMAT:
+        raise HypersumError(f"the catalog has format {head.format}, from a newer hypersum: upgrade this one")
+    return head
+
+
+class Commits:
+    def __init__(self, catalog: Catalog, head: Head) -> None:
+        self.catalog, self.head = catalog, head
+        self._staged: deque[tuple[Mapping[str, bytes], Sequence[str]]] = deque()
+        self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()
+        self._staged_count = self._committed_count = self._jump = 0
+        self._wake = asyncio.Event()
+        self._deposed = False
+
+    @classmethod
+    async def take_over(
+        cls, catalog: Catalog, old_head: bytes | None, writer: str, puts: Mapping[str, bytes]
+    ) -> "Commits":
+        """Start a new term, if nothing has been committed since `old_head` was read."""
+        old = decode_head(old_head) if old_head else Head(0, "", "", 0)
+        head = Head(old.term + 1, os.urandom(8).hex(), writer, old.commit + 1)
+        if not await catalog.commit(old_head=old_head, new_head=records.encode(head), puts=puts, deletes=()):
+            raise Deposed("another coordinator took over first")
+        return cls(catalog, head)
+
+    def stage(self, puts: Mapping[str, object], deletes: Sequence[str] = ()) -> None:
+        """Queue one all-or-nothing change."""
+        self._staged.append(({key: records.encode(value) for key, value in puts.items()}, deletes))
+        self._staged_count += 1
+        self._wake.set()
+
+    def jump_past(self, commit: int) -> None:
+        """Number the next commit after `commit`, which a lost catalog may have reached."""
+        self._jump = commit
+
+    async def flush(self) -> None:
+        """Return once all staged changes are durable, and this was still the writer after the call."""
+        if self._deposed:
+            raise Deposed("the coordinator has changed")
+        self.stage({})
+        self._waiters.append((self._staged_count, waiter := asyncio.get_running_loop().create_future()))
+        await waiter
+
+    async def run(self) -> None:
+        """Commit until deposed."""
+        try:
+            while True:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(BEAT_S):
+                        await self._wake.wait()
+                await self._commit(*self._take_batch())
+                while self._waiters and self._waiters[0][0] <= self._committed_count:
+                    if not (waiter := self._waiters.popleft()[1]).done():
+                        waiter.set_result(None)
+        finally:
+            self._deposed = True
+            for _, waiter in self._waiters:
+                if not waiter.done():
+                    waiter.set_exception(Deposed("the coordinator has changed"))
+
+    def _take_batch(self) -> tuple[dict[str, bytes], Sequence[str], int]:
+        puts: dict[str, bytes] = {}
+        count = size = 0
+        while self._staged:
+            more, deletes = self._staged[0]
+            size += sum(map(len, more.values()))
+            # A deleted prefix may match a neighbour's put, so such a change goes alone.
+            if count and (
+                deletes or size > MAX_COMMIT_BYTES // 8 or len(puts) + len(more) >= MAX_COMMIT_KEYS
+            ):
+                return puts, (), count
+            self._staged.popleft()
+            puts.update(more)
+            count += 1
+            if deletes:
+                return puts, deletes, count
+        self._wake.clear()
+        return puts, (), count
+
+    async def _commit(self, puts: dict[str, bytes], deletes: Sequence[str], count: int) -> None:
+        head = replace(self.head, commit=max(self.head.commit, self._jump) + 1)
+        old, new = records.encode(self.head), records.encode(head)
+        give_up_s = asyncio.get_running_loop().time() + PATIENCE_S
+        while True:
+            try:
+                if not await self.catalog.commit(old_head=old, new_head=new, puts=puts, deletes=deletes):
+                    raise Deposed(f"the catalog's {HEAD} has moved")
+                break
+            except Deposed:
+                raise
+            except Unavailable as error:
+                if asyncio.get_running_loop().time() > give_up_s:
+                    raise Deposed(f"the catalog doesn't answer: {error}") from error
+                await asyncio.sleep(0.05)
+        self.head = head
+        self._committed_count += count

@@ -1,0 +1,44 @@
+"""The one way that a file becomes durable: write, fsync, rename, fsync the folder."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import BinaryIO
+
+
+def _sync_folder(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def make_folder(folder: Path) -> None:
+    """Create a folder, and any above it, so that it survives a power loss."""
+    if not folder.parent.is_dir():
+        make_folder(folder.parent)
+    folder.mkdir(exist_ok=True)
+    # Even if it was there: another thread may have made it and not yet synced.
+    _sync_folder(folder.parent)
+
+
+def settle(file: BinaryIO, temporary: Path, path: Path) -> None:
+    """Give a finished file its name. It is on disk when this returns."""
+    file.flush()
+    os.fsync(file.fileno())
+    temporary.replace(path)
+    _sync_folder(path.parent)
+
+
+@contextmanager
+def writing(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
+    """Yield a file that replaces `path` whole if the block ends well, and otherwise vanishes."""
+    temporary = path.with_name(f".{path.name[:200]}.{os.urandom(4).hex()}.tmp")
+    try:
+        with open(temporary, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+            yield file
+            settle(file, temporary, path)
+    finally:
+        temporary.unlink(missing_ok=True)

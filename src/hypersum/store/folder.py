@@ -1,0 +1,57 @@
+"""A folder made by `build`, for reading: a SQLite catalog beside one disk of blobs."""
+
+from pathlib import Path
+from typing import BinaryIO
+
+from hypersum.errors import NotFound
+from hypersum.plan import records
+from hypersum.plan.day import Day
+from hypersum.plan.manifest import DayInfo, Manifest, Part
+from hypersum.plan.receipt import Receipt, Ref
+from hypersum.store import layout
+from hypersum.store.blobs import Blobs
+from hypersum.store.source import Scanner
+from hypersum.store.sqlite import read_file
+
+CATALOG_FILE = "catalog.sqlite"
+
+
+def open_original(receipt: Receipt) -> BinaryIO:
+    """Open the file that `build` read. It keeps no copy of its own."""
+    if receipt.path is None or not Path(receipt.path).is_file():
+        raise NotFound(f"{receipt.path or receipt.name} is no longer where `build` read it")
+    return Path(receipt.path).open("rb")
+
+
+class Folder:
+    def __init__(self, path: Path, scanner: Scanner) -> None:
+        if not (path / CATALOG_FILE).is_file() or not (path / "blobs").is_dir():
+            raise NotFound(f"{path} is not a store: give a folder made by `hypersum build`, or a client.toml")
+        self._catalog, self._scanner, self._blobs = path / CATALOG_FILE, scanner, Blobs(path)
+
+    def days(self) -> list[DayInfo]:
+        return [info for day in self._days().values() if (info := day.info())]
+
+    def manifest(self, day: str, *, version: int | None = None, so_far: bool = False) -> Manifest:
+        return records.decode_manifest(self.part(self._day(day).find(version=version, so_far=so_far)))
+
+    def part(self, part: Part) -> bytes:
+        return records.checked(part, self._blobs.read(part.ref))
+
+    def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
+        return self._blobs.slice(ref, lo, hi)
+
+    def scan(self, near: Ref, request: bytes) -> bytes:
+        return self._scanner(request, self.slice)
+
+    def receipts(self, day: str) -> list[Receipt]:
+        return layout.receipts(self._day(day), None, read_file(self._catalog, layout.receipts_prefix(day)))
+
+    def capture(self, receipt: Receipt) -> BinaryIO:
+        return open_original(receipt)
+
+    def _days(self) -> dict[str, Day]:
+        return layout.days(read_file(self._catalog, layout.DAYS))
+
+    def _day(self, day: str) -> Day:
+        return self._days().get(day) or Day(day)

@@ -1,0 +1,37 @@
+"""Where days and receipts are in the catalog."""
+
+from collections.abc import Mapping
+
+from hypersum.errors import InvariantError
+from hypersum.plan import records
+from hypersum.plan.day import Day
+from hypersum.plan.receipt import Receipt
+
+DAYS = "day/"
+
+
+def day_key(day: str) -> str:
+    return DAYS + day
+
+
+def receipts_prefix(day: str) -> str:
+    return f"receipt/{day}/"
+
+
+def receipt_key(day: str, number: int) -> str:
+    return f"{receipts_prefix(day)}{number:09}"
+
+
+def days(entries: Mapping[str, bytes]) -> dict[str, Day]:
+    return {key.removeprefix(DAYS): records.decode(entries[key], Day) for key in sorted(entries)}
+
+
+def receipts(day: Day, archive: bytes | None, entries: Mapping[str, bytes]) -> list[Receipt]:
+    """Return the archived receipts, overlaid with those that the catalog has."""
+    found = dict(enumerate(records.decode(archive, list[Receipt]) if archive else [], 1))
+    for key, data in entries.items():
+        found[int(key.rpartition("/")[2])] = records.decode(data, Receipt)
+    try:
+        return [found[number] for number in range(1, day.receipts + 1)]
+    except KeyError as error:
+        raise InvariantError(f"{day.day}: the catalog has lost receipt {error}") from None

@@ -1,0 +1,62 @@
+"""A worker's attempt at one task."""
+
+import os
+
+from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.matrix.add import Tile, add_tiles
+from hypersum.matrix.summary import merge
+from hypersum.matrix.tile import block_index, decode
+from hypersum.plan.cuts import Mark, thin
+from hypersum.plan.manifest import TileEntry
+from hypersum.plan.schedule import InputLost
+from hypersum.plan.task import OLD, Order, Piece, Result, refuse_overlap
+from hypersum.work.site import Site, all_of
+
+
+async def perform(site: Site, order: Order) -> Result:
+    refuse_overlap(order.pieces)
+
+    async def fetch(piece: Piece) -> bytes:
+        try:
+            return await site.slice(piece.ref, order.lo, order.hi)
+        except (Corrupt, NotFound, Unavailable):
+            raise InputLost(piece.ref) from None
+
+    try:
+        inputs = await all_of(map(fetch, order.pieces))
+    except InputLost as error:
+        return Result(lost=error.ref)
+
+    def add() -> tuple[list[Tile], list[Mark], int, Piece | None]:
+        tiles = list(add_tiles(inputs, order.lo, order.hi, max_cells=order.tile_cells, summarize=order.final))
+        blocks = (block for tile in tiles for block in block_index(tile.data))
+        marks = thin(((block.first, block.cells) for block in blocks), order.sample_stride)
+        input_cells = sum(block.cells for data in inputs for block in block_index(data))
+        return tiles, marks, input_cells, _untouched(order, inputs) if len(tiles) == 1 else None
+
+    tiles, marks, input_cells, untouched = await site.compute(add)
+    if untouched:
+        refs = [untouched.ref]
+    else:
+        # Each attempt has its own names, so a late one can't overwrite what was taken.
+        name = f"{order.day}/{order.round_id}.{'tile' if order.final else 'partial'}-{os.urandom(6).hex()}"
+        refs = await all_of(
+            site.save(f"{name}-{i}", t.data, durable=order.final) for i, t in enumerate(tiles)
+        )
+    return Result(
+        tiles=tuple(TileEntry(t.lo, t.hi, ref, t.cells) for t, ref in zip(tiles, refs, strict=True)),
+        summary=merge([tile.summary for tile in tiles if tile.summary]) if order.final else None,
+        marks=tuple(marks),
+        input_cells=input_cells,
+    )
+
+
+def _untouched(order: Order, inputs: list[bytes]) -> Piece | None:
+    """Return the old tile if the task adds nothing to it, as with most tiles after a small late file."""
+    old = None
+    for piece, data in zip(order.pieces, inputs, strict=True):
+        if piece.covers == OLD and (piece.lo, piece.hi) == (order.lo, order.hi):
+            old = piece
+        elif old is None or any(len(cells.counts) for cells in decode(data, order.lo, order.hi)):
+            return None
+    return old

@@ -1,0 +1,56 @@
+"""A lead's driving of one band. It keeps no state that matters: any node can start it again."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Collection
+
+from hypersum.errors import Unavailable
+from hypersum.plan.bands import Band
+from hypersum.plan.manifest import Page
+from hypersum.plan.schedule import Attempt, InputLost, Schedule
+from hypersum.plan.snapshot import BandResult, Level, join_pages
+from hypersum.plan.task import Order, Result
+from hypersum.plan.tree import levels
+
+TICK_S = 0.1  # How often to look for slow attempts when nothing ends.
+Dispatch = Callable[[str, Order], Awaitable[Result]]
+
+
+async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[str]]) -> BandResult:
+    """Run the band's tree on its team. `dispatch` has a worker perform an order."""
+    clock = asyncio.get_running_loop().time
+    schedule, started_s = Schedule(band.team), clock()
+    running: dict[asyncio.Future[Result], Attempt] = {}
+    done_levels, attempts = [], 0
+    try:
+        for tasks in levels(band, schedule.results):
+            schedule.add(tasks)
+            while not schedule.finished:
+                for attempt in schedule.start(clock(), down()):
+                    order = attempt.task.order(band, schedule.results)
+                    running[asyncio.ensure_future(dispatch(attempt.worker, order))] = attempt
+                    attempts += 1
+                if not running:
+                    await asyncio.sleep(TICK_S)
+                    continue
+                await asyncio.wait(running, timeout=TICK_S, return_when=asyncio.FIRST_COMPLETED)
+                for future in [future for future in running if future.done()]:
+                    attempt = running.pop(future)
+                    try:
+                        result = future.result()
+                    except Unavailable as error:
+                        schedule.on_failure(attempt, error, clock())
+                    else:
+                        schedule.on_result(attempt, result, clock())
+            cells = [schedule.results[task.id].input_cells for task in tasks]
+            done_levels.append(Level(len(tasks), sum(cells), max(cells), clock() - started_s))
+    except InputLost as error:
+        return BandResult(lost=error.ref)
+    finally:
+        for future in running:
+            future.cancel()
+    pages = join_pages(
+        (task.period, Page(result.summary, result.tiles))
+        for task_id, task in sorted(schedule.tasks.items())
+        if task.period is not None and (result := schedule.results[task_id]).summary
+    )
+    return BandResult(pages, tuple(done_levels), attempts)
