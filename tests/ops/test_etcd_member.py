@@ -11,7 +11,7 @@ import ssl
 import pytest
 
 from hypersum.cluster.etcd_log import EMPTY, read_tail
-from hypersum.errors import Unavailable
+from hypersum.errors import Corrupt, Unavailable
 from hypersum.store.etcd import EtcdCatalog
 from tests.ops.etcd_rig import Rig, Writer, needs_etcd
 
@@ -30,6 +30,12 @@ def under_writes(directory, scenario, members=3):
 
     with Rig(directory, members) as rig:
         asyncio.run(main(rig))
+
+
+async def assert_unavailable(catalog):
+    with pytest.raises(Unavailable):
+        await catalog.read("")
+    await catalog.close()
 
 
 def test_writes_go_on_while_the_leader_is_paused(tmp_path):
@@ -65,9 +71,7 @@ def test_a_lagging_member_and_a_bad_disk_wait_for_the_only_holder(tmp_path, disk
         rig.kill(1, 2)
         rig.spoil(1, disk)
         rig.start(0, 1)
-        async with contextlib.aclosing(rig.catalog()) as catalog:
-            with pytest.raises(Unavailable):
-                await catalog.read("")
+        await assert_unavailable(rig.catalog())
         rig.start(2)
         await writer.check(rig)
 
@@ -112,6 +116,17 @@ def test_a_member_with_a_damaged_record_is_replaced(tmp_path):
         assert b"n/00000001" in data
         database.write_bytes(data.replace(b"n/00000001", b"n/90000001"))
         rig.start(0)
+        # Until it is replaced the member may refuse a read, but no read is ever wrong.
+        async with asyncio.timeout(120):
+            while True:
+                try:
+                    records = await rig.read(0, "n/")
+                    break
+                except Corrupt:
+                    either = rig.catalog(0, 1)
+                    assert (await either.read("n/"))["n/00000001"] == b"1"
+                    await either.close()
+        assert "n/90000001" not in records
         await writer.check(rig)
 
     under_writes(tmp_path, scenario)
@@ -120,9 +135,7 @@ def test_a_member_with_a_damaged_record_is_replaced(tmp_path):
 def test_one_member_dies_with_its_node_and_admits_no_stranger(tmp_path):
     async def scenario(rig, writer):
         without_certificate = ssl.create_default_context(cafile=tmp_path / "ca.pem")
-        async with contextlib.aclosing(EtcdCatalog(rig.addresses, without_certificate)) as stranger:
-            with pytest.raises(Unavailable):
-                await stranger.read("")
+        await assert_unavailable(EtcdCatalog(rig.addresses, without_certificate))
         os.kill(rig.pids[0], signal.SIGKILL)  # The node alone, not its group.
         os.waitpid(rig.pids.pop(0), 0)
         with pytest.raises(ConnectionRefusedError):

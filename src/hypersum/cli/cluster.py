@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from hypersum.cli.common import Json, Store, note, print_json, print_table
+from hypersum.cli.common import Json, Store, connect, note, print_json, print_table
 from hypersum.errors import HypersumError
 
 if TYPE_CHECKING:
@@ -116,11 +116,10 @@ def drain(
     timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait.")] = 86400,
 ) -> None:
     """Move a node's copies to other nodes, and return when it can be switched off."""
-    from hypersum.client.cluster import Cluster
     from hypersum.cluster import api
 
     deadline = time.monotonic() + timeout
-    with Cluster(store) as cluster:
+    with connect(store) as cluster:
         while not cluster.call(api.Drain(node)):
             if time.monotonic() > deadline:
                 raise HypersumError(f"node {node} is still draining; leave it on, and run this again")
@@ -132,10 +131,9 @@ def backup(
     out: Annotated[Path, typer.Argument(metavar="FILE", help="Where to write it.")], store: Store
 ) -> None:
     """Save the catalog: receipts, pointers, nodes, taps and tokens. Matrices and captures aren't in it."""
-    from hypersum.client.cluster import Cluster
     from hypersum.cluster import api, backups
 
-    with Cluster(store) as cluster:
+    with connect(store) as cluster:
         records = cluster.call(api.Backup())
         backups.write(out, records, cluster.config.ca_certificate)
     note(f"Saved {len(records):,} records in {out}.")
@@ -149,10 +147,9 @@ def restore(
     as_json: Json = False,
 ) -> None:
     """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
-    from hypersum.client.cluster import Cluster
     from hypersum.cluster import api, backups
 
-    with Cluster(store) as cluster:
+    with connect(store) as cluster:
         records = backups.read(source, cluster.config.ca_certificate) if source else {}
         days = cluster.call(api.Restore(records), busy_s=RESTORE_PATIENCE_S)
     if as_json:

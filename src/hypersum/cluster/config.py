@@ -1,7 +1,6 @@
 """The two settings files: `cluster.toml`, which every node shares, and `client.toml`."""
 
 import math
-import os
 import re
 import tomllib
 from collections.abc import Iterable
@@ -12,6 +11,7 @@ import msgspec
 from msgspec import Struct
 
 from hypersum.errors import HypersumError
+from hypersum.store import durable
 
 T = TypeVar("T")
 
@@ -110,12 +110,8 @@ def to_toml(config: ClusterConfig | ClientConfig) -> bytes:
 
 def save_secret(path: Path, data: bytes) -> None:
     """Replace a file that only its owner may read."""
-    draft = path.with_name(path.name + ".new")
-    with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+    with durable.writing(path, 0o600) as file:
         file.write(data)
-        file.flush()
-        os.fsync(file)
-    draft.rename(path)
 
 
 def host_of(address: str) -> str:

@@ -37,12 +37,14 @@ GATE_POLL_S = 0.1
 WATCH_POLL_S = 0.5
 CATCH_UP_S = 300.0  # For a member to serve once the others do, with a whole snapshot to fetch.
 AUDIT_EVERY_S = 600.0
+AUDIT_AGAIN_S = 5.0  # If a member didn't answer.
 REPORT_EVERY_S = 10.0
 PROBE = {"key": b"gate"}
 
 
 class Answer(Struct):
     header: Header
+    count: int = 0
 
 
 class Status(Struct):
@@ -117,10 +119,7 @@ class EtcdMember:
         flags = etcd_process.flags(
             self._config, self._me, self._folder, self._identity, founding=start.founding
         )
-        # In a cold start no peer answers yet, and the comparison would only wait for them.
-        async with etcd_process.running(
-            [self._program, *flags], lock, compare_with_peers=not cold
-        ) as process:
+        async with etcd_process.running([self._program, *flags], lock) as process:
             failure = await self._watch(process)
         self._failed = bool(failure)
         if failure:
@@ -197,9 +196,13 @@ class EtcdMember:
             if status and status.leader:
                 led_at = excused_at = time.monotonic()
                 if led_at >= audit_at:
-                    audit_at = led_at + AUDIT_EVERY_S
-                    if failure := await self._audit():
-                        return failure
+                    try:
+                        await self._audit()
+                        audit_at = time.monotonic() + AUDIT_EVERY_S
+                    except Corrupt as error:
+                        return f"is damaged: {error}"
+                    except Unavailable:
+                        audit_at = time.monotonic() + AUDIT_AGAIN_S
                 continue
             if should_stop(self._advert, await self._other_adverts(), time.monotonic() - led_at):
                 return ""
@@ -212,24 +215,25 @@ class EtcdMember:
         # A kill says nothing against the disk.
         return "" if process.returncode in (-9, -15) else f"exited with status {process.returncode}"
 
-    async def _audit(self) -> str:
-        """Return what is wrong with our copy, if anything is shown to be."""
+    async def _audit(self) -> None:
+        """Raise Corrupt if our copy fails a checksum, or differs from two that agree."""
+
+        async def count(revision: int) -> list[Answer]:
+            everything = {"key": b"\0", "range_end": b"\0", "count_only": True, "revision": revision}
+            order = (*self._others, self._me)
+            return [await self._post(self._addresses[i], "kv/range", everything, Answer) for i in order]
+
+        *theirs, ours = (answer.header.revision for answer in await count(0))
+        if ours < min(theirs):
+            raise Corrupt("it has missed commits that the other two have made")
+        first, second, ours = (answer.count for answer in await count(min(theirs)))
+        if first == second != ours:
+            raise Corrupt(f"it has {ours} records where the other two have {first}")
         catalog = EtcdCatalog([self._addresses[self._me]], self._identity.peer_context)
         try:
-            *theirs, ours = [
-                (await self._post(self._addresses[i], "kv/range", PROBE, Answer)).header.revision
-                for i in (*self._others, self._me)
-            ]
-            if ours < min(theirs):
-                return "has diverged from the other members"
             await catalog.read("")
-        except Corrupt as error:
-            return f"is damaged: {error}"
-        except Unavailable as error:
-            log.info("etcd's copy wasn't checked: %s", error)
         finally:
             await catalog.close()
-        return ""
 
     async def _other_adverts(self) -> list[Advert | None]:
         async def fetch(member: int) -> Advert | None:

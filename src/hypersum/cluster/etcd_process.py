@@ -37,7 +37,7 @@ def find_program(config: ClusterConfig, config_dir: Path) -> str:
     path = os.pathsep.join([*os.get_exec_path(), str(Path(sys.executable).parent)])
     if found := shutil.which(config_dir / name if "/" in name else name, path=path):
         return str(found)
-    raise HypersumError(f"{name}: no such program; install etcd 3.4 or newer, or set etcd_program")
+    raise HypersumError(f"{name}: no such program; install etcd 3.4 or 3.5, or set etcd_program")
 
 
 def client_address(member: Control) -> str:
@@ -72,6 +72,8 @@ def flags(config: ClusterConfig, me: int, folder: Path, identity: Identity, *, f
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "2m",  # A read's pages share one revision, and take seconds.
         "snapshot-count": 5000,  # Entries stay in memory until the next snapshot.
+        # A machine with several addresses may dial from one that its certificate doesn't name.
+        "experimental-peer-skip-client-san-verification": "true",
         "logger": "zap",
         "log-outputs": "stderr",
         "log-level": "error",
@@ -97,18 +99,11 @@ async def locked(path: Path) -> AsyncIterator[int]:
 
 
 @contextlib.asynccontextmanager
-async def running(
-    command: list[str], lock: int, *, compare_with_peers: bool
-) -> AsyncIterator[subprocess.Popen[bytes]]:
-    """Run etcd in this process group. The signal at death follows the calling thread, so use the main one."""
-    # These two are flags only in some versions. A variable that etcd doesn't know is ignored.
-    environment = {
-        # A machine with several addresses may dial from one that its certificate doesn't name.
-        "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
-        "ETCD_EXPERIMENTAL_INITIAL_CORRUPT_CHECK": str(compare_with_peers).lower(),
-    }
-    if os.uname().machine == "aarch64":
-        environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # 3.4 won't start there without it.
+async def running(command: list[str], lock: int) -> AsyncIterator[subprocess.Popen[bytes]]:
+    """Run etcd in this process group. The signal at death follows the calling thread: use the main one."""
+    # etcd would take settings from other ETCD variables. 3.4 won't start on Arm without this one.
+    environment = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if os.uname().machine == "aarch64" else {}
+    environment |= {name: value for name, value in os.environ.items() if not name.startswith("ETCD")}
     process = subprocess.Popen(
         [sys.executable, "-I", "-S", "-c", TETHER, str(os.getpid()), *command],
         env=environment,

@@ -30,6 +30,7 @@ from hypersum.cluster.local_processes import HOST, POLL_S, find_nodes, free_port
 from hypersum.cluster.setup import CLIENT_FILE, CONFIG_FILE
 from hypersum.cluster.tls import Identity
 from hypersum.errors import Denied, HypersumError, from_status
+from hypersum.store import durable
 
 NODES_FILE = "cluster.json"
 ZONES = "abc"
@@ -75,7 +76,7 @@ def up(
     running are left alone, unless the config changes. On failure, the nodes started here are stopped.
     """
     directory = directory.resolve()
-    directory.mkdir(parents=True, exist_ok=True)
+    durable.make_folder(directory)
     with _exclusive(directory):
         addresses = [node.address for node in read_nodes(directory)]
         count = (len(addresses) or MAX_CONTROL) if nodes is None else nodes
@@ -88,6 +89,7 @@ def up(
         addresses += [f"{HOST}:{port}" for port in free_ports(count - len(addresses))]
         config = _configure(directory, addresses, catalog, settings)
         running = {data: pid for pid, data in find_nodes(directory / CONFIG_FILE).items()}
+        (directory / "nodes").mkdir(mode=0o700, exist_ok=True)  # Captures are private.
         started: list[int] = []
         try:
             listed = [_describe(directory, i, addresses) for i in range(count)]

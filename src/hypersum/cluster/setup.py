@@ -16,6 +16,7 @@ from hypersum.cluster.config import (
     to_toml,
 )
 from hypersum.errors import HypersumError
+from hypersum.store import durable
 
 CONFIG_FILE = "cluster.toml"
 CLIENT_FILE = "client.toml"
@@ -66,7 +67,7 @@ def new_cluster(
         settings=settings,
     )
     certificate, key = Authority.create(config.name).to_pem()
-    directory.mkdir(parents=True, exist_ok=True)
+    durable.make_folder(directory)
     save_secret(directory / config.ca_key, key)
     save_secret(directory / config.ca_certificate, certificate)
     (directory / config.ca_certificate).chmod(0o644)

@@ -14,6 +14,7 @@ from msgspec import Struct
 
 from hypersum.cluster.config import ClusterConfig, save_secret
 from hypersum.errors import HypersumError
+from hypersum.store import durable
 
 DAY_S = 86400
 LIFETIME_S = 90 * DAY_S
@@ -48,7 +49,7 @@ class Identity:
         for context in (self.server_context, self.peer_context):
             context.minimum_version = ssl.TLSVersion.TLSv1_2
             context.set_ciphers(CIPHERS)
-        data_dir.mkdir(parents=True, exist_ok=True, mode=0o700)
+        durable.make_folder(data_dir)
         try:
             self._load()
         except (OSError, ValueError, msgspec.DecodeError):  # Absent or damaged.

@@ -193,7 +193,8 @@ class EtcdCatalog:
                     else:
                         self._addresses.sort(key=winner.__ne__)
                         return page, attempts
-                if loop.time() > deadline:
+                no_other_copy = isinstance(cause, Corrupt) and len(self._addresses) == 1
+                if no_other_copy or loop.time() > deadline:
                     break
                 if done:
                     await asyncio.sleep(RETRY_S)
