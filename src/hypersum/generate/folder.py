@@ -22,7 +22,7 @@ def path_of(folder: Path, file: File, compression: Compression = Compression.ZST
 
 def _write_file(traffic: Traffic, folder: Path, compression: Compression, file: File) -> Truth:
     network, path = Network(traffic), path_of(folder, file, compression)
-    tally = Tally(network)
+    tally = Tally(traffic)
     path.parent.mkdir(parents=True, exist_ok=True)
     unfinished = path.with_name(f".{path.name}.part")
     try:

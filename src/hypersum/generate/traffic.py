@@ -5,7 +5,7 @@ It is a pure function of `Traffic`, and cheap, so each machine can work out its 
 
 import heapq
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from enum import IntEnum
 from itertools import accumulate, pairwise
 from typing import NamedTuple
@@ -148,11 +148,11 @@ def _rates(traffic: Traffic) -> Floats:
     return np.asarray(rates / rates.sum(axis=1, keepdims=True))
 
 
-def _deal(total: int, weights: Floats, first: int = 0) -> list[range]:
+def _deal(total: int, weights: Floats) -> list[range]:
     """Cut `total` consecutive numbers into runs in proportion to the weights."""
     running = np.cumsum(weights)
-    ends = (running / running[-1] * total).round().astype(np.int64) + first
-    return [range(start, stop) for start, stop in pairwise([first, *ends.tolist()])]
+    ends = (running / running[-1] * total).round().astype(np.int64)
+    return [range(start, stop) for start, stop in pairwise([0, *ends.tolist()])]
 
 
 def _tap_name(index: int) -> str:
@@ -198,16 +198,13 @@ def plan_files(traffic: Traffic, part: int = 0, parts: int = 1) -> list[File]:
     return sorted(mine, key=lambda file: file.stretches[-1].end_us)
 
 
-def late_file(traffic: Traffic, number: int, *, packets: int = FILE_PACKETS, minutes: int = 5) -> File:
-    """Return a file of the day's last minutes, an hour at most, beyond those that `plan_files` has.
-
-    Files of one size and different numbers have no packet in common, with each other or the day.
-    """
-    day_totals = totals(traffic)
-    mix = _deal(packets, _rates(traffic)[:, -minutes:].sum(axis=1) * day_totals)
-    kinds = tuple(
-        range(total + number * len(share), total + (number + 1) * len(share))
-        for total, share in zip(day_totals, mix, strict=True)
-    )
-    stretch = Stretch((DAY_MINUTES - minutes) * 60_000_000, DAY_MINUTES * 60_000_000, kinds)
-    return File(_tap_name(number % traffic.taps), f"{traffic.day}-late{number:04}", (stretch,))
+def late_files(traffic: Traffic, shapes: Iterable[tuple[int, int]]) -> Iterator[File]:
+    """Yield further files, beyond the day's own, for each (packets, last minutes of the last hour)."""
+    day_totals, rates = totals(traffic), _rates(traffic)
+    firsts = day_totals
+    for number, (packets, minutes) in enumerate(shapes):
+        mix = _deal(packets, rates[:, -minutes:].sum(axis=1) * day_totals)
+        kinds = tuple(range(first, first + len(share)) for first, share in zip(firsts, mix, strict=True))
+        firsts = [numbers.stop for numbers in kinds]
+        stretch = Stretch((DAY_MINUTES - minutes) * 60_000_000, DAY_MINUTES * 60_000_000, kinds)
+        yield File(_tap_name(number % traffic.taps), f"{traffic.day}-late{number:04}", (stretch,))

@@ -5,6 +5,7 @@ draws the flows again, for days whose cells fit in memory.
 """
 
 from collections.abc import Iterable, Iterator
+from functools import cache
 from ipaddress import ip_address
 from typing import NamedTuple
 
@@ -78,26 +79,27 @@ def addresses(key: Words) -> tuple[str, str]:
     return str(ip_address(packed[: len(packed) // 2])), str(ip_address(packed[len(packed) // 2 :]))
 
 
+@cache
+def sampled_hosts(traffic: Traffic) -> tuple[tuple[str, ...], ...]:
+    """Return the sources whose rows the truth keeps, and the destinations whose columns it keeps."""
+    network, links, sides = Network(traffic), expected_links(traffic.packets), []
+    for side, law in enumerate((SOURCES, DESTINATIONS)):
+        ranks = np.array([law.rank_with(size / links) for size in SAMPLE_LINKS], np.uint64)
+        v4, v6 = network.hosts(ranks, side, ipv6=False), network.hosts(ranks[:1], side, ipv6=True)
+        packed = [host.tobytes() for host in (*v4.astype(">u4"), *v6.astype(">u8"))]
+        sides.append(tuple(str(ip_address(host)) for host in dict.fromkeys(packed)))
+    return tuple(sides)
+
+
 class Tally:
     """Builds a `Truth` from the batches that it is shown."""
 
-    def __init__(self, network: Network) -> None:
-        self.truth = Truth(network.traffic)
-        self._sampled: dict[tuple[int, int], Words] = {}  # By words in a key, and side.
-        links = expected_links(network.traffic.packets)
-        for side, law in enumerate((SOURCES, DESTINATIONS)):
-            ranks = np.array([law.rank_with(size / links) for size in SAMPLE_LINKS], np.uint64)
-            for words, hosts in (
-                (1, network.hosts(ranks, side, ipv6=False)),
-                (
-                    4,
-                    network.hosts(ranks[:1], side, ipv6=True),
-                ),
-            ):
-                self._sampled[words, side] = hosts
-                for host in hosts:
-                    text = str(ip_address(host.astype(">u4" if words == 1 else ">u8").tobytes()))
-                    self._lines(side)[text] = {}
+    def __init__(self, traffic: Traffic) -> None:
+        sides = sampled_hosts(traffic)
+        self.truth = Truth(traffic)
+        self.truth.rows, self.truth.columns = ({host: {} for host in hosts} for hosts in sides)
+        # An address's last 32 bits pick out the few flows that deserve a closer look.
+        self._endings = [np.array([int(ip_address(h)) % 2**32 for h in hosts], np.uint32) for hosts in sides]
 
     def _lines(self, side: int) -> dict[str, Peers]:
         return self.truth.columns if side else self.truth.rows
@@ -116,10 +118,11 @@ class Tally:
             self._sample(keys, packets)
 
     def _sample(self, keys: Words, packets: Counts) -> None:
-        words = keys.shape[1]
-        last_words = (keys[:, 0] >> 32, keys[:, 0] & 0xFFFFFFFF) if words == 1 else (keys[:, 1], keys[:, 3])
+        last_words = (keys[:, 0] >> 32, keys[:, 0]) if keys.shape[1] == 1 else (keys[:, 1], keys[:, 3])
         for side, column in enumerate(last_words):
-            for index in np.flatnonzero(np.isin(column, self._sampled[words, side][:, -1], kind="sort")):
+            for index in np.flatnonzero(
+                (column.astype(np.uint32) == self._endings[side][:, None]).any(axis=0)
+            ):
                 ends = addresses(keys[index])
                 if (peers := self._lines(side).get(ends[side])) is not None:
                     _add_counts(peers, [(ends[1 - side], int(packets[index]))])
@@ -127,7 +130,7 @@ class Tally:
 
 def truth_of(network: Network, files: Iterable[File]) -> Truth:
     """Return the truth about files without making them, which is ten times faster."""
-    tally = Tally(network)
+    tally = Tally(network.traffic)
     for file in files:
         tally.truth.files += 1
         for batch in file.batches():
