@@ -19,9 +19,8 @@ from hypersum.native import _loops
 
 BLOCK_CELLS = 8192
 
-_SIZES = struct.Struct("<II")  # Of the bits, and of the tags' frame. The lengths' frame takes the rest.
+_SIZES = struct.Struct("<II")  # Of the bits, and of the tags' frame. The widths' frame takes the rest.
 _MAX_WORDS = max(section.words for section in Section)
-_MAX_LENGTHS = 2 * _MAX_WORDS * BLOCK_CELLS
 _READ_AHEAD = 8  # The native loops move bits a word at a time.
 
 
@@ -45,9 +44,9 @@ class _Scratch(threading.local):
         settings = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=6, window_log=16)
         self.compress = zstandard.ZstdCompressor(compression_params=settings).compress
         self.decompress = zstandard.ZstdDecompressor().decompress
-        self.tags = memoryview(bytearray(BLOCK_CELLS))
-        self.lengths = memoryview(bytearray(_MAX_LENGTHS))
-        self.bits = memoryview(bytearray(8 * (_MAX_WORDS + 1) * BLOCK_CELLS + _READ_AHEAD))
+        self.tags = memoryview(bytearray(_MAX_WORDS * BLOCK_CELLS))
+        self.widths = memoryview(bytearray(BLOCK_CELLS // 2))
+        self.bits = memoryview(bytearray(8 * (_MAX_WORDS + 2) * BLOCK_CELLS))
 
 
 _scratch = _Scratch()
@@ -55,11 +54,11 @@ _scratch = _Scratch()
 
 def encode_block(cells: Cells) -> tuple[Block, bytes]:
     """Encode 1 to BLOCK_CELLS cells."""
-    tags, lengths, bits = _scratch.tags[: len(cells)], _scratch.lengths, _scratch.bits
-    sizes = _loops.pack(cells.section.words, cells.keys, cells.counts, tags, lengths, bits)
-    length_count, bit_bytes = divmod(sizes, 1 << 32)
-    tag_frame, length_frame = _scratch.compress(tags), _scratch.compress(lengths[:length_count])
-    data = b"".join((_SIZES.pack(bit_bytes, len(tag_frame)), bits[:bit_bytes], tag_frame, length_frame))
+    tag_count, width_count = _symbol_counts(cells)
+    tags, widths, bits = _scratch.tags[:tag_count], _scratch.widths[:width_count], _scratch.bits
+    bit_bytes = _loops.pack(cells.section.words, cells.keys, cells.counts, tags, widths, bits)
+    tag_frame, width_frame = _scratch.compress(tags), _scratch.compress(widths)
+    data = b"".join((_SIZES.pack(bit_bytes, len(tag_frame)), bits[:bit_bytes], tag_frame, width_frame))
     return Block(cells.key(0), cells.key(-1), len(cells), len(data), xxhash.xxh3_64_intdigest(data)), data
 
 
@@ -68,22 +67,28 @@ def decode_block(block: Block, data: memoryview, out: Cells) -> None:
     block.verify(data)
     bit_bytes, tag_bytes = _SIZES.unpack_from(data)
     body = data[_SIZES.size :]
-    tags = _expand(body[bit_bytes : bit_bytes + tag_bytes])
-    lengths = _expand(body[bit_bytes + tag_bytes :])
+    tag_count, width_count = _symbol_counts(out)
+    tags = _expand(body[bit_bytes : bit_bytes + tag_bytes], tag_count)
+    widths = _expand(body[bit_bytes + tag_bytes :], width_count)
     bits = body[: bit_bytes + _READ_AHEAD]  # Two frames follow, so those bytes exist.
     if not (
-        len(tags) == block.cells
-        and _loops.unpack(out.section.words, tags, lengths, bits, out.keys, out.counts)
+        (len(tags), len(widths), len(bits)) == (tag_count, width_count, bit_bytes + _READ_AHEAD)
+        and _loops.unpack(out.section.words, out.keys, out.counts, tags, widths, bits)
         and (out.key(0), out.key(-1)) == (block.first, block.last)
     ):
         raise Corrupt(f"the tile's block at key {block.first.hex()} is malformed")
 
 
-def _expand(frame: memoryview) -> bytes:
+def _symbol_counts(cells: Cells) -> tuple[int, int]:
+    """A tag for each word after the first key, and a byte of widths for each two counts."""
+    size, words = cells.keys.shape
+    return (size - 1) * words, (size + 1) // 2
+
+
+def _expand(frame: memoryview, size: int) -> bytes:
+    """The frame's content, or nothing if it is malformed."""
     try:
         # The library allocates whatever size a frame claims.
-        if 0 <= zstandard.frame_content_size(frame) <= _MAX_LENGTHS:
-            return _scratch.decompress(frame)
-    except zstandard.ZstdError as error:
-        raise Corrupt(f"a tile's block is malformed: {error}") from error
-    raise Corrupt("a tile's block is malformed: a frame's size is out of range")
+        return _scratch.decompress(frame) if zstandard.frame_content_size(frame) == size else b""
+    except zstandard.ZstdError:
+        return b""

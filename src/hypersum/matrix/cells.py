@@ -5,6 +5,7 @@ pass 64 bits raises `InvariantError`.
 """
 
 import heapq
+import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -36,8 +37,8 @@ class Cells:
         return Cells(self.section, self.keys[which], self.counts[which])
 
     def key(self, index: int) -> bytes:
-        words: Words = self.keys[index]
-        return self.section.prefix + words.astype(">u8").tobytes()
+        words = self.keys[index].tolist()
+        return struct.pack(f">B{len(words)}Q", self.section, *words)
 
     def position(self, bound: bytes) -> int:
         """How many keys are below `bound`."""

@@ -13,7 +13,7 @@ _Bytes = bytes | memoryview
 def add(
     words: int, a: _Words, a_counts: _Words, b: _Words, b_counts: _Words, out: _Words, counts: _Words, /
 ) -> int:
-    """Add two sorted runs into `out`, which has room for both."""
+    """Add two sorted runs into `out`, which has room for both. `a` should be the smaller."""
 
 def sort(words: int, keys: _Words, counts: _Words, spare: _Words, spare_counts: _Words, /) -> int:
     """Sort cells in place, and add those with equal keys."""
@@ -33,12 +33,10 @@ def fingerprint_keys(words: int, keys: _Words, /) -> int: ...
 def fold_rows(words: int, keys: _Words, counts: _Words, ends: _Words, totals: _Words, /) -> int:
     """Write the running number of cells and of packets at the end of each row."""
 
-def pack(
-    words: int, keys: _Words, counts: _Words, tags: memoryview, lengths: memoryview, bits: memoryview, /
-) -> int:
-    """Write a block's streams. Returns the size of `lengths` << 32 | the size of `bits`."""
+def pack(words: int, keys: _Words, counts: _Words, tags: _Bytes, widths: _Bytes, bits: _Bytes, /) -> int:
+    """Write a block's streams, and return how much of `bits` they take."""
 
-def unpack(words: int, tags: bytes, lengths: bytes, bits: _Bytes, keys: _Words, counts: _Words, /) -> int:
+def unpack(words: int, keys: _Words, counts: _Words, tags: _Bytes, widths: _Bytes, bits: _Bytes, /) -> int:
     """Read a block from untrusted streams. 8 spare bytes end `bits`. Returns 0 if it is malformed."""
 
 def keep_freed_memory(largest_bytes: int, kept_bytes: int, /) -> None:

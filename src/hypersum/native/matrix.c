@@ -7,7 +7,7 @@
 
 #include "matrix.h"
 
-enum { OVERFLOWED = -1 };
+enum { OVERFLOWED = -1, LOPSIDED = 6 };
 
 GENERIC Run slice(int words, Run run, size_t from, size_t to) {
     return (Run){run.keys + from * words, run.counts + from, to - from};
@@ -19,19 +19,58 @@ GENERIC size_t copy(int words, Run from, Run to) {
     return from.size;
 }
 
-GENERIC int64_t add(int words, Run a, Run b, Run out) {
+/* How many keys are below `key`. */
+GENERIC size_t position(int words, const u64 *keys, size_t size, const u64 *key) {
+    size_t lo = 0;
+    while (lo < size) {
+        size_t middle = (lo + size) / 2;
+        if (less(words, keys + middle * words, key)) lo = middle + 1;
+        else size = middle;
+    }
+    return lo;
+}
+
+/* Move the lower of the cells at `i` and `j` to `n`, or their sum. Returns whether it overflowed. */
+GENERIC bool add_step(int words, Run a, size_t *i, Run b, size_t *j, Run out, size_t n) {
+    const u64 *x = a.keys + *i * words, *y = b.keys + *j * words;
+    u64 from_a = -(u64)!less(words, y, x), from_b = -(u64)!less(words, x, y);
+    for (int k = 0; k < words; k++) out.keys[n * words + k] = (x[k] & from_a) | (y[k] & from_b);
+    bool overflowed = __builtin_add_overflow(a.counts[*i] & from_a, b.counts[*j] & from_b, out.counts + n);
+    *i -= from_a, *j -= from_b;
+    return overflowed;
+}
+
+GENERIC int64_t add_in_order(int words, Run a, Run b, Run out) {
     size_t i = 0, j = 0, n = 0;
-    bool overflowed = false;
-    for (; i < a.size && j < b.size; n++) {
-        const u64 *x = a.keys + i * words, *y = b.keys + j * words;
-        u64 from_a = !less(words, y, x), from_b = !less(words, x, y);
-        for (int k = 0; k < words; k++) out.keys[n * words + k] = (x[k] & -from_a) | (y[k] & -from_b);
-        overflowed |= __builtin_add_overflow(a.counts[i] & -from_a, b.counts[j] & -from_b, out.counts + n);
-        i += from_a, j += from_b;
+    bool lopsided = b.size > LOPSIDED * a.size;
+    while (i < a.size && j < b.size) {
+        /* Between two cells of a small run lie so many of a large one that this branch predicts well. */
+        for (; lopsided && j + 1 < b.size && less(words, b.keys + j * words, a.keys + i * words); j++, n++) {
+            memcpy(out.keys + n * words, b.keys + j * words, 8 * words);
+            out.counts[n] = b.counts[j];
+        }
+        if (RARELY(add_step(words, a, &i, b, &j, out, n++))) return OVERFLOWED;
     }
     n += copy(words, slice(words, a, i, a.size), slice(words, out, n, out.size));
-    n += copy(words, slice(words, b, j, b.size), slice(words, out, n, out.size));
-    return overflowed ? OVERFLOWED : (int64_t)n;
+    return n + copy(words, slice(words, b, j, b.size), slice(words, out, n, out.size));
+}
+
+/* Each step waits for the one before, so two halves are stepped in turn. `a` is the smaller run. */
+GENERIC int64_t add_in_halves(int words, Run a, Run b, Run out) {
+    size_t a_half = a.size / 2, b_half = position(words, b.keys, b.size, a.keys + a_half * words);
+    size_t i = 0, j = 0, n = 0, k = a_half, l = b_half;
+    Run upper = slice(words, out, a_half + b_half, out.size);
+    for (; i < a_half && j < b_half && k < a.size && l < b.size; n++)
+        if (RARELY(add_step(words, a, &i, b, &j, out, n) || add_step(words, a, &k, b, &l, upper, n))) return OVERFLOWED;
+    int64_t low = add_in_order(words, slice(words, a, i, a_half), slice(words, b, j, b_half), slice(words, out, n, n));
+    int64_t high = add_in_order(words, slice(words, a, k, a.size), slice(words, b, l, b.size), slice(words, upper, n, n));
+    if (low == OVERFLOWED || high == OVERFLOWED) return OVERFLOWED;
+    return n + low + copy(words, slice(words, upper, 0, n + high), slice(words, out, n + low, out.size));
+}
+
+static int64_t add(int words, Run a, Run b, Run out) {
+    if (words > 1 || !a.size || b.size > LOPSIDED * a.size) return FOR_WIDTH(add_in_order, words, a, b, out);
+    return add_in_halves(1, a, b, out);
 }
 
 /* A merge sort that adds repeats as they meet. The result is left in `cells`. */
@@ -41,7 +80,7 @@ static int64_t sort(int words, Run cells, Run spare) {
     int64_t a = sort(words, slice(words, cells, 0, half), spare);
     int64_t b = sort(words, slice(words, cells, half, cells.size), spare);
     if (a == OVERFLOWED || b == OVERFLOWED) return OVERFLOWED;
-    int64_t n = FOR_WIDTH(add, words, slice(words, cells, 0, a), slice(words, cells, half, half + b), spare);
+    int64_t n = FOR_WIDTH(add_in_order, words, slice(words, cells, 0, a), slice(words, cells, half, half + b), spare);
     return n == OVERFLOWED ? n : (int64_t)copy(words, slice(words, spare, 0, n), cells);
 }
 
@@ -66,28 +105,25 @@ static size_t fetch_rows(Run cells, Run out) {
     return out.size;
 }
 
-static size_t position(int words, const u64 *keys, size_t size, const void *bound, size_t bound_size) {
-    size_t lo = 0, key_size = 8 * words;
-    while (lo < size) {
-        size_t middle = (lo + size) / 2;
-        u64 key[4];
-        for (int i = 0; i < words; i++) key[i] = __builtin_bswap64(keys[middle * words + i]);
-        int order = memcmp(key, bound, bound_size < key_size ? bound_size : key_size);
-        if (order < 0 || (order == 0 && key_size < bound_size)) lo = middle + 1;
-        else size = middle;
-    }
-    return lo;
+/* A bound shorter than a key is padded with zeros. A longer one lies above the key it starts with. */
+static size_t locate(int words, const u64 *keys, size_t size, const void *bound, size_t bound_size) {
+    u64 key[4] = {0};
+    size_t key_size = 8 * words;
+    memcpy(key, bound, bound_size < key_size ? bound_size : key_size);
+    for (int i = 0; i < words; i++) key[i] = __builtin_bswap64(key[i]);
+    size_t at = position(words, keys, size, key);
+    return at + (bound_size > key_size && at < size && !less(words, key, keys + at * words));
 }
 
 /* SplitMix64's step. Stored fingerprints depend on it, so it can never change. */
 GENERIC u64 mix(u64 x) {
-    x += 0x9E3779B97F4A7C15u;
+    x += GOLDEN;
     x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9u;
     x = (x ^ x >> 27) * 0x94D049BB133111EBu;
     return x ^ x >> 31;
 }
 
-GENERIC u64 fingerprint(int words, bool transposed, Run cells) {
+GENERIC u64 sum_hashes(int words, bool transposed, Run cells) {
     u64 sum = 0;
     for (size_t i = 0; i < cells.size; i++) {
         u64 hash = 0;
@@ -98,6 +134,11 @@ GENERIC u64 fingerprint(int words, bool transposed, Run cells) {
         sum += cells.counts ? hash * cells.counts[i] : hash;
     }
     return sum;
+}
+
+CLONED static u64 fingerprint(int words, bool transposed, Run cells) {
+    if (!cells.counts) return FOR_WIDTH(sum_hashes, words, false, cells);
+    return transposed ? FOR_WIDTH(sum_hashes, words, true, cells) : FOR_WIDTH(sum_hashes, words, false, cells);
 }
 
 GENERIC int64_t fold_rows(int words, Run cells, u64 *ends, u64 *totals) {
@@ -111,11 +152,6 @@ GENERIC int64_t fold_rows(int words, Run cells, u64 *ends, u64 *totals) {
         ends[row] = i + 1, totals[row] = total;
     }
     return overflowed ? OVERFLOWED : (int64_t)(cells.size ? row + 1 : 0);
-}
-
-static u64 pack(int words, Run cells, Streams out) {
-    pack_block(words, cells, &out);
-    return (u64)out.length_count << 32 | out.bit_bytes;
 }
 
 /* One call's arguments: the words in a key, then buffers. */
@@ -162,21 +198,21 @@ static bool borrow(Call *call, PyObject *args, const char *access) {
     }
 
 LOOP(add, "rrrrww", IS_RUN(0) && IS_RUN(2) && IS_RUN(4) && KEYS(4) >= KEYS(0) + KEYS(2),
-     FOR_WIDTH(add, WORDS, RUN(0), RUN(2), RUN(4)))
+     add(WORDS, RUN(0), RUN(2), RUN(4)))
 LOOP(sort, "wwww", IS_RUN(0) && IS_RUN(2) && KEYS(2) >= KEYS(0), sort(WORDS, RUN(0), RUN(2)))
 LOOP(count_repeats, "ww", WORDS == 1 && IS_RUN(0), count_repeats(RUN(0)))
 LOOP(fetch_rows, "rrww", WORDS == 1 && IS_RUN(0) && IS_RUN(2), fetch_rows(RUN(0), RUN(2)))
-LOOP(position, "rr", true, position(WORDS, DATA(0), KEYS(0), DATA(1), BYTES(1)))
-LOOP(fingerprint, "rr", IS_RUN(0), FOR_WIDTH(fingerprint, WORDS, false, RUN(0)))
-LOOP(fingerprint_transposed, "rr", IS_RUN(0), FOR_WIDTH(fingerprint, WORDS, true, RUN(0)))
-LOOP(fingerprint_keys, "r", true, FOR_WIDTH(fingerprint, WORDS, false, (Run){DATA(0), NULL, KEYS(0)}))
+LOOP(position, "rr", true, locate(WORDS, DATA(0), KEYS(0), DATA(1), BYTES(1)))
+LOOP(fingerprint, "rr", IS_RUN(0), fingerprint(WORDS, false, RUN(0)))
+LOOP(fingerprint_transposed, "rr", IS_RUN(0), fingerprint(WORDS, true, RUN(0)))
+LOOP(fingerprint_keys, "r", true, fingerprint(WORDS, false, (Run){DATA(0), NULL, KEYS(0)}))
 LOOP(fold_rows, "rrww", IS_RUN(0) && BYTES(2) >= BYTES(1) && BYTES(3) >= BYTES(1),
      FOR_WIDTH(fold_rows, WORDS, RUN(0), DATA(2), DATA(3)))
-LOOP(pack, "rrwww",
-     IS_RUN(0) && BYTES(2) >= KEYS(0) && BYTES(3) >= 2 * WORDS * KEYS(0) && BYTES(4) >= BYTES(0) + BYTES(1) + 8,
-     pack(WORDS, RUN(0), (Streams){DATA(2), DATA(3), DATA(4)}))
-LOOP(unpack, "rrrww", IS_RUN(3) && BYTES(0) == KEYS(3) && BYTES(2) >= 8,
-     unpack_block(WORDS, (Streams){DATA(0), DATA(1), DATA(2), BYTES(1), BYTES(2) - 8}, RUN(3)))
+#define STREAMS (Streams){DATA(2), DATA(3), DATA(4)}
+#define IS_BLOCK \
+    (IS_RUN(0) && KEYS(0) - 1 < BLOCK_CELLS && BYTES(2) == WORDS * (KEYS(0) - 1) && BYTES(3) == (KEYS(0) + 1) / 2)
+LOOP(pack, "rrwww", IS_BLOCK && BYTES(4) >= BYTES(0) + 9 * KEYS(0) + 24, pack_block(WORDS, RUN(0), STREAMS))
+LOOP(unpack, "wwrrr", IS_BLOCK && BYTES(4) >= 8, unpack_block(WORDS, STREAMS, BYTES(4) - 8, RUN(0)))
 
 static PyObject *py_keep_freed_memory(PyObject *module, PyObject *args) {
     int largest_bytes, kept_bytes;

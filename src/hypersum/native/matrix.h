@@ -12,6 +12,16 @@
 #define GENERIC static inline __attribute__((always_inline))
 #define FOR_WIDTH(loop, words, ...) ((words) == 1 ? loop(1, __VA_ARGS__) : loop(4, __VA_ARGS__))
 
+/* Compiled for each level of x86-64, and chosen at load time. */
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
+#define CLONED __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
+#else
+#define CLONED
+#endif
+
+#define RARELY(condition) __builtin_expect(!!(condition), 0)
+#define GOLDEN 0x9E3779B97F4A7C15u
+
 typedef uint64_t u64;
 
 /* `size` keys of 1 or 4 words, the most significant first, and their counts. */
@@ -22,12 +32,12 @@ typedef struct {
 
 /* The three streams of a block. `bits` must be followed by 8 bytes that belong to its buffer. */
 typedef struct {
-    uint8_t *tags, *lengths, *bits;
-    size_t length_count, bit_bytes;
+    uint8_t *tags, *widths, *bits;
 } Streams;
 
-void pack_block(int words, Run cells, Streams *out);
-bool unpack_block(int words, Streams in, Run out);
+enum { BLOCK_CELLS = 8192 };
+size_t pack_block(int words, Run cells, Streams out);
+bool unpack_block(int words, Streams in, size_t bit_bytes, Run out);
 
 GENERIC bool less(int words, const u64 *a, const u64 *b) {
     bool below = false;
