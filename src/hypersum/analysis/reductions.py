@@ -11,9 +11,8 @@ import numpy as np
 from msgspec import Meta, Struct
 
 from hypersum.analysis.addresses import Words
-from hypersum.analysis.rows import Rows, distinct, largest, rows_of, table
-from hypersum.analysis.selection import Count
-from hypersum.errors import HypersumError
+from hypersum.analysis.rows import Rows, distinct, largest, prefixes_of, rows_of, table
+from hypersum.analysis.selection import Count, Rollup
 from hypersum.matrix.cells import Cells, add
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.summarize import summarize
@@ -23,7 +22,6 @@ from hypersum.matrix.tile import encode
 R = TypeVar("R")
 
 MAX_TOP = 100_000
-MAX_TABLE = 4_000_000  # Rows times layers: 64 MB.
 Top = Annotated[int, Meta(ge=1, le=MAX_TOP)]
 
 
@@ -77,14 +75,14 @@ class Tally(Reduction[Rows], frozen=True):
 
 
 class Tabulate(Reduction[Rows], frozen=True):
-    """A table of every row in every layer. It is meant for a few rows."""
+    """A table of every row, or of every prefix of rows, in every layer. It is meant for a few."""
+
+    prefixes: Rollup = Rollup()
 
     def apply(self, layers: Sequence[Cells]) -> Rows:
-        rows = [rows_of(layer) for layer in layers]
-        addresses = distinct([layer.addresses for layer in rows])
-        if len(addresses) * len(layers) > MAX_TABLE:
-            raise HypersumError("too many addresses for a table by period: select fewer")
-        return table(addresses, rows)
+        bits = self.prefixes.bits(layers[0].section.address_size)
+        rows = [prefixes_of(rows_of(layer), bits) for layer in layers]
+        return table(distinct([layer.addresses for layer in rows]), rows)
 
 
 class Changes(Struct, frozen=True, array_like=True):

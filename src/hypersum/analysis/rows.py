@@ -8,11 +8,14 @@ from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Words, comparable
 from hypersum.analysis.selection import Filter
+from hypersum.errors import HypersumError
 from hypersum.matrix.cells import Cells, count_keys
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summarize import fold_rows
 
 Indexes = NDArray[np.intp]
+
+MAX_TABLE = 8_000_000  # Rows times layers: 128 MB.
 
 
 class Rows(Struct, frozen=True, array_like=True):
@@ -50,6 +53,8 @@ def prefixes_of(rows: Rows, bits: int) -> Rows:
 def table(addresses: Words, layers: Sequence[Rows]) -> Rows:
     """Look these sorted addresses up in each layer."""
     shape = (len(addresses), len(layers))
+    if len(addresses) * len(layers) > MAX_TABLE:
+        raise HypersumError("too many addresses for a table by period: select fewer")
     out = Rows(addresses, np.zeros(shape, np.uint64), np.zeros(shape, np.uint64))
     for n, layer in enumerate(layers):
         wanted, found = find(addresses, layer.addresses)
@@ -109,12 +114,18 @@ def largest(values: Words, count: int) -> Indexes:
 def filtered(cells: Cells, by: Filter) -> Cells:
     if by == Filter():
         return cells
-    if cells.section is Section.UNADDRESSED:
-        return cells if by.keeps_unaddressed else cells[:0]
-    src, dst = row_of(cells.keys), column_of(cells.keys)
-    if cells.section.by_destination:
+    keep = passing(cells.section, cells.keys, by)
+    return cells if keep.all() else cells[keep]
+
+
+def passing(section: Section, keys: Words, by: Filter) -> NDArray[np.bool_]:
+    """Say which keys, in any order, meet the filter."""
+    if section is Section.UNADDRESSED:
+        return np.full(len(keys), by.keeps_unaddressed)
+    src, dst = row_of(keys), column_of(keys)
+    if section.by_destination:
         src, dst = dst, src
-    keep = np.ones(len(cells), bool)
+    keep = np.ones(len(keys), bool)
     if by.src is not None:
         keep &= by.src.holds(src)
     if by.dst is not None:
@@ -123,7 +134,7 @@ def filtered(cells: Cells, by: Filter) -> Cells:
         keep &= by.either.holds(src) | by.either.holds(dst)
     if by.exclude is not None:
         keep &= ~(by.exclude.holds(src) | by.exclude.holds(dst))
-    return cells if keep.all() else cells[keep]
+    return keep
 
 
 def rolled_up(cells: Cells, bits: int) -> Cells:

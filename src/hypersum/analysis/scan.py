@@ -15,6 +15,7 @@ from msgspec import Meta, Struct
 from hypersum.analysis.reductions import Compare, Piece, Reduction, Summarize, Tabulate, Take, Tally
 from hypersum.analysis.rows import filtered, rolled_up
 from hypersum.analysis.selection import Count, Filter, Rollup
+from hypersum.analysis.signals import Survey
 from hypersum.errors import Corrupt, HypersumError
 from hypersum.matrix.add import sum_tiles
 from hypersum.matrix.block import Block
@@ -40,7 +41,7 @@ class Scan(Struct, frozen=True, tag=True):
     section: Section
     spans: Annotated[tuple[Span, ...], Meta(min_length=1, max_length=MAX_SLICES)]
     layers: Annotated[tuple[tuple[Ref, ...], ...], Meta(min_length=1, max_length=MAX_SLICES)]
-    reduction: Take | Summarize | Tally | Tabulate | Compare
+    reduction: Take | Summarize | Tally | Tabulate | Compare | Survey
     filter: Filter = Filter()
     rollup: Rollup = Rollup()
     min_packets: Count = 1

@@ -17,7 +17,7 @@ from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY, parse_day
 
 MAX_DAYS = 366
-Count = Annotated[int, Meta(ge=0, lt=2**63)]
+Count = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 
 
 class Filter(Struct, frozen=True):

@@ -9,9 +9,11 @@ from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from itertools import islice, pairwise
 from operator import attrgetter, itemgetter
 from typing import Any, TypeVar
+from zlib import crc32
 
 from msgspec.structs import replace
 
@@ -32,7 +34,7 @@ from hypersum.analysis.scan import (
 from hypersum.analysis.selection import Filter, Rollup, Selection
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import concatenate, transpose
-from hypersum.matrix.keys import Section
+from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.tile import decode, encode, slice_tile
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import Ref
@@ -59,9 +61,22 @@ def sweep(
     return _reduce_here(gathered, replace(model, filter=Filter()))
 
 
-def parallelism(tiles: Sequence[TileEntry]) -> int:
+def any_selected(source: Source, tiles: Sequence[Ref], by: Filter) -> bool:
+    """Whether any of these tiles, such as a capture's leaves, has a cell that passes the filter."""
+    parts = [by] if by.either is None else [by.within(src=by.either), by.within(dst=by.either)]
+    for part in parts:
+        for section in (Section.UNADDRESSED, *addressed_sections(part.src is None)):
+            if spans := _spans(section, part):
+                spans = spans if len(spans) <= MAX_SPANS else [(spans[0][0], spans[-1][1])]
+                scans = [Scan(section, tuple(spans), ((tile,),), Take(1), part) for tile in tiles]
+                if any(answer.result for answer in _in_order(partial(_send, source), scans, workers=2)):
+                    return True
+    return False
+
+
+def parallelism(refs: Sequence[Ref]) -> int:
     """A few requests for each core of a folder, and about one for each node of a cluster."""
-    nodes = len({node for tile in tiles[:256] for node in tile.ref.holders})
+    nodes = len({node for ref in refs[:256] for node in ref.holders})
     return min(max(nodes, min(len(os.sched_getaffinity(0)), 12), 2), 64)
 
 
@@ -165,14 +180,23 @@ def _plan(layers: Layers, model: Scan) -> list[Scan]:
 
 
 def _ask(source: Source, layers: Layers, model: Scan) -> Iterator[Answer[Any]]:
-    def ask(scan: Scan) -> Answer[Any]:
-        near = max((ref for refs in scan.layers for ref in refs), key=attrgetter("size"))
-        return unpack(source.scan(near, pack(scan)), scan.reduction)
-
-    tiles = [tile for layer in layers for page in layer[:4] for tile in page.tiles[:64]]
-    workers = parallelism(tiles)
+    scans = _plan(layers, model)
+    workers = parallelism([_near(scan) for scan in scans[:256]])
     # Only cells are bulky: about 8 MB an answer.
-    return _in_order(ask, _plan(layers, model), min(workers, 16) if model.reduction == Take() else workers)
+    return _in_order(
+        partial(_send, source), scans, min(workers, 16) if model.reduction == Take() else workers
+    )
+
+
+def _send(source: Source, scan: Scan) -> Answer[Any]:
+    reduction: Reduction[Any] = scan.reduction
+    return unpack(source.scan(_near(scan), pack(scan)), reduction)
+
+
+def _near(scan: Scan) -> Ref:
+    """Spread scans over the holders of all their tiles, and always send the same scan to the same one."""
+    refs = [ref for layer in scan.layers for ref in layer]
+    return refs[crc32(scan.spans[0][0]) % len(refs)]
 
 
 def _reduce_here(tiles: list[list[bytes]], model: Scan) -> Iterator[Any]:

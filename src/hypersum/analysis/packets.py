@@ -1,0 +1,102 @@
+"""The packets behind a selection, as pcapng. Leaves say which captures are worth reading.
+
+The result is checked against the matrix, so a capture that is gone is never passed over in silence.
+"""
+
+from collections.abc import Sequence
+from typing import BinaryIO
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from hypersum.analysis.addresses import Words
+from hypersum.analysis.rows import passing
+from hypersum.analysis.sweep import any_selected
+from hypersum.analysis.taps import included
+from hypersum.analysis.view import View, each
+from hypersum.capture.count import digest_prefix
+from hypersum.capture.evidence import PcapngWriter, copy_packets
+from hypersum.errors import InvariantError, NotFound, Refused
+from hypersum.matrix.keys import Section
+from hypersum.periods import start_s
+from hypersum.plan.receipt import Receipt
+
+
+class Evidence(Struct):
+    expected: int = 0  # Packets, according to the matrix.
+    packets: int = 0
+    captures: int = 0
+    missing: list[str] = []
+
+
+def write_packets(view: View, file: BinaryIO) -> Evidence:
+    """Write them capture by capture. Raises NotFound if there were some, and none is still kept."""
+    writer, evidence = PcapngWriter(file), Evidence()
+    for day in view.manifests:
+        hours = view.selection.hours
+        totals = each(
+            lambda part: part.totals().packets, [view.where(days=(day,), hours=(h,)) for h in hours]
+        )
+        evidence.expected += sum(totals)
+        first_hour = start_s(day) // 3600
+        epoch_hours = [first_hour + hour for hour, packets in zip(hours, totals, strict=True) if packets]
+        for receipt in _worth_reading(view, day, epoch_hours):
+            _copy(view, receipt, epoch_hours, writer, evidence)
+    if evidence.packets > evidence.expected or (
+        evidence.packets < evidence.expected and not evidence.missing
+    ):
+        raise InvariantError(
+            f"the captures hold {evidence.packets:,} selected packets and the matrix {evidence.expected:,}: "
+            "run `hypersum verify --deep`"
+        )
+    if evidence.expected and not evidence.packets:
+        raise NotFound(
+            f"none of the {evidence.expected:,} selected packets is still kept: {evidence.missing[0]}"
+        )
+    return evidence
+
+
+def _worth_reading(view: View, day: str, epoch_hours: Sequence[int]) -> list[Receipt]:
+    def may_hold(receipt: Receipt) -> bool:
+        leaves = [leaf.ref for leaf in receipt.leaves if leaf.epoch_hour in epoch_hours]
+        try:
+            return not leaves or any_selected(view.source, leaves, view.selection.filter)
+        except NotFound:  # Leaves expire with their capture. Opening it will say so.
+            return True
+
+    receipts = [
+        receipt
+        for receipt in included(view.source, view.manifests[day])
+        if any(count.epoch_hour in epoch_hours for count in receipt.census.hours)
+    ]
+    found = [receipt for receipt, held in zip(receipts, each(may_hold, receipts, 16), strict=True) if held]
+    return sorted(found, key=lambda receipt: receipt.census.hours[0].first_s)
+
+
+def _copy(
+    view: View, receipt: Receipt, epoch_hours: Sequence[int], writer: PcapngWriter, evidence: Evidence
+) -> None:
+    def wanted(section: Section, keys: Words, hours: NDArray[np.int64]) -> NDArray[np.bool_]:
+        return passing(section, keys, view.selection.filter) & np.isin(hours, epoch_hours)
+
+    name, census = f"{receipt.tap}/{receipt.name}", receipt.census
+    try:
+        # A tap may have reused the name of a file that `build` read, or gone on writing to it.
+        if receipt.path is not None and not _is_unchanged(view, receipt):
+            raise NotFound(f"{receipt.path} has changed since `build` read it")
+        stream = view.source.capture(receipt)
+    except NotFound as error:
+        evidence.missing.append(str(error))
+        return
+    with stream:
+        evidence.packets += copy_packets(stream, writer, wanted, skip=census.skipped, comment=name)
+    evidence.captures += 1
+
+
+def _is_unchanged(view: View, receipt: Receipt) -> bool:
+    with view.source.capture(receipt) as stream:
+        try:
+            return digest_prefix(stream, receipt.census.size) == receipt.census.digest
+        except Refused:
+            return False

@@ -1,0 +1,182 @@
+"""The rules by which rows and cells stand out, and the reduction that applies them beside the tiles.
+
+A table has a column for each of the 24 hours and, if there are earlier days, one for the whole day
+and one for each of those. The same rules pick candidates on the nodes and judge them afterwards.
+"""
+
+from collections.abc import Sequence
+from math import comb, lgamma
+from typing import Annotated
+
+import numpy as np
+from msgspec import Meta, Struct
+from numpy.typing import NDArray
+
+from hypersum.analysis.addresses import Words
+from hypersum.analysis.reductions import Reduction
+from hypersum.analysis.rows import Rows, distinct, find, prefixes_of, rows_of, table
+from hypersum.analysis.selection import Count, Rollup
+from hypersum.errors import HypersumError
+from hypersum.matrix.cells import Cells
+from hypersum.periods import HOURS, WHOLE_DAY
+
+Floats = NDArray[np.float64]
+Marks = NDArray[np.bool_]
+
+SUBNET = Rollup(24, 48)
+HOUR_RATIO = 8  # A day's ordinary swing between night and afternoon is 2 to 4 times.
+DAY_RATIO = 4
+MIN_PEERS = 100
+THIN_PEERS = 1000  # So many peers in an hour stand out by their shape alone,
+THIN_PACKETS = 1.5  # if each gets fewer packets than this, as no conversation does.
+BEACON_HOURS = 8  # With fewer hours of traffic, steadiness proves nothing.
+BEACON_SLIPS = 2  # Hours in which a beacon may be absent or off its count.
+BEACON_PACKETS = 3600  # An hour. More than one a second is a stream.
+MAX_BEACONS = 1000  # From one scan.
+
+
+class Rules(Struct, frozen=True):
+    """What the rules need to know of the day as a whole."""
+
+    # The hours with an ordinary amount of traffic. Only they can say what is usual.
+    full_hours: Annotated[tuple[Annotated[int, Meta(ge=0, lt=24)], ...], Meta(min_length=1, max_length=24)]
+    min_packets: Count  # In an hour, for a flood or a change.
+    beacon_chance: float
+    growth: tuple[float, ...] = ()  # The day's traffic over each earlier day's.
+
+    def usual(self, values: Words) -> Words:
+        """The lower quartile of the hours, so that an event of up to 17 hours is not its own baseline."""
+        return np.sort(values[:, self.full_hours], axis=1)[:, len(self.full_hours) // 4]
+
+    def median(self, values: Words) -> Words:
+        return np.sort(values[:, self.full_hours], axis=1)[:, len(self.full_hours) // 2]
+
+    def surges(self, values: Words, least: int) -> Marks:
+        return np.asarray(
+            values[:, :WHOLE_DAY] >= np.maximum(HOUR_RATIO * self.usual(values), least)[:, None]
+        )
+
+    def slumps(self, values: Words) -> Marks:
+        median = self.median(values)[:, None]
+        low = (HOUR_RATIO * values[:, :WHOLE_DAY] <= median) & (median >= self.min_packets)
+        return np.asarray(low & np.isin(HOURS, self.full_hours))
+
+    def thin(self, rows: Rows) -> Marks:
+        peers, packets = rows.degree[:, :WHOLE_DAY], rows.packets[:, :WHOLE_DAY]
+        return np.asarray((peers >= THIN_PEERS) & (packets < THIN_PACKETS * peers))
+
+    def rose(self, values: Words, least: int) -> Marks:
+        """Say which rows' whole day is far above the earlier days'. `least` is for an hour."""
+        if not self.growth:
+            return np.zeros(len(values), bool)
+        before = np.median(values[:, WHOLE_DAY + 1 :] * np.maximum(self.growth, 1), axis=1)
+        return np.asarray(values[:, WHOLE_DAY] >= DAY_RATIO * np.maximum(before, least))
+
+    def fell(self, values: Words) -> Marks:
+        if not self.growth:
+            return np.zeros(len(values), bool)
+        before = np.median(values[:, WHOLE_DAY + 1 :] * np.minimum(self.growth, 1), axis=1)
+        return np.asarray(before >= DAY_RATIO * np.maximum(values[:, WHOLE_DAY], self.min_packets))
+
+    def odd_hosts(self, rows: Rows, by_destination: bool) -> Marks:
+        odd = (self.surges(rows.degree, MIN_PEERS) | self.thin(rows)).any(axis=1) | self.rose(
+            rows.degree, MIN_PEERS
+        )
+        if by_destination:
+            odd |= self.surges(rows.packets, self.min_packets).any(axis=1) | self.rose(
+                rows.packets, self.min_packets
+            )
+        return np.asarray(odd)
+
+    def odd_subnets(self, rows: Rows) -> Marks:
+        hourly = (self.surges(rows.packets, self.min_packets) | self.slumps(rows.packets)).any(axis=1)
+        return np.asarray(hourly | self.rose(rows.packets, self.min_packets) | self.fell(rows.packets))
+
+
+class Sightings(Struct, frozen=True, array_like=True):
+    hosts: Rows
+    subnets: Rows
+    beacon_keys: Words
+    beacon_packets: Words  # [n, 24]
+
+
+class Survey(Reduction[Sightings], frozen=True):
+    """The hosts, subnets and cells that stand out, and the first and last host and subnet."""
+
+    rules: Rules
+
+    def apply(self, layers: Sequence[Cells]) -> Sightings:
+        rules, section = self.rules, layers[0].section
+        if len(layers) != len(HOURS) + (len(rules.growth) + 1 if rules.growth else 0):
+            raise HypersumError("a survey needs a layer for each hour, and for each day that it compares")
+        rows = [rows_of(layer) for layer in layers]
+        least = rules.min_packets
+        hosts = _table(rows, [(each.degree >= MIN_PEERS) | (each.packets >= least) for each in rows])
+        rows = [prefixes_of(each, SUBNET.bits(section.address_size)) for each in rows]
+        subnets = _table(rows, [each.packets >= least for each in rows])
+        return Sightings(
+            hosts[_with_ends(rules.odd_hosts(hosts, section.by_destination))],
+            subnets[_with_ends(rules.odd_subnets(subnets))],
+            *_beacons(
+                [layer[:0] if section.by_destination else layer for layer in layers[:WHOLE_DAY]], rules
+            ),
+        )
+
+
+def steadiness(packets: Words) -> Floats:
+    """Return the log of the chance that random arrivals would give each row such even counts.
+
+    The counts' index of dispersion is then chi-squared, and this is the leading term of its lower
+    tail. Real traffic is burstier than random, so it errs towards silence.
+    """
+    counts = packets.astype(np.float64)
+    deviation = np.abs(counts - np.median(counts, axis=1, keepdims=True))
+    counts = np.take_along_axis(counts, np.argsort(deviation, axis=1), axis=1)
+    chances = []
+    for slips in range(BEACON_SLIPS + 1):
+        hours = counts.shape[1] - slips
+        kept = counts[:, :hours]
+        dispersion = hours * (kept.var(axis=1) + 1 / 12) / kept.mean(axis=1)  # 1/12: counts are whole.
+        shape = (hours - 1) / 2
+        chances.append(
+            shape * np.log(dispersion / 2) - lgamma(shape + 1) + np.log(comb(hours + slips, slips))
+        )
+    return np.asarray(np.min(chances, axis=0))
+
+
+def _beacons(layers: Sequence[Cells], rules: Rules) -> tuple[Words, Words]:
+    full = sorted((layers[hour] for hour in rules.full_hours), key=len)
+    keys = layers[0].keys[:0]
+    if len(full) >= BEACON_HOURS:
+        # A beacon is in one of any three hours. Few cells outlive the next look-ups.
+        keys = distinct([layer.keys for layer in full[: BEACON_SLIPS + 1]])
+        misses = np.zeros(len(keys), np.int8)
+        for layer in full:
+            misses += 1
+            misses[find(keys, layer.keys)[0]] -= 1
+            keys, misses = keys[misses <= BEACON_SLIPS], misses[misses <= BEACON_SLIPS]
+    packets = np.zeros((len(keys), len(layers)), np.uint64)
+    if not len(keys):
+        return keys, packets
+    for hour, layer in enumerate(layers):
+        wanted, found = find(keys, layer.keys)
+        packets[wanted, hour] = layer.counts[found]
+    chance = steadiness(packets[:, rules.full_hours])
+    steady = np.flatnonzero(
+        (chance < np.log(rules.beacon_chance)) & (rules.median(packets) <= BEACON_PACKETS)
+    )
+    kept = np.sort(steady[np.argsort(chance[steady], kind="stable")[:MAX_BEACONS]])
+    return keys[kept], packets[kept]
+
+
+def _table(layers: Sequence[Rows], large: Sequence[Marks]) -> Rows:
+    """Tabulate the rows that are large in some layer, and the first and last."""
+    addresses = distinct(
+        [rows.addresses[_with_ends(marks)] for rows, marks in zip(layers, large, strict=True)]
+    )
+    return table(addresses, layers)
+
+
+def _with_ends(marks: Marks) -> Marks:
+    marks[:1] = marks[-1:] = True
+    return marks

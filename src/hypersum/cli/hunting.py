@@ -1,0 +1,172 @@
+"""Commands for following a lead: host, diff, hunt, taps and packets."""
+
+import sys
+from collections.abc import Iterable
+from contextlib import nullcontext
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+import typer
+from msgspec.structs import astuple, replace
+
+from hypersum.cli.common import Json, note, print_json, print_table, printable
+from hypersum.cli.selection import CELL_OPTIONS, Length, announced, selects
+from hypersum.errors import NotFound
+
+if TYPE_CHECKING:
+    from hypersum.analysis.diff import Change
+    from hypersum.analysis.view import View
+
+
+def register(app: typer.Typer) -> None:
+    for command in (host, diff, hunt, taps, packets):
+        app.command()(command)
+
+
+@selects()
+def host(
+    address: Annotated[str, typer.Argument(metavar="ADDRESS", help="Or a prefix, with --rollup.")],
+    view: "View",
+    n: Length = 10,
+    as_json: Json = False,
+) -> None:
+    """Show an address's packets and peers, both ways, hour by hour."""
+    from hypersum.analysis.host import host as profile
+
+    found = profile(view, address, n)
+    if as_json:
+        print_json(found)
+        return
+    rows = [*map(astuple, found.hours), (found.address, "all", *astuple(found.total)[2:])]
+    print_table(("day", "hour", "sent", "destinations", "received", "sources"), rows)
+    for title, peers in (("top destinations", found.top_destinations), ("top sources", found.top_sources)):
+        if peers:
+            print()
+            print_table((title, "packets"), map(astuple, peers))
+
+
+@selects()
+def diff(
+    view: "View",
+    against: Annotated[str, typer.Option(metavar="DAY", help="The day or days to compare with.")],
+    against_hour: Annotated[
+        str | None, typer.Option(metavar="H[-H]", help="Its hours, if not those of --hour.")
+    ] = None,
+    against_version: Annotated[int | None, typer.Option(metavar="N", help="Its older publication.")] = None,
+    new: Annotated[bool, typer.Option("--new", help="Only links that it lacks.")] = False,
+    gone: Annotated[bool, typer.Option("--gone", help="Only links that it alone has.")] = False,
+    n: Annotated[int | None, typer.Option("-n", metavar="N", help="Only the N largest changes.")] = None,
+    as_json: Json = False,
+) -> None:
+    """List the links whose packets differ between two days, in order of source."""
+    from hypersum.analysis.diff import changes, largest_changes
+    from hypersum.analysis.selection import parse_days, parse_hours
+    from hypersum.analysis.view import View
+
+    days = parse_days(against)
+    hours = view.selection.hours if against_hour is None else parse_hours(against_hour)
+    if against_version is None and set(days) <= view.manifests.keys() and view.selection.version is None:
+        other = view.where(days=days, hours=hours)
+    else:
+        chosen = replace(view.selection, days=days, hours=hours, so_far=False, version=against_version)
+        other = announced(View.open(view.source, chosen))
+    if n is None:
+        _print_changes(changes(view, other, new=new, gone=gone), as_json)
+    else:
+        largest, matched = largest_changes(view, other, n, new=new, gone=gone)
+        _print_changes(largest, as_json)
+        note(f"the largest {len(largest):,} of {matched:,} links that differ")
+
+
+def _print_changes(changes: Iterable["Change"], as_json: bool) -> None:
+    write = sys.stdout.write
+    if as_json:
+        write("[")
+        for position, change in enumerate(changes):
+            write("," * bool(position) + msgspec.json.encode(change).decode())
+        write("]\n")
+        return
+    write(f"{'src':19} {'dst':19} {'packets':>12} {'against':>12} {'change':>13}\n")
+    for c in changes:
+        write(f"{c.src:19} {c.dst:19} {c.packets:12} {c.against:12} {c.change:+13}\n")
+
+
+@selects(without=("hour", *CELL_OPTIONS))
+def hunt(
+    view: "View",
+    baseline: Annotated[str, typer.Option(metavar="Nd", help="Earlier days to compare with.")] = "7d",
+    ignore: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--ignore", "--exclude", metavar="ADDRESS|PREFIX|@FILE", help="Leave out their traffic."
+        ),
+    ] = None,
+    as_json: Json = False,
+) -> None:
+    """Find scans, floods, hourly beacons, changed subnets and quiet taps."""
+    from hypersum.analysis.addresses import Addresses
+    from hypersum.analysis.hunt import hunt as search
+    from hypersum.analysis.hunt import parse_baseline
+    from hypersum.analysis.selection import Filter, hours_text
+
+    if ignore:
+        view = view.where(filter=Filter(exclude=Addresses.parse(ignore, files=True)))
+    findings = search(view, parse_baseline(baseline), ignored=ignore or (), on_note=note)
+    if as_json:
+        print_json(findings)
+        return
+    for rank, found in enumerate(findings, 1):
+        again = ", as on earlier days" if found.recurring else ""
+        print(
+            printable(
+                f"{rank}. {found.kind} {found.address}, {found.day} hours {hours_text(found.hours)}{again}"
+            )
+        )
+        print("  ", printable(found.why))
+        print("  ", printable(found.command))
+    if not findings:
+        note("nothing stands out")
+
+
+@selects(without=CELL_OPTIONS)
+def taps(view: "View", as_json: Json = False) -> None:
+    """Show each tap's packets by hour, its gaps and its clock skew."""
+    from hypersum.analysis.taps import taps as report
+
+    reports = report(view)
+    if as_json:
+        print_json(reports)
+        return
+    rows = (
+        (r.day, r.tap, r.files, r.packets, r.skew_s, " ".join(f"{_clock(a)}-{_clock(b)}" for a, b in r.gaps))
+        for r in reports
+    )
+    print_table(("day", "tap", "files", "packets", "skew (s)", "gaps"), rows)
+    print()
+    hours = view.selection.hours
+    print_table(
+        ("day", "tap", *map(str, hours)), ((r.day, r.tap, *(r.hours[h] for h in hours)) for r in reports)
+    )
+
+
+def _clock(seconds: int) -> str:
+    return f"{seconds // 3600:02}:{seconds // 60 % 60:02}"
+
+
+@selects(without=("rollup", "min_packets"))
+def packets(
+    view: "View", out: Annotated[Path, typer.Option(metavar="FILE.pcapng", help="Or - for standard output.")]
+) -> None:
+    """Write the selected packets themselves, while their captures are kept."""
+    from hypersum.analysis.packets import write_packets
+    from hypersum.store import durable
+
+    with nullcontext(sys.stdout.buffer) if str(out) == "-" else durable.writing(out) as file:
+        evidence = write_packets(view, file)
+    if evidence.packets < evidence.expected:
+        raise NotFound(
+            f"{out} has only {evidence.packets:,} of the {evidence.expected:,} selected packets: "
+            f"{evidence.missing[0]} (1 of {len(evidence.missing):,} such captures)"
+        )
+    note(f"{evidence.packets:,} packets from {evidence.captures:,} captures")

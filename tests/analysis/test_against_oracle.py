@@ -1,0 +1,140 @@
+"""Every reader equals a plain dictionary, on a folder and on a cluster, with rows that span tiles."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import asdict, astuple
+
+from hypersum.analysis import diff, stats
+from hypersum.analysis.addresses import packed
+from hypersum.analysis.host import host
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.store import open_source
+from hypersum.analysis.top import top
+from hypersum.analysis.verify import verify
+from hypersum.analysis.view import View
+from tests.analysis import oracle
+from tests.analysis.oracle import DAYS, SCANNER, SERVER
+from tests.analysis.stores import ARP, publish, write_captures
+
+TRAFFIC = oracle.traffic()
+TILE_CELLS = 40
+MEASURES = ("fan-out", "fan-in", "src-packets", "dst-packets", "links")
+
+
+@pytest.fixture(scope="module", params=["folder", "cluster"])
+def source(request, tmp_path_factory, start_module_cluster):
+    folder = tmp_path_factory.mktemp("days")
+    if request.param == "folder":
+        yield open_source(publish(folder, TRAFFIC, TILE_CELLS))
+        return
+    with open_source(start_module_cluster(4, tile_cells=TILE_CELLS).client_file) as cluster:
+        for path in write_captures(folder, TRAFFIC).glob("*/*"):
+            cluster.upload("tap", path.name, path)
+        for day in DAYS:
+            cluster.publish(day)
+        yield cluster
+
+
+def cases(source, count, seed):
+    # A cluster runs the same scans, several times slower, so it gets a share of the cases.
+    for options in oracle.selections(count // 4 if hasattr(source, "upload") else count, seed):
+        yield View.open(source, Selection.parse(**options)), oracle.select(TRAFFIC, **options), options
+
+
+def test_the_scanner_and_the_server_span_tiles(source):
+    (page,) = View.open(source, Selection.parse(DAYS[0])).pages()
+    rows = Counter(tile.lo[: 1 + (len(tile.lo) - 1) // 2] for tile in page.tiles)
+    assert rows[b"\x01" + oracle.address(SCANNER).packed] >= 2
+    assert rows[b"\x04" + oracle.address(SERVER).packed] >= 2
+
+
+def test_cells_come_in_order_in_both_orientations(source):
+    for view, cells, options in cases(source, 80, seed=1):
+        assert oracle.listed(view) == list(cells.items()), options
+        flipped = [(ends if ends == ARP else ends[::-1], packets) for ends, packets in cells.items()]
+        flipped.sort(key=lambda item: tuple(map(oracle.order, item[0])))
+        assert oracle.listed(view, by_destination=True) == flipped, options
+
+
+def test_totals_and_stats(source):
+    for view, cells, options in cases(source, 40, seed=2):
+        expected = (sum(cells.values()), len(oracle.addressed(cells)), cells.get(ARP, 0))
+        assert astuple(view.totals()) == expected, options
+        assert asdict(stats.stats(view)) == oracle.quantities(cells), options
+
+
+@pytest.mark.parametrize("by", MEASURES)
+def test_top_lists_shorter_and_longer_than_the_summaries(source, by):
+    whole = View.open(source, Selection.parse(DAYS[0])), oracle.select(TRAFFIC, DAYS[0]), {}
+    for view, cells, options in [whole, *cases(source, 12, seed=by)]:
+        for n in (3, 101):
+            assert list(map(astuple, top(view, by, n))) == oracle.ranking(cells, by)[:n], options
+
+
+def test_rows_are_whole(source):
+    for view, cells, options in cases(source, 20, seed=3):
+        found = {
+            view.selection.rollup.text(packed(address)): (packets, degree)
+            for rows in view.rows(by_destination=True)
+            for address, packets, degree in zip(rows.addresses, rows.packets, rows.degree, strict=True)
+        }
+        degrees = dict(oracle.ranking(cells, "fan-in"))
+        assert found == {dst: (n, degrees[dst]) for dst, n in oracle.ranking(cells, "dst-packets")}, options
+
+
+@pytest.mark.parametrize(
+    ("address", "options"),
+    [
+        (SCANNER, {"days": DAYS[0]}),
+        (SERVER, {"days": "..".join(DAYS), "hour": "9-10", "min_packets": 3}),
+        ("10.0.1.0/24", {"days": DAYS[1], "rollup": "24,48", "exclude": ["10.1.0.0/16"]}),
+        ("198.51.100.1", {"days": DAYS[1]}),
+    ],
+)
+def test_host(source, address, options):
+    found = host(View.open(source, Selection.parse(**options)), address, 5)
+    assert len(found.hours) == (4 if "hour" in options else 24)
+    for row in [found.total, *found.hours]:
+        period = options | ({"days": row.day, "hour": str(row.hour)} if row.day else {})
+        sent, received = (oracle.select(TRAFFIC, **period, **{end: [address]}) for end in ("src", "dst"))
+        assert astuple(row)[2:] == (sum(sent.values()), len(sent), sum(received.values()), len(received))
+        if row is found.total:
+            assert list(map(astuple, found.top_destinations)) == oracle.ranking(sent, "dst-packets")[:5]
+            assert list(map(astuple, found.top_sources)) == oracle.ranking(received, "src-packets")[:5]
+
+
+@pytest.mark.parametrize("only", [{}, {"new": True}, {"gone": True}, {"new": True, "gone": True}])
+def test_diff(source, only):
+    for _, _, options in cases(source, 8, seed=str(only)):
+        views = [View.open(source, Selection.parse(**options | {"days": day})) for day in DAYS]
+        now, before = (oracle.select(TRAFFIC, **options | {"days": day, "min_packets": 1}) for day in DAYS)
+        expected = []
+        for ends in sorted(oracle.addressed(now | before), key=lambda ends: tuple(map(oracle.order, ends))):
+            a, b = now.get(ends, 0), before.get(ends, 0)
+            wanted = not only or ("new" in only and not b) or ("gone" in only and not a)
+            if a != b and wanted and max(a, b) >= options.get("min_packets", 1):
+                expected.append((*ends, a, b, a - b))
+        assert list(map(astuple, diff.changes(*views, **only))) == expected, options
+        largest, matched = diff.largest_changes(*views, 7, **only)
+        assert list(map(astuple, largest)) == sorted(expected, key=lambda change: -abs(change[-1]))[:7]
+        assert matched == len(expected)
+
+
+def test_zones_may_overlap_and_the_last_holds_the_rest(source):
+    zones = stats.parse_zones(["a=10.0.0.0/16,2001:db8:1::/48", "b=10.0.1.0/24"])
+    pairs = stats.between(View.open(source, Selection.parse(DAYS[0])), zones)
+    a, b = ["10.0.0.0/16", "2001:db8:1::/48"], ["10.0.1.0/24"]
+    from_a = oracle.select(TRAFFIC, DAYS[0], src=a)
+    inside = oracle.select(TRAFFIC, DAYS[0], src=a, dst=a)
+    assert len(pairs) == 9
+    assert asdict(pairs["a", "b"]) == oracle.quantities(oracle.select(TRAFFIC, DAYS[0], src=a, dst=b))
+    assert asdict(pairs["a", "other"]) == oracle.quantities(dict(from_a.items() - inside.items()))
+    assert asdict(pairs["other", "other"]) == oracle.quantities(oracle.select(TRAFFIC, DAYS[0], exclude=a))
+
+
+def test_a_sound_day_verifies(source):
+    report = verify(View.open(source, Selection.parse(DAYS[1])), DAYS[1], deep=True)
+    assert report.problems == []
+    assert report.packets == sum(oracle.select(TRAFFIC, DAYS[1]).values())
+    assert report.recounted == report.receipts == len(oracle.HOURS)
