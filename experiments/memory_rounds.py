@@ -1,0 +1,119 @@
+"""The real counting, planner and tasks, with blobs in memory and a record of every task."""
+
+import asyncio
+import io
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from typing import TypeVar
+
+from hypersum.capture.census import Census, Leaf
+from hypersum.capture.count import count_capture
+from hypersum.generate.flows import Network
+from hypersum.generate.records import Compression, stream
+from hypersum.generate.traffic import File, Traffic
+from hypersum.matrix.cells import reuse_memory
+from hypersum.matrix.tile import slice_tile
+from hypersum.plan.bands import Band, Shape, Worker
+from hypersum.plan.manifest import Page, Part
+from hypersum.plan.receipt import LeafEntry, Receipt, Ref
+from hypersum.plan.snapshot import BandResult, join_pages
+from hypersum.plan.task import Order, Result
+from hypersum.plan.tree import levels
+from hypersum.work.adding import perform
+from hypersum.work.round import Contents, Round
+
+T = TypeVar("T")
+SHAPE = Shape()
+
+
+class Memory:
+    """A `Site` that does its work in the caller's thread."""
+
+    def __init__(self) -> None:
+        self.blobs: dict[str, bytes] = {}
+
+    async def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
+        data = memoryview(self.blobs[ref.blob])
+        return slice_tile(lambda offset, size: data[offset : offset + size], ref.size, lo, hi)
+
+    async def part(self, part: Part) -> bytes:
+        return self.blobs[part.ref.blob][part.ref.offset : part.ref.offset + part.ref.size]
+
+    async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
+        return self.keep(blob, data)
+
+    async def compute(self, function: Callable[[], T]) -> T:
+        return function()
+
+    def keep(self, blob: str, data: bytes) -> Ref:
+        self.blobs[blob] = data
+        return Ref(blob, ("memory",), 0, len(data))
+
+
+@dataclass(frozen=True)
+class Done:
+    level: int
+    order: Order
+    result: Result
+    cpu_s: float
+
+
+def run_task(site: Memory, level: int, order: Order) -> Done:
+    started_s = time.thread_time()
+    result = asyncio.run(perform(site, order))
+    return Done(level, order, result, time.thread_time() - started_s)
+
+
+def _count(traffic: Traffic, file: File) -> tuple[Census, list[Leaf]]:
+    leaves: list[Leaf] = []
+    capture = io.BytesIO(b"".join(stream(Network(traffic), file, Compression.NONE)))
+    return count_capture(capture, on_leaf=leaves.append, sample_stride=SHAPE.sample_stride), leaves
+
+
+def ingest(site: Memory, traffic: Traffic, files: Sequence[File], jobs: int) -> list[Receipt]:
+    reuse_memory()
+    receipts = []
+    with ProcessPoolExecutor(jobs) as pool:
+        for file, (census, leaves) in zip(files, pool.map(partial(_count, traffic), files), strict=True):
+            refs = (site.keep(f"{file.tap}/{file.stem}.{n}", leaf.data) for n, leaf in enumerate(leaves))
+            entries = (
+                LeafEntry(x.epoch_hour, ref, x.cells, x.samples) for x, ref in zip(leaves, refs, strict=True)
+            )
+            receipts.append(Receipt(file.tap, file.stem, 0, census, tuple(entries)))
+    return receipts
+
+
+def run_round(
+    site: Memory, base: Contents, receipts: Sequence[Receipt], *, machines: int, jobs: int
+) -> tuple[Contents, list[Done]]:
+    """Add the receipts that `base` lacks, as planned for one-core machines. The sum is checked as usual."""
+    done: list[Done] = []
+
+    async def lead(band: Band) -> BandResult:
+        results: dict[int, Result] = {}
+        pages = []
+        for tasks in levels(band, results):
+            ran = pool.map(lambda task: run_task(site, task.level, task.order(band, results)), tasks)
+            for task, one in zip(tasks, list(ran), strict=True):
+                done.append(one)
+                results[task.id] = one.result
+                if task.period is not None and one.result.summary:
+                    pages.append((task.period, Page(one.result.summary, one.result.tiles)))
+        return BandResult(join_pages(pages))
+
+    async def add() -> Contents:
+        leaves = [leaf for receipt in receipts[base.cutoff :] for leaf in receipt.leaves]
+        round_ = Round(site, day="day", round_id=str(len(receipts)), receipts=receipts, shape=SHAPE)
+        return await round_.add(base, leaves, [Worker(str(n), 1) for n in range(machines)], lead)
+
+    with ThreadPoolExecutor(jobs) as pool:
+        return asyncio.run(add()), done
+
+
+def by_level(done: Sequence[Done]) -> dict[int, list[Done]]:
+    return {
+        level: [one for one in done if one.level == level] for level in sorted({one.level for one in done})
+    }
