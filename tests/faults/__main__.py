@@ -1,0 +1,98 @@
+"""The long fault checks. Run `python -m tests.faults --help` from the repository's root."""
+
+import argparse
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from tests.faults import runs
+from tests.faults.history import History
+from tests.faults.judge import judge
+from tests.faults.load import Shape
+from tests.faults.report import summary
+
+SCENARIOS = {scenario.__name__: scenario for scenario in (runs.mixed, runs.beyond, runs.rounds)}
+# The shell is the namespace's first process: it reaps orphans, and takes them all with it.
+ISOLATE = (
+    "unshare",
+    "--net",
+    "--mount",
+    "--pid",
+    "--kill-child",
+    "--mount-proc",
+    "bash",
+    "-c",
+    '"$@"; exit',
+    "-",
+)
+SHOWN = 12
+
+
+def parse():
+    parser = argparse.ArgumentParser(prog="python -m tests.faults")
+    modes = parser.add_subparsers(dest="mode", required=True)
+    local = modes.add_parser("local", help="break local clusters; needs root, nft, strace and libfaketime")
+    local.add_argument("--clusters", type=int, default=1, help="each has the next seed, and its own folder")
+    local.add_argument("--parallel", type=int, default=4)
+    one = modes.add_parser("one")
+    for mode in (local, one):
+        mode.add_argument("--scenario", choices=SCENARIOS, default="mixed")
+        mode.add_argument("--count", type=int, default=100, help="faults or rounds, for each cluster")
+    clients = modes.add_parser("clients", help="load a cluster while something else breaks and mends it")
+    clients.add_argument("--store", type=Path, required=True, help="a client file with an admin token")
+    clients.add_argument("--seconds", type=float, default=120)
+    clients.add_argument("--files-per-s", type=float, default=Shape.files_per_s)
+    for mode in (local, one, clients):
+        mode.add_argument("--out", type=Path, required=True, help="a new folder")
+        mode.add_argument("--seed", type=int, default=1)
+    modes.add_parser("judge", help="judge histories again").add_argument("folders", type=Path, nargs="+")
+    return parser.parse_args()
+
+
+def isolated_run(options, seed):
+    folder = options.out / f"{options.scenario}-{seed}"
+    command = [sys.executable, "-m", "tests.faults", "one", "--out", folder, "--seed", seed]
+    subprocess.run(
+        [*ISOLATE, *map(str, [*command, "--scenario", options.scenario, "--count", options.count])]
+    )
+    return folder
+
+
+def verdict(folders):
+    histories, broken = [History(folder) for folder in folders], 0
+    for history in histories:
+        violations = judge(history)
+        broken += len(violations)
+        print(f"{history.folder}: {len(violations)} violations")
+        for violation in violations[:SHOWN]:
+            print(f"  {violation.promise} at {violation.at_s:.1f} s: {violation.text[:900]}")
+    print(summary(histories))
+    print(f"FAILED: {broken} violations" if broken else "PASSED: no promise was broken")
+    return bool(broken)
+
+
+def main():
+    options = parse()
+    if options.mode == "one":
+        if os.getppid() != 1:
+            sys.exit("`one` changes mounts and the firewall, so only `local` may start it, in namespaces")
+        violations = SCENARIOS[options.scenario](
+            options.out.resolve(), options.seed, options.count, isolated=True
+        )
+        print(f"{options.out} has ended with {len(violations)} violations", file=sys.stderr)
+        return bool(violations)
+    if options.mode == "local":
+        with ThreadPoolExecutor(options.parallel) as pool:
+            seeds = range(options.seed, options.seed + options.clusters)
+            return verdict(list(pool.map(lambda seed: isolated_run(options, seed), seeds)))
+    if options.mode == "clients":
+        runs.clients(
+            options.store, options.out, options.seed, options.seconds, Shape(files_per_s=options.files_per_s)
+        )
+        return verdict([options.out])
+    return verdict(options.folders)
+
+
+sys.exit(main())

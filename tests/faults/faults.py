@@ -1,0 +1,171 @@
+"""The faults. Each breaks some machines, and returns the function that ends it."""
+
+import contextlib
+import signal
+import subprocess
+import time
+
+from tests.faults.machines import DISK_BYTES
+
+MOMENT_S = 3  # How long to wait for a step to happen on the victim.
+RENAMES, UNLINKS, SYNCS = "rename,renameat,renameat2", "unlink,unlinkat", "fsync,fdatasync"
+
+
+class Faults:
+    def __init__(self, machines, load, rng):
+        self.machines, self.load, self.rng = machines, load, rng
+
+    def wait_for(self, step, machine):
+        """Return at a step of the machine's work, as its files show it. Says whether it came."""
+        if step == "publication":
+            self.load.publishing.clear()
+            came = self.load.publishing.wait(MOMENT_S)
+            time.sleep(self.rng.uniform(0, 0.4))
+            return came
+        before, give_up_s = machine.blobs(), time.monotonic() + MOMENT_S
+        while time.monotonic() < give_up_s:
+            now = machine.blobs()
+            new = [name.rpartition(".")[2] for name in now - before]
+            if {
+                "any": True,
+                "upload": any(machine.disk.glob("drafts/*")),
+                "commit": any(part.startswith(("capture", "leaves")) for part in new),
+                "merge": any(not part.startswith(("capture", "leaves")) for part in new),
+                "deletion": before - now,
+            }[step]:
+                return True
+            before = now
+            time.sleep(0.005)
+        return False
+
+    def kill(self, victims, change=lambda machine: None):
+        for machine in victims:
+            machine.signal(signal.SIGKILL)
+        for machine in victims:
+            machine.kill()
+            change(machine)
+        return lambda: self._restart(victims)
+
+    def _restart(self, victims):
+        for machine in victims:
+            if not machine.running:
+                machine.kill()
+                machine.start()
+
+    def stop(self, victims):
+        """An operator's restart."""
+        for machine in victims:
+            machine.signal(signal.SIGTERM, with_etcd=False)
+        for machine in victims:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                machine.process.wait(10)
+        return self.kill(victims)
+
+    def pause(self, victims, with_etcd=True):
+        for machine in victims:
+            machine.signal(signal.SIGSTOP, with_etcd=with_etcd)
+        return lambda: [machine.signal(signal.SIGCONT) for machine in victims]
+
+    def pause_node_only(self, victims):
+        """Its etcd member runs on."""
+        return self.pause(victims, with_etcd=False)
+
+    def empty_disk(self, victims):
+        return self.kill(victims, lambda machine: machine.wipe())
+
+    def old_disk(self, victims):
+        return self.kill(victims, lambda machine: machine.restore_disk())
+
+    def flip_bits(self, victims):
+        for machine in victims:
+            self._flip(sorted((machine.disk / "blobs").glob("*/*")), self.rng.choice((3, 30, 1000)))
+        return lambda: None
+
+    def flip_bits_while_off(self, victims):
+        def change(machine):
+            self.flip_bits([machine])
+            files = sorted(machine.disk.glob("etcd/member/*/*"))
+            self._flip([path for path in files if path.suffix != ".tmp"], self.rng.randint(1, 2))
+
+        return self.kill(victims, change)
+
+    def _flip(self, paths, count):
+        for path in self.rng.sample(paths, min(count, len(paths))):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                # etcd's files are mostly room that is yet to be used.
+                if data := file.read().rstrip(b"\0"):
+                    file.seek(at := self.rng.randrange(len(data)))
+                    file.write(bytes([data[at] ^ 1 << self.rng.randrange(8)]))
+
+    def full_disk(self, victims):
+        for machine in victims:
+            machine.leave_free(self.rng.choice((0, 0, 1 << 16, 1 << 22)))
+
+        def end():
+            for machine in victims:
+                machine.resize(DISK_BYTES)
+
+        return end
+
+    def slow_disk(self, victims):
+        delay_us = self.rng.choice((100_000, 700_000, 4_000_000))
+        return self._inject(victims, SYNCS, f"delay_enter={delay_us}")
+
+    def failing_fsync(self, victims):
+        return self._inject(victims, SYNCS, f"error=EIO:when={self.rng.choice(('1+', '2+3'))}")
+
+    def kill_in_call(self, victims):
+        """Die exactly on entering an fsync, a rename or a deletion."""
+        calls = self.rng.choice((SYNCS, RENAMES, UNLINKS))
+        detach = self._inject(victims, calls, f"signal=KILL:when={self.rng.randint(1, 3)}", with_etcd=False)
+
+        def end():
+            detach()
+            self.kill(victims)()
+
+        return end
+
+    def _inject(self, victims, calls, action, with_etcd=True):
+        pids = [str(pid) for machine in victims for pid in machine.pids()[: None if with_etcd else 1]]
+        command = ["strace", "-f", "-qq", "-o", "/dev/null", f"--trace={calls}", f"--inject={calls}:{action}"]
+        tracer = subprocess.Popen([*command, "-p", ",".join(pids)], stderr=subprocess.PIPE)
+
+        def detach():
+            tracer.terminate()
+            complaint = tracer.communicate()[1].decode()
+            self.load.expect("harness", "not permitted" not in complaint, complaint)
+
+        return detach
+
+    def skew_clock(self, victims):
+        """Start hours off, jump to another wrong time, and in the end jump back."""
+        self.kill(victims)
+        for machine in victims:
+            machine.start(self.rng.choice((-26, -3, 3, 26)))
+
+        def end():
+            for machine in victims:
+                machine.set_clock(self.rng.choice((-9, 9)))
+            time.sleep(2.5)
+            for machine in victims:
+                machine.set_clock(0)
+
+        return end
+
+    def _rest(self, victims):
+        return [machine for machine in self.machines.all if machine not in victims]
+
+    def partition(self, victims, others=None):
+        others = others or self._rest(victims)
+        ends = self.machines.cut(victims, others), self.machines.cut(others, victims)
+        return lambda: [end() for end in ends]
+
+    def partial_partition(self, victims):
+        """The victims lose only some of the others."""
+        return self.partition(victims, self.rng.sample(self._rest(victims), self.rng.randint(1, 4)))
+
+    def one_way_out(self, victims):
+        return self.machines.cut(victims, self._rest(victims), calls_only=self.rng.random() < 0.6)
+
+    def one_way_in(self, victims):
+        return self.machines.cut(self._rest(victims), victims, calls_only=self.rng.random() < 0.6)

@@ -1,0 +1,82 @@
+"""The record of a run: `history.jsonl`, and in `bodies/` each distinct long answer, stored once.
+
+Every event has a `kind`, and the seconds `start` and `end` on the one monotonic clock that all
+clients share. A request has either a `reply` or an `error`.
+"""
+
+import hashlib
+import json
+import threading
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+import zstandard
+
+
+class Failed(Exception):
+    """A request that got no answer, or an error. `status` is 0 if it isn't an HTTP status."""
+
+    def __init__(self, message, status=0):
+        super().__init__(message)
+        self.status = status
+
+
+class Recorder:
+    def __init__(self, folder: Path):
+        self.bodies = folder / "bodies"
+        self.bodies.mkdir(parents=True)
+        self._file = (folder / "history.jsonl").open("w", buffering=1)
+        self._lock = threading.Lock()
+        self._origin = time.monotonic()
+        self.note("begin", unix_s=time.time())
+
+    def now(self):
+        return round(time.monotonic() - self._origin, 6)
+
+    def note(self, kind, **fields):
+        now = self.now()
+        line = json.dumps({"kind": kind, "start": now, "end": now, **fields})
+        with self._lock:
+            self._file.write(line + "\n")
+
+    @contextmanager
+    def request(self, kind, **fields):
+        """Record a request. The caller sets `reply` in the event, or raises Failed."""
+        event = {"start": self.now(), **fields}
+        try:
+            yield event
+        except Failed as error:
+            event.update(error=str(error), status=error.status)
+            raise
+        finally:
+            self.note(kind, **event)
+
+    def keep(self, text: str):
+        data = text.encode()
+        name = hashlib.sha1(data).hexdigest()
+        with self._lock:
+            if not (self.bodies / name).exists():
+                (self.bodies / name).write_bytes(zstandard.compress(data))
+        return name
+
+
+class History:
+    """A finished record. `extra` holds bodies that aren't on disk, for planted errors."""
+
+    def __init__(self, folder: Path):
+        self.folder = folder
+        self.extra = {}
+        with (folder / "history.jsonl").open() as file:
+            self.events = [json.loads(line) for line in file]
+
+    def of(self, *kinds):
+        return [event for event in self.events if event["kind"] in kinds]
+
+    def answered(self, *kinds):
+        return [event for event in self.of(*kinds) if "reply" in event]
+
+    def body(self, name):
+        if name in self.extra:
+            return self.extra[name]
+        return zstandard.decompress((self.folder / "bodies" / name).read_bytes()).decode()

@@ -1,0 +1,223 @@
+"""A local cluster whose nodes, disks, clocks and network can be broken one by one.
+
+`cluster up` makes the cluster. Its nodes are then started again from here, with the commands in
+`cluster.json`, so that every process that gets a signal is a descendant of this one.
+
+An isolated cluster lives in namespaces of its own. There each node has a tmpfs for its disk, and a
+group id by which the firewall knows its connections, although all of them use loopback.
+"""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tomllib
+from pathlib import Path
+
+from tests.faults.wire import HYPERSUM
+
+DISK_BYTES = 16 << 30
+FIRST_GROUP = 61000
+
+
+def run(*command, **options):
+    done = subprocess.run(list(map(str, command)), capture_output=True, text=True, **options)
+    if done.returncode:
+        raise RuntimeError(f"{command} failed: {done.stderr}")
+
+
+def descendants(pid):
+    found = []
+    for listing in Path(f"/proc/{pid}/task").glob("*/children"):
+        with contextlib.suppress(OSError):  # The thread has ended.
+            for child in map(int, listing.read_text().split()):
+                found += [child, *descendants(child)]
+    return found
+
+
+class Machine:
+    def __init__(self, index, entry, ports, folder, isolated):
+        self.id, self.address, self.control = entry["id"], entry["address"], entry["control"]
+        self.command, self.disk = entry["command"], Path(entry["dir"])
+        self.zone = self.command[self.command.index("--zone") + 1]
+        self.ports = [int(self.address.rsplit(":", 1)[1]), *ports]
+        self.group = FIRST_GROUP + index if isolated else None
+        self.log = folder / "logs" / f"{index}.log"
+        self.clock = folder / "logs" / f"{index}.clock"
+        self.old_disk = folder / "old" / str(index)
+        self.process = None
+
+    def start(self, skew_h=0):
+        environment = dict(os.environ)
+        if skew_h:
+            self.set_clock(skew_h)
+            environment |= {
+                "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+                "FAKETIME_TIMESTAMP_FILE": str(self.clock),
+                "FAKETIME_CACHE_DURATION": "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+                "NO_FAKE_STAT": "1",
+            }
+        with self.log.open("ab") as log:
+            self.process = subprocess.Popen(
+                self.command,
+                stdout=log,
+                stderr=log,
+                env=environment,
+                group=self.group,
+                start_new_session=True,
+            )
+
+    def set_clock(self, skew_h):
+        draft = self.clock.with_suffix(".next")
+        draft.write_text(f"{skew_h:+}h\n")
+        draft.replace(self.clock)
+
+    @property
+    def running(self):
+        return self.process is not None and self.process.poll() is None
+
+    def pids(self):
+        return [self.process.pid, *descendants(self.process.pid)] if self.running else []
+
+    def signal(self, number, *, with_etcd=True):
+        for pid in self.pids()[: None if with_etcd else 1]:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def kill(self):
+        self.signal(signal.SIGKILL)
+        if self.process:
+            self.process.wait()
+        self.process = None
+
+    def blobs(self):
+        """Return the names of the files under blobs/, as `<day>/<name>`."""
+        root = self.disk / "blobs"
+        return {f"{Path(folder).name}/{name}" for folder, _, names in os.walk(root) for name in names}
+
+    def bytes_used(self, part=""):
+        total = 0
+        for folder, _, names in os.walk(self.disk / part):
+            for name in names:
+                with contextlib.suppress(FileNotFoundError):
+                    total += Path(folder, name).stat().st_size
+        return total
+
+    def wipe(self):
+        run("find", self.disk, "-mindepth", "1", "-delete")
+
+    def save_disk(self):
+        shutil.rmtree(self.old_disk, ignore_errors=True)
+        self.signal(signal.SIGSTOP)
+        try:
+            # A call that was under way when the signal came may still remove a file.
+            subprocess.run(["cp", "-a", "--sparse=always", self.disk, self.old_disk], capture_output=True)
+        finally:
+            self.signal(signal.SIGCONT)
+
+    def restore_disk(self):
+        self.wipe()
+        run("cp", "-a", f"{self.old_disk}/.", self.disk)
+
+    def resize(self, size):
+        run("mount", "-o", f"remount,size={size}", self.disk)
+
+    def leave_free(self, size):
+        while True:
+            with contextlib.suppress(RuntimeError):  # It grew meanwhile.
+                return self.resize(shutil.disk_usage(self.disk).used + size)
+
+
+class Machines:
+    def __init__(self, folder, count, settings, isolated):
+        self.folder, self.isolated = folder, isolated
+        home = folder / "cluster"
+        self.client_file = home / "client.toml"
+        for name in ("logs", "old"):
+            (folder / name).mkdir()
+        if isolated:
+            run("ip", "link", "set", "lo", "up")
+        options = [part for key, value in settings.items() for part in ("--set", f"{key}={value}")]
+        try:
+            run(
+                *HYPERSUM,
+                "cluster",
+                "up",
+                "--dir",
+                home,
+                "--nodes",
+                count,
+                "--catalog",
+                "etcd",
+                "--detach",
+                *options,
+            )
+        finally:
+            run(*HYPERSUM, "cluster", "down", "--dir", home)
+        config = tomllib.loads((home / "cluster.toml").read_text())
+        ports = {c["id"]: (c["etcd_client_port"], c["etcd_peer_port"]) for c in config["control"]}
+        self.all = [
+            Machine(index, entry, ports.get(entry["id"], ()), folder, isolated)
+            for index, entry in enumerate(json.loads((home / "cluster.json").read_text()))
+        ]
+        self._cuts = []
+        if isolated:
+            for machine in self.all:
+                machine.save_disk()
+                run("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", machine.disk)
+                machine.restore_disk()
+            self._write_firewall()
+
+    def cut(self, senders, receivers, *, calls_only=False):
+        """Lose every packet in one direction, or with `calls_only` just on connections opened that way.
+
+        Returns a function that ends it. Clients still reach every node.
+        """
+
+        def listed(values):
+            return "{" + ",".join(map(str, values)) + "}"
+
+        def groups(machines):
+            return listed(machine.group for machine in machines)
+
+        def ports(machines):
+            return listed(port for machine in machines for port in machine.ports)
+
+        rules = [f"ct direction original ct mark {groups(senders)} tcp dport {ports(receivers)} drop"]
+        if not calls_only:
+            rules += [f"ct direction reply ct mark {groups(receivers)} tcp sport {ports(senders)} drop"]
+        self._cuts.append(rules)
+        self._write_firewall()
+
+        def mend():
+            self._cuts.remove(rules)
+            self._write_firewall()
+
+        return mend
+
+    def _write_firewall(self):
+        marks = "\n".join(
+            f"ct direction original meta skgid {m.group} ct mark set {m.group}" for m in self.all
+        )
+        drops = "\n".join(rule for rules in self._cuts for rule in rules)
+        # Dropping on arrival keeps the loss silent: the sender's own stack reports nothing.
+        script = f"""table ip faults {{}}
+            delete table ip faults
+            table ip faults {{
+                chain leaving {{ type filter hook output priority 0;\n{marks}\n}}
+                chain arriving {{ type filter hook input priority 0;\n{drops}\n}}
+            }}"""
+        run("nft", "-f", "-", input=script + "\n")
+
+    def close(self, keep_disks):
+        for machine in self.all:
+            machine.kill()
+        shutil.rmtree(self.folder / "old")
+        for machine in self.all:
+            if not keep_disks:
+                machine.wipe()
+            elif self.isolated:
+                run("cp", "-a", "--sparse=always", machine.disk, f"{machine.disk}.kept")

@@ -1,0 +1,45 @@
+"""What some runs did, counted from their histories."""
+
+import statistics
+from collections import Counter
+
+ANSWERS = ("send", "publish", "rebuild", "manifest", "cells", "top", "stats", "day", "windows", "receipts")
+
+
+def listed(counts):
+    return ", ".join(f"{name} {count}" for name, count in counts.most_common())
+
+
+def summary(histories):
+    faults, answered, failed, recoveries = [], Counter(), Counter(), []
+    versions = packets = blobs = 0
+    for history in histories:
+        faults += [event for event in history.of("fault") if "nodes" in event]
+        for event in history.of(*ANSWERS, "verify", "capture", "delete"):
+            (answered if "reply" in event else failed)[event["kind"]] += 1
+        calms = history.of("calm")
+        recoveries += [event["after_s"] for event in calms[1:-1]]
+        blobs += calms[-1]["blobs_checked"] if calms else 0
+        days = {event["day"]: event["reply"] for event in history.answered("day")}
+        versions += sum(status["version"] for status in days.values())
+        packets += sum(status["packets"] for status in days.values())
+    lines = [
+        f"{versions} versions published, of days with {packets} packets",
+        f"answered: {listed(answered)}",
+        f"failed, as faults and bad files allow: {listed(failed)}",
+    ]
+    if faults:
+        lines += [
+            f"{len(faults)} faults: {listed(Counter(event['fault'] for event in faults))}",
+            f"steps: {listed(Counter(event['step'] for event in faults))}",
+            f"machines at once: {listed(Counter(str(len(event['nodes'])) + ':' for event in faults))}",
+            ", ".join(
+                f"{key} {sum(key in e and e[key] for e in faults)}"
+                for key in ("control", "recovering", "long")
+            ),
+        ]
+    if recoveries:
+        median, worst = statistics.median(recoveries), max(recoveries)
+        lines.append(f"{len(recoveries)} recoveries: median {median:.1f} s, worst {worst:.1f} s")
+        lines.append(f"{blobs} captures and tiles found at full redundancy on the disks")
+    return "\n".join(lines)

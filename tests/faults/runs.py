@@ -1,0 +1,161 @@
+"""Whole runs. Each leaves a history in its folder, for `judge` to read."""
+
+import shutil
+import statistics
+import threading
+import time
+from contextlib import contextmanager
+from dataclasses import replace
+
+from tests.faults.episodes import Episodes, Unrecovered
+from tests.faults.guards import Guards
+from tests.faults.history import History, Recorder
+from tests.faults.judge import judge
+from tests.faults.load import GaveUp, Load, Shape, wait_until_clear
+from tests.faults.machines import Machines
+
+# Small and short, so that a minute sees splits, deep trees, expiry, repair and scrubbing.
+SETTINGS = {
+    "tile_cells": 3000,
+    "fan_in": 4,
+    "keep_captures_s": 15,
+    "keep_versions_s": 8,
+    "keep_snapshots_s": 5,
+    "publish_after_s": 45,
+    "give_up_node_s": 7,
+    "audit_every_s": 2,
+    "scrub_bytes_per_s": 20e6,
+}
+# Receipts are kept for good, so a flat disk may still grow by this much for each, over all copies.
+RECEIPT_BYTES = 6000
+
+
+@contextmanager
+def recording(folder):
+    record = Recorder(folder)
+    try:
+        yield record
+        record.note("finished")
+    except (GaveUp, Unrecovered) as error:
+        record.note("expect", promise="service", met=False, text=f"the run was given up: {error}")
+    finally:
+        shutil.rmtree(folder / "scratch", ignore_errors=True)
+
+
+def clients(client_file, folder, seed, seconds, shape):
+    """Load a cluster that someone else breaks and mends, then judge it."""
+    with recording(folder) as record:
+        record.note("fault", fault="unknown")  # Any request may fail.
+        load = Load(client_file, record, folder / "scratch", seed, shape)
+        load.list_taps()
+        load.start()
+        time.sleep(seconds)
+        load.stop()
+        load.read_all_back()
+        problem = wait_until_clear(lambda: load.unsettled({}))
+        load.expect("redundancy", not problem, problem)
+        load.read_all_back()
+    return judge(History(folder))
+
+
+def local(folder, seed, script, *, shape, nodes=9, isolated=False, settings=None):
+    """Start a cluster, play `script(episodes)` on it under load, then judge it."""
+    settings = SETTINGS | (settings or {})
+    folder.mkdir(parents=True, exist_ok=True)
+    machines, violations = Machines(folder, nodes, settings, isolated), ["unjudged"]
+    try:
+        with recording(folder) as record:
+            record.note("fault", fault="start")
+            for machine in machines.all:
+                machine.start()
+            load = Load(machines.client_file, record, folder / "scratch", seed, shape)
+            episodes = Episodes(machines, load, seed)
+            episodes.recover()
+            load.list_taps()
+            guards = Guards(load)
+            load.start()
+            try:
+                with watching_disks(machines, record):
+                    script(episodes)
+            finally:
+                load.stop()
+            guards.check(settings["publish_after_s"])
+            load.read_all_back()
+            episodes.recover()
+            for day in load.closed:
+                load.delete(day)
+            problem = wait_until_clear(episodes.disks.leftovers)
+            load.expect("deletion", not problem, problem)
+            record.note("catalog", keys=len(load.wire.call("backup")))
+        violations = judge(History(folder))
+    finally:
+        machines.close(keep_disks=bool(violations))
+    return violations
+
+
+@contextmanager
+def watching_disks(machines, record):
+    done = threading.Event()
+
+    def watch():
+        while not done.wait(2):
+            sizes = {
+                part: sum(m.bytes_used(part) for m in machines.all) for part in ("blobs", "etcd/member/snap")
+            }
+            record.note("disks", blobs=sizes["blobs"], catalog=sizes["etcd/member/snap"])
+
+    thread = threading.Thread(target=watch)
+    thread.start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
+
+
+def mixed(folder, seed, count, isolated):
+    """At least `count` tolerated faults."""
+
+    def script(episodes):
+        while episodes.count < count:
+            episodes.draw()
+
+    # One cluster in four keeps whole copies instead of stripes.
+    settings = {"data_stripes": 1 if seed % 4 == 0 else 4}
+    return local(folder, seed, script, shape=Shape(), isolated=isolated, settings=settings)
+
+
+def beyond(folder, seed, count, isolated):
+    """`count` times, more losses than the copies allow."""
+
+    def script(episodes):
+        for _ in range(count):
+            time.sleep(15)
+            episodes.play(episodes.beyond)
+
+    shape = Shape(deletes=False, files_per_s=3, day_s=20)
+    return local(folder, seed, script, shape=shape, isolated=isolated, settings={"keep_captures_s": 86400})
+
+
+def rounds(folder, seed, count, isolated):
+    """`count` versions of one day whose cells recur, so that its disk use must level off."""
+
+    def script(episodes):
+        load, samples = episodes.load, []
+        day = load.first
+        while not samples or samples[-1][0] < count:
+            load.insist(lambda: load.publish(day))
+            status = load.insist(lambda: load.reader.status(day))
+            used = sum(machine.bytes_used("blobs") for machine in episodes.machines)
+            samples.append((status["version"], used - status["receipts"] * RECEIPT_BYTES))
+            time.sleep(0.3)
+        middle, last = (
+            statistics.median(used for version, used in samples if version * 3 // count == third)
+            for third in (1, 2)
+        )
+        load.expect(
+            "flat", last <= 1.25 * middle, f"blobs take {middle} bytes, then {last}, less the receipts"
+        )
+
+    shape = replace(Shape(), day_s=10**6, spread=200, large_files=False)
+    return local(folder, seed, script, shape=shape, isolated=isolated)

@@ -1,0 +1,62 @@
+"""A short run on real processes, and errors planted in its history. The long run is in `__main__`."""
+
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from tests.faults import runs
+from tests.faults.history import History
+from tests.faults.judge import judge
+from tests.faults.load import Shape
+from tests.faults.plants import PLANTS
+
+
+def script(episodes):
+    def coordinator_dies_and_worker_pauses():
+        ends = [
+            episodes.inject("kill", [episodes.coordinator()], "publication"),
+            episodes.inject("pause", episodes.workers[:1], "upload"),
+        ]
+        time.sleep(5)
+        for end in ends:
+            end()
+
+    def coordinator_wakes_late_and_worker_forgets():
+        ends = [
+            episodes.inject("pause", [episodes.coordinator()], "merge"),
+            episodes.inject("old_disk", episodes.workers[1:2], "commit"),
+        ]
+        time.sleep(9)
+        for end in ends:
+            end()
+
+    def all_die_and_two_disks_are_bad():
+        restart = episodes.inject("kill", episodes.machines, "deletion")
+        episodes.inject("flip_bits", episodes.workers[2:3])
+        episodes.inject("empty_disk", episodes.controls[:1])
+        restart()
+
+    time.sleep(5)
+    episodes.play(coordinator_dies_and_worker_pauses)
+    episodes.play(coordinator_wakes_late_and_worker_forgets)
+    episodes.play(all_die_and_two_disks_are_bad)
+
+
+def test_faults_break_no_promise_and_planted_errors_are_caught(tmp_path):
+    if not (shutil.which("etcd") or shutil.which("etcd", path=Path(sys.executable).parent)):
+        pytest.skip("needs etcd")
+    shape = Shape(readers=2, files_per_s=3, reads_per_s=2, day_s=15, spread=1500)
+    assert runs.local(tmp_path, 1, script, shape=shape, nodes=6, settings={"tile_cells": 1500}) == []
+    for plant in PLANTS:
+        history = History(tmp_path)
+        promise = plant(history)
+        assert promise in {violation.promise for violation in judge(history)}, plant.__name__
+
+
+def test_the_checker_imports_nothing_from_the_product():
+    code = "import sys, tests.faults.judge, tests.faults.captures; sys.exit('hypersum' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", code], cwd=Path(__file__).parents[2]).returncode == 0

@@ -1,0 +1,83 @@
+"""A client of the HTTP API and of the command, which makes one attempt and hides nothing."""
+
+import http.client
+import json
+import random
+import ssl
+import subprocess
+import sys
+import time
+import tomllib
+import traceback
+from contextlib import contextmanager
+from urllib.parse import quote
+
+from hypersum import HypersumError
+from tests.faults.history import Failed
+
+HYPERSUM = (sys.executable, "-m", "hypersum")
+# Twice the 5 s within which the API promises to answer or fail.
+ANSWER_S = 10
+COMMAND_S = 180
+
+
+@contextmanager
+def as_failure():
+    """Turn what the Python client raises into a recorded failure."""
+    try:
+        yield
+    except HypersumError as error:
+        raise Failed(str(error), error.status) from error
+    except Exception as error:
+        raise Failed(traceback.format_exc()) from error
+
+
+class Wire:
+    def __init__(self, client_file):
+        self.client_file = client_file
+        config = tomllib.loads(client_file.read_text())
+        self.addresses = list(config["addresses"])
+        self.token = config["token"]
+        self._tls = ssl.create_default_context(cadata=config["ca_certificate"])
+        self._silent = {}  # When each address last failed to answer.
+
+    def pick(self):
+        """Any node takes any call. Like a user, avoid for a while one that didn't answer."""
+        recent = time.monotonic() - 5
+        return random.choice([a for a in self.addresses if self._silent.get(a, 0) < recent] or self.addresses)
+
+    def request(self, method, path, body, *, address=None, size=None, token=None, timeout_s=ANSWER_S):
+        address = address or self.pick()
+        host, port = address.rsplit(":", 1)
+        connection = http.client.HTTPSConnection(host, int(port), timeout=2, context=self._tls)
+        headers = {"Authorization": f"Bearer {token or self.token}"}
+        if size is not None:
+            headers["Content-Length"] = str(size)
+        try:
+            connection.connect()
+            connection.sock.settimeout(timeout_s)
+            connection.request(method, quote(path, safe="/?=&"), body, headers)
+            response = connection.getresponse()
+            data = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            self._silent[address] = time.monotonic()
+            raise Failed(f"{address}: {error!r}") from error
+        finally:
+            connection.close()
+        if response.status >= 300:
+            raise Failed(f"{address}: {data.decode(errors='replace')[:2000]}", response.status)
+        return data
+
+    def call(self, route, /, address=None, token=None, **fields):
+        body = json.dumps(fields).encode()
+        return json.loads(self.request("POST", f"/v1/{route}", body, address=address, token=token))
+
+    def command(self, *arguments):
+        line = [*HYPERSUM, *map(str, arguments), "--store", str(self.client_file)]
+        try:
+            done = subprocess.run(line, capture_output=True, text=True, timeout=COMMAND_S)
+        except subprocess.TimeoutExpired as error:
+            raise Failed(f"no answer in {COMMAND_S} s") from error
+        if done.returncode:
+            raise Failed(done.stderr[-3000:] or f"exit status {done.returncode}")
+        return done.stdout
