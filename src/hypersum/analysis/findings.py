@@ -79,7 +79,7 @@ class Judge:
     def beacon(self, src: str, dst: str, packets: Words, log_chance: float, before: int) -> Finding:
         """`before` is the pair's packets on an ordinary earlier day."""
         hours, value = _hours(packets > 0), int(self.rules.median(packets[None])[0])
-        why = f"sent {dst} a steady {value:,} {'packet' if value == 1 else 'packets'} an hour, in {len(hours)} hours"
+        why = f"sent {dst} a steady {value:,} packet{'s' * (value != 1)} an hour, in {len(hours)} hours"
         if self.rules.growth:
             why += f"; {before:,} in all on an earlier day" if before else "; new since the earlier days"
         return Finding(
@@ -123,7 +123,8 @@ class Judge:
             return None
         peak = max(hours, key=lambda hour: int(row.degree[0, hour]))
         value, usual = int(row.degree[0, peak]), int(self.rules.usual(row.degree)[0])
-        why = f"{did.format(value)} in hour {peak}, with only {row.packets[0, peak] / value:.1f} packets for each"
+        each = row.packets[0, peak] / value
+        why = f"{did.format(value)} in hour {peak}, with only {each:.1f} packets for each"
         return self._finding(kind, address, hours, value, usual, why, MIN_PEERS, row.degree)
 
     def _by_day(self, kind: Kind, address: str, values: Words, least: int, did: str) -> Finding:
@@ -181,7 +182,7 @@ def quiet_taps(
         [manifest.taps[tap].packets if tap in manifest.taps else [0] * len(HOURS) for tap in names]
     )
     rates = np.array([usual.get(tap, 0) for tap in names])[:, None]
-    # The median tap that was heard sets each hour's level, so a flood on one doesn't make the rest look quiet.
+    # The median tap that was heard sets each hour's level, so a flood on one can't make the rest look quiet.
     shares = (seen / np.maximum(rates, 1)).T
     expected = rates * [min(np.median(hour[hour > 0]), 1) if hour.any() else 1 for hour in shares]
     # The newest hour of a snapshot is still arriving. Without earlier days, a day may simply be short.

@@ -17,7 +17,7 @@ from hypersum.analysis.findings import Finding, Judge, quiet_taps
 from hypersum.analysis.reductions import Tabulate
 from hypersum.analysis.rows import Rows, concatenate, find, joined, largest
 from hypersum.analysis.selection import MAX_DAYS, Rollup, Selection
-from hypersum.analysis.signals import SUBNET, Rules, Sightings, Survey, steadiness
+from hypersum.analysis.signals import MIN_PEERS, SUBNET, Rules, Sightings, Survey, steadiness
 from hypersum.analysis.view import View, each, pages_of
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section
@@ -101,6 +101,11 @@ def _hunt_day(
         hosts = hosts[first_look.odd_hosts(hosts, section.by_destination)]
         subnets = concatenate(list(joined(part.subnets for part in seen)))
         subnets = subnets[first_look.odd_subnets(subnets)]
+        most = max(len(hosts), len(subnets), sum(len(part.beacon_keys) for part in seen))
+        if most > MAX_CANDIDATES:
+            on_note(
+                f"{day}: {most:,} of a kind stand out, and {MAX_CANDIDATES} are listed: --ignore the known"
+            )
         found = judge.hosts(section, _with_history(hosts, section, Rollup(), earlier[1:]))
         found += judge.subnets(section, _with_history(subnets, section, SUBNET, earlier[1:]), found)
         return found + _beacons(judge, seen, section, earlier)
@@ -118,7 +123,8 @@ def _ordinary(manifest: Manifest) -> tuple[int, tuple[int, ...]]:
 
 def _with_history(rows: Rows, section: Section, rollup: Rollup, days: Sequence[View]) -> Rows:
     """Keep the largest rows, and give them a column for each of these days."""
-    rows = rows[largest(np.maximum(rows.packets // np.uint64(20), rows.degree).max(axis=1), MAX_CANDIDATES)]
+    sizes = np.maximum(rows.packets // np.uint64(MIN_PACKETS // MIN_PEERS), rows.degree).max(axis=1)
+    rows = rows[largest(sizes, MAX_CANDIDATES)]
     if not days or not rows:
         return rows
     wanted = Addresses.parse(rollup.text(packed(address)) for address in rows.addresses)

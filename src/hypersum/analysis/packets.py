@@ -80,7 +80,7 @@ def _copy(
     def wanted(section: Section, keys: Words, hours: NDArray[np.int64]) -> NDArray[np.bool_]:
         return passing(section, keys, view.selection.filter) & np.isin(hours, epoch_hours)
 
-    name, census = f"{receipt.tap}/{receipt.name}", receipt.census
+    name = f"{receipt.tap}/{receipt.name}"
     try:
         # A tap may have reused the name of a file that `build` read, or gone on writing to it.
         if receipt.path is not None and not _is_unchanged(view, receipt):
@@ -90,7 +90,7 @@ def _copy(
         evidence.missing.append(str(error))
         return
     with stream:
-        evidence.packets += copy_packets(stream, writer, wanted, skip=census.skipped, comment=name)
+        evidence.packets += copy_packets(stream, writer, wanted, receipt.census, name)
     evidence.captures += 1
 
 

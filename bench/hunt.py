@@ -1,0 +1,70 @@
+"""Count what `hunt` misses among planted events of many sizes, and its false alarms on quiet days.
+
+    python -m bench.hunt [--packets 2e7] [--seeds 5]
+
+Each seed gives a network with three quiet days. The last is hunted as it is, and again with the events,
+each time with and without the two days before it.
+"""
+
+import argparse
+from collections import Counter, defaultdict
+from itertools import count
+
+from hypersum.analysis.hunt import hunt
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.view import View
+from hypersum.periods import HOURS
+from tests.analysis import planted
+from tests.analysis.stores import Memory
+
+*EARLIER, DAY = "2027-01-02", "2027-01-03", "2027-01-04"
+PEERS = (30, 100, 300, 1000, 10_000)
+PACKETS = (1000, 3000, 10_000, 30_000, 100_000)
+KINDS = {
+    "scan in one hour, destinations": (PEERS, planted.scan),
+    "scan all day, destinations an hour": (PEERS, lambda at, n: planted.scan(at, n, HOURS)),
+    "scan all day with 3 tries each": (PEERS, lambda at, n: planted.scan(at, n, HOURS, tries=3)),
+    "flood in one hour, sources": (PEERS, planted.flood),
+    "flood from 10 sources, packets": (PACKETS, lambda at, n: planted.flood(at, 10, each=n // 10)),
+    "beacon, packets an hour": ((1, 2, 6, 60, 600), planted.beacon),
+    "beacon off by up to 1, absent twice": (
+        (2, 4, 12, 60, 600),
+        lambda at, n: planted.beacon(at, n, 1, (2, 7)),
+    ),
+    "subnet wakes at 18:00, packets an hour": (PACKETS, lambda at, n: planted.subnet(at, n, range(18, 24))),
+    "subnet stops at 20:00": (PACKETS, lambda at, n: planted.subnet(at, n, range(20))),
+    "subnet new all day": (PACKETS, lambda at, n: planted.subnet(at, n, HOURS)),
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--packets", type=lambda text: int(float(text)), default=20_000_000)
+    parser.add_argument("--seeds", type=int, default=5)
+    options = parser.parse_args()
+    found: Counter[tuple[str, int, int]] = Counter()
+    alarms: dict[tuple[str, int], list[str]] = defaultdict(list)
+    for seed in range(options.seeds):
+        addresses = (f"198.18.{n}.0" for n in count(seed * 50 % 200))
+        events = {(name, n): make(next(addresses), n) for name, (sizes, make) in KINDS.items() for n in sizes}
+        store = Memory()
+        for day in EARLIER:
+            store.publish(day, planted.quiet_day(day, options.packets, seed))
+        quiet = planted.quiet_day(DAY, options.packets, seed)
+        for label, present in ("quiet", {}), ("planted", events):
+            store.publish(DAY, planted.with_events(quiet, present.values()))
+            for baseline in 0, 7:
+                reported = {(f.kind, f.address) for f in hunt(View.open(store, Selection((DAY,))), baseline)}
+                found.update((*case, baseline) for case, event in present.items() if event[:2] in reported)
+                others = reported - {event[:2] for event in present.values()}
+                alarms[label, baseline] += sorted(f"{kind} {address}" for kind, address in others)
+    print(f"Found, of {options.seeds}: without earlier days / with them")
+    for name, (sizes, _) in KINDS.items():
+        print(f"{name:40}", *(f"{n:>8,}: {found[name, n, 0]}/{found[name, n, 7]}" for n in sizes))
+    for (label, baseline), others in alarms.items():
+        days = f"{options.seeds} {label} days, {'with' if baseline else 'without'} earlier days"
+        print(f"Other findings on {days}: {len(others)}", *others[:4], sep="  ")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,111 @@
+"""Planted events are found, at the hours and sizes that they had, and quiet days raise no alarm."""
+
+import numpy as np
+import pytest
+
+from hypersum.analysis.hunt import hunt
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.view import View
+from hypersum.matrix.cells import count_keys
+from hypersum.matrix.keys import Section
+from hypersum.periods import HOURS
+from hypersum.plan.manifest import TapHours
+from tests.analysis import planted
+from tests.analysis.stores import Memory, ipv4_cells
+
+*EARLIER, DAY = "2027-01-02", "2027-01-03", "2027-01-04"
+NIGHTLY = planted.flood("198.18.9.1", 5, hours=(2,), each=50_000)
+
+
+@pytest.fixture(scope="module")
+def quiet():
+    return {day: planted.quiet_day(day, 600_000) for day in (*EARLIER, DAY)}
+
+
+def store_with(quiet, events, earlier_events=None):
+    store = Memory(tile_cells=30_000).publish(DAY, planted.with_events(quiet[DAY], events))
+    for day in EARLIER if earlier_events is not None else ():
+        store.publish(day, planted.with_events(quiet[day], earlier_events))
+    return store
+
+
+def findings(store, **options):
+    return hunt(View.open(store, Selection.parse(DAY, **options)))
+
+
+@pytest.mark.parametrize("earlier_events", [None, []])
+def test_a_quiet_day_raises_no_alarm(quiet, earlier_events):
+    assert findings(store_with(quiet, [], earlier_events)) == []
+
+
+def test_each_event_is_found_once_with_its_hours_and_size(quiet):
+    sizes = [
+        (planted.scan("198.18.0.1", 100_000), 100_000),  # Its row spans tiles.
+        (planted.scan("198.18.1.1", 120, hours=range(9, 15)), 120),
+        (planted.scan("198.18.2.1", 1500, hours=HOURS), 1500),
+        (planted.flood("198.18.3.1", 40_000), 40_000),
+        (planted.flood("198.18.4.1", 3, hours=(22, 23), each=1000), 3000),
+        (planted.beacon("198.18.5.1", 1), 1),
+        (planted.beacon("198.18.6.1", 60, absent=(4, 5)), 60),
+    ]
+    found = findings(store_with(quiet, [event for event, _ in sizes]))
+    expected = [(event.kind, event.address, list(event.cells), size) for event, size in sizes]
+    assert sorted((f.kind, f.address, f.hours, f.value) for f in found) == sorted(expected)
+    assert [f.address for f in found[:2]] == ["198.18.0.1", "198.18.3.1"]
+
+
+def test_subnets_that_wake_or_stop(quiet):
+    events = [
+        planted.subnet("198.18.7.0", 5000, range(18, 24)),
+        planted.subnet("198.18.8.0", 5000, range(20)),
+    ]
+    assert sorted((f.kind, f.address, f.hours) for f in findings(store_with(quiet, events))) == [
+        ("change", "198.18.7.0/24", list(range(18, 24))),
+        ("change", "198.18.8.0/24", list(range(20, 24))),
+    ]
+
+
+def test_an_ipv6_scan(quiet):
+    keys = np.array([[0x20010DB8 << 32, 9, 0x20010DB9 << 32, n] for n in range(500)], np.uint64)
+    event = planted.Event("scan", "2001:db8::9", {7: count_keys(Section.SRC6, keys)})
+    assert [(f.kind, f.address, f.value) for f in findings(store_with(quiet, [event]))] == [(*event[:2], 500)]
+
+
+def test_earlier_days_show_slow_events_and_rank_the_habitual_last(quiet):
+    slow, new = planted.scan("198.18.0.1", 30, HOURS), planted.subnet("198.18.7.0", 3000, HOURS)
+    gone, habit = planted.subnet("198.18.8.0", 3000, HOURS), planted.beacon("198.18.5.1", 12)
+    found = findings(store_with(quiet, [slow, new, NIGHTLY, habit], [gone, NIGHTLY, habit]))
+    assert {(f.kind, f.address) for f in found[:3]} == {slow[:2], new[:2], gone[:2]}
+    assert {(f.kind, f.address) for f in found[3:] if f.kind != "change"} == {NIGHTLY[:2], habit[:2]}
+    assert [f.recurring for f in found] == [False] * 3 + [True] * (len(found) - 3)
+
+
+def test_a_stray_earlier_day_is_no_baseline(quiet):
+    assert findings(store_with(quiet, []).publish(EARLIER[1], {3: [ipv4_cells([1], 2, 3)]})) == []
+
+
+def test_ignored_addresses_give_no_findings(quiet):
+    store = store_with(quiet, [planted.scan("198.18.0.1", 5000), planted.scan("198.18.1.1", 500)])
+    assert [f.address for f in findings(store, exclude=["198.18.0.0/24"])] == ["198.18.1.1"]
+
+
+def test_quiet_taps():
+    swing = [round(10_000 * (1 + 0.7 * np.cos(hour * np.pi / 12))) for hour in HOURS]
+    taps = {
+        "steady": swing,
+        "flooded": [packets * (100 if hour == 3 else 1) for hour, packets in enumerate(swing)],
+        "tiny": [hour % 2 for hour in HOURS],
+        "gap": [0 if hour in (5, 6) else packets for hour, packets in enumerate(swing)],
+        "died": [packets if hour < 4 else 0 for hour, packets in enumerate(swing)],
+        "other": swing,
+    }
+    hours = {hour: [ipv4_cells([1], 2, 1000 + hour**2)] for hour in HOURS}
+    reported = {name: TapHours(tuple(packets), 1) for name, packets in taps.items()}
+    store = Memory().publish(DAY, hours, reported, unsigned=("absent",))
+    store.publish(EARLIER[1], hours, reported | {"vanished": reported["steady"]})
+    assert {f.address: f.hours for f in findings(store) if f.kind == "quiet-tap"} == {
+        "gap": [5, 6],
+        "died": list(range(4, 24)),
+        "absent": list(HOURS),
+        "vanished": list(HOURS),
+    }

@@ -1,0 +1,137 @@
+"""Scans stay within their bounds, read little for narrow selections, and distrust their requests."""
+
+import random
+
+import msgspec
+import numpy as np
+import pytest
+
+from hypersum.analysis import scan, sweep
+from hypersum.analysis.reductions import Compare, Summarize, Tabulate, Take, Tally
+from hypersum.analysis.scan import Scan, answer, pack
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.signals import Rules, Survey
+from hypersum.analysis.stats import fit_zipf_mandelbrot, stats
+from hypersum.analysis.top import top
+from hypersum.analysis.view import View
+from hypersum.errors import HypersumError
+from hypersum.matrix.cells import add, concatenate, count_keys
+from hypersum.matrix.keys import Section
+from hypersum.plan.receipt import Ref
+from tests.analysis.stores import Memory, ipv4_cells
+
+DAY = "2027-01-04"
+WHOLE = ((b"\x01", b"\x02"),)
+REFS = ((Ref("0", (), 0, 0),),)
+
+
+@pytest.fixture(scope="module")
+def hours():
+    rng = np.random.default_rng(0)
+    return {
+        hour: [ipv4_cells(rng.integers(0, 600, 60_000), rng.integers(0, 4000, 60_000), 2**32 + hour)]
+        for hour in range(4)
+    }
+
+
+def view_of(store, **options):
+    return View.open(store, Selection.parse(DAY, **options))
+
+
+def assert_same(view, expected):
+    found = concatenate(list(view.cells()))
+    assert np.array_equal(found.keys, expected.keys)
+    assert np.array_equal(found.counts, expected.counts)
+
+
+@pytest.mark.parametrize("bits", [32, 31, 23])
+def test_a_scan_that_is_too_large_is_split_and_stays_exact(hours, monkeypatch, bits):
+    store, sizes = Memory().publish(DAY, hours), []
+    monkeypatch.setattr(scan, "SCAN_CELLS", 20_000)
+    monkeypatch.setattr(
+        scan, "concatenate", lambda parts: sizes.append(sum(map(len, parts))) or concatenate(parts)
+    )
+    total, mask = add([hours[hour][0] for hour in range(3)]), (2**32 - 2 ** (32 - bits)) * (2**32 + 1)
+    expected = count_keys(Section.SRC4, total.keys & np.uint64(mask), total.counts)
+    assert_same(view_of(store, hour="0-2", rollup=str(bits)), expected)
+    assert store.scans > 5
+    assert max(sizes) <= 20_000 + 3 * 8192
+
+
+def test_counts_above_32_bits(hours):
+    found = stats(view_of(Memory().publish(DAY, hours), hour="1-3"))
+    assert found.n_packets == 60_000 * (3 * 2**32 + 6)
+
+
+def test_whole_periods_read_no_tile_and_a_row_or_column_reads_one(hours):
+    store = Memory(tile_cells=20_000).publish(DAY, hours)
+    for view in view_of(store), view_of(store, hour="2"), view_of(store, src=["0.0.0.0/0"]):
+        assert view.totals().packets == stats(view).n_packets
+        assert top(view, "fan-in", 100)
+    assert store.scans == 0
+    for end in "src", "dst":
+        store.scans = 0
+        assert list(view_of(store, **{end: ["0.0.0.9"]}).cells())
+        assert store.scans == 1
+
+
+def test_a_column_too_large_to_turn_round_is_read_by_rows(hours, monkeypatch):
+    store, total = Memory(tile_cells=20_000).publish(DAY, hours), add([cells for (cells,) in hours.values()])
+    monkeypatch.setattr(sweep, "GATHER_CELLS", 12_000)  # Above the estimate, and below the truth.
+    assert_same(view_of(store, dst=["0.0.0.0/24"]), total[total.keys[:, 0] & np.uint64(2**32 - 1) < 256])
+
+
+def test_a_long_list_of_sources(hours):
+    store, total = Memory(tile_cells=50_000).publish(DAY, hours), add([cells for (cells,) in hours.values()])
+    view = view_of(store, src=[f"0.0.{n >> 8}.{n & 255}" for n in range(0, 600, 2)])
+    assert_same(view, total[total.keys[:, 0] >> np.uint64(32) & np.uint64(1) == 0])
+
+
+@pytest.mark.parametrize(
+    "request_",
+    [
+        b"",
+        msgspec.msgpack.encode({"type": "Run", "code": "print(1)"}),
+        pack(Scan(Section.SRC4, (), REFS, Take())),
+        pack(Scan(Section.SRC4, ((b"", b"\xff"),), REFS, Take())),
+        pack(Scan(Section.SRC4, WHOLE * 2, REFS, Take())),
+        pack(Scan(Section.SRC4, WHOLE, (REFS[0] * 2000,), Take())),
+        pack(Scan(Section.SRC4, WHOLE, REFS, Take(10**9))),
+        pack(Scan(Section.SRC4, WHOLE, REFS, Survey(Rules((99,), 1, 0.1)))),
+    ],
+    ids=range(8),
+)
+def test_a_bad_request_is_refused_before_anything_is_read(request_):
+    with pytest.raises(HypersumError):
+        answer(request_, lambda *_: pytest.fail("a tile was read"))
+
+
+def test_a_damaged_request_gets_an_answer_or_a_refusal():
+    tile = Memory().publish(DAY, {0: [ipv4_cells(np.arange(50) // 3, np.arange(50), 5)]})
+    reductions = [
+        Take(5),
+        Summarize(),
+        Tally(3),
+        Tabulate(),
+        Compare(),
+        Survey(Rules(tuple(range(24)), 1, 0.1)),
+    ]
+    chosen, rng, answered = Selection.parse(DAY, dst=["0.0.0.0/27"], rollup="31"), random.Random(0), 0
+    for _ in range(3000):
+        reduction = rng.choice(reductions)
+        layers = REFS * (24 if isinstance(reduction, Survey) and rng.random() < 0.2 else 2)
+        request = bytearray(pack(Scan(Section.SRC4, WHOLE, layers, reduction, chosen.filter, chosen.rollup)))
+        request[rng.randrange(len(request))] = rng.choice([0, 1, 2, 0x7F, 0xFF, rng.randrange(256)])
+        try:
+            answered += bool(answer(bytes(request), lambda _, lo, hi: tile.slice(REFS[0][0], lo, hi)))
+        except HypersumError:
+            continue
+    assert 100 < answered < 2900
+
+
+@pytest.mark.parametrize(("alpha", "delta"), [(1.5, -0.5), (2.0, 0.0), (2.3, 4.0), (1.2, 30.0)])
+def test_the_fit_recovers_a_known_law(alpha, delta):
+    chances = (np.arange(1, 2**16) + delta) ** -alpha
+    pooled = np.add.reduceat(chances / chances.sum(), 2 ** np.arange(16) - 1)
+    found = fit_zipf_mandelbrot(np.random.default_rng(1).multinomial(10**7, pooled).tolist())
+    assert found == (pytest.approx(alpha, abs=0.01), pytest.approx(delta, abs=0.02, rel=0.02))
