@@ -1,0 +1,97 @@
+"""The day as it fills: what each tap has sent, what the newest snapshot includes, and the nodes."""
+
+import time
+from collections import defaultdict
+
+from hypersum.client.cluster import Cluster
+from hypersum.client.health import judge
+from hypersum.client.windows import progress, runs_text
+from hypersum.cluster import api
+from hypersum.errors import NotFound
+from hypersum.periods import HOURS
+from hypersum.plan.manifest import Manifest
+from hypersum.store.source import Source
+
+FILES_SHOWN = 50
+
+
+def days(source: Source) -> object:
+    """Return each day's newest version, which is 0 for a day that is still filling."""
+    versions = {info.day: info.version for info in source.days()}
+    if isinstance(source, Cluster):
+        versions = {day.day: 0 for day in source.call(api.GetStatus()).days} | versions
+    return [{"day": day, "version": versions[day]} for day in sorted(versions)]
+
+
+def filling(source: Source, day: str) -> object:
+    # In this order, since cutoffs only grow. All that is "included" then refers to the one snapshot.
+    published = _manifest(source, day, so_far=False)
+    snapshot = _manifest(source, day, so_far=True) or published
+    receipts = progress(source, day).receipts
+    cutoff = snapshot.cutoff if snapshot else 0
+    totals = {state: {"files": 0, "windows": 0, "packets": 0} for state in ("included", "pending")}
+    pending: dict[str, list[int]] = defaultdict(lambda: [0] * len(HOURS))
+    for receipt in receipts:
+        total = totals["included" if receipt.number <= cutoff else "pending"]
+        total["files"] += 1
+        total["packets"] += receipt.packets
+        total["windows"] += sum(end - start for start, end in receipt.windows)
+        for hour, runs in receipt.hours.items() if receipt.number > cutoff else ():
+            pending[receipt.tap][hour] += sum(end - start for start, end in runs)
+
+    status = source.call(api.GetStatus()) if isinstance(source, Cluster) else None
+    state = next((each for each in status.days if each.day == day), None) if status else None
+    unsigned = state.unsigned_taps if state else snapshot.unsigned_taps if snapshot else ()
+    included = snapshot.taps if snapshot else {}
+    return {
+        "version": published.version if published else 0,
+        "timeline": list(published.timeline.items()) if published else [],
+        "published_files": published.cutoff if published else 0,
+        "snapshot_s": snapshot.created_s if snapshot else None,
+        "totals": totals,
+        "waiting_for": state.waiting_for if state else "",
+        "taps": [
+            {
+                "name": tap,
+                "packets": included[tap].packets if tap in included else [0] * len(HOURS),
+                "pending_windows": pending[tap],
+                "signed_off": bool(state and tap in state.signed_off),
+                "awaited": tap in unsigned,
+            }
+            for tap in sorted({*included, *pending, *unsigned})
+        ],
+        "files": [
+            {
+                "tap": receipt.tap,
+                "name": receipt.file,
+                "packets": receipt.packets,
+                "windows": runs_text(receipt.windows),
+                "included": receipt.number <= cutoff,
+            }
+            for receipt in reversed(receipts[-FILES_SHOWN:])
+        ],
+        "nodes": _nodes(status) if status else None,
+        "health": judge(status, source.call(api.ListTaps()), time.time())
+        if status and isinstance(source, Cluster)
+        else [],
+    }
+
+
+def _nodes(status: api.ClusterStatus) -> object:
+    return [
+        {
+            "id": member.id,
+            "zone": member.zone,
+            "state": "down" if member.id in status.roster.down and member.state != "out" else member.state,
+            "coordinator": member.id == status.coordinator,
+            "used_bytes": status.reports[member.id].used_bytes if member.id in status.reports else None,
+        }
+        for member in status.roster.members
+    ]
+
+
+def _manifest(source: Source, day: str, *, so_far: bool) -> Manifest | None:
+    try:
+        return source.manifest(day, so_far=so_far)
+    except NotFound:
+        return None

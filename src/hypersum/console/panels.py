@@ -1,0 +1,75 @@
+"""What each part of the hunt and host pages shows, as a function of a pinned view."""
+
+from collections.abc import Callable, Mapping
+from ipaddress import ip_network
+from typing import get_args
+
+from hypersum.analysis import host, hunt, stats, top
+from hypersum.analysis.addresses import Addresses, Words, packed
+from hypersum.analysis.rows import column_of, row_of
+from hypersum.analysis.selection import Rollup
+from hypersum.analysis.view import View, each
+from hypersum.errors import HypersumError
+from hypersum.periods import HOURS
+
+Query = Mapping[str, str]
+
+HEAT_BITS = 6  # A heat map is 64 prefixes square.
+TOP_SHOWN = 10
+
+
+def overview(view: View, _: Query) -> object:
+    return {
+        "totals": view.totals(),
+        "stats": stats.stats(view),
+        "degrees": stats.degrees(view),
+        "top": {by: top.top(view, by, TOP_SHOWN) for by in get_args(top.Measure)},
+    }
+
+
+def hourly(view: View, _: Query) -> object:
+    return each(lambda hour: view.where(hours=(hour,)).totals(), HOURS)
+
+
+def heat(view: View, query: Query) -> object:
+    """Return [row, column, packets] for the parts of two prefixes. The longer is widened to match."""
+    try:
+        windows = [ip_network(query.get(axis, "0.0.0.0/0").strip(), False) for axis in ("rows", "columns")]
+    except ValueError as error:
+        raise HypersumError(f"{error}: the map needs two prefixes, such as 10.0.0.0/8") from None
+    if windows[0].version != windows[1].version:
+        raise HypersumError("the map's two prefixes must both be IPv4, or both IPv6")
+    width = windows[0].max_prefixlen
+    length = min(window.prefixlen for window in windows)
+    rows, columns = (str(window.supernet(new_prefix=length)) for window in windows)
+    bits = min(length + HEAT_BITS, width)
+    side = 1 << bits - length
+    inside = view.selection.filter.within(src=Addresses.parse([rows]), dst=Addresses.parse([columns]))
+
+    def place(address: Words) -> int:
+        return (int.from_bytes(packed(address)) >> width - bits) % side
+
+    cells = [
+        (place(row), place(column), packets)
+        for chunk in view.where(filter=inside, rollup=Rollup(min(bits, 32), bits)).cells()
+        for row, column, packets in zip(
+            row_of(chunk.keys), column_of(chunk.keys), chunk.counts.tolist(), strict=True
+        )
+    ]
+    starts = [str(int(ip_network(window).network_address)) for window in (rows, columns)]
+    return {"width": width, "length": length, "bits": bits, "starts": starts, "cells": cells}
+
+
+def findings(view: View, query: Query) -> object:
+    notes: list[str] = []
+    ignored = [query["exclude"]] if query.get("exclude") else []
+    return {"found": hunt.hunt(view, ignored=ignored, on_note=notes.append), "notes": notes}
+
+
+PANELS: dict[str, Callable[[View, Query], object]] = {
+    "overview": overview,
+    "hourly": hourly,
+    "heat": heat,
+    "findings": findings,
+    "host": lambda view, query: host.host(view, query.get("address", "").strip(), TOP_SHOWN),
+}

@@ -1,0 +1,49 @@
+// Elements are built from nodes and strings, never from markup, so users' text stays text.
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
+    else if (name === "style") Object.assign(element.style, value);
+    else if (value !== false && value != null) element.setAttribute(name, value);
+  }
+  element.append(...children.flat(Infinity).filter((child) => child !== false && child != null));
+  return element;
+}
+
+export const h = (tag, attributes = {}, ...children) => fill(document.createElement(tag), attributes, children);
+
+export const svg = (tag, attributes = {}, ...children) =>
+  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+export const exact = (number) => number.toLocaleString("en-US");
+
+export const short = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 }).format;
+
+export const twoDigits = (number) => String(number).padStart(2, "0");
+
+export const empty = (text) => h("p", { class: "empty" }, text);
+
+export const failure = (error) => h("p", { class: "failure", role: "alert" }, error.message);
+
+export const card = (name, title, ...body) =>
+  h("section", { class: `card ${name}` }, h("h2", {}, title), ...body);
+
+// Shows a placeholder until the promise gives content, or a message if it fails.
+export function later(promise) {
+  const box = h("div", { class: "loading" });
+  promise
+    .catch(failure)
+    .then((content) => box.replaceChildren(...[content].flat()))
+    .finally(() => box.classList.remove("loading"));
+  return box;
+}
+
+export const figures = (...items) =>
+  h("dl", { class: "figures" }, items.map(([label, value]) =>
+    h("div", {}, h("dt", {}, label), h("dd", {}, typeof value === "number" ? exact(value) : value))));
+
+export const table = (headers, rows) =>
+  h("table", {},
+    h("thead", {}, h("tr", {}, headers.map((header) => h("th", {}, header)))),
+    h("tbody", {}, rows.map((row) => h("tr", {}, row.map((cell) =>
+      typeof cell === "number" ? h("td", { class: "number" }, exact(cell)) : h("td", {}, cell))))));
