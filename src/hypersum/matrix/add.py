@@ -6,11 +6,13 @@ a task are interchangeable.
 """
 
 from collections.abc import Iterator, Sequence
-from itertools import groupby
+from itertools import groupby, zip_longest
 
 from msgspec import Struct
 
+from hypersum.matrix.block import BLOCK_CELLS, Block
 from hypersum.matrix.cells import Cells, add, concatenate
+from hypersum.matrix.keys import FIRST
 from hypersum.matrix.summarize import extend
 from hypersum.matrix.summary import Summary
 from hypersum.matrix.tile import CHUNK_BLOCKS, StoredBlock, TileWriter, decode_blocks, encode, stored_blocks
@@ -38,23 +40,31 @@ def add_tiles(
     if max_cells < 1:
         raise ValueError("a tile must have room for a cell")
     writer, summary, tile_lo = TileWriter(), Summary(), lo
-    for cells in sum_tiles(inputs, lo, hi):
+    for cells, unchanged in _sum(inputs, lo, hi):
         while cells:
             if writer.cells == max_cells:
-                yield Tile(
-                    tile_lo, cells.key(0), writer.finish(), writer.cells, summary if summarize else None
-                )
+                data = writer.finish()
+                yield Tile(tile_lo, cells.key(0), data, writer.cells, summary if summarize else None)
                 writer, summary, tile_lo = TileWriter(), Summary(), cells.key(0)
-            room = max_cells - writer.cells
-            writer.write(cells[:room])
+            fits, cells = cells[: max_cells - writer.cells], cells[max_cells - writer.cells :]
+            if unchanged and not cells:
+                for stored in unchanged:
+                    writer.append(*stored)
+            else:
+                writer.write(fits)
+                unchanged = ()
             if summarize:
-                summary = extend(summary, cells[:room])
-            cells = cells[room:]
+                summary = extend(summary, fits)
     yield Tile(tile_lo, hi, writer.finish(), writer.cells, summary if summarize else None)
 
 
 def sum_tiles(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Iterator[Cells]:
     """The sum over [lo, hi), as chunks in key order. No chunk is empty."""
+    return (cells for cells, _ in _sum(inputs, lo, hi))
+
+
+def _sum(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Iterator[tuple[Cells, Sequence[StoredBlock]]]:
+    """Chunks of the sum, each with the inputs' blocks that already hold exactly it, if some do."""
     while len(inputs) > MAX_INPUTS:
         groups = [inputs[start : start + MAX_INPUTS] for start in range(0, len(inputs), MAX_INPUTS)]
         inputs = [encode(sum_tiles(group, lo, hi)) for group in groups]
@@ -62,12 +72,28 @@ def sum_tiles(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Iterator[Cells]:
         (source, stored) for source, tile in enumerate(inputs) for stored in stored_blocks(tile, lo, hi)
     ]
     blocks.sort(key=lambda item: item[1][0].first)
-    for _, section in groupby(blocks, key=lambda item: item[1][0].first[0]):
-        yield from _sum_section(list(section), lo, hi)
+    kinds = _kinds([block for _, (block, _) in blocks], lo, hi)
+    for (_, alone), group in groupby(blocks, key=lambda _: next(kinds)):
+        if alone:
+            stored = [stored for _, stored in group]
+            for start in range(0, len(stored), CHUNK_BLOCKS):
+                yield decode_blocks(unchanged := stored[start : start + CHUNK_BLOCKS]), unchanged
+        else:
+            yield from ((cells, ()) for cells in _add_blocks(list(group), lo, hi))
 
 
-def _sum_section(blocks: Sequence[tuple[int, StoredBlock]], lo: bytes, hi: bytes) -> Iterator[Cells]:
-    """`blocks` are sorted by first key, and each comes with the number of its input."""
+def _kinds(blocks: Sequence[Block], lo: bytes, hi: bytes) -> Iterator[tuple[int, bool]]:
+    """Each sorted block's section, and whether it can go into the sum as it is."""
+    reached = FIRST
+    for block, after in zip_longest(blocks, blocks[1:]):
+        alone = reached < block.first and lo <= block.first and block.last < (after.first if after else hi)
+        # A small one is better joined to its neighbours.
+        yield block.first[0], alone and block.cells > BLOCK_CELLS // 4
+        reached = max(reached, block.last)
+
+
+def _add_blocks(blocks: Sequence[tuple[int, StoredBlock]], lo: bytes, hi: bytes) -> Iterator[Cells]:
+    """`blocks` are of one section and sorted by first key, and each comes with the number of its input."""
     step = max(CHUNK_BLOCKS, STEP_BLOCKS_PER_INPUT * len({source for source, _ in blocks}))
     held: dict[int, Cells] = {}  # Each input's cells that are decoded but not yet added.
     for start in range(0, len(blocks), step):

@@ -44,7 +44,7 @@ class Cells:
         """How many keys are below `bound`."""
         if bound[:1] != self.section.prefix:
             return 0 if bound < self.section.prefix else len(self)
-        return _loops.position(self.section.words, self.keys, bound[1:])
+        return _loops.position(self.section.words, bound[1:], self.keys)
 
     def between(self, lo: bytes, hi: bytes) -> "Cells":
         return self[self.position(lo) : self.position(hi)]
@@ -85,7 +85,7 @@ def add(parts: Sequence[Cells]) -> Cells:
     heap = [(len(part), order, part) for order, part in enumerate(parts) if len(part)]
     heapq.heapify(heap)
     while len(heap) > 1:
-        (_, _, a), (_, order, b) = heapq.heappop(heap), heap[0]
+        (_, _, b), (_, order, a) = heapq.heappop(heap), heap[0]
         out = Cells.allocate(section, len(a) + len(b))
         out = _filled(
             out, _loops.add(section.words, a.keys, a.counts, b.keys, b.counts, out.keys, out.counts)

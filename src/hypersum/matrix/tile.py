@@ -38,18 +38,20 @@ class TileWriter:
     def __init__(self) -> None:
         self.cells = 0
         self._index: list[Block] = []
-        self._data: list[bytes] = []
+        self._data: list[bytes | memoryview] = []
 
     def write(self, cells: Cells) -> None:
         # Equal parts, so that no chunk leaves a tiny block behind.
         count = -(-len(cells) // BLOCK_CELLS)
         for part in range(count):
-            block, data = encode_block(cells[len(cells) * part // count : len(cells) * (part + 1) // count])
-            if self._index and block.first <= self._index[-1].last:
-                raise InvariantError("a tile's cells were written out of key order")
-            self._index.append(block)
-            self._data.append(data)
-        self.cells += len(cells)
+            self.append(*encode_block(cells[len(cells) * part // count : len(cells) * (part + 1) // count]))
+
+    def append(self, block: Block, data: bytes | memoryview) -> None:
+        if self._index and block.first <= self._index[-1].last:
+            raise InvariantError("a tile's cells were written out of key order")
+        self._index.append(block)
+        self._data.append(data)
+        self.cells += block.cells
 
     def finish(self) -> bytes:
         return _assemble(self._index, self._data)

@@ -1,4 +1,4 @@
-"""The native loops. Each checks its buffers' sizes, and runs without the GIL.
+"""The native loops. Each checks its buffers' sizes, and a long one runs without the GIL.
 
 `words` is the width of a key: 1 or 4. A loop that returns a number of cells or rows returns -1 if
 a sum passes 64 bits.
@@ -13,7 +13,7 @@ _Bytes = bytes | memoryview
 def add(
     words: int, a: _Words, a_counts: _Words, b: _Words, b_counts: _Words, out: _Words, counts: _Words, /
 ) -> int:
-    """Add two sorted runs into `out`, which has room for both. `a` should be the smaller."""
+    """Add two sorted runs into `out`, which has room for both. `a` should be the larger."""
 
 def sort(words: int, keys: _Words, counts: _Words, spare: _Words, spare_counts: _Words, /) -> int:
     """Sort cells in place, and add those with equal keys."""
@@ -24,7 +24,7 @@ def count_repeats(words: int, keys: _Words, counts: _Words, /) -> int:
 def fetch_rows(words: int, keys: _Words, counts: _Words, out: _Words, out_counts: _Words, /) -> int:
     """Replace the low half of each word of `out`, a cell's position, by that cell's row."""
 
-def position(words: int, keys: _Words, bound: bytes, /) -> int:
+def position(words: int, bound: bytes, keys: _Words, /) -> int:
     """How many of the sorted keys, as big-endian bytes, are below `bound`."""
 
 def fingerprint(words: int, keys: _Words, counts: _Words, /) -> int: ...

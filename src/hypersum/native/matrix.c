@@ -7,7 +7,7 @@
 
 #include "matrix.h"
 
-enum { OVERFLOWED = -1, LOPSIDED = 6 };
+enum { OVERFLOWED = -1, LOPSIDED = 6, SHORT_BYTES = 1 << 15 };
 
 GENERIC Run slice(int words, Run run, size_t from, size_t to) {
     return (Run){run.keys + from * words, run.counts + from, to - from};
@@ -182,15 +182,17 @@ static bool borrow(Call *call, PyObject *args, const char *access) {
 #define RUN(i) (Run){DATA(i), DATA(i + 1), KEYS(i)}
 #define IS_RUN(i) (BYTES(i) == BYTES(i + 1) * WORDS)
 
-/* Defines a Python function that checks the sizes of its buffers, then loops without the GIL. */
+/* Defines a Python function that checks the sizes of its buffers, then loops. Only a long loop
+ * gives up the GIL, since getting it back from another thread takes longer than a short one. */
 #define LOOP(name, access, fits, loop)                                          \
     static PyObject *py_##name(PyObject *module, PyObject *args) {              \
         Call call;                                                              \
         PyObject *result = NULL;                                                \
         if (borrow(&call, args, access) && ((fits) || PyErr_BadArgument())) {   \
-            PyThreadState *thread = PyEval_SaveThread();                        \
+            bool is_long = BYTES(0) >= SHORT_BYTES;                             \
+            PyThreadState *thread = is_long ? PyEval_SaveThread() : NULL;       \
             int64_t value = loop;                                               \
-            PyEval_RestoreThread(thread);                                       \
+            if (is_long) PyEval_RestoreThread(thread);                          \
             result = PyLong_FromLongLong(value);                                \
         }                                                                       \
         while (call.held) PyBuffer_Release(call.buffers + --call.held);         \
@@ -198,11 +200,11 @@ static bool borrow(Call *call, PyObject *args, const char *access) {
     }
 
 LOOP(add, "rrrrww", IS_RUN(0) && IS_RUN(2) && IS_RUN(4) && KEYS(4) >= KEYS(0) + KEYS(2),
-     add(WORDS, RUN(0), RUN(2), RUN(4)))
+     add(WORDS, RUN(2), RUN(0), RUN(4)))
 LOOP(sort, "wwww", IS_RUN(0) && IS_RUN(2) && KEYS(2) >= KEYS(0), sort(WORDS, RUN(0), RUN(2)))
 LOOP(count_repeats, "ww", WORDS == 1 && IS_RUN(0), count_repeats(RUN(0)))
 LOOP(fetch_rows, "rrww", WORDS == 1 && IS_RUN(0) && IS_RUN(2), fetch_rows(RUN(0), RUN(2)))
-LOOP(position, "rr", true, locate(WORDS, DATA(0), KEYS(0), DATA(1), BYTES(1)))
+LOOP(position, "rr", true, locate(WORDS, DATA(1), KEYS(1), DATA(0), BYTES(0)))
 LOOP(fingerprint, "rr", IS_RUN(0), fingerprint(WORDS, false, RUN(0)))
 LOOP(fingerprint_transposed, "rr", IS_RUN(0), fingerprint(WORDS, true, RUN(0)))
 LOOP(fingerprint_keys, "r", true, fingerprint(WORDS, false, (Run){DATA(0), NULL, KEYS(0)}))
@@ -220,6 +222,7 @@ static PyObject *py_keep_freed_memory(PyObject *module, PyObject *args) {
 #ifdef __GLIBC__
     mallopt(M_MMAP_THRESHOLD, largest_bytes);
     mallopt(M_TRIM_THRESHOLD, kept_bytes);
+    mallopt(M_ARENA_MAX, 1); /* A thread's own arena is unmapped whenever it empties. */
 #endif
     Py_RETURN_NONE;
 }
