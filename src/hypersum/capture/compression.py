@@ -9,6 +9,7 @@ import bz2
 import lzma
 import mmap
 import re
+import sys
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -26,6 +27,9 @@ READ_BYTES = 1 << 18
 MAX_WINDOW_BYTES = 128 << 20  # What `zstd --long` and `zstd --ultra -22` use. `xz -9` uses half.
 MAX_RATIO = 500  # Header captures compress about 2 to 10 times.
 FREE_BYTES = 1 << 30  # Content that doesn't count against the ratio.
+
+MAGIC_BYTES = 6
+_GZIP_HEADER_BYTES = 72 << 10  # An extra field of 64 KiB, a name and a comment.
 
 Chunk = bytes | memoryview
 _DECODER_ERRORS: Any = (OSError, RuntimeError, lzma.LZMAError, igzip_lib.IsalError)  # bzip2, lz4, xz, gzip
@@ -48,32 +52,38 @@ class Input:
     def __init__(self, stream: Stream) -> None:
         self.stream = stream
         self.offset = 0
-        self._held = memoryview(b"")
+        self._data = memoryview(b"")
+        self._at = 0
 
     def peek(self, size: int) -> memoryview:
         """The next `size` bytes, or fewer at the end."""
-        if (have := len(self._held)) < size:
-            parts: list[Chunk] = [self._held] if have else []
+        if (have := len(self._data) - self._at) < size:
+            parts: list[Chunk] = [self._data[self._at :]] if have else []
             while have < size and (data := self.stream.read(max(size - have, READ_BYTES))):
                 parts.append(data)
                 have += len(data)
-            self._held = memoryview(b"".join(parts))
-        return self._held[:size]
+            self._data, self._at = memoryview(b"".join(parts)), 0
+        return self._data[self._at : self._at + size]
 
-    def take(self, most: int) -> memoryview:
+    def take(self, most: int = sys.maxsize) -> memoryview:
         """Up to `most` bytes, without waiting for more than one read. Empty at the end."""
         self.peek(1)
-        data, self._held = self._held[:most], self._held[most:]
+        data = self._data[self._at :][:most]
+        self._at += len(data)
         self.offset += len(data)
         return data
 
-    def take_held(self) -> memoryview:
-        return self.take(len(self._held)) if self._held else self._held
-
     def unread(self, data: Chunk) -> None:
-        if data:
-            self._held = memoryview(b"".join((data, self._held)) if self._held else data)
-            self.offset -= len(data)
+        """Give back the last bytes that were taken."""
+        if len(data) <= self._at:
+            self._at -= len(data)
+        else:
+            self._data, self._at = memoryview(b"".join((data, self._data[self._at :]))), 0
+        self.offset -= len(data)
+
+    def skip_zeros(self) -> None:
+        while bytes(self.peek(1)) == b"\0":
+            self.unread(bytes(self.take(4096)).lstrip(b"\0"))
 
 
 class Buffers:
@@ -154,6 +164,7 @@ def _standard_members(start: Callable[[], Any], _: Buffers) -> Callable[[Input],
 
     def member(source: Input) -> Iterator[Chunk]:
         decoder, drained = start(), True
+        source.peek(_GZIP_HEADER_BYTES)  # ISA-L misreads a header that comes in two calls.
         while not decoder.eof:
             data = source.take(READ_BYTES) if drained else b""
             if drained and not data:
@@ -165,7 +176,7 @@ def _standard_members(start: Callable[[], Any], _: Buffers) -> Callable[[Input],
             drained = decoder.needs_input and len(chunk) < CHUNK_BYTES
             if chunk:
                 yield chunk
-        source.unread(decoder.unused_data)
+        source.unread(decoder.unused_data or b"")
 
     return member
 
@@ -217,9 +228,8 @@ CODECS = (
 )
 
 
-def codec_of(source: Input) -> Codec | None:
-    """The codec whose magic comes next, or would if the input didn't end first."""
-    head = bytes(source.peek(6))
+def codec_of(head: Chunk) -> Codec | None:
+    """The codec whose magic starts `head`, which is shorter than MAGIC_BYTES only if the file is."""
     for codec in CODECS:
         if head and any(head[: len(magic)] == magic[: len(head)] for magic in codec.magics):
             return codec
@@ -236,17 +246,23 @@ class Content:
         self._decoders: dict[str, Callable[[Input], Iterator[Chunk]]] = {}
 
     def __iter__(self) -> Iterator[Chunk]:
-        if codec_of(self.source):
+        source = self.source
+        if codec_of(source.peek(MAGIC_BYTES)):
             yield from self.decoded()
-        elif held := self.source.take_held():
-            yield held
+            end = source.offset
+            source.skip_zeros()  # Tapes pad a file with zeros. Zeros before more data are a lost member.
+            if source.peek(1):
+                what = "zeros stand" if source.offset > end else "something else stands"
+                raise Refused(f"offset {end}: {what} where compressed data should: the file is damaged")
+        elif first := source.take():
+            yield first
             yield from self.plain()
 
     def decoded(self) -> Iterator[Chunk]:
-        """The rest of a compressed stream."""
+        """The content of as many members as come next."""
         size = 0
         try:
-            while codec := self._next_codec():
+            while codec := codec_of(self.source.peek(MAGIC_BYTES)):
                 for chunk in self.members(codec):
                     size += len(chunk)
                     if size > FREE_BYTES + MAX_RATIO * self.source.offset:
@@ -255,7 +271,10 @@ class Content:
                             "which no real capture does"
                         )
                     yield chunk
+                if codec.name == "xz":
+                    self.source.skip_zeros()  # The format's own padding between streams.
         except CutShort:
+            self.source.take()
             self.cut_short = True
 
     def plain(self) -> Iterator[Chunk]:
@@ -267,14 +286,3 @@ class Content:
         if codec.name not in self._decoders:
             self._decoders[codec.name] = codec.members(self.buffers)
         return self._decoders[codec.name](self.source)
-
-    def _next_codec(self) -> Codec | None:
-        # xz allows zeros between streams, and tapes and block devices pad any file with them.
-        while bytes(self.source.peek(1)) == b"\0":
-            self.source.unread(bytes(self.source.take(READ_BYTES)).lstrip(b"\0"))
-        codec = codec_of(self.source)
-        if codec is None and self.source.peek(1):
-            raise Refused(
-                f"offset {self.source.offset}: what follows the compressed data is not compressed data"
-            )
-        return codec

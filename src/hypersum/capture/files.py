@@ -10,16 +10,20 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from hypersum.capture.compression import Content
-from hypersum.capture.formats import Format, format_of, is_text
+from hypersum.capture.formats import MAX_SNIFF_BYTES, format_of, is_text
 from hypersum.errors import NotFound, Refused
 
-_HEAD_BYTES = 512
 _TEMPORARY = re.compile(r"(\.(tmp|temp|part|partial|filepart|crdownload|swp)|~)$", re.IGNORECASE)
 _COMPRESSED = re.compile(r"\.(gz|zstd?|lz4|bz2|xz)$", re.IGNORECASE)
 # tcpdump -C and other rotators put a number or a time after the suffix.
 _CAPTURE = re.compile(r"\.(p?cap(ng)?|ntar|erf|dmp|dump)[-_.:\dTZ]*$", re.IGNORECASE)
 _ARCHIVE = re.compile(r"\.(tar|tgz|zip|7z|rar)$", re.IGNORECASE)
-_OTHER = re.compile(r"\.[a-z][a-z\d]*$", re.IGNORECASE)
+# Unknown bytes are taken for a damaged capture, unless the name says what else they are.
+_OTHER = re.compile(
+    r"\.(txt|md|log|json|toml|ya?ml|xml|html?|csv|ini|conf|lock|pid|md5|sha\d*(sum)?|sig|asc|der|p12|pdf|rtf"
+    r"|docx?|xlsx?|pptx?|od[pst]|png|jpe?g|gif|webp|heic|ico|mp[34]|db|sqlite3?|np[yz]|parquet|pyc|exe|lnk)$",
+    re.IGNORECASE,
+)
 _UTF16 = (b"\xff\xfe", b"\xfe\xff")
 
 
@@ -36,7 +40,7 @@ def find_captures(paths: Iterable[str | os.PathLike[str]]) -> tuple[list[Path], 
                 skipped.append((found, reason))
             else:
                 captures[found] = None
-    return list(captures), skipped
+    return list(captures), [(path, reason) for path, reason in skipped if path not in captures]
 
 
 def _walk(folder: Path, seen: set[Path]) -> Iterator[tuple[Path, str | None]]:
@@ -65,15 +69,15 @@ def reason_to_skip(path: Path) -> str | None:
         head, whole = _head(path)
     except (OSError, Refused):
         return None
-    if not head:
-        return "empty" if whole else None
-    # A lone newline is also how pcapng starts, and many binary files could pass for ERF.
-    format = format_of(head) if len(head) >= 4 else None
-    if format is not None and format != Format.ERF:
+    if not whole:
         return None
-    if is_text(head) or (format is None and head.startswith(_UTF16)):
+    if not head:
+        return "empty"
+    if len(head) >= 4 and format_of(head) is not None:  # A lone newline is also how pcapng starts.
+        return None
+    if is_text(head) or head.startswith(_UTF16):
         return "text, not a capture"
-    return "not a capture" if format is None and _OTHER.search(name) else None
+    return "not a capture" if _OTHER.search(name) else None
 
 
 def _head(path: Path) -> tuple[bytes, bool]:
@@ -82,7 +86,7 @@ def _head(path: Path) -> tuple[bytes, bool]:
     with path.open("rb") as file:
         content = Content(file)
         for chunk in content:
-            head += chunk[: _HEAD_BYTES - len(head)]
-            if len(head) == _HEAD_BYTES:
+            head += chunk[: MAX_SNIFF_BYTES - len(head)]
+            if len(head) == MAX_SNIFF_BYTES:
                 break
     return head, not content.cut_short

@@ -4,7 +4,8 @@ from enum import IntEnum
 
 from hypersum.errors import Refused
 
-SNIFF_BYTES = 16  # Enough for any magic number, or for an ERF record's header.
+MIN_SNIFF_BYTES = 16  # Any magic number, or an ERF record's header.
+MAX_SNIFF_BYTES = 65_535 + 16
 
 
 class NotACapture(Refused):
@@ -34,16 +35,24 @@ _TEXT_BYTES = bytes(range(32, 256)) + b"\t\n\f\r\x1b"
 
 
 def format_of(head: bytes) -> Format | None:
-    """Name the format that starts with `head`, which is shorter than SNIFF_BYTES only if the file is."""
+    """Name the format that starts with `head`, which is `sniff_size` long unless the file is shorter."""
     for magic, format in _MAGICS.items():
         if magic.startswith(head[:4]):
             return format
-    return Format.ERF if is_erf_header(head) and not is_text(head) else None
+    # ERF has no magic. One plausible header could be chance, so ask for its record and for the next.
+    size = int.from_bytes(head[10:12])
+    if _is_erf_header(head) and len(head) >= size and (len(head) < size + 16 or _is_erf_header(head[size:])):
+        return Format.ERF
+    return None
 
 
-def is_erf_header(head: bytes) -> bool:
-    """ERF has no magic, so go by a registered record type and a length that could hold the header."""
-    if len(head) < 16:
+def sniff_size(head: bytes) -> int:
+    """How many bytes `format_of` needs, given the first MIN_SNIFF_BYTES."""
+    return MIN_SNIFF_BYTES if head[:4] in _MAGICS else int.from_bytes(head[10:12]) + 16
+
+
+def _is_erf_header(head: bytes) -> bool:
+    if len(head) < 16 or is_text(head[:16]):
         return False
     kind, size = head[8] & 0x7F, int.from_bytes(head[10:12])
     return (1 <= kind <= 28 or kind == 48) and size >= 16

@@ -81,7 +81,7 @@ class ParallelContent(Content):
             if found := codec.member_start.search(data, searched):
                 return self.source.take(found.start())
             if len(data) < wanted:
-                return self.source.take_held()
+                return self.source.take()
             searched = wanted
         return b""
 
@@ -99,4 +99,4 @@ def _decode(piece: Chunk) -> memoryview | None:
             size += len(chunk)
     except Refused:
         return None
-    return None if content.cut_short else out[:size].data
+    return None if content.cut_short or content.source.peek(1) else out[:size].data

@@ -11,15 +11,15 @@ from enum import IntEnum, auto
 import numpy as np
 import numpy.typing as npt
 
-from hypersum.capture.compression import Chunk
+from hypersum.capture.compression import Chunk, codec_of
 from hypersum.capture.formats import (
+    MIN_SNIFF_BYTES,
     PCAP_MAGICS,
     SECTION_MAGIC,
-    SNIFF_BYTES,
     Format,
     NotACapture,
     format_of,
-    is_erf_header,
+    sniff_size,
 )
 from hypersum.capture.window import Window
 from hypersum.errors import Refused
@@ -102,9 +102,12 @@ class Records:
         self.ended = False
         self.cut_short = False
 
-        self._gather(SNIFF_BYTES)
-        format = format_of(bytes(self.data[:SNIFF_BYTES]))
-        if format is None or (format == Format.ERF and not self._erf_follows()):
+        self._gather(MIN_SNIFF_BYTES)
+        self._gather(size := sniff_size(bytes(self.data[:MIN_SNIFF_BYTES])))
+        head = bytes(self.data[:size])
+        if (format := format_of(head)) is None:
+            if codec_of(head):
+                raise self.refusal("it is compressed twice: decompress it once")
             raise NotACapture("offset 0: it is not a pcap, pcapng or ERF capture, or its start is damaged")
         self._format = format
         if format in (Format.PCAP, Format.PCAP_MODIFIED):
@@ -170,35 +173,27 @@ class Records:
         return memoryview(next(self._chunks, b""))
 
     def _end(self) -> None:
-        """Tell a record that was cut off from a damaged length that points past the end."""
         tail = self.data[self.at :]
         self.ended, self.cut_short = True, len(tail) > 0
-        if self._format == Format.ERF:
-            damaged = len(tail) >= 16 and not is_erf_header(bytes(tail[:16]))
-        elif self._format == Format.PCAPNG:
-            # A whole packet block repeats its length after the packet and any options.
-            damaged = len(tail) >= 32 and self._block_ends_within(tail)
-        elif damaged := len(tail) >= 16 and bool(self._interfaces):
-            _, snap_length, ticks_per_s, _ = _INTERFACE.unpack(self._interfaces)
-            ticks, captured = self._unpack("II", tail, 4)
-            damaged = ticks > ticks_per_s or captured > (snap_length or USUAL_SNAP_LENGTH)
-        if damaged:
+        if len(tail) >= 16 and self._has_false_length(tail):
             raise self.refusal(_CAUSES[Stop.DAMAGED])
 
-    def _block_ends_within(self, tail: memoryview) -> bool:
-        kind, size = self._unpack("II", tail)
-        if kind != 6:
+    def _has_false_length(self, tail: memoryview) -> bool:
+        """Tell a record whose damaged length points past the end from one that was cut off."""
+        if self._format == Format.ERF:
+            return bytes(tail[4:10]) in bytes(tail[16:])  # Another header of the same second and type.
+        if self._format == Format.PCAPNG:
+            # Look for the block's true length, repeated at its true end, with a whole block after it.
+            words = np.frombuffer(tail[: len(tail) // 4 * 4], ">u4" if self._big_endian else "<u4")
+            ends = 1 + np.flatnonzero(words[:-3] == np.arange(4, 4 * len(words) - 8, 4, dtype=np.uint32))
+            sizes = words[ends + 1]
+            trailers = words.take(ends + sizes // 4 - 1, mode="clip")
+            return bool(((sizes >= 12) & (ends + sizes // 4 <= len(words)) & (trailers == sizes)).any())
+        if not self._interfaces:
             return False
-        end = 28 + (self._unpack("I", tail, 20)[0] + 3) // 4 * 4
-        words = np.frombuffer(tail[: len(tail) // 4 * 4], ">u4" if self._big_endian else "<u4")
-        return end >= size or bool((words == 4 * np.arange(1, len(words) + 1))[end // 4 :].any())
-
-    def _erf_follows(self) -> bool:
-        """One plausible ERF header could be chance, so ask for a whole record and a second header."""
-        size = int.from_bytes(self.data[10:12])
-        if self._gather(size + 16):
-            return is_erf_header(bytes(self.data[size : size + 16]))
-        return len(self.data) >= size
+        _, snap_length, ticks_per_s, _ = _INTERFACE.unpack(self._interfaces)
+        ticks, captured = self._unpack("II", tail, 4)
+        return bool(ticks > ticks_per_s or captured > (snap_length or USUAL_SNAP_LENGTH))
 
     def _read_pcap_header(self) -> None:
         if not self._gather(24):

@@ -84,8 +84,8 @@ INLINE int read_pcapng(Record *r, Bytes p, int64_t left, int big, const Interfac
     if (id >= known) return NO_INTERFACE;
     const Interface *interface = interfaces + id;
     r->link = interface->link, r->ticks_per_s = interface->ticks_per_s, r->wire = load32(p + header - 4, big);
-    if (type == 3) { /* A simple packet block keeps the time of the packet before it. */
-        captured = r->wire;
+    if (type == 3) { /* A simple packet block keeps the second of the packet before it. */
+        captured = r->wire, r->ticks = 0;
         if (interface->snap_length && interface->snap_length < captured) captured = interface->snap_length;
     } else {
         uint64_t ticks = (uint64_t)load32(p + 12, big) << 32 | load32(p + 16, big);

@@ -1,0 +1,168 @@
+"""Mutate captures of every form, and check that each is counted or refused, the same way twice.
+
+    python -m tests.capture.fuzz CPU_SECONDS SEED
+
+runs on a copy of the package that is built with AddressSanitizer and UndefinedBehaviorSanitizer.
+"""
+
+import io
+import os
+import random
+import shutil
+import struct
+import subprocess
+import sys
+import sysconfig
+import tempfile
+import time
+from collections import Counter
+from itertools import cycle
+from pathlib import Path
+
+import numpy as np
+
+import hypersum
+from hypersum.capture.count import count_capture
+from hypersum.capture.evidence import PcapngWriter, copy_packets
+from hypersum.capture.records import DETAIL
+from hypersum.errors import Refused
+from hypersum.native import _loops
+from tests.capture import forms
+from tests.capture.counting import Trickle
+
+WORDS = [0, 1, 2, 3, 6, 12, 16, 20, 28, 32, 197, 0xFFFF, 2**24, 2**31 - 1, 2**31, 2**32 - 4, 2**32 - 1]
+TOKENS = [struct.pack(order + "I", word) for word in WORDS for order in "<>"] + [
+    bytes.fromhex(text)
+    for text in [
+        "0800",
+        "86dd",
+        "8100",
+        "8847",
+        "8864",
+        "8926",
+        "88e7",
+        "aaaa03000000",
+        "ff03",
+        "0281",
+        "45",
+        "60",
+    ]
+]
+FRAMES = [
+    (link, wrap(forms.ip(*pair))) for link, wrap in forms.LINKS.values() for pair in (forms.V4, forms.V6)
+]
+FRAMES += [
+    (197, forms.erf_record(forms.NOON, FRAMES[0][1], kind, more)) for kind in (1, 2, 22) for more in (0, 2)
+]
+
+
+def seeds():
+    packets, _ = forms.traffic(12)
+    files = [write(packets) for write in forms.FORMATS.values()]
+    for ng in forms.Ng("<"), forms.Ng(">"):
+        frame, start = packets[0][1], ng.section() + ng.interface(snap_length=40) + ng.interface(197, 0x8A, 9)
+        blocks = ng.simple(frame[:40], 60) + ng.obsolete(5, frame) + ng.block(5, bytes(12))
+        files += [start + blocks + ng.packet(7, FRAMES[-3][1], 1) + files[6]] * 4
+    return files + [forms.pcap([(forms.NOON, frame)] * 2, link) for link, frame in FRAMES[::5]]
+
+
+def mutate(rng, data):
+    data = bytearray(data)
+    for _ in range(rng.choice([1, 1, 2, 3, 8])):
+        at, other, kind = rng.randint(0, len(data)), rng.randint(0, len(data)), rng.randrange(8)
+        token = rng.choice(TOKENS) if kind % 2 else rng.randbytes(1)
+        if kind < 4:
+            at -= at % len(token) * (kind == 1)
+            data[at : at + len(token)] = token
+        elif kind < 6:
+            data[at:at] = token if kind == 5 else data[other : other + rng.randrange(64)]
+        else:
+            del data[at : at + rng.randrange(16) if kind == 6 else None]
+    return bytes(data)
+
+
+def walk_exactly(rng, files):
+    """Call the native loop on buffers with no spare byte, so that the sanitizer sees any overrun."""
+    link, frame = rng.choice(FRAMES)
+    if rng.random() < 0.5:  # A sound record, whose damaged frame ends where the buffer does.
+        format, big, data = 0, False, forms.pcap([(1, mutate(rng, frame))], link)[24:]
+    else:
+        file = rng.choice(files)
+        format = 2 if file[:1] == b"\n" else rng.choice([0, 0, 1, 3])
+        big = rng.random() < 0.4
+        data = mutate(rng, file)[rng.choice([0, 24]) if format != 2 else rng.choice([0, 84, 140]) :]
+    limit = rng.choice([1, 2, 20])
+    interfaces = struct.pack(
+        "qqQq", link, rng.choice([0, 40]), rng.choice([1, 10**6]), rng.choice([0, -9, 2**63 - 1])
+    )
+    filled = np.zeros(5, np.int64)
+    outputs = [np.empty(limit * words, np.uint64) for words in (4, 1, 1, 4)]
+    details = np.empty(rng.choice([0, limit]), DETAIL)
+    exact = [np.frombuffer(each, np.uint8).copy() for each in (data, interfaces * rng.choice([1, 2]))]
+    stop, at, _, _ = _loops.walk(format, big, 0, limit, *exact, filled, *outputs, details)
+    packets = int(filled[:3].sum())
+    assert 0 <= at <= len(data) and packets <= limit and (stop == 0) == (packets == limit)
+    for start, frame_at, captured, *_ in details[:packets].tolist():
+        assert 0 <= start < frame_at <= frame_at + captured <= at
+
+
+def outcome(stream):
+    try:
+        return count_capture(stream, on_leaf=lambda leaf: None, sample_stride=8)
+    except Refused as error:
+        assert str(error).startswith("offset ")
+        return None
+
+
+def read_whole(rng, files):
+    data = rng.choice(files)
+    compress = rng.choice([None] * 10 + list(forms.COMPRESSORS.values()))
+    data = mutate(rng, forms.members(compress, data, rng.choice([300, 9000])) if compress else data)
+    census = outcome(io.BytesIO(data))
+    assert outcome(Trickle(data, cycle([rng.randint(1, 99) for _ in range(5)]))) == census, data.hex()
+    if census is None:
+        return "refused"
+    assert sum(hour.packets for hour in census.hours) == census.packets
+    writer = PcapngWriter(copy := io.BytesIO())
+    copy_packets(io.BytesIO(data), writer, lambda _, keys, hours: hours >= 0, census)
+    again = outcome(io.BytesIO(copy.getvalue()))
+    assert [(hour.epoch_hour, hour.packets, hour.fingerprint) for hour in again.hours] == [
+        (hour.epoch_hour, hour.packets, hour.fingerprint) for hour in census.hours
+    ], data.hex()
+    return "cut short" if census.cut_short else "counted"
+
+
+def fuzz(seed, more):
+    rng, files, outcomes = random.Random(seed), seeds(), Counter()
+    while more(outcomes):
+        outcomes[read_whole(rng, files)] += 1
+        for _ in range(100):
+            walk_exactly(rng, files)
+    return outcomes
+
+
+def run_sanitized(*arguments):
+    """Run Python with these arguments on a sanitized build of the package."""
+    with tempfile.TemporaryDirectory() as folder:
+        package = shutil.copytree(Path(hypersum.__file__).parent, Path(folder, "hypersum"))
+        native = package / "native"
+        flags = ["-O2", "-g", "-fsanitize=address,undefined", "-fno-sanitize-recover", "-shared", "-fPIC"]
+        include, module = sysconfig.get_paths()["include"], native / Path(_loops.__file__).name
+        subprocess.run(["cc", *flags, f"-I{include}", *native.glob("*.c"), "-o", module], check=True)
+        environment = {
+            "PYTHONPATH": os.pathsep.join([folder, str(Path(__file__).parents[2])]),
+            "LD_PRELOAD": subprocess.check_output(["cc", "-print-file-name=libasan.so"], text=True).strip(),
+            "ASAN_OPTIONS": "detect_leaks=0",
+            "PYTHONMALLOC": "malloc",
+            "OPENBLAS_NUM_THREADS": "1",
+            "SANITIZED": folder,
+        }
+        subprocess.run([sys.executable, *arguments], env=os.environ | environment, check=True)
+
+
+if __name__ == "__main__":
+    if "SANITIZED" in os.environ:
+        assert _loops.__file__.startswith(os.environ["SANITIZED"])
+        print(dict(fuzz(int(sys.argv[2]), lambda _: time.process_time() < float(sys.argv[1]))))
+    else:
+        run_sanitized("-m", "tests.capture.fuzz", *sys.argv[1:])

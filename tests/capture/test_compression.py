@@ -1,0 +1,164 @@
+"""Compression never changes the count, a cut is reported, and damage is refused."""
+
+import gzip
+import io
+import lzma
+import struct
+import zlib
+from collections import Counter
+from itertools import cycle
+
+import numpy as np
+import pytest
+import zstandard
+from xxhash import xxh3_128_digest
+
+from hypersum.capture import compression, parallel
+from hypersum.capture.count import count_capture, digest_prefix
+from hypersum.errors import Refused
+from tests.capture import forms
+from tests.capture.counting import Trickle, count
+from tests.capture.forms import COMPRESSORS, NOON, members
+
+PACKETS, KEYS = forms.traffic(200)
+DATA = forms.pcap(PACKETS)
+SKIPPABLE = struct.pack("<II", 0x184D2A53, 5) + b"notes"
+
+each_codec = pytest.mark.parametrize("compress", COMPRESSORS.values(), ids=COMPRESSORS)
+
+
+@pytest.fixture
+def small_pieces(monkeypatch):
+    monkeypatch.setattr(parallel, "PIECE_BYTES", 600)
+    monkeypatch.setattr(parallel, "MAX_PIECE_BYTES", 4000)
+    monkeypatch.setattr(parallel, "MAX_PIECE_CONTENT", 5000)
+
+
+def census_of(data, threads=1):
+    return count_capture(io.BytesIO(data), on_leaf=lambda leaf: None, sample_stride=9, threads=threads)
+
+
+@each_codec
+@pytest.mark.parametrize("size", [3, 700, 4000, 10**6])
+def test_members_of_any_size_give_the_plain_census(compress, size, small_pieces):
+    data = DATA[:900] if size == 3 else DATA
+    packed = compress(b"") + members(compress, data, size) + compress(b"") + bytes(8)
+    expected = count(data)
+    assert expected.census.digest == xxh3_128_digest(data)
+    assert count(packed) == expected
+    assert count(packed, threads=3) == expected
+    assert count(Trickle(packed, cycle([1]))) == expected
+
+
+@pytest.mark.parametrize("name", ["zstd", "lz4"])
+def test_skippable_frames_anywhere(name):
+    packed = members(lambda data: SKIPPABLE + COMPRESSORS[name](data), DATA, 5000) + SKIPPABLE
+    assert count(packed) == count(DATA)
+    assert count(packed[:-2]).census.cut_short
+
+
+def test_gzip_headers_with_every_optional_field():
+    header = b"\x1f\x8b\x08\x1e" + bytes(6) + b"\4\0ab\0\0" + b"tap.pcap\0" + b"a comment\0"
+    packed = header + struct.pack("<H", zlib.crc32(header) % 65536) + gzip.compress(DATA)[10:]
+    for sizes in [1], [5, 9], [10**6]:
+        assert count(Trickle(packed, cycle(sizes))) == count(DATA)
+
+
+@each_codec
+def test_a_stream_cut_anywhere_is_a_prefix_of_the_whole(compress):
+    data = forms.pcap(PACKETS[:12])
+    first = compress(data[:400])
+    packed, whole = first + compress(data[400:]), census_of(data)
+    for size in range(1, len(packed)):
+        census = census_of(packed[:size])
+        assert census.cut_short
+        assert census.size >= (400 if size >= len(first) else 0)
+        assert census.digest == digest_prefix(io.BytesIO(packed), census.size)
+        assert census.hours == census_of(data[: census.size]).hours
+        assert census.head == (whole.head if census.packets else b"")
+    assert digest_prefix(io.BytesIO(packed), len(data) + 1) is None
+
+
+@pytest.mark.parametrize("name", ["zstd", "gzip"])
+def test_all_that_a_killed_compressor_flushed_is_counted(name):
+    """The flushes fall where the reader's buffer fills in the middle of the last block."""
+    data = forms.bulk([NOON] * 15_000, np.arange(15_000))
+    if name == "zstd":
+        writer, flush = zstandard.ZstdCompressor().compressobj(), zstandard.COMPRESSOBJ_FLUSH_BLOCK
+    else:
+        writer, flush = zlib.compressobj(wbits=31), zlib.Z_SYNC_FLUSH
+    packed = b"".join(
+        writer.compress(part) + writer.flush(flush) for part in (data[:500_000], data[500_000:])
+    )
+    census = census_of(packed)
+    assert (census.packets, census.size, census.cut_short) == (15_000, len(data), True)
+
+
+@each_codec
+@pytest.mark.parametrize("threads", [1, 3])
+def test_damage_in_the_middle_is_refused(compress, threads, small_pieces):
+    parts = [compress(DATA[at : at + 1000]) for at in range(0, len(DATA), 1000)]
+    before, part, after = b"".join(parts[:6]), parts[6], b"".join(parts[7:])
+    middle = len(part) // 2
+    for damaged in (
+        part[:middle] + bytes([part[middle] ^ 0x55]) + part[middle + 1 :],
+        part[:middle],
+        b"?" + part[1:],
+        bytes(len(part)),
+    ):
+        with pytest.raises(Refused, match=r"^offset \d+: "):
+            census_of(before + damaged + after, threads)
+
+
+@pytest.mark.parametrize("threads", [1, 3])
+def test_a_lost_member_is_not_taken_for_padding(threads, small_pieces):
+    """It ends between records, so nothing else would notice."""
+    part = gzip.compress(forms.pcap(PACKETS[:30])[24:])
+    with pytest.raises(Refused, match="zeros"):
+        census_of(gzip.compress(DATA) + part * 2 + bytes(len(part)) + part * 2, threads)
+
+
+def test_xz_may_pad_between_streams():
+    assert count(members(lambda data: lzma.compress(data, preset=0) + bytes(8), DATA, 5000)) == count(DATA)
+
+
+def test_a_members_magic_inside_a_member_misleads_no_thread(small_pieces):
+    inner = gzip.compress(DATA[24:300], mtime=0)
+    data = forms.pcap([(NOON, forms.ethernet(forms.ip(*forms.V4, inner)))] * 200)
+    packed = members(lambda part: gzip.compress(part, 0), data, 1500)
+    assert count(packed, threads=4) == count(data)
+
+
+@each_codec
+def test_a_cut_gives_the_same_census_on_threads(compress, small_pieces):
+    packed = members(compress, DATA, 700)[:-200]
+    counted = count(packed, threads=3)
+    assert counted == count(packed)
+    assert counted.census.cut_short and counted.cells == Counter(KEYS[: counted.census.packets])
+
+
+def test_windows_past_the_limit_are_refused():
+    parameters = zstandard.ZstdCompressionParameters(window_log=28)
+    writer = zstandard.ZstdCompressor(compression_params=parameters).compressobj()
+    xz = bytearray(lzma.compress(DATA, preset=0))
+    xz[16] = 36  # A dictionary of 1 GiB.
+    xz[20:24] = struct.pack("<I", zlib.crc32(xz[12:20]))
+    for packed in writer.compress(DATA) + writer.flush(), bytes(xz):
+        with pytest.raises(Refused, match="window over the limit of 128 MiB"):
+            census_of(packed)
+
+
+@pytest.mark.parametrize("threads", [1, 2])
+def test_a_bomb_is_refused_after_the_free_allowance(threads):
+    ng = forms.Ng()
+    compress = COMPRESSORS["zstd"]
+    terabyte = compress(ng.section()) + compress(ng.block(0xBAD, bytes(15 << 20))) * 70_000
+    stream = io.BytesIO(terabyte)
+    with pytest.raises(Refused, match=f"more than {compression.MAX_RATIO} times") as caught:
+        count(stream, threads=threads)
+    assert int(str(caught.value).split()[1].rstrip(":")) < 100_000
+
+
+def test_a_file_compressed_twice_says_so():
+    with pytest.raises(Refused, match="compressed twice"):
+        census_of(gzip.compress(gzip.compress(DATA)))

@@ -1,0 +1,77 @@
+"""Evidence holds exactly the counted packets that were asked for, and tshark reads it."""
+
+import io
+import shutil
+import subprocess
+from collections import Counter
+
+import pytest
+
+from hypersum.capture.evidence import PcapngWriter, copy_packets
+from hypersum.matrix.keys import Section
+from tests.capture import forms
+from tests.capture.counting import count
+from tests.capture.forms import FORMATS, HOUR, LINKS, NOON, V4, V6, Ng, ethernet, ip
+
+PACKETS, KEYS = forms.traffic(300)
+NG = Ng()
+
+needs_tshark = pytest.mark.skipif(not shutil.which("tshark"), reason="tshark is not installed")
+
+
+def everything(section, keys, hours):
+    return hours >= 0
+
+
+def evidence(*captures):
+    writer = PcapngWriter(out := io.BytesIO())
+    for data in captures:
+        copy_packets(io.BytesIO(data), writer, everything, count(data).census, "tap7/ü\udcff.pcap")
+    return out.getvalue()
+
+
+def tshark(data, *fields):
+    command = ["tshark", "-n", "-r", "-", "-T", "fields", *(f"-e{field}" for field in fields)]
+    output = subprocess.run(command, input=data, capture_output=True, check=True).stdout
+    return [tuple(filter(None, line.split("\t"))) for line in output.decode().splitlines()]
+
+
+@pytest.mark.parametrize("name", FORMATS)
+def test_only_wanted_packets_that_the_census_counted(name):
+    def wanted(section, keys, hours):
+        return (hours == HOUR) & (section == Section.SRC4) & (keys[:, 0] >> 32 == 0x0A000001)
+
+    census = count(FORMATS[name](PACKETS[:250]), skip=40).census
+    grown = io.BytesIO(forms.members(forms.COMPRESSORS["gzip"], FORMATS[name](PACKETS), 999))
+    copied = copy_packets(grown, PcapngWriter(out := io.BytesIO()), wanted, census)
+    expected = Counter(key for key in KEYS[40:250] if key[:2] == (HOUR, "10.0.0.1"))
+    assert count(out.getvalue()).cells == expected
+    assert copied == expected.total() > 10
+
+
+def test_untimed_and_distant_packets_keep_their_hours():
+    frame = ethernet(ip(*V4))
+    data = NG.section() + NG.interface(resolution=0) + NG.simple(frame) + NG.packet(NOON + 5, frame)
+    data += NG.packet(2 * 10**11, frame) + NG.simple(frame)
+    assert count(evidence(data)).cells == {(HOUR, *V4): 2, (2 * 10**11 // 3600, *V4): 2}
+
+
+@needs_tshark
+def test_tshark_reads_times_lengths_and_names():
+    frame = ethernet(ip(*V4))
+    captures = [FORMATS[name]([(NOON, frame)]) for name in ("pcap", "pcap-nano-big-endian", "pcapng", "erf")]
+    captures.append(forms.pcap([(NOON, frame + bytes(300_000))]))
+    rows = tshark(evidence(*captures), "frame.time_epoch", "frame.len", "ip.src", "frame.interface_name")
+    fractions = ["250000000", "000250000", "000005000", "250000000", "250000000"]
+    lengths = ["34"] * 4 + ["300034"]
+    assert rows == [
+        (f"{NOON}.{f}", n, V4[0], "tap7/ü?.pcap") for f, n in zip(fractions, lengths, strict=True)
+    ]
+
+
+@needs_tshark
+def test_tshark_agrees_on_every_link_and_tag():
+    cases = [(name, pair) for name in LINKS for pair in (V4, V6)]
+    captures = [forms.pcap([(NOON, LINKS[name][1](ip(*pair)))], LINKS[name][0]) for name, pair in cases]
+    rows = tshark(evidence(*captures), "ip.src", "ip.dst", "ipv6.src", "ipv6.dst")
+    assert [case for case, row in zip(cases, rows, strict=True) if row != case[1]] == []

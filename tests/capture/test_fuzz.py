@@ -1,0 +1,34 @@
+"""A short seeded run of fuzz.py."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from hypersum.capture.records import DETAIL
+from hypersum.native import _loops
+from tests.capture.fuzz import fuzz, run_sanitized
+
+
+def test_mutated_captures_are_counted_or_refused():
+    outcomes = fuzz(1, lambda outcomes: outcomes.total() < 1500)
+    assert min(outcomes[kind] for kind in ("counted", "cut short", "refused")) > 100
+
+
+def test_the_walk_stays_inside_its_buffers():
+    runtime = shutil.which("cc") and subprocess.check_output(["cc", "-print-file-name=libasan.so"], text=True)
+    if not runtime or not Path(runtime.strip()).is_absolute():
+        pytest.skip("the C compiler has no AddressSanitizer")
+    run_sanitized(
+        "-c", "from tests.capture.fuzz import fuzz; fuzz(2, lambda outcomes: outcomes.total() < 200)"
+    )
+
+
+@pytest.mark.parametrize("short", range(5))
+def test_the_walk_refuses_an_output_that_is_too_small(short):
+    outputs = [np.empty((5 - (n == short), words), np.uint64) for n, words in enumerate((4, 1, 1, 4))]
+    details = np.empty(5 - (short == 4), DETAIL)
+    with pytest.raises(ValueError, match="don't fit"):
+        _loops.walk(3, False, 0, 5, b"", b"", np.zeros(5, np.int64), *outputs, details)
