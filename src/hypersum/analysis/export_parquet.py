@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 _MAGIC = b"PAR1"
-_TRUE, _FALSE, _I16, _I32, _I64, _BINARY, _LIST, _STRUCT = 1, 2, 4, 5, 6, 8, 9, 12
+_TRUE, _FALSE, _BYTE, _I16, _I32, _I64, _BINARY, _LIST, _STRUCT = 1, 2, 3, 4, 5, 6, 8, 9, 12
 _FILE_ROWS, _FILE_GROUPS = 3, 4
 _GROUP_COLUMNS, _GROUP_OFFSET, _GROUP_ORDINAL = 1, 5, 7
 _COLUMN_OFFSET, _COLUMN_META = 2, 3
@@ -77,7 +77,9 @@ def _moved(group: Fields, *, by: int) -> Fields:
 
 def _decode(kind: int, data: BinaryIO) -> Any:
     if kind in (_TRUE, _FALSE):
-        return None
+        return b""
+    if kind == _BYTE:
+        return data.read(1)
     if kind in (_I16, _I32, _I64):
         zigzag = _read_varint(data)
         return (zigzag >> 1) ^ -(zigzag & 1)
@@ -98,8 +100,8 @@ def _decode(kind: int, data: BinaryIO) -> Any:
 
 
 def _encode(kind: int, value: Any) -> bytes:
-    if kind in (_TRUE, _FALSE):
-        return b""
+    if kind in (_TRUE, _FALSE, _BYTE):
+        return bytes(value)
     if kind in (_I16, _I32, _I64):
         return _varint((value << 1) ^ (value >> 63))
     if kind == _BINARY:

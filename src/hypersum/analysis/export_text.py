@@ -94,7 +94,6 @@ def _ipv6(addresses: Words, fixed_width: bool) -> Words:
     table, shifts = _ipv6_tables(fixed_width)
     zeros = 0 if fixed_width else np.packbits(groups == 0, axis=1)[:, 0]
     text: Words = table[groups + shifts[zeros]]
-    text: Words = table[groups + shifts[np.packbits(groups == 0, axis=1)[:, 0]]]
     # Mapped IPv4 addresses end in dotted form.
     rare = np.flatnonzero((addresses[:, 0] == 0) & (addresses[:, 1] >> 32 == 0xFFFF))
     if len(rare) and not fixed_width:

@@ -1,0 +1,23 @@
+import subprocess
+import sys
+from pathlib import Path
+
+from tests.analysis.stores import publish
+from tests.exports.samples import DAY
+
+
+def test_the_morning_hunt_finds_the_planted_story(tmp_path):
+    scanner, controller, victims = "203.0.113.9", "192.0.2.66", ["10.1.0.7", "10.1.0.9"]
+    traffic = {
+        (DAY, 3): {(f"10.2.0.{n}", "198.51.100.7"): n for n in range(1, 30)},
+        (DAY, 14): {(scanner, f"10.1.0.{n}"): 1 for n in range(200)}
+        | {(source, scanner): 1 for source in [*victims, "10.9.9.9"]},
+        (DAY, 15): {(victim, controller): 40 for victim in victims} | {("10.1.0.8", "192.0.2.1"): 99},
+    }
+    script = Path(__file__).parents[2] / "examples" / "morning_hunt.py"
+    output = subprocess.check_output([sys.executable, script, publish(tmp_path, traffic)], text=True)
+    assert f"{scanner} reached 200 addresses\nIt was active in hours [14]" in output
+    assert "[('10.1.0.0/16', 200)]" in output
+    assert f"2 answered: {victims}" in output
+    assert f"share: [('{controller}', 2)]" in output
+    assert output.split()[-3:] == [victims[1], controller, "40"]
