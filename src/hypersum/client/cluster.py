@@ -13,7 +13,7 @@ from contextlib import suppress
 from itertools import chain
 from pathlib import Path
 from time import monotonic
-from typing import BinaryIO, Self, TypeVar
+from typing import BinaryIO, NamedTuple, Self, TypeVar
 from urllib.parse import quote
 
 import msgspec
@@ -44,6 +44,15 @@ ROSTER_PATIENCE_S = 2.0
 NODE_FAULTS = 3  # Nodes that may fail one upload for reasons of their own, such as a bad disk.
 
 
+class _Map(NamedTuple):
+    layout: placement.Layout
+    down: frozenset[str]
+
+    @classmethod
+    def of(cls, roster: api.Roster) -> "_Map":
+        return cls(placement.Layout(roster.members), roster.down)
+
+
 class Cluster:
     def __init__(
         self, client_file: Path | str, *, token: str | None = None, patience_s: float = PATIENCE_S
@@ -62,9 +71,9 @@ class Cluster:
         self._addresses = random.sample(self.config.addresses, len(self.config.addresses))
         self._patience_s = patience_s
         self._suspects = Suspects()
-        self._roster: api.Roster | None = None
-        self._roster_asked_s = 0.0
-        self._roster_lock = threading.Lock()
+        self._map: _Map | None = None
+        self._map_asked_s = 0.0
+        self._map_lock = threading.Lock()
         self._reserve_lock = threading.Lock()
         self._reserve_failure: tuple[float, Unavailable] | None = None
 
@@ -95,7 +104,7 @@ class Cluster:
         return self.call(api.ListDays())
 
     def manifest(self, day: str, *, version: int | None = None, so_far: bool = False) -> Manifest:
-        return records.decode(self.part(self.call(api.FindManifest(day, version, so_far))), Manifest)
+        return records.decode_manifest(self.part(self.call(api.FindManifest(day, version, so_far))))
 
     def part(self, part: Part) -> bytes:
         fetch = self._asker(_blob_path(part.ref), None)
@@ -227,23 +236,24 @@ class Cluster:
 
     def _near(self, ref: Ref, any_node: bool) -> Callable[[bool], list[str]]:
         def find(again: bool) -> list[str]:
-            holders = [member.address for member in placement.candidates(ref, self._get_roster(again))]
+            layout, down = self._get_map(again)
+            holders = [member.address for member in layout.candidates(ref, down)]
             return holders + self._addresses if any_node else holders
 
         return find
 
-    def _get_roster(self, fresh: bool) -> api.Roster:
-        if self._roster and not fresh:
-            return self._roster
-        with self._roster_lock:
-            if self._roster is None:
-                self._roster = self.call(api.GetRoster())
-            elif fresh and monotonic() > self._roster_asked_s + ROSTER_AGE_S:
+    def _get_map(self, fresh: bool) -> _Map:
+        if self._map and not fresh:
+            return self._map
+        with self._map_lock:
+            if self._map is None:
+                self._map = _Map.of(self.call(api.GetRoster()))
+            elif fresh and monotonic() > self._map_asked_s + ROSTER_AGE_S:
                 # Reads need no coordinator, so they go on with the old roster while there is none.
                 with suppress(Unavailable):
-                    self._roster = self.call(api.GetRoster(), patience_s=ROSTER_PATIENCE_S)
-                self._roster_asked_s = monotonic()
-            return self._roster
+                    self._map = _Map.of(self.call(api.GetRoster(), patience_s=ROSTER_PATIENCE_S))
+                self._map_asked_s = monotonic()
+            return self._map
 
     def _is_down(self, address: str) -> bool:
         try:

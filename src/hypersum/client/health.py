@@ -63,10 +63,12 @@ def _days(status: api.ClusterStatus) -> Iterator[Reason]:
 
 
 def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
-    members = status.roster.members
-    if lost := [member.id for member in members if member.id in status.roster.down and member.state != "out"]:
-        level = Level.CRITICAL if len(lost) >= status.copies else Level.WARNING
-        yield Reason(level, "lost-node", f"no heartbeat from {_some(lost)}: start them again")
+    # A drained node is off on purpose, and the copies of one that is "out" are counted elsewhere.
+    lost = [m for m in status.roster.members if m.id in status.roster.down and m.state != "draining"]
+    if lost:
+        level = Level.CRITICAL if sum(m.state == "in" for m in lost) >= status.copies else Level.WARNING
+        message = f"no heartbeat from {_some([m.id for m in lost])}: start again, or `cluster drain` for good"
+        yield Reason(level, "lost-node", message)
     if damaged := [node for node, report in _live_reports(status).items() if report.damaged]:
         yield Reason(
             Level.WARNING, "damage", f"damaged blobs were found on {_some(damaged)}: check the disks"

@@ -17,6 +17,7 @@ from typing import cast
 
 import msgspec
 
+from hypersum.capture import names
 from hypersum.capture.files import find_captures
 from hypersum.client import tapfiles
 from hypersum.client.bodies import file_body, stream_body
@@ -53,7 +54,7 @@ class Sender:
     on_bytes: Callable[[int], None] = lambda _: None  # Negative when an upload starts again.
 
     def tap_of(self, path: Path) -> str:
-        return self.tap or _name(Path(os.path.abspath(path)).parent.name or "root")  # noqa: PTH100
+        return self.tap or names.tap_of(path)
 
     def upload(self, paths: Sequence[Path]) -> Iterator[Outcome]:
         """Yield each file's outcome as it comes. Files that are given up unsent have none.
@@ -105,13 +106,13 @@ class Sender:
                     body = stack.enter_context(stream_body(cast(BufferedReader, file)))
                 ack = self.cluster.upload(
                     tap,
-                    "stdin" if path == STDIN else _name(path.name),
+                    "stdin" if path == STDIN else names.name_of(path),
                     body,
                     timeout_s=self.timeout_s,
                     on_sent=on_sent,
                     on_retry=lambda error: self.on_note(f"{path}: trying again: {error}"),
                 )
-            return Outcome(path, tap, stamp, msgspec.structs.replace(ack, file=_text(str(path))))
+            return Outcome(path, tap, stamp, msgspec.structs.replace(ack, file=names.text_of(path)))
         except (Unavailable, Denied):
             raise
         except HypersumError as error:
@@ -168,12 +169,3 @@ def send(
         else:
             sender.sign_off(tap, cast(str, done))
     return result
-
-
-def _text(name: str) -> str:
-    """Return a file name as valid Unicode, whatever its bytes."""
-    return os.fsencode(name).decode(errors="replace")
-
-
-def _name(name: str) -> str:
-    return "".join(c if c >= " " and c != "\x7f" else "\ufffd" for c in _text(name))

@@ -4,7 +4,6 @@ from msgspec import Struct
 
 from hypersum.capture.census import WINDOW_PACKETS
 from hypersum.errors import NotFound
-from hypersum.periods import day_of
 from hypersum.plan.receipt import Receipt
 from hypersum.store.source import Source
 
@@ -75,7 +74,7 @@ def _snapshot(source: Source, day: str, *, so_far: bool) -> tuple[int, int]:
 
 
 def _describe(receipt: Receipt, day: str, number: int, *, included: bool, published: bool) -> ReceiptWindows:
-    hours = [hour for hour in receipt.census.hours if day_of(hour.epoch_hour) == day]
+    hours = receipt.census.hours
     return ReceiptWindows(
         number=number,
         receipt=receipt.id,
@@ -83,11 +82,11 @@ def _describe(receipt: Receipt, day: str, number: int, *, included: bool, publis
         file=receipt.name,
         included=included,
         published=published,
-        packets=sum(hour.packets for hour in hours),
+        packets=receipt.packets,
         windows=_union([run for hour in hours for run in hour.windows]),
         hours={hour.epoch_hour % 24: hour.windows for hour in hours},
         skipped_packets=receipt.census.skipped,
-        other_days=tuple(sorted({day_of(hour.epoch_hour) for hour in receipt.census.hours} - {day})),
+        other_days=tuple(sorted(set(receipt.days) - {day})),
     )
 
 

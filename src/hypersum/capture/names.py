@@ -1,0 +1,18 @@
+"""What a file and its tap are called in records, whatever bytes their paths hold."""
+
+import os
+from pathlib import Path
+
+
+def text_of(path: Path | str) -> str:
+    """Return a path as valid Unicode."""
+    return os.fsencode(path).decode(errors="replace")
+
+
+def name_of(path: Path) -> str:
+    return "".join(c if c >= " " and c != "\x7f" else "\ufffd" for c in text_of(path.name))
+
+
+def tap_of(path: Path) -> str:
+    """Return the name of a file's folder. Links aren't followed: their names are the user's choice."""
+    return name_of(Path(os.path.abspath(path)).parent) or "root"  # noqa: PTH100

@@ -1,0 +1,26 @@
+import time
+from contextlib import closing
+from itertools import count
+
+import pytest
+
+from hypersum.periods import day_of
+from tests.client.fakes import Fakes
+
+
+@pytest.fixture
+def fakes(tmp_path_factory):
+    with closing(Fakes(tmp_path_factory.mktemp("fakes"))) as fakes:
+        yield fakes
+
+
+@pytest.fixture
+def day(days=count()):  # noqa: B008
+    """A day that no other test uses. It has not ended, so nothing publishes it unasked."""
+    return day_of(24 * (int(time.time()) // 86400 + 2 + 3 * next(days)))
+
+
+@pytest.fixture(autouse=True)
+def _own_state(tmp_path_factory, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+    monkeypatch.delenv("HYPERSUM_STORE", raising=False)

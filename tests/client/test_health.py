@@ -1,0 +1,53 @@
+import pytest
+from msgspec.structs import replace
+
+from hypersum.client.health import judge
+from hypersum.cluster import api
+
+NOW_S = 1.8e9
+NODES = "abcd"
+REPORT = api.NodeReport("disk", "boot", 10, 90, False, (), 0, NOW_S + 60 * 86400, 0, 0)
+DAY = api.DayStatus("2027-01-04", 3, 9, 3, 9, 3, 1, False, False, (), (), "")
+USAGE = api.DayUsage("2027-01-04", 5, 5, 0, (), True)
+TAPS = [api.Tap("east", True, NOW_S - 3600), api.Tap("retired", False, 0)]
+
+
+def status(down="", day=DAY, usage=USAGE, halted="", state="in", **reports):
+    members = tuple(
+        api.Member(node, f"{node}:1", "z", 1, state=state if node == "d" else "in") for node in NODES
+    )
+    reports = {node: replace(REPORT, **reports.get(node, {})) for node in NODES}
+    return api.ClusterStatus(
+        "a", 1, api.Roster(members, frozenset(down)), reports, 3, (day,), (usage,), halted
+    )
+
+
+@pytest.mark.parametrize(
+    ("cluster", "expected"),
+    [
+        (status(), []),
+        (status(down="d", state="draining"), []),
+        (status(down="d"), [(1, "lost-node")]),
+        (status(down="d", state="out"), [(1, "lost-node")]),
+        (status(down="bcd"), [(2, "lost-node")]),
+        (status(day=replace(DAY, late=True)), [(2, "late-publication")]),
+        (status(halted="the catalog went backwards"), [(2, "halted")]),
+        (
+            status(usage=replace(USAGE, missing_copies=2, lost=("x",))),
+            [(2, "lost-data"), (1, "missing-copies")],
+        ),
+        (status(a={"used_bytes": 900}), [(1, "filling-disk")]),
+        (status(a={"full": True}), [(1, "full-disk")]),
+        (status(a={"full": True}, b={"full": True}), [(2, "full-disk")]),
+        (status(a={"damaged": 1}), [(1, "damage")]),
+        (status(a={"certificate_expires_s": NOW_S + 10 * 86400}), [(1, "certificate")]),
+        (status(a={"certificate_expires_s": NOW_S + 3600}), [(2, "certificate")]),
+    ],
+)
+def test_each_trouble_has_its_level(cluster, expected):
+    assert [(reason.level, reason.kind) for reason in judge(cluster, TAPS, NOW_S)] == expected
+
+
+def test_only_a_listed_tap_can_be_silent():
+    (reason,) = judge(status(), TAPS, NOW_S + 2 * 3600)
+    assert reason.kind == "silent-tap" and "east" in reason.message and "retired" not in reason.message

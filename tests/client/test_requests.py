@@ -1,0 +1,146 @@
+"""Calls and reads, against nodes that are dead, paused, busy or wrong."""
+
+import random
+import socket
+
+import pytest
+
+from hypersum.client.cluster import Cluster
+from hypersum.client.transport import Unreachable, Untrusted
+from hypersum.cluster import api
+from hypersum.cluster.tls_issue import Authority
+from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Unavailable
+from hypersum.plan import records
+from hypersum.plan.manifest import DayInfo, Part
+from hypersum.plan.receipt import Receipt, Ref, Stored
+from tests.client.fakes import Request, answer, fail, in_turn
+
+DAYS = [DayInfo("2027-01-04", 1, 5)]
+DATA = random.Random(1).randbytes(3_000_000)
+
+
+def held_by(*nodes):
+    return Ref("2027-01-04/a.b", tuple(node.address for node in nodes), 0, len(DATA))
+
+
+def day_status(published, version, waiting_for=""):
+    return api.DayStatus("2027-01-04", 3, 9, 2, 6, published, version, True, False, (), (), waiting_for)
+
+
+def test_a_call_gets_past_dead_paused_and_hung_nodes_and_remembers_who_answered(fakes, monkeypatch):
+    monkeypatch.setattr(random, "sample", lambda addresses, _: list(addresses))
+    paused, hung, good = fakes.node(), fakes.node(list_days=Request.hang), fakes.node(list_days=answer(DAYS))
+    paused.pause()
+    cluster = fakes.client(fakes.dead_address(), paused, hung, good)
+    assert [cluster.days() for _ in range(5)] == [DAYS] * 5
+    assert len(hung.asked) == 1
+    assert len(good.connections) == 1
+
+
+def test_a_busy_cluster_is_asked_again_on_the_same_connection(fakes):
+    node = fakes.node(list_days=in_turn(fail(503), fail(503), fail(503), answer(DAYS)))
+    assert fakes.client(node).days() == DAYS
+    assert (len(node.asked), len(node.connections)) == (4, 1)
+
+
+def test_a_connection_that_the_node_closed_is_replaced(fakes):
+    node = fakes.node(list_days=answer(DAYS))
+    cluster = fakes.client(node)
+    cluster.days()
+    node.connections[0].shutdown(socket.SHUT_RDWR)
+    assert cluster.days() == DAYS
+
+
+@pytest.mark.parametrize(("status", "kind"), [(401, Denied), (403, Denied), (404, NotFound)])
+def test_a_definite_error_is_not_retried(fakes, status, kind):
+    node = fakes.node(list_days=fail(status, "the cause"))
+    with pytest.raises(kind, match="the cause"):
+        fakes.client(node).days()
+    assert len(node.asked) == 1
+
+
+def test_an_unreachable_cluster_gives_one_error_that_names_each_node(fakes):
+    paused, dead = fakes.node(), fakes.dead_address()
+    paused.pause()
+    with pytest.raises(Unreachable, match="check that the cluster is up") as caught:
+        fakes.client(paused, dead, patience_s=1.5).days()
+    assert paused.address in str(caught.value)
+    assert f"{dead}: Connection refused" in str(caught.value)
+
+
+def test_another_clusters_node_never_sees_the_token(fakes):
+    node = fakes.node(list_days=answer(DAYS))
+    fakes.ca = Authority.create("other").to_pem()[0].decode()
+    with pytest.raises(Untrusted, match="client file"):
+        fakes.client(node).days()
+    assert not node.asked
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ('addresses = []\ntoken = "t"\nca_certificate = "x"', "at least one node"),
+        ('addresses = ["https://a/"]\ntoken = "t"\nca_certificate = "x"', "HOST:PORT"),
+        ('addresses = ["127.0.0.1:1"]\ntoken = "t\\n"\nca_certificate = "x"', "malformed"),
+        ('addresses = ["127.0.0.1:1"]\ntoken = "t"\nca_certificate = "ca.pem"', "the text of"),
+    ],
+)
+def test_a_bad_client_file_is_refused_with_its_cause(tmp_path, text, cause):
+    (tmp_path / "client.toml").write_text(text)
+    with pytest.raises(HypersumError, match=cause):
+        Cluster(tmp_path / "client.toml")
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [fail(404), fail(502), fail(503), Request.hang, answer(DATA[::-1]), lambda r: r.reply(DATA, cut_at=999)],
+    ids=["absent", "damaged", "busy", "hung", "wrong", "cut"],
+)
+def test_a_read_takes_the_one_good_copy(fakes, fault):
+    nodes = [fakes.node(blobs=fault), fakes.node(blobs=fault), fakes.node(blobs=answer(DATA))]
+    assert fakes.client(nodes[2]).part(Part(held_by(*nodes), records.digest(DATA))) == DATA
+
+
+def test_a_cut_reply_is_never_returned(fakes):
+    node = fakes.node(blobs=lambda request: request.reply(DATA, cut_at=999))
+    with pytest.raises(Unavailable):
+        fakes.client(node, patience_s=1).slice(held_by(node), b"", b"\xff")
+
+
+@pytest.mark.parametrize(("second", "kind"), [(404, NotFound), (502, Corrupt)])
+def test_a_blob_that_no_holder_has_is_reported_without_waiting(fakes, second, kind):
+    nodes = [fakes.node(blobs=fail(404)), fakes.node(blobs=fail(second))]
+    with pytest.raises(kind):
+        fakes.client(nodes[0]).slice(held_by(*nodes), b"", b"\xff")
+    assert [node.asked.count("blobs") for node in nodes] == [2, 2]
+
+
+def test_a_read_follows_a_copy_to_the_heir_of_its_holder(fakes):
+    holder, heir = fakes.node(blobs=fail(404)), fakes.node(blobs=answer(DATA))
+    rosters = [
+        api.Roster(
+            (api.Member("a", holder.address, "z", 1, *fate), api.Member("b", heir.address, "z", 1)),
+            frozenset(),
+        )
+        for fate in [(), (False, "out", ("b",))]
+    ]
+    holder.routes["get-roster"] = in_turn(*map(answer, rosters))
+    assert fakes.client(holder).slice(Ref("2027-01-04/a.b", ("a",), 0, 9), b"", b"\xff") == DATA
+
+
+def test_a_capture_download_resumes_after_a_cut(fakes):
+    node = fakes.node(captures=in_turn(lambda request: request.reply(DATA, cut_at=1_234_567), answer(DATA)))
+    receipt = Receipt("tap", "name", 0, None, (), Stored(held_by(node), b""))
+    assert fakes.client(node).capture(receipt).read() == DATA
+
+
+def test_publish_waits_for_both_the_cutoff_and_the_version(fakes):
+    steps = [answer(day_status(2, 2)), fail(503), answer(day_status(3, 1)), answer(day_status(3, 2))]
+    node = fakes.node(publish=answer(api.Goal(3, 2)), get_day=in_turn(*steps))
+    assert fakes.client(node).publish("2027-01-04") == day_status(3, 2)
+
+
+def test_a_publication_that_times_out_says_what_it_waits_for(fakes):
+    node = fakes.node(publish=answer(api.Goal(3, 1)), get_day=answer(day_status(0, 0, "east/7.pcap is lost")))
+    with pytest.raises(Unavailable, match=r"2027-01-04 is not published .*east/7\.pcap is lost"):
+        fakes.client(node).publish("2027-01-04", 2)
