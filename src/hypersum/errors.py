@@ -31,6 +31,12 @@ class Unavailable(HypersumError):
     status = 503
 
 
+class Busy(Unavailable):
+    """The coordinator says "not now", and why. Try again later, not elsewhere."""
+
+    status = 429
+
+
 class DiskFull(Unavailable):
     """The node keeps its remaining room for publication. Try another."""
 
@@ -51,5 +57,5 @@ class InvariantError(HypersumError):
 
 def from_status(status: int, message: str) -> HypersumError:
     """Rebuild the error that a node reported."""
-    kinds = (Refused, Denied, NotFound, Unavailable, DiskFull, Corrupt, InvariantError)
+    kinds = (Refused, Denied, NotFound, Unavailable, Busy, DiskFull, Corrupt, InvariantError)
     return {kind.status: kind for kind in kinds}.get(status, HypersumError)(message)

@@ -137,6 +137,9 @@ class Goal(Struct, frozen=True):
     cutoff: int
     version: int
 
+    def is_reached(self, status: DayStatus) -> bool:
+        return status.published >= self.cutoff and status.version >= self.version
+
 
 class Deletion(Struct, frozen=True):
     captures: int
@@ -259,4 +262,4 @@ class Backup(Call[dict[str, bytes]], frozen=True):
 class Restore(Call[list[DayStatus]], frozen=True):
     """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
 
-    backup: dict[str, bytes] = {}  # noqa: RUF012
+    backup: dict[str, bytes] = {}

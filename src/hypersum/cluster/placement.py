@@ -6,8 +6,9 @@ leaves, its copies belong with its heirs, which the roster lists.
 
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import cached_property
+from itertools import islice
 
 from hypersum.cluster.api import Member, Roster
 from hypersum.plan.receipt import Ref, Stored
@@ -15,6 +16,7 @@ from hypersum.plan.receipt import Ref, Stored
 COPIES = 3
 GROUP = 6  # Copies stay within a fixed group, so that few sets of failures lose anything.
 MAX_HEIRS = 12
+UPLOADS_PER_CORE = 3  # Each may hold 150 MB.
 SPARE_CONTROL_FROM = 32  # In a cluster this large, control nodes do no bulk work.
 
 
@@ -27,6 +29,7 @@ class Layout:
 
     def __init__(self, members: Sequence[Member]) -> None:
         self.members = {member.id: member for member in members}
+        self._partners: dict[str, list[Member]] = {}
 
     @cached_property
     def ring(self) -> list[Member]:
@@ -53,27 +56,39 @@ class Layout:
     def zoned(self) -> bool:
         return len({member.zone for member in self._promised}) > 1
 
-    def partners(self, node: str) -> list[Member]:
+    def partners(self, node: Member) -> list[Member]:
         """Return the other nodes in the order that `node` sends them copies: its group first."""
-        ring, zone = self.ring, self.members[node].zone
-        at = next((index for index, member in enumerate(ring) if member.id == node), 0)
-        start = max(0, min(at // GROUP, len(ring) // GROUP - 1)) * GROUP
-        end = len(ring) if len(ring) - start < 2 * GROUP else start + GROUP
-        group = sorted(ring[at:end] + ring[start:at], key=lambda member: member.zone == zone)
-        return [member for member in group + ring[end:] + ring[:start] if member.id != node]
+        if node.id not in self._partners:
+            ring = self.ring
+            at = next((index for index, member in enumerate(ring) if member.id == node.id), 0)
+            start = max(0, min(at // GROUP, len(ring) // GROUP - 1)) * GROUP
+            end = len(ring) if len(ring) - start < 2 * GROUP else start + GROUP
+            group = sorted(ring[at:end] + ring[start:at], key=lambda member: member.zone == node.zone)
+            others = [member for member in group + ring[end:] + ring[:start] if member.id != node.id]
+            # Nobody tries more than a few, but they must not all be in one zone that is down.
+            zones: Counter[str] = Counter()
+            self._partners[node.id] = [
+                member for member in others if zones.update([member.zone]) or zones[member.zone] <= 4 * GROUP
+            ]
+        return self._partners[node.id]
 
-    def own_zone_allowance(self, node: str, partners: Iterable[Member], count: int) -> Counter[str]:
-        """Return how many of `count` copies or stripes each zone may take."""
-        allowance = Counter({member.zone: count for member in partners})
+    def allowance(self, node: Member, count: int) -> Counter[str]:
+        """Return how many of the `count` copies or stripes that `node` sends each zone may take."""
+        allowance = Counter({member.zone: count for member in self.partners(node)})
         if self.zoned:
-            # Losing the first holder's zone must leave a whole copy, or all stripes but one.
-            allowance[self.members[node].zone] = min(1, count - 1)
+            # Losing the sender's zone must leave a whole copy, or all stripes but one.
+            allowance[node.zone] = min(1, count - 1)
         return allowance
 
-    def heirs(self, node: str, down: Iterable[str]) -> tuple[str, ...]:
-        zone, absent = self.members[node].zone, set(down)
-        partners = [member for member in self.partners(node) if member.id not in absent]
-        return tuple(m.id for m in sorted(partners, key=lambda member: member.zone != zone)[:MAX_HEIRS])
+    def can_place(self, node: Member, count: int, down: Collection[str]) -> bool:
+        live = Counter(member.zone for member in self.partners(node) if member.id not in down)
+        return (live & self.allowance(node, count)).total() >= count
+
+    def heirs(self, node: Member, down: Collection[str]) -> tuple[str, ...]:
+        """Return the node's earlier heirs, which may still have its copies, and then new ones."""
+        live = [member for member in self.partners(node) if member.id not in down]
+        near = sorted(live, key=lambda member: member.zone != node.zone)[:MAX_HEIRS]
+        return tuple(dict.fromkeys((*node.heirs, *(member.id for member in near))))
 
     def _succession(self, node: str, blob: str) -> Iterator[Member]:
         """Yield a node, its heirs, and theirs. Each blob starts at another heir, to share the load."""
@@ -91,7 +106,7 @@ class Layout:
         """A blob from when the cluster was tiny also belongs on the first nodes that joined."""
         if len(holders) >= COPIES:
             return list(holders)
-        return list(dict.fromkeys((*holders, *self.members)))[:COPIES]
+        return list(dict.fromkeys((*holders, *islice(self.members, COPIES))))[:COPIES]
 
     def _resolve(self, holders: Sequence[str], blob: str) -> list[str | None]:
         """Return who stands for each holder now, all different, or None where nobody can."""

@@ -70,6 +70,9 @@ class Draft:
     def checksum(self) -> bytes:
         return self._hash.digest()
 
+    def open(self) -> "Payload":
+        return Payload(self.path.open("rb", buffering=0), trailer_bytes=0)
+
     def commit(self, name: str, *, synced: bool = True) -> None:
         path = self._blobs.path(name)
         self._file.write(trailer(self.checksum))
@@ -90,9 +93,9 @@ class Draft:
 class Payload(io.RawIOBase):
     """A blob without its trailer, as a file."""
 
-    def __init__(self, file: BinaryIO) -> None:
+    def __init__(self, file: BinaryIO, trailer_bytes: int = TRAILER_BYTES) -> None:
         self._file = file
-        self.size = os.fstat(file.fileno()).st_size - TRAILER_BYTES
+        self.size = os.fstat(file.fileno()).st_size - trailer_bytes
         self._position = 0
 
     def at(self, offset: int, size: int) -> bytes:
@@ -208,7 +211,7 @@ class Blobs:
                 path.unlink()
 
     def days(self) -> list[str]:
-        return sorted(path.name for path in self.root.glob("blobs/????-??-??"))
+        return sorted(path.name for path in self.root.glob("blobs/????-??-??") if any(path.iterdir()))
 
     def inventory(self, day: str) -> dict[str, int]:
         """Return the size of each of a day's blobs."""

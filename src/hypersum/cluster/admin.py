@@ -1,0 +1,144 @@
+"""What an operator asks of the coordinator: taps, tokens, draining, deletion, backup and recovery."""
+
+import asyncio
+import time
+from collections.abc import Mapping
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from hypersum.cluster import api
+from hypersum.cluster.follower import token_digest
+from hypersum.cluster.heartbeat import Heartbeat
+from hypersum.cluster.janitor import Janitor
+from hypersum.cluster.messages import Grant
+from hypersum.cluster.recovery import Recovery
+from hypersum.cluster.rounds import Rounds
+from hypersum.cluster.state import State
+from hypersum.cluster.transport import as_error
+from hypersum.errors import Busy, HypersumError, NotFound
+from hypersum.plan.day import Day
+from hypersum.store.catalog import HEAD
+
+RECOVERY_WAIT_S = 3.0
+
+
+class Admin:
+    def __init__(
+        self, state: State, heartbeat: Heartbeat, rounds: Rounds, janitor: Janitor, admin_token: str
+    ) -> None:
+        self._state, self._heartbeat, self._rounds, self._janitor = state, heartbeat, rounds, janitor
+        self._recoveries: asyncio.Queue[Mapping[str, bytes]] = asyncio.Queue()
+        self._recovering, self._recovery_failure = False, ""
+        if not state.grants:
+            state.put_grant(
+                "admin", Grant(api.Token("admin", "admin", None, time.time()), token_digest(admin_token))
+            )
+
+    async def run(self) -> None:
+        """A recovery outlasts the calls that ask for it."""
+        while True:
+            backup = await self._recoveries.get()
+            try:
+                await Recovery(self._state, self._heartbeat).run(backup)
+            except Exception as error:
+                self._recovery_failure = str(as_error(error))
+            self._recovering = False
+            self._recoveries.task_done()
+
+    async def recover(self, backup: Mapping[str, bytes]) -> None:
+        await self._heartbeat.reach(1)
+        if not self._recovering and not self._recovery_failure:
+            if not self._state.halted:
+                return
+            self._recovering = True
+            self._recoveries.put_nowait(backup)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._recoveries.join(), RECOVERY_WAIT_S)
+        if self._recovering:
+            raise Busy("the catalog is being recovered")
+        if failure := self._recovery_failure:
+            self._recovery_failure = ""
+            raise HypersumError(f"the catalog is not recovered: {failure}")
+
+    async def backup(self, _: api.Backup) -> dict[str, bytes]:
+        await self._state.commits.flush()
+        return {
+            key: data for key, data in (await self._state.commits.catalog.read("")).items() if key != HEAD
+        }
+
+    async def set_tap(self, call: api.SetTap) -> None:
+        if not (tap := self._state.taps.get(call.tap)) and not call.listed:
+            raise NotFound(f"there is no tap {call.tap!r}: see `hypersum tap list`")
+        self._state.put_tap(api.Tap(call.tap, call.listed, tap.last_heard_s if tap else 0))
+        self._rounds.wake.set()
+
+    async def create_token(self, call: api.CreateToken) -> None:
+        digest = token_digest(call.secret)
+        if (before := self._state.grants.get(call.name)) and before.digest != digest:
+            raise HypersumError(f"there is already a token {call.name!r}: revoke it, or choose another name")
+        self._state.put_grant(
+            call.name, Grant(api.Token(call.name, call.grants, call.tap, time.time()), digest)
+        )
+        await self._heartbeat.fresh()
+
+    async def list_tokens(self, _: api.ListTokens) -> list[api.Token]:
+        return [grant.token for _, grant in sorted(self._state.grants.items())]
+
+    async def revoke_token(self, call: api.RevokeToken) -> None:
+        grants = self._state.grants
+        if call.name not in grants:
+            raise NotFound(f"there is no token {call.name!r}: see `hypersum token list`")
+        if [name for name, grant in grants.items() if grant.token.role == "admin"] == [call.name]:
+            raise HypersumError(f"{call.name!r} is the last admin token: create another before revoking it")
+        self._state.put_grant(call.name, None)
+        await self._heartbeat.fresh()
+
+    async def drain(self, call: api.Drain) -> bool:
+        state = self._state
+        if not (member := state.members.get(call.node)):
+            raise NotFound(f"there is no node {call.node!r}: see `hypersum status`")
+        if member.state != "draining":
+            staying = [m for m in state.members.values() if m.state == "in" and m.id != member.id]
+            if len(staying) < state.layout.copies:
+                raise HypersumError(
+                    f"without node {member.id} too few are left for {state.layout.copies} copies: add one first"
+                )
+            state.put_member(replace(member, state="draining", heirs=state.layout.heirs(member, state.down)))
+            await self._heartbeat.fresh()
+            state.disturbances += 1  # Only an audit from after every node has heard will do.
+        report = state.reports.get(member.id)
+        idle = member.id in state.down or not (report and report.uploads)
+        # What is written from now on goes elsewhere, so a day may have changed since its audit.
+        usage = map(self._janitor.usage, state.books.days.values())
+        return idle and all(day.audited and not day.missing_copies for day in usage)
+
+    async def delete(self, call: api.Delete) -> api.Deletion:
+        books = self._state.books
+        if not books.day(call.day).receipts:
+            raise NotFound(f"{call.day} has no captures and no matrix: see `hypersum days`")
+        kept = [r for r in (await books.ledger(call.day)).receipts if r.stored and r.days[0] == call.day]
+        for other in sorted({call.day, *(day for receipt in kept for day in receipt.days)}):
+            if (day := books.day(other)).published < day.receipts or day.awaited:
+                raise HypersumError(
+                    f"{call.day} has captures that {other} is not yet published with: "
+                    f"run `hypersum publish {other}` first"
+                )
+        usage = self._janitor.usage(books.day(call.day))
+        if call.captures_only and (usage.missing_copies or usage.lost):
+            raise Busy(f"the matrix of {call.day} is missing copies, so its captures are still needed")
+        stored = sum(receipt.stored.whole.size for receipt in kept if receipt.stored)
+        deletion = api.Deletion(
+            len(kept), usage.capture_bytes or stored, 0 if call.captures_only else usage.matrix_bytes
+        )
+        if call.dry_run:
+            return deletion
+        if not await self._janitor.archive(call.day, expire=True, forced=True):
+            raise Busy(f"{call.day} has just received a capture")
+        if not call.captures_only:
+            if (day := books.day(call.day)).published < day.receipts:
+                raise Busy(f"{call.day} has just received a capture")
+            self._rounds.forget(call.day)
+            books.rewrite(Day(call.day, last_version=day.last_version))
+        self._state.disturbances += 1
+        return deletion

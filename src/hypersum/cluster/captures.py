@@ -1,0 +1,171 @@
+"""Stored captures: read one from wherever it is, count it again, and fetch missing copies."""
+
+import asyncio
+import io
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
+from functools import partial
+from time import monotonic
+from typing import BinaryIO, cast
+
+from msgspec.structs import replace
+
+from hypersum.capture.count import digest_prefix
+from hypersum.cluster import stripes
+from hypersum.cluster.api import Member
+from hypersum.cluster.messages import CountAgain, DigestPrefix, Repair
+from hypersum.cluster.placement import stripe_name
+from hypersum.cluster.storage import Storage, receive
+from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.plan.bands import Shape
+from hypersum.plan.receipt import LeafEntry, Receipt, Ref, Stored
+from hypersum.store.blobs import Draft, Payload
+from hypersum.work.intake import Packer
+
+REPAIR_TURN_S = 10.0
+
+
+class Captures:
+    def __init__(self, storage: Storage, shape: Shape) -> None:
+        self._storage, self._shape = storage, shape
+        self._blobs, self._follower = storage.blobs, storage.follower
+        # One more than the cores, so that one reads its disk while the others count.
+        self._counting = asyncio.Semaphore(storage.follower.me.cores + 1)
+
+    async def _fetch(self, stack: AsyncExitStack, blob: str, sources: list[Member]) -> Draft:
+        """Return a verified draft of a blob, which lasts as long as `stack`."""
+        peers, failure = self._follower.peers, cast(HypersumError, NotFound(f"no node has {blob}"))
+        for source in sources:
+            async with AsyncExitStack() as attempt:
+                draft = attempt.enter_context(self._blobs.draft())
+                try:
+                    async with (
+                        peers.line(source.address) as line,
+                        aclosing(peers.exchange(line, "GET", f"/peer/blobs/{blob}")) as chunks,
+                    ):
+                        await receive(draft, chunks)
+                except Unavailable as error:
+                    failure = error
+                except (NotFound, Corrupt):
+                    pass
+                else:
+                    stack.push_async_exit(attempt.pop_all())
+                    return draft
+        raise failure
+
+    async def _assemble(self, stack: AsyncExitStack, stored: Stored) -> Draft:
+        """Return a draft of the whole capture, from a whole copy or else from its stripes."""
+        whole, layout, down = stored.whole, self._follower.layout, self._follower.down
+        everyone = replace(whole, holders=whole.holders + stored.stripe_holders)
+        sources = [member for member in layout.candidates(everyone, down) if member.id not in down]
+        try:
+            return await self._fetch(stack, whole.blob, sources)
+        except (NotFound, Unavailable):
+            if not stored.stripe_holders:
+                raise
+        parts: list[Draft | None] = []
+        draft = stack.enter_context(self._blobs.draft())
+        async with AsyncExitStack() as scratch:
+            for index, holder in enumerate(stored.stripe_holders):
+                if index == len(stored.stripe_holders) - 1 and None not in parts:
+                    parts.append(None)  # The parity isn't needed.
+                    continue
+                try:
+                    likeliest = sorted(sources, key=lambda member: member.id != holder)
+                    parts.append(await self._fetch(scratch, stripe_name(whole.blob, index), likeliest))
+                except (NotFound, Unavailable) as error:
+                    if None in parts:
+                        kind = Unavailable if down.intersection(everyone.holders) else type(error)
+                        raise kind(f"too few stripes of {whole.blob} answer") from None
+                    parts.append(None)
+            await asyncio.to_thread(_join_stripes, parts, whole.size, draft)
+        if draft.checksum != stored.checksum:
+            raise Corrupt(f"{whole.blob} doesn't match its checksum after being rebuilt from stripes")
+        return draft
+
+    @asynccontextmanager
+    async def open(self, stored: Stored) -> AsyncIterator[Payload]:
+        """Yield a verified capture, from this disk or fetched for the occasion."""
+        async with AsyncExitStack() as stack:
+            try:
+                await asyncio.to_thread(self._blobs.verify, stored.whole.blob)
+                payload = self._blobs.open(stored.whole.blob)
+            except (NotFound, Corrupt):
+                payload = (await self._assemble(stack, stored)).open()
+            with payload:
+                yield payload
+
+    async def on_digest_prefix(self, call: DigestPrefix) -> bytes | None:
+        async with self.open(call.stored) as payload:
+            return await self._storage.compute(partial(digest_prefix, as_stream(payload), call.size))
+
+    async def recount(self, receipt: Receipt, day: str | None, packer: Packer) -> Receipt:
+        """Count a capture again, and raise Corrupt unless that agrees with a day's receipt."""
+        if receipt.stored is None:
+            raise NotFound(f"{receipt.tap}/{receipt.name} is no longer kept")
+        async with self._counting, self.open(receipt.stored) as payload:
+            count = partial(packer.count, as_stream(payload), skip=receipt.census.skipped)
+            again = await packer.finish(replace(receipt, census=await self._storage.compute(count)))
+        if day and (again := again.within(day)).census.hours != receipt.census.hours:
+            raise Corrupt(f"{receipt.tap}/{receipt.name} no longer counts as its receipt {receipt.id} says")
+        if again.census.digest != receipt.census.digest:
+            raise Corrupt(f"{receipt.tap}/{receipt.name} is not the capture of receipt {receipt.id}")
+        return again
+
+    async def on_count_again(self, call: CountAgain) -> list[tuple[LeafEntry, ...] | None]:
+        async def save(blob: str, data: bytes) -> Ref:
+            return await self._storage.save(call.day + blob[len(call.day) :], data, durable=False)
+
+        async def count(receipt: Receipt) -> tuple[LeafEntry, ...] | None:
+            with suppress(Unavailable, NotFound, Corrupt):
+                packer = Packer(call.round_id, save, self._shape.sample_stride)
+                return (await self.recount(receipt, call.day, packer)).leaves
+            return None
+
+        return await asyncio.gather(*map(count, call.receipts))
+
+    async def on_repair(self, call: Repair) -> int:
+        members, started_s, repaired, size = self._follower.layout.members, monotonic(), 0, 0
+        wanted: list[tuple[str, tuple[str, ...] | Stored]] = [*call.blobs, *call.captures]
+        for blob, origin in wanted:
+            with suppress(Unavailable, NotFound, Corrupt):
+                async with AsyncExitStack() as stack:
+                    if not isinstance(origin, Stored):
+                        draft = await self._fetch(stack, blob, [members[n] for n in origin if n in members])
+                        size += draft.size
+                    else:
+                        draft = await self._assemble(stack, origin)
+                        size += draft.size
+                        if blob != origin.whole.blob:
+                            whole, draft = draft, stack.enter_context(self._blobs.draft())
+                            await asyncio.to_thread(_cut_stripe, whole, origin, blob, draft)
+                    await asyncio.to_thread(draft.commit, blob)
+                    repaired += 1
+            await asyncio.sleep(started_s + size / self._storage.settings.repair_bytes_per_s - monotonic())
+            if monotonic() - started_s > REPAIR_TURN_S:
+                break
+        return repaired
+
+
+def as_stream(payload: Payload) -> BinaryIO:
+    return io.BufferedReader(payload)
+
+
+def _cut_stripe(whole: Draft, stored: Stored, blob: str, stripe: Draft) -> None:
+    data_stripes = len(stored.stripe_holders) - 1
+    index = [stripe_name(stored.whole.blob, j) for j in range(data_stripes + 1)].index(blob)
+    row = 0
+    while data := whole.read(*stripes.span(index, data_stripes, row)):
+        stripe.write(stripes.unit_of(data))
+        row += 1
+
+
+def _join_stripes(parts: list[Draft | None], size: int, whole: Draft) -> None:
+    row = 0
+    while any(sizes := stripes.unit_sizes(size, len(parts) - 1, row)):
+        units = [part.read(row * stripes.UNIT_BYTES, stripes.UNIT_BYTES) if part else b"" for part in parts]
+        for part, unit, unit_size in zip(parts[:-1], units, sizes, strict=False):
+            if len(unit) != unit_size and part:
+                raise Corrupt("a stripe is not as long as its capture's receipt says")
+            whole.write(unit if part else stripes.parity(units, unit_size))
+        row += 1

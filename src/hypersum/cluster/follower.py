@@ -1,0 +1,197 @@
+"""What one node knows of the cluster, from the coordinator's pulses, and how it reaches the coordinator."""
+
+import asyncio
+import hashlib
+import logging
+import os
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from time import monotonic
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from hypersum.cluster import api
+from hypersum.cluster.config import ClusterConfig
+from hypersum.cluster.messages import Echo, GetView, Join, Pulse, PulseTeam, View
+from hypersum.cluster.placement import Layout
+from hypersum.cluster.transport import Peers, first_answer
+from hypersum.cluster.witness import Witness
+from hypersum.errors import Busy, Denied, HypersumError, Unavailable
+from hypersum.store import durable
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+DISK_FORMAT = 1
+ECHO_S = 1.0  # How long a relay waits for each node.
+REJOIN_S = 3.0
+TRUST_VIEW_S = 60.0  # A node cut off for longer may have missed a revocation.
+SAVE_WITNESS_S = 5.0
+
+
+class Disk(Struct, frozen=True):
+    """The label of a node's folder."""
+
+    cluster: str
+    incarnation: str
+    witness: Witness = Witness("", 0)
+    format: int = DISK_FORMAT
+
+
+def token_digest(secret: str) -> bytes:
+    return hashlib.sha256(secret.encode(errors="replace")).digest()
+
+
+def _read_disk(path: Path, cluster: str) -> Disk:
+    try:
+        disk = msgspec.json.decode(path.read_bytes(), type=Disk)
+    except (FileNotFoundError, ValueError):  # New, or damaged: its blobs are checked one by one.
+        return Disk(cluster, os.urandom(8).hex())
+    if disk.format > DISK_FORMAT:
+        raise HypersumError(
+            f"{path.parent} has format {disk.format}, from a newer hypersum: upgrade this one"
+        )
+    if disk.cluster != cluster:
+        raise HypersumError(f"{path.parent} belongs to cluster {disk.cluster}: give this node another folder")
+    return disk
+
+
+class Follower:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        me: api.Member,
+        folder: Path,
+        peers: Peers,
+        report: Callable[[], api.NodeReport],
+    ) -> None:
+        self.me, self.peers = me, peers
+        self.control_count = len(config.control)
+        self.layout = Layout([me])
+        self.down: frozenset[str] = frozenset()
+        self.view: View | None = None
+        self.pulse: Pulse | None = None
+        self._config, self._report, self._path = config, report, folder / "disk.json"
+        self.disk = self._saved = _read_disk(self._path, config.name)
+        self._grants: dict[bytes, api.Token] = {}
+        self._fetched: View | None = None
+        self._pulsed_s = self._saved_s = -TRUST_VIEW_S
+        self._saving = asyncio.Lock()
+
+    def require_view(self) -> View:
+        if self.view is None or monotonic() - self._pulsed_s > TRUST_VIEW_S:
+            raise Unavailable(f"node {self.me.id} hasn't heard from a coordinator: try another node")
+        return self.view
+
+    def epoch(self) -> int:
+        """Return a recent commit's number, for the id of an upload."""
+        self.require_view()
+        return self.pulse.witness.commit if self.pulse else 0
+
+    def token(self, secret: str) -> api.Token:
+        self.require_view()
+        if token := self._grants.get(token_digest(secret)):
+            return token
+        raise Denied("the token is unknown or revoked: ask an admin for one (`hypersum token create`)")
+
+    async def on_pulse(self, pulse: Pulse) -> Echo:
+        view = self._fetched
+        if view is None or view.id != pulse.view:
+            view = self._fetched = await self.peers.call(pulse.via, GetView())
+        if not view.id.startswith(pulse.witness.reign):
+            raise Unavailable(f"{pulse.via} follows another coordinator")
+        seen = self.disk.witness
+        # A deposed coordinator looks the same as a catalog that has gone backwards. It finds out
+        # which it is when it tries to commit the halt.
+        ahead = not view.lineage.includes(seen, pulse.witness.reign)
+        if not ahead and (pulse.witness.reign != seen.reign or pulse.witness.commit > seen.commit):
+            self.disk = replace(self.disk, witness=pulse.witness)
+        if not ahead or pulse.halted:
+            self._follow(pulse, view)
+        return Echo(self._report(), ahead=seen.commit if ahead else 0)
+
+    def _follow(self, pulse: Pulse, view: View) -> None:
+        if view is not self.view:
+            self.view, self.layout = view, Layout(view.members)
+            self._grants = {grant.digest: grant.token for grant in view.grants}
+        members = self.layout.members
+        self.pulse, self.down, self._pulsed_s = pulse, pulse.down - {self.me.id}, monotonic()
+        self.peers.down = frozenset(members[node].address for node in self.down if node in members)
+
+    async def on_pulse_team(self, call: PulseTeam) -> dict[str, Echo]:
+        echoes = {self.me.id: await self.on_pulse(call.pulse)}
+        pulse = replace(call.pulse, via=self.me.address)
+
+        async def pass_on(node: str, address: str) -> None:
+            with suppress(HypersumError, TimeoutError):
+                async with asyncio.timeout(ECHO_S):
+                    echoes[node] = await self.peers.call(address, pulse)
+
+        await asyncio.gather(*(pass_on(*pair) for pair in call.team.items() if pair[0] != self.me.id))
+        return echoes
+
+    def offer_view(self, view: View) -> None:
+        """Take the view of the coordinator on this node, for others to fetch."""
+        self._fetched = view
+
+    async def on_get_view(self, _: GetView) -> View:
+        if self._fetched is None:
+            raise Unavailable(f"node {self.me.id} has no view yet")
+        return self._fetched
+
+    async def remember(self, witness: Witness) -> None:
+        """Make a commit that is about to be acknowledged part of this disk's memory."""
+        if witness.commit > self.disk.witness.commit:
+            self.disk = replace(self.disk, witness=witness)
+        await self.save()
+
+    async def save(self) -> None:
+        def write(disk: Disk) -> None:
+            with durable.writing(self._path) as file:
+                file.write(msgspec.json.encode(disk))
+
+        wanted = self.disk.witness.commit
+        async with self._saving:
+            if self._saved.witness.commit < wanted or self._saved_s < 0:
+                disk = self.disk
+                # A full disk costs one witness of many, and mustn't cost an acknowledgement.
+                with suppress(OSError):
+                    await asyncio.to_thread(write, disk)
+                self._saved, self._saved_s = disk, monotonic()
+
+    async def run(self) -> None:
+        """Join, and join again whenever the pulses stop."""
+        restarted = True
+        try:
+            while True:
+                if restarted or monotonic() - self._pulsed_s > REJOIN_S:
+                    calls = (
+                        partial(self.peers.call, c.address, Join(self.me, restarted))
+                        for c in self._config.control
+                    )
+                    with suppress(Unavailable):
+                        await first_answer(calls, patience_s=1.0)
+                        restarted = False
+                if monotonic() - self._saved_s > SAVE_WITNESS_S:
+                    await self.save()
+                await asyncio.sleep(0.2 if restarted else 1.0)
+        finally:
+            await self.save()
+
+    async def ask(self, call: api.Call[T], patience_s: float) -> T:
+        """Return the coordinator's answer, waiting up to `patience_s` for a new one to take over."""
+        give_up_s = monotonic() + patience_s
+        while True:
+            try:
+                if self.pulse is None:
+                    raise Unavailable("the cluster has no coordinator yet")
+                return await self.peers.call(self.pulse.coordinator, call)
+            except Unavailable as error:
+                if isinstance(error, Busy) or monotonic() > give_up_s:
+                    raise
+            await asyncio.sleep(0.1)

@@ -1,0 +1,152 @@
+"""The coordinator's pulses: who is alive, who has been gone too long, and whether the catalog is sound.
+
+Being found down costs a node only its share of new work. Nothing is ever deleted because of it.
+"""
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+from time import monotonic
+
+from msgspec.structs import replace
+
+from hypersum.cluster.follower import ECHO_S
+from hypersum.cluster.messages import Echo, Join, Pulse, PulseTeam
+from hypersum.cluster.relay import RELAY_TRIES, teams_of
+from hypersum.cluster.state import State
+from hypersum.cluster.transport import first_answer
+from hypersum.errors import Unavailable
+
+log = logging.getLogger(__name__)
+
+PULSE_S = 0.5
+DOWN_MISSES, DOWN_S = 2, 2.5  # Both must be passed, so that one slow relay condemns nobody.
+TEAM_PATIENCE_S = 4.0
+
+
+class Heartbeat:
+    def __init__(self, state: State) -> None:
+        self.ahead: dict[str, int] = {}  # Nodes that saw commits which the catalog lacks.
+        self.beats = 0
+        self._state = state
+        self._started_s = monotonic()
+        self._heard_s: dict[str, float] = {}
+        self._misses: Counter[str] = Counter()
+        self._begun = 0
+        self._hurry, self._ended = asyncio.Event(), asyncio.Condition()
+
+    async def fresh(self) -> None:
+        """Return after a beat that began after this call: live nodes have then heard and reported."""
+        wanted = self._begun + 1
+        self._hurry.set()
+        await self.reach(wanted)
+
+    async def reach(self, beats: int) -> None:
+        if self.beats < beats:
+            async with self._ended:
+                await self._ended.wait_for(lambda: self.beats >= beats)
+
+    async def run(self) -> None:
+        while True:
+            self._hurry.clear()
+            self._begun += 1
+            started_s = monotonic()
+            await self._beat()
+            async with self._ended:
+                self.beats += 1
+                self._ended.notify_all()
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._hurry.wait(), max(0.05, started_s + PULSE_S - monotonic()))
+
+    async def _beat(self) -> None:
+        state, me = self._state, self._state.follower.me
+        view, halted = state.view(), bool(state.halted)
+        await state.commits.flush()
+        state.follower.offer_view(view)
+        pulse = Pulse(me.address, state.witness, view.id, me.address, frozenset(state.down), halted)
+        self._on_echo(me.id, await state.follower.on_pulse(pulse))
+        # A node that has been given up on says so itself when it is back.
+        teams = teams_of([m.id for m in view.members if m.state == "in" or m.id not in state.down])
+        await asyncio.gather(*(self._pulse_team(pulse, team, direct=len(teams) == 1) for team in teams))
+        if self.ahead and not state.halted:
+            node, commit = max(self.ahead.items(), key=lambda pair: pair[1])
+            reason = (
+                f"the catalog has gone backwards: node {node} saw commit {commit}, which it lacks. "
+                "Start every node that can be started, then run `hypersum cluster restore`"
+            )
+            state.put_halted(reason, state.lineage)
+            await state.commits.flush()
+            log.error(reason)
+        self._give_up()
+
+    async def _pulse_team(self, pulse: Pulse, team: Sequence[str], *, direct: bool) -> None:
+        state = self._state
+        call = PulseTeam(pulse, {node: state.members[node].address for node in team})
+        # Control nodes come last: in a large cluster they are kept free for this side of the work.
+        relays = sorted(team, key=lambda node: (self._misses[node], state.members[node].control))[
+            :RELAY_TRIES
+        ]
+        addresses = [state.follower.me.address] if direct else [call.team[node] for node in relays]
+        try:
+            async with asyncio.timeout(TEAM_PATIENCE_S):
+                attempts = (partial(state.follower.peers.call, address, call) for address in addresses)
+                echoes, missed = await first_answer(attempts, ECHO_S + 0.3), team
+        except (Unavailable, TimeoutError):
+            echoes, missed = {}, relays
+        for node, echo in echoes.items():
+            self._on_echo(node, echo)
+        for node in missed:
+            if node not in echoes:
+                self._misses[node] += 1
+                if (
+                    self._misses[node] >= DOWN_MISSES
+                    and self._silence_s(node) > DOWN_S
+                    and node not in state.down
+                ):
+                    log.warning("node %s is down", node)
+                    state.down.add(node)
+                    state.disturbances += 1
+
+    def _silence_s(self, node: str) -> float:
+        return monotonic() - self._heard_s.get(node, self._started_s)
+
+    def _on_echo(self, node: str, echo: Echo) -> None:
+        state, report = self._state, echo.report
+        before, state.reports[node] = state.reports.get(node), report
+        if before is None or (before.boot, before.damaged) != (report.boot, report.damaged):
+            state.disturbances += 1
+        if echo.ahead and echo.ahead > state.lineage.forgotten:
+            self.ahead[node] = echo.ahead
+        self._is_up(node)
+        if (member := state.members[node]).state == "out":
+            state.put_member(replace(member, state="in"))
+
+    def _is_up(self, node: str) -> None:
+        self._heard_s[node], self._misses[node] = monotonic(), 0
+        if node in self._state.down:
+            log.info("node %s is up", node)
+            self._state.down.remove(node)
+            self._state.disturbances += 1
+
+    def _give_up(self) -> None:
+        state = self._state
+        # With most of the cluster silent, the fault is more likely here, and the rest have no room.
+        if state.halted or 2 * len(state.down) > len(state.members):
+            return
+        for node in state.down:
+            member = state.members[node]
+            if member.state == "in" and self._silence_s(node) > state.settings.give_up_node_s:
+                state.put_member(replace(member, state="out", heirs=state.layout.heirs(member, state.down)))
+
+    def join(self, call: Join) -> None:
+        member, before = call.member, self._state.members.get(call.member.id)
+        if before:
+            # A drained node goes back into service when it is started again.
+            draining = before.state == "draining" and not call.restarted
+            member = replace(member, heirs=before.heirs, state="draining" if draining else "in")
+        self._state.put_member(member)
+        if before is None or call.restarted or before.state != "in":
+            self._is_up(member.id)

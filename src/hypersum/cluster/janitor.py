@@ -1,0 +1,269 @@
+"""The coordinator's housekeeping: restore missing copies, and delete what the catalog has let go.
+
+A blob is deleted only if nothing in the catalog names it and its owner's id is aborted there. Then
+nothing can ever name it again, so it doesn't matter how late the order arrives.
+"""
+
+import asyncio
+import logging
+import time
+from collections import deque
+from dataclasses import dataclass
+from functools import partial
+from time import monotonic
+
+from msgspec.structs import replace
+
+from hypersum.cluster import api
+from hypersum.cluster.audit import Findings, audit
+from hypersum.cluster.heartbeat import Heartbeat
+from hypersum.cluster.messages import Inventory, ListFolders, Remove, Repair
+from hypersum.cluster.relay import ask_each
+from hypersum.cluster.rounds import NAMED_CAPTURES, Rounds
+from hypersum.cluster.state import State
+from hypersum.cluster.transport import as_error
+from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.plan import records
+from hypersum.plan.day import Day
+from hypersum.plan.manifest import Part
+from hypersum.plan.receipt import Ref
+from hypersum.work.round import read_contents, save_parts
+
+log = logging.getLogger(__name__)
+
+TICK_S = 0.5
+ABORT_AFTER_S = 3.0  # An upload's id is in its node's reports well within this.
+REST_FACTOR = 10  # Audits take at most a tenth of the coordinator's time, unless copies are missing.
+YIELD_TO_CLOSE_S = 30.0
+ARCHIVE_RECEIPTS = 2000  # Fewer may stay in the catalog until their captures expire.
+
+
+@dataclass(frozen=True)
+class _Audited:
+    usage: api.DayUsage
+    key: tuple[object, ...]  # What the catalog and the roster were at the time.
+    settled: bool  # Nothing was left to delete or restore.
+
+    @property
+    def clean(self) -> bool:
+        return self.usage.audited and not self.usage.missing_copies and not self.usage.lost
+
+
+class Janitor:
+    def __init__(self, state: State, heartbeat: Heartbeat, rounds: Rounds) -> None:
+        self._state, self._heartbeat, self._rounds = state, heartbeat, rounds
+        self._audits: dict[str, _Audited] = {}
+        self._refs: dict[str, dict[Part, list[Ref]]] = {}  # Of each kept snapshot of the days in flux.
+        self._rotation: deque[str] = deque()
+        self._floor: tuple[float, int] = monotonic(), state.commits.head.commit
+
+    def _key(self, day: Day) -> tuple[object, ...]:
+        return self._state.disturbances, self._state.books.edits[day.day], day.newest
+
+    def usage(self, day: Day) -> api.DayUsage:
+        if not (audited := self._audits.get(day.day)):
+            return api.DayUsage(day.day, 0, 0, 0, (), audited=False)
+        return replace(
+            audited.usage, audited=audited.usage.audited and audited.key[0] == self._state.disturbances
+        )
+
+    def is_redundant(self, day: Day) -> bool:
+        """Whether every copy of all that the day now has was seen, with no disturbance since."""
+        audited = self._audits.get(day.day)
+        return bool(audited and audited.clean and audited.key == self._key(day))
+
+    async def run(self) -> None:
+        state, due_s, disturbances, hurry = self._state, 0.0, -1, False
+        while True:
+            await asyncio.sleep(TICK_S)
+            if self._rounds.closing and monotonic() < due_s + YIELD_TO_CLOSE_S:
+                continue
+            if state.halted or not (hurry or disturbances != state.disturbances or monotonic() > due_s):
+                continue
+            disturbances, started_s, hurry = state.disturbances, time.process_time(), False
+            try:
+                hurry = await self._sweep()
+            except Exception as error:
+                log.warning("housekeeping failed: %s", as_error(error))
+            rest_s = REST_FACTOR * (time.process_time() - started_s) if len(state.members) > 32 else 0
+            due_s = monotonic() + max(state.settings.audit_every_s, rest_s)
+            await asyncio.sleep(0 if hurry else rest_s / REST_FACTOR)
+
+    async def _sweep(self) -> bool:
+        """Audit the days in flux, and one other in turn. Returns whether repairs are making progress."""
+        state = self._state
+        if monotonic() - self._floor[0] > ABORT_AFTER_S:
+            floor, self._floor = self._floor[1], (monotonic(), state.commits.head.commit)
+            await self._heartbeat.fresh()
+            live = (report for node, report in state.reports.items() if node not in state.down)
+            running = [*state.running, *(upload.id for report in live for upload in report.uploads)]
+            state.put_horizon(state.horizon.raised(floor, running))
+        if not self._rotation:
+            # Refused uploads and deleted days leave folders that the catalog doesn't know.
+            folders = await ask_each(state.follower, dict.fromkeys(state.members, ListFolders()))
+            self._rotation.extend(
+                {day for days in folders.values() for day in days} | state.books.days.keys()
+            )
+        names = {self._rotation.popleft()} if self._rotation else set()
+        for day in state.books.days.values():
+            audited = self._audits.get(day.day)
+            if not (audited and audited.settled and self.is_redundant(day)) or self._may_expire(day):
+                names.add(day.day)
+        progress = False
+        for name in sorted(names, reverse=True):
+            try:
+                progress |= await self._tend(name)
+            except (Unavailable, NotFound, Corrupt) as error:
+                log.warning("can't audit %s: %s", name, error)
+        return progress
+
+    async def _tend(self, name: str) -> bool:
+        state, settings = self._state, self._state.settings
+        day = state.books.day(name)
+        # Without its captures, an older version is all that is left if the newest is lost.
+        if day.snapshots and (not day.expired or self.is_redundant(day)):
+            keep = {
+                "keep_versions_s": settings.keep_versions_s,
+                "keep_snapshots_s": settings.keep_snapshots_s,
+            }
+            state.books.put(day.pruned(time.time(), **keep))
+        if day.expired < day.receipts:
+            await self._retire(name)
+
+        day = state.books.day(name)
+        ledger = await state.books.ledger(name) if day.expired < day.receipts else None
+        day, horizon = state.books.day(name), state.horizon
+        if ledger is None and day.expired < day.receipts:
+            return True  # A late file has just come.
+        key = self._key(day)
+        receipts = [receipt for receipt in ledger.receipts if receipt.days[0] == name] if ledger else []
+        await state.commits.flush()
+        needed, lingering, unread = await self._snapshot_refs(day)
+        inventories = await ask_each(state.follower, dict.fromkeys(state.members, Inventory(name)))
+        found = await state.storage.compute(
+            partial(
+                audit,
+                receipts=receipts,
+                needed=needed,
+                lingering=lingering,
+                inventories=inventories,
+                layout=state.layout,
+                horizon=horizon,
+            )
+        )
+        if state.halted:
+            return False
+        if not unread:
+            reign = state.commits.head.reign
+            await ask_each(
+                state.follower, {n: Remove(reign, tuple(blobs)) for n, blobs in found.garbage.items()}
+            )
+        self._record(day, key, found, complete=not unread)
+        repairs = {
+            node: Repair(tuple(found.blob_repairs[node]), tuple(found.capture_repairs[node]))
+            for node in found.blob_repairs.keys() | found.capture_repairs.keys()
+        }
+        if repaired := sum((await ask_each(state.follower, repairs)).values()):
+            log.info("restored %d of %d missing copies of %s", repaired, found.missing, name)
+        return repaired > 0
+
+    async def _snapshot_refs(self, day: Day) -> tuple[list[Ref], set[str], bool]:
+        """Return what must be redundant, what is merely kept, and whether any snapshot is unreadable."""
+        known, needed, lingering = self._refs.get(day.day, {}), list[Ref](), set[str]()
+        self._refs[day.day] = kept = {}
+        for snapshot in day.snapshots:
+            root = snapshot.manifest
+            try:
+                refs = kept[root] = known.get(root) or (await read_contents(self._state.storage, root)).refs()
+            except (Unavailable, NotFound, Corrupt):
+                refs = []
+            if snapshot is day.newest:
+                needed += [root.ref, *refs]
+            else:
+                lingering.update(ref.blob for ref in (root.ref, *refs))
+        if day.newest and day.newest.manifest not in kept and not self._state.down:
+            self._owe_round(day)
+        return needed + ([day.archive.ref] if day.archive else []), lingering, len(kept) < len(day.snapshots)
+
+    def _owe_round(self, day: Day) -> None:
+        if not day.expired and self._state.books.day(day.day).newest == day.newest:
+            trouble = self._rounds.troubles[day.day]
+            trouble.damaged = trouble.afresh = True
+
+    def _record(self, day: Day, key: tuple[object, ...], found: Findings, *, complete: bool) -> None:
+        name = day.day
+        if found.lost_blobs - ({day.archive.ref.blob} if day.archive else set()):
+            self._owe_round(day)
+        if found.lost_leaves and (day.included < day.receipts or name in self._rounds.troubles):
+            self._rounds.troubles[name].lost_leaves |= found.lost_leaves
+        lost = [f"{r.tap}/{r.name} (receipt {r.id})" for r in found.lost_captures]
+        lost += sorted(found.lost_blobs)[:NAMED_CAPTURES]
+        usage = api.DayUsage(
+            name, found.capture_bytes, found.matrix_bytes, found.missing, tuple(lost), complete
+        )
+        settled = (
+            not found.pending
+            and not found.garbage
+            and len(day.snapshots) <= 1
+            and day.published == day.receipts
+        )
+        self._audits[name] = _Audited(usage, key, settled)
+        if settled:
+            self._refs.pop(name, None)
+            if not self._rounds.is_running(name):
+                self._state.books.ledgers.pop(name, None)
+
+    def _is_safe(self, day: Day) -> bool:
+        """Whether a day has no more need of its captures."""
+        return not day.receipts or (
+            day.published == day.receipts and not day.awaited and self.is_redundant(day)
+        )
+
+    def _may_expire(self, day: Day) -> bool:
+        if day.expired == day.receipts or not day.newest or not self._is_safe(day):
+            return False
+        age_s = time.time() - day.newest.committed_s
+        if self._state.crowded:  # Give up the oldest day's captures, and see if that is enough.
+            kept = (d for d in self._state.books.days.values() if d.expired < d.receipts and self._is_safe(d))
+            if day.day == min(other.day for other in kept):
+                return True
+        return age_s > self._state.settings.keep_captures_s
+
+    async def _retire(self, name: str) -> None:
+        """Expire the day's captures when it is time, and move a long list of receipts out of the catalog."""
+        day = self._state.books.day(name)
+        quiet = time.time() - day.last_received_s > self._state.settings.keep_versions_s
+        if self._may_expire(day):
+            await self.archive(name, expire=True)
+        elif quiet and day.receipts - day.archived >= ARCHIVE_RECEIPTS and self._is_safe(day):
+            await self.archive(name, expire=False)
+
+    async def archive(self, name: str, *, expire: bool, forced: bool = False) -> bool:
+        """Move the day's receipts to a blob. With `expire`, without the captures that no day needs.
+
+        `forced` is for an operator, who needn't wait for an audit. Returns False if the day changed meanwhile.
+        """
+        state, books = self._state, self._state.books
+
+        def safe(other: str) -> bool:
+            day = books.day(other)
+            return day.published == day.receipts and not day.awaited if forced else self._is_safe(day)
+
+        receipts, edits = list((await books.ledger(name)).receipts), books.edits[name]
+        going = [r for r in receipts if expire and r.stored and r.days[0] == name and all(map(safe, r.days))]
+        if expire and not going:
+            return True
+        digests, days = {r.census.digest for r in going}, {day for r in going for day in r.days}
+        receipts = [r.expired() if r.census.digest in digests else r for r in receipts]
+        with state.owner() as owner:
+            [archive] = await save_parts(state.storage, f"{name}/{owner}.archive", [records.encode(receipts)])
+            await books.load(days)
+            if edits != books.edits[name] or state.halted or not all(map(safe, days)):
+                return False
+            for receipt in going:
+                for other in receipt.days[1:]:
+                    books.expire_copy(other, receipt.census.digest)
+            expired = sum(receipt.stored is None for receipt in receipts)
+            books.rewrite(replace(books.day(name), archive=archive, archived=len(receipts), expired=expired))
+        log.info("archived the receipts of %s, and let %d captures go", name, len(going))
+        return True

@@ -1,0 +1,28 @@
+"""A node's log: one JSON object a line, on standard error. No request's headers are ever logged."""
+
+import logging
+from datetime import UTC, datetime
+
+import msgspec
+
+
+class _JsonLines(logging.Formatter):
+    def format(self, record: logging.LogRecord) -> str:
+        line = {
+            "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
+            "level": record.levelname.lower(),
+            "message": record.getMessage(),
+            **getattr(record, "fields", {}),
+        }
+        if record.exc_info:
+            line["traceback"] = self.formatException(record.exc_info)
+        return msgspec.json.encode(line).decode()
+
+
+def configure() -> None:
+    handler = logging.StreamHandler()
+    handler.setFormatter(_JsonLines())
+    # aiohttp reports a malformed request by quoting it, token and all.
+    handler.addFilter(lambda record: record.name != "aiohttp.server")
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
+    logging.raiseExceptions = False  # A full disk mustn't turn each line into a traceback.

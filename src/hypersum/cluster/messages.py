@@ -1,0 +1,137 @@
+"""What nodes say to each other, as MessagePack. Only the cluster's secret opens these calls."""
+
+from msgspec import Struct
+
+from hypersum.cluster import api
+from hypersum.cluster.api import Call, Day, Member, NodeReport
+from hypersum.cluster.witness import Lineage, Witness
+from hypersum.plan.bands import Band
+from hypersum.plan.ledger import Verdict
+from hypersum.plan.receipt import LeafEntry, Receipt, Ref, Stored
+from hypersum.plan.snapshot import BandResult
+from hypersum.plan.task import Order, Result
+
+PROTOCOL = 1
+
+
+class Grant(Struct, frozen=True):
+    token: api.Token
+    digest: bytes  # SHA-256 of its secret.
+
+
+class View(Struct, frozen=True):
+    """The part of the catalog that every node needs. It travels only when it changes."""
+
+    id: str
+    members: tuple[Member, ...]
+    grants: tuple[Grant, ...]
+    lineage: Lineage
+
+
+class Echo(Struct, frozen=True):
+    report: NodeReport
+    ahead: int  # If not 0, a commit that the node saw and the coordinator's catalog lacks.
+
+
+class Pulse(Call[Echo], frozen=True):
+    coordinator: str  # Its address.
+    witness: Witness
+    view: str
+    via: str  # The address of a node that has that view.
+    down: frozenset[str]
+    halted: bool
+
+
+class PulseTeam(Call[dict[str, Echo]], frozen=True):
+    """Take a pulse, pass it on, and return the echoes that come in time."""
+
+    pulse: Pulse
+    team: dict[str, str]  # Addresses by id.
+
+
+class GetView(Call[View], frozen=True):
+    pass
+
+
+class Relay(Call[list[bytes | None]], frozen=True):
+    """Make each (address, route, encoded call), and return the encoded replies, or None for failures."""
+
+    calls: tuple[tuple[str, str, bytes], ...]
+
+
+class Join(Call[None], frozen=True):
+    member: Member
+    restarted: bool
+
+
+class ReserveFrom(Call[str], frozen=True):
+    host: str  # The sender's.
+    avoid: tuple[str, ...]
+
+
+class Offered(Struct, frozen=True):
+    verdict: Verdict
+    witness: Witness
+
+
+class Offer(Call[Offered], frozen=True):
+    node: str
+    upload: str
+    receipt: Receipt
+    compared: tuple[bytes, ...]
+    recovering: bool
+
+
+class Lead(Call[BandResult], frozen=True):
+    band: Band
+
+
+class Add(Call[Result], frozen=True):
+    order: Order
+
+
+class Read(Call[bytes], frozen=True):
+    """Return a stretch of a local blob, or with `keys` a slice of that tile."""
+
+    ref: Ref
+    keys: tuple[bytes, bytes] | None = None
+    verified: bool = False  # Check the whole blob first, since the caller has no digest.
+
+
+class DigestPrefix(Call[bytes | None], frozen=True):
+    stored: Stored
+    size: int
+
+
+class CountAgain(Call[list[tuple[LeafEntry, ...] | None]], frozen=True):
+    """Return new leaves for each receipt, which last as long as the round; None if it can't be read."""
+
+    day: Day
+    round_id: str
+    receipts: tuple[Receipt, ...]
+
+
+class ListFolders(Call[list[str]], frozen=True):
+    """Return the days of which a node has blobs."""
+
+
+class Inventory(Call[dict[str, int]], frozen=True):
+    day: Day
+
+
+class Remove(Call[None], frozen=True):
+    reign: str
+    blobs: tuple[str, ...]
+
+
+class Repair(Call[int], frozen=True):
+    """Fetch missing copies, for a limited time and at a limited rate. Returns how many came."""
+
+    blobs: tuple[tuple[str, tuple[str, ...]], ...]  # Each with the nodes that have it.
+    captures: tuple[tuple[str, Stored], ...]  # A whole copy or a stripe, and what it belongs to.
+
+
+class Readmit(Call[int], frozen=True):
+    """Count and offer again the captures that these local blobs describe. Returns how many failed."""
+
+    notes: tuple[str, ...]

@@ -1,0 +1,204 @@
+"""Recover a lost or old catalog from the nodes' disks.
+
+Captures are counted and admitted again by the ordinary rules, so none can count twice. Days whose
+captures have expired come back from their archived receipts and their newest sound manifest.
+"""
+
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Mapping
+from contextlib import suppress
+
+import msgspec
+from msgspec.structs import replace
+
+from hypersum.cluster import api
+from hypersum.cluster.heartbeat import Heartbeat
+from hypersum.cluster.horizon import Horizon
+from hypersum.cluster.messages import Grant, Inventory, ListFolders, Read, Readmit
+from hypersum.cluster.relay import ask_each
+from hypersum.cluster.state import MEMBERS, TAPS, TOKENS, State
+from hypersum.cluster.witness import Lineage
+from hypersum.errors import Busy, Corrupt, HypersumError, NotFound
+from hypersum.plan import records, snapshot
+from hypersum.plan.day import Day, Snapshot
+from hypersum.plan.manifest import Manifest, Part
+from hypersum.plan.receipt import Receipt, Ref
+from hypersum.store import layout
+from hypersum.store.blobs import TRAILER_BYTES, epoch_of, owner_of
+from hypersum.work.round import read_contents, save_parts
+
+log = logging.getLogger(__name__)
+
+COMMIT_MARGIN = 10**6  # Past any commit that only an absent node saw.
+DIGEST_BYTES = 16
+
+
+class Recovery:
+    def __init__(self, state: State, heartbeat: Heartbeat) -> None:
+        self._state, self._heartbeat = state, heartbeat
+        self._blobs: dict[str, dict[str, Ref]] = {}  # By day and name, with the nodes that have each now.
+
+    async def run(self, backup: Mapping[str, bytes]) -> None:
+        state = self._state
+        self._adopt_settings(backup)
+        await self._heartbeat.fresh()
+        await self._take_inventory()
+        newest = max(
+            [epoch_of(owner_of(blob)) for blobs in self._blobs.values() for blob in blobs], default=0
+        )
+        forgotten = max(newest, state.witness.commit, *self._heartbeat.ahead.values(), 0) + COMMIT_MARGIN
+        state.commits.jump_past(forgotten)
+        await self._heartbeat.fresh()
+
+        versions = {name: day.last_version for name, day in state.books.days.items()}
+        wanted = {name for name, day in state.books.days.items() if day.requested or day.publication}
+        for day in sorted(self._blobs.keys() | state.books.days.keys()):
+            await self._adopt_receipts(day, backup)
+        await self._readmit()
+        for day in sorted(state.books.days):
+            await self._adopt_publication(day, versions.get(day, 0), day in wanted)
+        # Every id from before is aborted at once, now that all that can be named again has been.
+        state.put_horizon(Horizon(floor=forgotten))
+        self._heartbeat.ahead.clear()
+        state.put_halted("", Lineage(forgotten=forgotten))
+        state.disturbances += 1
+        await self._heartbeat.fresh()
+
+    def _adopt_settings(self, backup: Mapping[str, bytes]) -> None:
+        """Tokens, listed taps and sign-offs are on no node's disk. What the catalog has wins."""
+        state = self._state
+        for key, data in sorted(backup.items()):
+            if (
+                key.startswith(TOKENS)
+                and (grant := records.decode(data, Grant)).token.name not in state.grants
+            ):
+                state.put_grant(grant.token.name, grant)
+            elif key.startswith(TAPS) and (tap := records.decode(data, api.Tap)).name not in state.taps:
+                state.put_tap(tap)
+            elif (
+                key.startswith(MEMBERS)
+                and (member := records.decode(data, api.Member)).id not in state.members
+            ):
+                state.put_member(member)
+                state.down.add(member.id)
+
+    async def _take_inventory(self) -> None:
+        state = self._state
+
+        async def ask_all(call: api.Call[api.R]) -> dict[str, api.R]:
+            replies = await ask_each(state.follower, dict.fromkeys(state.members, call))
+            if silent := state.members.keys() - replies.keys() - state.down:
+                raise Busy(f"node {min(silent)} didn't answer: run the restore again")
+            return replies
+
+        for day in {day for days in (await ask_all(ListFolders())).values() for day in days}:
+            blobs = self._blobs[day] = {}
+            for node, inventory in (await ask_all(Inventory(day))).items():
+                for blob, size in inventory.items():
+                    holders = blobs[blob].holders if blob in blobs else ()
+                    blobs[blob] = Ref(blob, (*holders, node), 0, size - TRAILER_BYTES)
+
+    def _newest_first(self, day: str, kind: str) -> list[Ref]:
+        refs = [ref for blob, ref in self._blobs.get(day, {}).items() if f".{kind}" in blob]
+        return sorted(refs, key=lambda ref: -epoch_of(owner_of(ref.blob)))
+
+    async def _read(self, ref: Ref) -> tuple[Part, bytes]:
+        state = self._state
+        for node in ref.holders:
+            with suppress(NotFound, Corrupt):
+                data = await state.follower.peers.call(state.members[node].address, Read(ref, verified=True))
+                return Part(ref, records.digest(data)), data
+        raise Corrupt(f"every copy of {ref.blob} is damaged")
+
+    async def _adopt_receipts(self, name: str, backup: Mapping[str, bytes]) -> None:
+        """Start the day again from the receipts of expired captures, which nothing else could bring back."""
+        state, books = self._state, self._state.books
+        found: list[Receipt] = []
+        for ref in self._newest_first(name, "archive"):
+            with suppress(Corrupt):
+                found += records.decode((await self._read(ref))[1], list[Receipt])
+        prefix = layout.receipts_prefix(name)
+        entries = await state.commits.catalog.read(prefix)
+        found += [records.decode(data, Receipt) for data in entries.values()]
+        found += [records.decode(data, Receipt) for key, data in backup.items() if key.startswith(prefix)]
+        receipts: dict[bytes, Receipt] = {}
+        for receipt in found:
+            # One whose capture is on no disk stays too: if it isn't published, the day must wait for it.
+            receipts.setdefault(receipt.census.digest, receipt)
+        before = books.day(name)
+        if not before.receipts and (saved := backup.get(layout.day_key(name))):
+            before = records.decode(saved, Day)
+        await self._rewrite(Day(name, signed_off=before.signed_off), list(receipts.values()))
+
+    async def _rewrite(self, day: Day, receipts: list[Receipt]) -> None:
+        state = self._state
+        if not receipts and day.day not in state.books.days:
+            return
+        with state.owner() as owner:
+            [archive] = await save_parts(
+                state.storage, f"{day.day}/{owner}.archive", [records.encode(receipts)]
+            )
+        state.books.rewrite(
+            replace(
+                day,
+                receipts=len(receipts),
+                packets=sum(receipt.packets for receipt in receipts),
+                first_received_s=min((receipt.received_s for receipt in receipts), default=0),
+                last_received_s=max((receipt.received_s for receipt in receipts), default=0),
+                archive=archive,
+                archived=len(receipts),
+                expired=sum(receipt.stored is None for receipt in receipts),
+            )
+        )
+
+    async def _readmit(self) -> None:
+        state = self._state
+        shares: dict[str, list[str]] = defaultdict(list)
+        for name, blobs in self._blobs.items():
+            ledger = await state.books.ledger(name)
+            known = {pack.blob for receipt in ledger.receipts for pack in receipt.packs}
+            for ref in self._newest_first(name, "noted"):
+                if ref.blob not in known:
+                    whole = blobs.get(f"{name}/{owner_of(ref.blob)}.capture")
+                    shares[min(ref.holders, key=lambda node: not whole or node not in whole.holders)].append(
+                        ref.blob
+                    )
+        replies = await ask_each(
+            state.follower, {node: Readmit(tuple(notes)) for node, notes in shares.items()}
+        )
+        if replies.keys() != shares.keys() or any(replies.values()):
+            raise Busy(
+                "some captures can't be read yet, and the nodes' logs name them: run the restore again"
+            )
+
+    async def _adopt_publication(self, name: str, last_version: int, wanted: bool) -> None:
+        """Point the day at its newest manifest that adds up to its receipts, or have it made again."""
+        state = self._state
+        manifests: list[tuple[Part, Manifest]] = []
+        for ref in self._newest_first(name, "manifest"):
+            with suppress(Corrupt, msgspec.DecodeError):
+                root, data = await self._read(ref)
+                manifests.append((root, records.decode_manifest(data)))
+        # The sort is stable, so of two with one number the later wins: the earlier never committed.
+        published = sorted((pair for pair in manifests if pair[1].version), key=lambda pair: -pair[1].version)
+        last_version = max([last_version, *(manifest.version for _, manifest in published)])
+        day = replace(state.books.day(name), last_version=last_version)
+        receipts = {receipt.census.digest: receipt for receipt in (await state.books.ledger(name)).receipts}
+        for root, manifest in published:
+            try:
+                coverage = await state.storage.part(manifest.coverage)
+                digests = [coverage[at : at + DIGEST_BYTES] for at in range(0, len(coverage), DIGEST_BYTES)]
+                included = [receipts[digest] for digest in digests]
+                snapshot.check(name, (await read_contents(state.storage, root)).pages, included)
+            except (KeyError, HypersumError) as error:
+                log.warning("%s version %d can't be adopted: %r", name, manifest.version, error)
+                continue
+            packets = sum(receipt.packets for receipt in included)
+            pointer = Snapshot(root, manifest.version, manifest.cutoff, packets, time.time())
+            covered = set(digests)
+            ordered = included + [receipt for digest, receipt in receipts.items() if digest not in covered]
+            await self._rewrite(replace(day, snapshots=(pointer,), requested=len(ordered)), ordered)
+            return
+        state.books.put(day.request(time.time()) if day.receipts and (wanted or published) else day)

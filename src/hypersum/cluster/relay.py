@@ -1,0 +1,56 @@
+"""One call each to many nodes, through relays, so that the caller has few peers."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+from functools import partial
+from math import isqrt
+from typing import TypeVar
+
+from hypersum.cluster.api import Call
+from hypersum.cluster.follower import Follower
+from hypersum.cluster.messages import Relay
+from hypersum.cluster.transport import Peers, first_answer, peer_route
+from hypersum.errors import HypersumError, Unavailable
+from hypersum.plan import records
+
+T = TypeVar("T")
+TEAM = 32
+RELAY_TRIES = 3
+
+
+def teams_of(nodes: Sequence[str]) -> list[Sequence[str]]:
+    size = max(TEAM, isqrt(len(nodes)))
+    return [nodes[start : start + size] for start in range(0, len(nodes), size)]
+
+
+async def pass_on(peers: Peers, relay: Relay) -> list[bytes | None]:
+    async def make(address: str, route: str, body: bytes) -> bytes | None:
+        try:
+            return bytes(await peers.post(address, route, body))
+        except HypersumError:
+            return None
+
+    return await asyncio.gather(*(make(*call) for call in relay.calls))
+
+
+async def ask_each(follower: Follower, calls: Mapping[str, Call[T]]) -> dict[str, T]:
+    """Return the replies of the nodes that gave one, by id."""
+    members, replies = follower.layout.members, {}
+    teams = teams_of([node for node in members if node in calls and node not in follower.down])
+
+    async def ask(team: Sequence[str]) -> None:
+        relay = Relay(
+            tuple((members[n].address, peer_route(type(calls[n])), records.encode(calls[n])) for n in team)
+        )
+        relays = [members[n].address for n in team[:RELAY_TRIES]] if len(teams) > 1 else [follower.me.address]
+        try:
+            # A relay that is merely slow is waiting for slow work, which another would only repeat.
+            answers = await first_answer((partial(follower.peers.call, a, relay) for a in relays), None)
+        except Unavailable:
+            return
+        for node, answer in zip(team, answers, strict=True):
+            if answer is not None:
+                replies[node] = records.decode(answer, calls[node].reply())
+
+    await asyncio.gather(*map(ask, teams))
+    return replies

@@ -1,0 +1,277 @@
+"""When the coordinator runs rounds, and what it does when their inputs are lost."""
+
+import asyncio
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import partial
+from time import monotonic
+
+from msgspec.structs import replace
+
+from hypersum.cluster.messages import CountAgain, Lead
+from hypersum.cluster.relay import ask_each
+from hypersum.cluster.state import State, shape_of
+from hypersum.cluster.transport import as_error, first_answer
+from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.plan.bands import Band, Worker
+from hypersum.plan.day import Day
+from hypersum.plan.manifest import Part
+from hypersum.plan.receipt import LeafEntry, Receipt
+from hypersum.plan.schedule import InputLost
+from hypersum.plan.snapshot import BandResult
+from hypersum.work.round import Contents, Round, read_contents
+
+log = logging.getLogger(__name__)
+
+TICK_S = 0.5
+GATHER_S = 3.0  # A background round waits this long for the files that come with the first.
+REST_FACTOR = 5  # And this many times as long as the last one took, so rounds take a sixth of the time.
+RETRY_S = 1.0
+MAX_AWAITED_ROUNDS = 4
+LEAD_TRIES = 4
+RECOUNT_TRIES = 3
+NAMED_CAPTURES = 20
+CACHED_DAYS = 4
+
+
+class CapturesMissing(Unavailable):
+    def __init__(self, receipts: Sequence[Receipt]) -> None:
+        names = [f"{r.tap}/{r.name} (receipt {r.id})" for r in receipts[:NAMED_CAPTURES]]
+        more = f" and {len(receipts) - len(names)} more" if len(receipts) > len(names) else ""
+        super().__init__(
+            f"no copy can be reached of {', '.join(names)}{more}: "
+            "bring their nodes back, or have the taps send them again"
+        )
+
+
+@dataclass
+class Trouble:
+    """What the next round of a day must work around."""
+
+    reason: str = ""
+    afresh: bool = False  # A tile is lost, so start from the leaves.
+    damaged: bool = False  # An audit found the newest snapshot incomplete, so a round is owed.
+    lost_leaves: set[str] = field(default_factory=set)
+    retry_s: float = 0
+
+
+@dataclass
+class _Running:
+    task: asyncio.Task[None]
+    cutoff: int
+    awaited: bool
+    rebuild: bool
+
+
+class Rounds:
+    def __init__(self, state: State) -> None:
+        self.troubles: dict[str, Trouble] = defaultdict(Trouble)
+        self.wake = asyncio.Event()
+        self.swapped = asyncio.Event()  # Set and cleared at once, whenever a pointer has been swapped.
+        self._state = state
+        self._running: dict[str, _Running] = {}
+        self._behind_since_s: dict[str, float] = {}
+        self._rest_until_s = 0.0
+        self._contents: dict[str, tuple[Part, Contents]] = {}
+
+    @property
+    def closing(self) -> bool:
+        return any(running.awaited for running in self._running.values())
+
+    def is_running(self, day: str) -> bool:
+        return day in self._running
+
+    def forget(self, day: str) -> None:
+        if running := self._running.pop(day, None):
+            running.task.cancel()
+        self.troubles.pop(day, None)
+        self._contents.pop(day, None)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            while True:
+                self.wake.clear()
+                if not self._state.halted:
+                    for day in list(self._state.books.days.values()):
+                        self._consider(day, group)
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self.wake.wait(), TICK_S)
+
+    def _consider(self, day: Day, group: asyncio.TaskGroup) -> None:
+        state, name, now_s = self._state, day.day, monotonic()
+        trouble = self.troubles.get(name)
+        if day.published == day.receipts and not day.awaited and not trouble:
+            return
+        if day.is_due(state.listed_taps, time.time(), state.settings.publish_after_s):
+            state.books.put(day := day.request(time.time()))
+        rebuild = day.rebuild > day.last_version
+        if running := self._running.get(name):
+            # A publication doesn't queue behind a round that wouldn't satisfy it.
+            if running.awaited or not day.awaited or running.cutoff >= day.requested:
+                running.awaited |= day.awaited
+                return
+            self._running.pop(name).task.cancel()
+        if trouble and now_s < trouble.retry_s:
+            return
+        if day.awaited:
+            if sum(running.awaited for running in self._running.values()) >= MAX_AWAITED_ROUNDS:
+                return
+        elif day.included < day.receipts or (trouble and trouble.damaged):
+            gathered = now_s - self._behind_since_s.setdefault(name, now_s) >= GATHER_S
+            # Progress reports aren't worth the room that a full cluster keeps for publishing.
+            if (
+                not gathered
+                or self._running
+                or now_s < self._rest_until_s
+                or (state.crowded and not day.publication)
+            ):
+                return
+        else:
+            return
+        self._behind_since_s.pop(name, None)
+        task = group.create_task(self._attempt(name))
+        self._running[name] = _Running(task, day.receipts, day.awaited, rebuild)
+
+    async def _attempt(self, name: str) -> None:
+        running, started_s = self._running[name], monotonic()
+        try:
+            with self._state.owner() as round_id:
+                await self._round(name, round_id, running)
+            self.troubles.pop(name, None)
+        except Exception as error:
+            trouble = self.troubles[name]
+            trouble.reason, trouble.retry_s = str(as_error(error)), monotonic() + RETRY_S
+            log.warning("a round of %s failed: %s", name, trouble.reason)
+        finally:
+            if self._running.get(name) is running:
+                del self._running[name]
+                self.wake.set()
+        if not running.awaited:
+            self._rest_until_s = monotonic() + REST_FACTOR * (monotonic() - started_s)
+
+    async def _round(self, name: str, round_id: str, running: _Running) -> None:
+        state = self._state
+        receipts = (await state.books.ledger(name)).receipts[: running.cutoff]
+        round_ = Round(
+            state.storage, day=name, round_id=round_id, receipts=receipts, shape=shape_of(state.settings)
+        )
+        if running.awaited:
+            round_.started_s -= max(0, time.time() - state.books.day(name).requested_s)
+        trouble = self.troubles.get(name) or Trouble()
+        # Trying each way in turn covers both a tile that is gone and nodes that come back.
+        afresh, trouble.afresh = running.rebuild or trouble.afresh, False
+        try:
+            base = Contents() if afresh else await self._newest(name)
+        except (Unavailable, NotFound, Corrupt):
+            self.troubles[name].afresh = True
+            raise
+        new = receipts[base.cutoff :]
+        leaves = await self._leaves(name, round_id, new, trouble, recount=running.rebuild)
+        if running.rebuild:
+            round_.note("counted")
+        workers = [Worker(m.id, m.cores) for m in state.layout.ring if m.id not in state.down]
+        if not workers:
+            raise Unavailable("no node is up to do the work")
+        try:
+            contents = await round_.add(base, leaves, workers, self._lead)
+        except InputLost as error:
+            if owners := [r for r in new if any(pack.blob == error.ref.blob for pack in r.packs)]:
+                self.troubles[name].lost_leaves.add(error.ref.blob)
+                raise CapturesMissing(owners) from error
+            self.troubles[name].afresh = not afresh
+            raise
+        day = state.books.day(name)
+        # Once a day is published, every later snapshot is a new version.
+        publishes = running.awaited or day.publication or 0 < day.requested <= running.cutoff
+        pointer, contents = await round_.write(
+            contents,
+            version=day.last_version + 1 if publishes else 0,
+            unsigned_taps=[tap for tap in state.listed_taps if tap not in day.signed_off],
+        )
+        if state.halted:
+            raise Unavailable(state.halted)
+        state.books.put(state.books.day(name).pointed_at(pointer))
+        self._contents.pop(name, None)
+        self._contents[name] = pointer.manifest, contents
+        if len(self._contents) > CACHED_DAYS:
+            del self._contents[next(iter(self._contents))]
+        self.swapped.set()
+        self.swapped.clear()
+        tasks = [sum(level.tasks for level in band.levels) for band in round_.bands]
+        fields = {"day": name, "version": pointer.version, "cutoff": pointer.cutoff, "bands": len(tasks)}
+        fields |= {"tasks": sum(tasks), "attempts": sum(band.attempts for band in round_.bands)}
+        log.info(
+            "snapshot", extra={"fields": fields | {"leaves": len(leaves), "seconds": round_.note("ended")}}
+        )
+
+    async def _newest(self, name: str) -> Contents:
+        if not (newest := self._state.books.day(name).newest):
+            return Contents()
+        root, contents = self._contents.get(name, (None, None))
+        if contents is not None and root == newest.manifest:
+            return contents
+        return await read_contents(self._state.storage, newest.manifest)
+
+    async def _leaves(
+        self, name: str, round_id: str, receipts: Sequence[Receipt], trouble: Trouble, *, recount: bool
+    ) -> list[LeafEntry]:
+        """Return the receipts' leaves, counting again the captures whose leaves can't be had."""
+        state, leaves, lost = self._state, list[LeafEntry](), list[Receipt]()
+        suspect, trouble.lost_leaves = trouble.lost_leaves, set()
+        for receipt in receipts:
+            if not receipt.census.hours:
+                continue
+            gone = any(
+                pack.blob in suspect
+                or (
+                    state.down.issuperset(pack.holders)
+                    and all(m.id in state.down for m in state.layout.candidates(pack, ()))
+                )
+                for pack in receipt.packs
+            )
+            if recount or gone or not receipt.stored:
+                lost.append(receipt)
+            else:
+                leaves += receipt.leaves
+        recounted = {pack.blob for receipt in lost for pack in receipt.packs}
+        for turn in range(RECOUNT_TRIES):
+            shares, unplaced = defaultdict[str, list[Receipt]](list), list[Receipt]()
+            for receipt in lost:
+                homes = (
+                    [node for _, node in state.layout.capture_homes(receipt.stored)] if receipt.stored else []
+                )
+                live = [node for node in homes if node not in state.down]
+                (shares[live[turn % len(live)]] if live else unplaced).append(receipt)
+            calls = {
+                node: CountAgain(name, round_id, tuple(replace(receipt, leaves=()) for receipt in share))
+                for node, share in shares.items()
+            }
+            replies, lost = await ask_each(state.follower, calls), unplaced
+            for node, share in shares.items():
+                for receipt, counted in zip(share, replies.get(node) or [None] * len(share), strict=True):
+                    if counted is None:
+                        lost.append(receipt)
+                    else:
+                        leaves += counted
+        # Leaves stay suspect only while their capture can stand in, since they may come back first.
+        trouble.lost_leaves |= (suspect & recounted) - {
+            pack.blob for receipt in lost for pack in receipt.packs
+        }
+        if lost:
+            raise CapturesMissing(lost)
+        return leaves
+
+    async def _lead(self, band: Band) -> BandResult:
+        state = self._state
+        leads = (
+            state.members[worker.id].address
+            for worker in band.team[:LEAD_TRIES]
+            if worker.id not in state.down
+        )
+        # A lead that is alive gives slow tasks second attempts itself, so only its silence replaces it.
+        attempts = (partial(state.follower.peers.call, address, Lead(band)) for address in leads)
+        return await first_answer(attempts, patience_s=None)
