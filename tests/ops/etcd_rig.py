@@ -13,13 +13,13 @@ from aiohttp import web
 
 from hypersum.cluster import setup
 from hypersum.cluster.config import ClusterConfig, Control, Settings, load
-from hypersum.cluster.etcd_member import ADVERT_ROUTE, EtcdMember, open_catalog
+from hypersum.cluster.etcd_member import ADVERT_ROUTE, EtcdMember, Status, open_catalog
 from hypersum.cluster.etcd_process import client_address
 from hypersum.cluster.local_processes import HOST, free_ports, spawn
 from hypersum.cluster.tls import Identity
 from hypersum.errors import Unavailable
 from hypersum.store.catalog import HEAD
-from hypersum.store.etcd import EtcdCatalog, Gateway
+from hypersum.store.etcd import EtcdCatalog, Gateway, parse
 
 needs_etcd = pytest.mark.skipif(
     not shutil.which("etcd", path=f"{os.environ['PATH']}:{Path(sys.executable).parent}"), reason="needs etcd"
@@ -27,7 +27,7 @@ needs_etcd = pytest.mark.skipif(
 
 
 class Rig:
-    program = __file__
+    program = (__file__,)
 
     def __init__(self, directory, members=3):
         self.directory = directory
@@ -47,7 +47,7 @@ class Rig:
 
     def start(self, *members):
         for i in members:
-            command = [sys.executable, self.program, str(self.directory), str(i)]
+            command = [sys.executable, *self.program, str(self.directory), str(i)]
             self.pids[i] = spawn(command, self.directory / f"{i}.log")
 
     def signal(self, member, how):
@@ -106,9 +106,6 @@ class Rig:
             await self.read(member, HEAD)
 
     async def leader(self):
-        from hypersum.cluster.etcd_member import Status
-        from hypersum.store.etcd import parse
-
         gateway = Gateway(self.identity.peer_context)
         try:
             while True:

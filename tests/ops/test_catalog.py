@@ -18,7 +18,7 @@ from hypersum.store.sqlite import SqliteCatalog
 from tests.ops.etcd_rig import Rig, needs_etcd
 
 
-@pytest.fixture(params=["sqlite", pytest.param("etcd", marks=needs_etcd)])
+@pytest.fixture(params=["sqlite", "sqlite in process", pytest.param("etcd", marks=needs_etcd)])
 def run(request, tmp_path):
     """Run a coroutine function, giving it a function that opens the same new catalog again."""
 
@@ -32,8 +32,9 @@ def run(request, tmp_path):
 
             await test(opener)
 
-    if request.param == "sqlite":
-        yield lambda test: asyncio.run(main(test, lambda: SqliteCatalog(tmp_path / "catalog")))
+    if request.param != "etcd":
+        shared = request.param == "sqlite"
+        yield lambda test: asyncio.run(main(test, lambda: SqliteCatalog(tmp_path / "catalog", shared=shared)))
     else:
         with Rig(tmp_path, members=1) as rig:
             rig.start(0)

@@ -46,6 +46,8 @@ class Identity:
             raise HypersumError(f"{self.ca_path}: can't read the cluster's certificate: {error}") from error
         self.server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self.server_context.num_tickets = 0  # No client of ours resumes a session.
+        # A round opens up to a hundred connections. Where the system prefers P-384, each costs 5x as much.
+        self.peer_context.set_ecdh_curve("prime256v1")
         for context in (self.server_context, self.peer_context):
             context.minimum_version = ssl.TLSVersion.TLSv1_2
             context.set_ciphers(CIPHERS)

@@ -26,6 +26,7 @@ DEADLINE_S = 4.0
 # A large request gets more time before it is repeated, or the repeats would be what slows it.
 SLOWEST_BYTES_PER_S = 2e6
 PAGE_KEYS = 1000
+PAGE_BYTES = 1500 * PAGE_KEYS  # A full page of receipts.
 
 Json = dict[str, Any]
 
@@ -134,7 +135,7 @@ class EtcdCatalog:
         records, span["revision"] = page.records, page.revision
         while page.more:
             span["key"] = NAMESPACE + next(reversed(records)).encode() + b"\0"
-            page, _ = await self._hedged("kv/range", span, _parse_range)
+            page, _ = await self._hedged("kv/range", span, _parse_range, PAGE_BYTES)
             records |= page.records
         return records
 
@@ -166,10 +167,12 @@ class EtcdCatalog:
     async def close(self) -> None:
         await self._gateway.close()
 
-    async def _hedged(self, path: str, request: Json, to_page: Callable[[bytes], Page]) -> tuple[Page, int]:
+    async def _hedged(
+        self, path: str, request: Json, to_page: Callable[[bytes], Page], reply_bytes: int = 0
+    ) -> tuple[Page, int]:
         """Return the first good answer, and how many attempts were started."""
         body = msgspec.json.encode(request)
-        transfer_s = len(body) / SLOWEST_BYTES_PER_S
+        transfer_s = (len(body) + reply_bytes) / SLOWEST_BYTES_PER_S
         loop = asyncio.get_running_loop()
         deadline = loop.time() + DEADLINE_S + 3 * transfer_s
         pending: set[asyncio.Task[tuple[str, Page]]] = set()

@@ -18,7 +18,7 @@ import msgspec
 from hypersum.errors import Unavailable
 from hypersum.store import sqlite_worker
 from hypersum.store.catalog import HEAD, key_range, seal, sealed_puts, unseal
-from hypersum.store.sqlite_worker import Commit, Read, Reply
+from hypersum.store.sqlite_worker import Commit, Read, Reply, Rows
 
 
 def read_file(path: Path, prefix: str) -> dict[str, bytes]:
@@ -31,8 +31,10 @@ def read_file(path: Path, prefix: str) -> dict[str, bytes]:
 
 
 class SqliteCatalog:
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, path: Path, *, shared: bool = True) -> None:
+        """A writer that keeps others out by itself isn't `shared`, and saves starting the worker."""
+        self._path, self._shared = path, shared
+        self._database: sqlite3.Connection | None = None
         self._worker: subprocess.Popen[bytes] | None = None
         # One thread, so that a cancelled call still takes its reply off the pipe before the next.
         self._thread = ThreadPoolExecutor(1, "catalog")
@@ -52,28 +54,40 @@ class SqliteCatalog:
         return await asyncio.wrap_future(self._thread.submit(self._ask, request)) == {HEAD: new_head}
 
     async def close(self) -> None:
-        await asyncio.wrap_future(self._thread.submit(self._end_worker))
+        await asyncio.wrap_future(self._thread.submit(self._disconnect))
         self._thread.shutdown()
 
     def _ask(self, request: Read | Commit) -> dict[str, bytes]:
         try:
-            self._worker = self._worker or subprocess.Popen(
-                [sys.executable, "-P", sqlite_worker.__file__, str(self._path)],
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-                start_new_session=True,
-            )
-            assert self._worker.stdin and self._worker.stdout
-            sqlite_worker.send(self._worker.stdin, request)
-            reply = msgspec.msgpack.decode(sqlite_worker.receive(self._worker.stdout), type=Reply)
-        except (OSError, EOFError) as error:
-            self._end_worker()
-            reply = Reply([], str(error))
-        if reply.error:
-            raise Unavailable(f"{self._path}: can't use the catalog: {reply.error}")
-        return dict(unseal(key, value) for key, value in reply.rows)
+            rows = self._ask_worker(request) if self._shared else self._ask_here(request)
+        except (OSError, EOFError, sqlite3.Error) as error:
+            self._disconnect()
+            raise Unavailable(f"{self._path}: can't use the catalog: {error}") from error
+        return dict(unseal(*row) for row in rows)
 
-    def _end_worker(self) -> None:
+    def _ask_here(self, request: Read | Commit) -> Rows:
+        self._database = self._database or sqlite_worker.connect(self._path)
+        return sqlite_worker.perform(self._database, request)
+
+    def _ask_worker(self, request: Read | Commit) -> Rows:
+        self._worker = self._worker or subprocess.Popen(
+            [sys.executable, "-P", sqlite_worker.__file__, str(self._path)],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            start_new_session=True,
+            umask=0o077,  # A cluster's catalog holds what tokens are checked against.
+        )
+        assert self._worker.stdin and self._worker.stdout
+        sqlite_worker.send(self._worker.stdin, request)
+        reply = msgspec.msgpack.decode(sqlite_worker.receive(self._worker.stdout), type=Reply)
+        if reply.error:
+            raise sqlite3.Error(reply.error)
+        return reply.rows
+
+    def _disconnect(self) -> None:
+        if self._database:
+            self._database.close()
+            self._database = None
         if self._worker:
             # Leaving the block closes the pipes and waits.
             with contextlib.suppress(BrokenPipeError), self._worker:

@@ -51,11 +51,9 @@ def receive(pipe: IO[bytes]) -> bytes:
 
 
 def connect(path: Path) -> sqlite3.Connection:
-    # The catalog holds what tokens are checked against.
-    path.touch(mode=0o600)
     database = sqlite3.connect(path, timeout=BUSY_S, isolation_level=None)
-    # A rollback journal, because the switch to a write-ahead log ignores the busy timeout when
-    # processes start together. Keeping the journal file saves a directory sync on each commit.
+    # A rollback journal, because reading a write-ahead log needs permission to write in the folder.
+    # Keeping the journal's file saves a directory sync on each commit.
     database.execute("PRAGMA journal_mode = TRUNCATE")
     database.execute("PRAGMA synchronous = FULL")
     database.execute("CREATE TABLE IF NOT EXISTS catalog (key BLOB PRIMARY KEY, value BLOB NOT NULL)")
