@@ -59,6 +59,7 @@ class Episodes:
 
     def draw(self):
         shapes = {self.one: 2, self.two: 12, self.zone: 2, self.everything: 1, self.quorum: 1, self.long: 1}
+        shapes |= {self.crowded: 0.3, self.drain: 0.5}
         self.play(self.rng.choices(list(shapes), list(shapes.values()))[0])
 
     def play(self, episode):
@@ -164,6 +165,43 @@ class Episodes:
             self.load.expect("service", when > since_s, f"no {what} in {LONG_S} s of a tolerated {kind}")
         end()
 
+    def crowded(self):
+        """Every disk is nearly full. Uploads must be refused, and what is there must still be published."""
+        end = self.inject("nearly_full_disk", self.machines, self.rng.choice(STEPS))
+        since_s = self.record.now()
+        time.sleep(3)
+        day = max(self.load.acknowledged & set(map(self.load.calendar.day, (-2, -1, 0))) or {self.load.first})
+
+        def unpublished():
+            try:
+                self.load.publish(day)
+            except Failed as error:
+                return f"full disks can't publish: {error}"
+            return ""
+
+        with self.load.calendar.using([day]) as is_open:
+            problem = is_open and wait_until_clear(unpublished, LONG_S)
+        self.load.expect("full", not problem, problem)
+        self.load.expect("full", self.load.acknowledged_s < since_s, "a full disk took an upload")
+        end()
+
+    def drain(self):
+        """A drained machine is switched off and wiped. Nothing may be short of a copy without it."""
+        machine = self.rng.choice(self.workers)
+        self.record.note("fault", fault="drain")
+
+        def undrained():
+            with suppress(Failed):
+                if self.load.wire.call("drain", node=machine.id):
+                    return ""
+            return f"node {machine.id} is still draining"
+
+        if text := wait_until_clear(undrained):
+            raise Unrecovered(text)
+        problem = Disks([other for other in self.machines if other is not machine], self.load).shortfall()
+        self.load.expect("drain", "losing" not in problem, problem)
+        self.inject("empty_disk", [machine])()
+
     def beyond(self):
         """Every worker loses its disk. Nothing wrong may be published, and re-sending must heal it."""
         self.record.note("beyond")
@@ -186,6 +224,30 @@ class Episodes:
         taps = {tap.name: tap for tap in load.taps}
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda capture: taps[capture.tap].insist(capture), list(load.offered.values())))
+
+    def catalog(self):
+        """All three copies of the catalog are lost, and the operator restores it from an old backup."""
+        load, backup = self.load, self.load.scratch / "backup"
+        load.insist(lambda: load.wire.command("cluster", "backup", backup))
+        time.sleep(5)
+        self.record.note("beyond")
+        self.record.note("era-ends")
+        for day in sorted(load.calendar.open | load.acknowledged):
+            load.insist(lambda day=day: load.reader.receipts(day))
+        self.inject("lose_catalog", self.controls, self.rng.choice(STEPS))()
+
+        def unrestored():
+            try:
+                if not load.wire.call("get-status")["halted"]:
+                    return "the catalog went backwards, and the cluster hasn't halted"
+                load.wire.command("cluster", "restore", backup)
+            except Failed as error:
+                return str(error)
+            return ""
+
+        if text := wait_until_clear(unrestored):
+            raise Unrecovered(text)
+        self.record.note("era-begins")
 
     def recover(self):
         start_s, owed = self.record.now(), {}

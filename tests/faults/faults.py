@@ -1,11 +1,12 @@
 """The faults. Each breaks some machines, and returns the function that ends it."""
 
 import contextlib
+import shutil
 import signal
 import subprocess
 import time
 
-from tests.faults.machines import DISK_BYTES
+from tests.faults.machines import DISK_BYTES, run
 
 MOMENT_S = 3  # How long to wait for a step to happen on the victim.
 RENAMES, UNLINKS, SYNCS = "rename,renameat,renameat2", "unlink,unlinkat", "fsync,fdatasync"
@@ -29,8 +30,8 @@ class Faults:
             if {
                 "any": True,
                 "upload": any(machine.disk.glob("drafts/*")),
-                "commit": any(part.startswith(("capture", "leaves")) for part in new),
-                "merge": any(not part.startswith(("capture", "leaves")) for part in new),
+                "commit": any(part.startswith(("capture", "leaves", "noted")) for part in new),
+                "merge": any(not part.startswith(("capture", "leaves", "noted")) for part in new),
                 "deletion": before - now,
             }[step]:
                 return True
@@ -76,6 +77,17 @@ class Faults:
     def old_disk(self, victims):
         return self.kill(victims, lambda machine: machine.restore_disk())
 
+    def lose_catalog(self, victims):
+        """etcd's folder is gone from every control node, or old on all of them. The blobs stay."""
+        old = self.rng.random() < 0.5
+
+        def change(machine):
+            shutil.rmtree(machine.disk / "etcd")
+            if old:
+                shutil.copytree(machine.old_disk / "etcd", machine.disk / "etcd")
+
+        return self.kill(victims, change)
+
     def flip_bits(self, victims):
         for machine in victims:
             self._flip(sorted((machine.disk / "blobs").glob("*/*")), self.rng.choice((3, 30, 1000)))
@@ -104,6 +116,19 @@ class Faults:
         def end():
             for machine in victims:
                 machine.resize(DISK_BYTES)
+
+        return end
+
+    def nearly_full_disk(self, victims):
+        """Something else fills 97% of each disk."""
+        for machine in victims:
+            run("fallocate", "-l", 300 << 20, machine.disk / "filler")
+            machine.leave_free(10 << 20)
+
+        def end():
+            for machine in victims:
+                machine.resize(DISK_BYTES)
+                (machine.disk / "filler").unlink()
 
         return end
 

@@ -4,14 +4,18 @@ Every event has a `kind`, and the seconds `start` and `end` on the one monotonic
 clients share. A request has either a `reply` or an `error`.
 """
 
+import copy
 import hashlib
 import json
+import math
 import threading
 import time
 from contextlib import contextmanager
 from pathlib import Path
 
 import zstandard
+
+TIMELESS = ("stream", "send", "sign-off", "listed", "fault", "beyond", "calm", "expect", "finished")
 
 
 class Failed(Exception):
@@ -69,6 +73,25 @@ class History:
         self.extra = {}
         with (folder / "history.jsonl").open() as file:
             self.events = [json.loads(line) for line in file]
+
+    def eras(self):
+        """Split the record where a lost catalog was restored, since that numbers the receipts anew.
+
+        Reads that overlap a restore belong to no era. What was sent or published binds every later one.
+        """
+        begins = [0, *(event["start"] for event in self.of("era-begins"))]
+        ends = [*(event["start"] for event in self.of("era-ends")), math.inf]
+        losses = [event["start"] for event in self.of("fault") if event["fault"] == "lose_catalog"]
+        for begin, end, loss in zip(begins, ends, [*losses, math.inf], strict=False):
+            era = copy.copy(self)
+            era.events = [
+                event
+                for event in self.events
+                if event["kind"] in TIMELESS
+                or (event["kind"] == "publish" and event["end"] < end)
+                or (event["start"] >= begin and event["end"] < (loss if event["kind"] == "receipts" else end))
+            ]
+            yield era, end == math.inf
 
     def of(self, *kinds):
         return [event for event in self.events if event["kind"] in kinds]

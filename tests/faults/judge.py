@@ -24,23 +24,25 @@ class Violation(NamedTuple):
 
 
 def judge(history):
-    checker = Judge(history)
-    for check in (
-        checker.acknowledgements,
-        checker.refusals,
-        checker.receipts,
-        checker.manifests,
-        checker.cells,
-        checker.summaries,
-        checker.progress,
-        checker.windows,
-        checker.captures,
-        checker.deletions,
-        checker.errors,
-        checker.expectations,
-    ):
-        check()
-    return sorted(checker.violations, key=lambda violation: violation.at_s)
+    violations = set()
+    for era, is_last in history.eras():
+        checker = Judge(era)
+        checker.receipts()
+        checker.manifests()
+        checker.cells()
+        checker.summaries()
+        checker.progress()
+        checker.windows()
+        checker.captures()
+        checker.deletions()
+        checker.errors()
+        checker.expectations()
+        if is_last:
+            checker.acknowledgements()
+            checker.refusals()
+            checker.completeness()
+        violations.update(checker.violations)
+    return sorted(violations, key=lambda violation: violation.at_s)
 
 
 def differences(got, want):
@@ -359,10 +361,13 @@ class Judge:
                     self.report("service", event, f"failed with no fault in force: {event['error']}")
 
     def expectations(self):
-        """What only the harness can see, such as disks and deadlines. It also guards against an idle run."""
+        """What only the harness can see, such as disks and deadlines."""
         for event in self.history.of("expect"):
             if not event["met"]:
                 self.report(event["promise"], event, event["text"])
+
+    def completeness(self):
+        """Every acknowledged packet was read back. So an idle or broken-off run can't pass."""
         read = defaultdict(int)
         for event in self.live("cells"):
             if not (event["hour"] is not None or event["src"] or event["dst"] or event["so_far"]):

@@ -137,6 +137,17 @@ def beyond(folder, seed, count, isolated):
     return local(folder, seed, script, shape=shape, isolated=isolated, settings={"keep_captures_s": 86400})
 
 
+def catalog(folder, seed, count, isolated):
+    """`count` times, the loss of the whole catalog."""
+
+    def script(episodes):
+        for _ in range(count):
+            time.sleep(20)
+            episodes.play(episodes.catalog)
+
+    return local(folder, seed, script, shape=Shape(deletes=False, files_per_s=3, day_s=15), isolated=isolated)
+
+
 def rounds(folder, seed, count, isolated):
     """`count` versions of one day whose cells recur, so that its disk use must level off."""
 
