@@ -54,8 +54,7 @@ def make_app(command: str | None = None) -> typer.Typer:
     app.callback()(_options)
     owners = [module for module, commands in COMMANDS.items() if command in commands.split()]
     for module in owners or COMMANDS:
-        if Path(__file__).with_name(module + ".py").exists():  # TEMPORARY
-            import_module(f"hypersum.cli.{module}").register(app)
+        import_module(f"hypersum.cli.{module}").register(app)
     return app
 
 

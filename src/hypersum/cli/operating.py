@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from hypersum.cli.common import Day, Json, Store, connect, note, print_json, print_table, size_text
-from hypersum.errors import HypersumError, NotFound
+from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
 
 Taps = Annotated[list[str], typer.Argument(metavar="NAME...")]
@@ -35,8 +35,6 @@ def retire_taps(names: Taps, store: Store) -> None:
     from hypersum.cluster import api
 
     cluster = connect(store)
-    if unknown := set(names) - {tap.name for tap in cluster.call(api.ListTaps())}:
-        raise NotFound(f"no tap is named {', '.join(sorted(unknown))}: see `hypersum tap list`")
     for name in names:
         cluster.call(api.SetTap(name, listed=False))
 
@@ -96,11 +94,7 @@ def revoke_token(name: Name, store: Store) -> None:
     """Revoke a token on every node."""
     from hypersum.cluster import api
 
-    cluster = connect(store)
-    # The call succeeds when repeated, so it can't tell a typing error from a revocation.
-    if name not in {token.name for token in cluster.call(api.ListTokens())}:
-        raise NotFound(f"no token is named {name}: see `hypersum token list`")
-    cluster.call(api.RevokeToken(name))
+    connect(store).call(api.RevokeToken(name))
 
 
 def delete(

@@ -13,7 +13,7 @@ from contextlib import suppress
 from itertools import chain
 from pathlib import Path
 from time import monotonic
-from typing import BinaryIO, NamedTuple, Self, TypeVar
+from typing import BinaryIO, NamedTuple, Self, TypeVar, cast
 from urllib.parse import quote
 
 import msgspec
@@ -21,14 +21,14 @@ import msgspec
 from hypersum.client.bodies import Body, file_body
 from hypersum.client.download import Download
 from hypersum.client.race import Ask, Race, Sign, Suspects, pause_s
-from hypersum.client.transport import Transport, Untrusted
+from hypersum.client.transport import Failure, Transport, Untrusted
 from hypersum.client.upload import Upload
 from hypersum.cluster import api, placement
 from hypersum.cluster.config import ClientConfig, load
-from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable
+from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable, from_status
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Manifest, Part
-from hypersum.plan.receipt import Ack, Receipt, Ref
+from hypersum.plan.receipt import Ack, Receipt, Ref, Stored
 
 T = TypeVar("T")
 
@@ -39,6 +39,7 @@ PUBLISH_PATIENCE_S = 600.0
 READ_SILENCE_S = 0.5
 SCAN_SILENCE_S = 1.5
 CALL_SILENCE_S = 1.25  # GetDay may wait a second for its goal.
+SLOW_SILENCE_S = api.CALL_S + 1
 ROSTER_AGE_S = 0.5  # Threads that want a newer roster within this time share one.
 ROSTER_PATIENCE_S = 2.0
 NODE_FAULTS = 3  # Nodes that may fail one upload for reasons of their own, such as a bad disk.
@@ -88,17 +89,28 @@ class Cluster:
 
     def call(self, call: api.Call[T], *, patience_s: float | None = None, busy_s: float = 0) -> T:
         """Return a call's reply. A cluster that says "not yet" is asked again for up to `busy_s`."""
-        near = call.receipt.stored if isinstance(call, api.Recount) else None
+        if isinstance(call, api.Recount):
+            return cast(T, self._recount(call))
         # Repeating a slow call is harmless, but would only add to what makes it slow.
-        slow = near or (call.role == "admin" and not isinstance(call, api.Publish))
+        slow = call.role == "admin" and not isinstance(call, api.Publish)
         route = call.route()
         reply = Race(route.rpartition("/")[2], self._asker(route, _encode(call)), self._suspects).run(
-            self._near(near.whole, any_node=True) if near else lambda _: self._addresses,
-            silence_s=api.CALL_S + 1 if slow else CALL_SILENCE_S,
+            lambda _: self._addresses,
+            silence_s=SLOW_SILENCE_S if slow else CALL_SILENCE_S,
             patience_s=patience_s or self._patience_s,
             busy_s=busy_s,
         )
         return _decode(reply, call.reply())
+
+    def _recount(self, call: api.Recount) -> None:
+        post = self._asker(call.route(), _encode(call))
+
+        def ask(address: str, signal: Callable[[Sign], None]) -> None:
+            # The reply starts before the outcome is known, so a failure comes as its body.
+            if failure := _decode(post(address, signal), Failure | None):  # type: ignore[arg-type,var-annotated]
+                raise from_status(failure.status, failure.error)
+
+        self._read(_stored(call.receipt).whole, ask, SLOW_SILENCE_S, any_node=True)
 
     def days(self) -> list[DayInfo]:
         return self.call(api.ListDays())
@@ -123,8 +135,7 @@ class Cluster:
         return receipts
 
     def capture(self, receipt: Receipt) -> BinaryIO:
-        if (stored := receipt.stored) is None:
-            raise NotFound(f"{receipt.tap}/{receipt.name}: the capture is no longer kept")
+        stored = _stored(receipt)
 
         def begin(address: str, signal: Callable[[Sign], None]) -> Iterator[bytes]:
             chunks = self._transport.stream(
@@ -133,7 +144,7 @@ class Cluster:
             return chain([next(chunks, b"")], chunks)
 
         def open_anywhere() -> Iterator[bytes]:
-            return self._read(stored.whole, begin, api.CALL_S, any_node=True)
+            return self._read(stored.whole, begin, SLOW_SILENCE_S, any_node=True)
 
         return io.BufferedReader(Download(open_anywhere, stored.whole.size))
 
@@ -159,11 +170,19 @@ class Cluster:
             body = Body(body)
         path = f"/v1/captures/{quote(tap, safe='')}/{quote(name, safe='')}"
         failed: list[str] = []
-        faults, give_up_s = 0, None
+        faults, furthest, give_up_s = 0, 0, None
+
+        def advance(sent: int) -> None:
+            # Time counts only while attempts get no further: a pipe may outlast many connections.
+            nonlocal furthest, give_up_s
+            if sent > furthest:
+                furthest, give_up_s = sent, None
+            on_sent(sent)
+
         while True:
             address = self._reserve(tuple(failed[-NODE_FAULTS:]), timeout_s)
             try:
-                return _decode(Upload(self._transport, address, self._is_down).run(path, body, on_sent), Ack)
+                return _decode(Upload(self._transport, address, self._is_down).run(path, body, advance), Ack)
             except (Unavailable, Untrusted, Corrupt, InvariantError) as error:
                 faults += not isinstance(error, Unavailable)
                 give_up_s = give_up_s or monotonic() + timeout_s
@@ -204,7 +223,7 @@ class Cluster:
                 # The last call is always cut off by the deadline, which says nothing new.
                 cause = str(error) if left_s > api.CALL_S else cause
                 break
-            if status.published >= goal.cutoff and status.version >= goal.version:
+            if goal.is_reached(status):
                 return status
             cause = status.waiting_for or f"{status.included} of {goal.cutoff} captures are added up"
         raise Unavailable(
@@ -275,3 +294,9 @@ def _decode(reply: bytes, kind: type[T]) -> T:
 
 def _blob_path(ref: Ref) -> str:
     return f"/v1/blobs/{quote(ref.blob)}?offset={ref.offset}&size={ref.size}"
+
+
+def _stored(receipt: Receipt) -> Stored:
+    if receipt.stored is None:
+        raise NotFound(f"{receipt.tap}/{receipt.name}: the capture is no longer kept")
+    return receipt.stored

@@ -23,8 +23,9 @@ class Untrusted(HypersumError):
     """A node's certificate has expired, or is another cluster's."""
 
 
-class _Failure(msgspec.Struct):
+class Failure(msgspec.Struct):
     error: str
+    status: int = 400
 
 
 @contextmanager
@@ -44,7 +45,7 @@ def check(response: HTTPResponse) -> None:
     if response.status == 200:
         return
     try:
-        message = msgspec.json.decode(response.read(), type=_Failure).error
+        message = msgspec.json.decode(response.read(), type=Failure).error
     except msgspec.DecodeError:
         message = f"HTTP {response.status} {response.reason}"
     raise Denied(message) if response.status == 401 else from_status(response.status, message)
@@ -113,7 +114,7 @@ class Transport:
                 yield from read_body(response)
         except BaseException as error:
             # Senders that are told to wait would otherwise cost a handshake each time they ask.
-            if type(error) is not Unavailable:
+            if isinstance(error, Unreachable) or not isinstance(error, Unavailable):
                 connection.close()
             raise
         finally:
