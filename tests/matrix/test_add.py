@@ -8,11 +8,11 @@ import pytest
 
 from hypersum.errors import InvariantError
 from hypersum.matrix.add import MAX_INPUTS, add_tiles
-from hypersum.matrix.cells import count_keys
+from hypersum.matrix.cells import concatenate, count_keys
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summarize import summarize
 from hypersum.matrix.summary import Summary, merge
-from hypersum.matrix.tile import decode, encode, slice_tile
+from hypersum.matrix.tile import block_index, decode, encode, slice_tile
 from tests.matrix.oracle import in_range, items, random_bound, random_matrix, to_chunks
 
 
@@ -71,3 +71,22 @@ def test_threads_add_many_blocks_to_the_same_bytes(sizes):
     keys, counts = np.unique(np.concatenate(packets), return_counts=True)
     assert np.array_equal(np.concatenate([cells.keys[:, 0] for cells in chunks]), keys)
     assert np.array_equal(np.concatenate([cells.counts for cells in chunks]), counts)
+
+
+@pytest.mark.parametrize("max_cells", [10**6, 70_000, 8192, 5000])
+def test_blocks_that_nothing_touches_are_passed_through(max_cells):
+    old_keys = np.arange(200_000, dtype=np.uint64) * 3
+    new_keys = np.array([90_000, 90_001, 90_002, 200_000], np.uint64)
+    old, new = (encode([count_keys(Section.SRC4, keys)]) for keys in (old_keys, new_keys))
+    lo, hi = (b"\x01" + bound.to_bytes(8) for bound in (10, 599_990))
+
+    tiles = list(add_tiles([old, new], lo, hi, max_cells=max_cells, summarize=True))
+
+    expected = count_keys(Section.SRC4, np.concatenate([old_keys, new_keys])).between(lo, hi)
+    total = concatenate([cells for tile in tiles for cells in decode(tile.data)])
+    assert np.array_equal(total.keys, expected.keys)
+    assert np.array_equal(total.counts, expected.counts)
+    assert merge(tile.summary for tile in tiles) == summarize([expected])
+    assert max(tile.cells for tile in tiles) <= max_cells
+    if len(tiles) == 1:
+        assert len(set(block_index(old)) & set(block_index(tiles[0].data))) >= 15

@@ -7,6 +7,7 @@ a task are interchangeable.
 
 from collections.abc import Iterator, Sequence
 from itertools import groupby, zip_longest
+from operator import itemgetter
 
 from msgspec import Struct
 
@@ -73,13 +74,14 @@ def _sum(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Iterator[tuple[Cells,
     ]
     blocks.sort(key=lambda item: item[1][0].first)
     kinds = _kinds([block for _, (block, _) in blocks], lo, hi)
-    for (_, alone), group in groupby(blocks, key=lambda _: next(kinds)):
+    for (_, alone), group in groupby(zip(kinds, blocks, strict=True), key=itemgetter(0)):
+        run = [item for _, item in group]
         if alone:
-            stored = [stored for _, stored in group]
-            for start in range(0, len(stored), CHUNK_BLOCKS):
-                yield decode_blocks(unchanged := stored[start : start + CHUNK_BLOCKS]), unchanged
+            for start in range(0, len(run), CHUNK_BLOCKS):
+                unchanged = [stored for _, stored in run[start : start + CHUNK_BLOCKS]]
+                yield decode_blocks(unchanged), unchanged
         else:
-            yield from ((cells, ()) for cells in _add_blocks(list(group), lo, hi))
+            yield from ((cells, ()) for cells in _add_blocks(run, lo, hi))
 
 
 def _kinds(blocks: Sequence[Block], lo: bytes, hi: bytes) -> Iterator[tuple[int, bool]]:

@@ -17,6 +17,7 @@ from hypersum.matrix.keys import Section
 from hypersum.native import _loops
 
 Words = npt.NDArray[np.uint64]
+_THINNING_SLOTS = 1 << 16  # 512 KiB, which stays in a core's cache.
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -62,9 +63,15 @@ def count_keys(section: Section, keys: Words, counts: Words | None = None) -> Ce
         # NumPy's vector sort is several times faster than any sort that carries a count along.
         cells = Cells(section, np.sort(keys, axis=0), np.empty(len(keys), np.uint64))
         return cells[: _loops.count_repeats(1, cells.keys, cells.counts)]
-    counts = np.ones(len(keys), np.uint64) if counts is None else counts.astype(np.uint64)
-    spare = Cells.allocate(section, len(keys))
-    cells = Cells(section, keys.copy(), counts)
+    counts = np.ones(len(keys), np.uint64) if counts is None else np.ascontiguousarray(counts, np.uint64)
+    keys, spare = np.ascontiguousarray(keys), Cells.allocate(section, len(keys))
+    slots = np.zeros(min(len(keys) + 1, _THINNING_SLOTS), np.uint64)
+    spare = _filled(spare, _loops.thin(section.words, keys, counts, spare.keys, spare.counts, slots))
+    # The vector sort orders keys by their leading bits, and leaves only the ties to the slow one.
+    position_bits = len(spare).bit_length()
+    order = _sort_with_positions(spare.keys[:, 0] & np.uint64(2**64 - 2**position_bits))
+    positions = (order & (1 << position_bits) - 1).view(np.int64)
+    cells = Cells(section, spare.keys.take(positions, axis=0), spare.counts.take(positions))
     return _filled(cells, _loops.sort(section.words, cells.keys, cells.counts, spare.keys, spare.counts))
 
 
@@ -101,11 +108,8 @@ def transpose(cells: Cells) -> Cells:
         return count_keys(section, _swap_halves(cells.keys), cells.counts)
     # Rows are in order already, so a cell's position can stand in for its row during the sort.
     # That leaves one plain word to sort, and the position then fetches the row and the count.
-    out = Cells.allocate(section, len(cells))
-    np.left_shift(cells.keys, 32, out=out.keys)
-    order = out.keys.reshape(-1)
-    order |= np.arange(len(cells), dtype=np.uint32)
-    order.sort()
+    order = _sort_with_positions(cells.keys[:, 0] << np.uint64(32))
+    out = Cells(section, order.reshape(-1, 1), np.empty(len(cells), np.uint64))
     _loops.fetch_rows(1, cells.keys, cells.counts, out.keys, out.counts)
     return out
 
@@ -128,6 +132,13 @@ def sample_keys(cells: Sequence[Cells], stride: int, offset: int) -> tuple[bytes
         samples += map(chunk.key, range(offset % stride, len(chunk), stride))
         offset -= len(chunk)
     return tuple(samples)
+
+
+def _sort_with_positions(words: Words) -> Words:
+    """Put each word's position in its low bits, which are zero, and sort in place."""
+    words |= np.arange(len(words), dtype=np.min_scalar_type(len(words)))
+    words.sort()
+    return words
 
 
 def _swap_halves(keys: Words) -> Words:

@@ -18,6 +18,9 @@ def add(
 def sort(words: int, keys: _Words, counts: _Words, spare: _Words, spare_counts: _Words, /) -> int:
     """Sort cells in place, and add those with equal keys."""
 
+def thin(words: int, keys: _Words, counts: _Words, out: _Words, out_counts: _Words, slots: _Words, /) -> int:
+    """Copy unsorted cells to `out`, adding most of those with equal keys. `slots` is scratch."""
+
 def count_repeats(words: int, keys: _Words, counts: _Words, /) -> int:
     """Keep each of the sorted one-word keys once, in place, and write how often it came."""
 

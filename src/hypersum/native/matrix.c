@@ -1,6 +1,6 @@
 /* Loops over sorted cells. _loops.pyi says what each does for its caller.
  *
- * Their data decides almost every comparison, so they select with arithmetic and don't branch. */
+ * Where the data decides a comparison at random, they select with arithmetic and don't branch. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <malloc.h>
@@ -73,6 +73,19 @@ static int64_t add(int words, Run a, Run b, Run out) {
     return add_in_halves(1, a, b, out);
 }
 
+/* Add `b` into the first `a_size` of `cells`, which lie before it. Only their overlap costs much. */
+GENERIC int64_t join_halves(int words, Run cells, size_t a_size, Run b, Run spare) {
+    size_t from = position(words, cells.keys, a_size, b.keys), n = a_size, to = 0;
+    if (from < a_size) {
+        to = 1 + position(words, b.keys, b.size - 1, cells.keys + (a_size - 1) * words);
+        int64_t added = add_in_order(words, slice(words, cells, from, a_size), slice(words, b, 0, to), spare);
+        if (added == OVERFLOWED) return OVERFLOWED;
+        n = from + copy(words, slice(words, spare, 0, added), slice(words, cells, from, from));
+    }
+    Run rest = slice(words, b, to, b.size), end = slice(words, cells, n, n);
+    return n + (rest.keys == end.keys ? rest.size : copy(words, rest, end));
+}
+
 /* A merge sort that adds repeats as they meet. The result is left in `cells`. */
 static int64_t sort(int words, Run cells, Run spare) {
     if (cells.size < 2) return cells.size;
@@ -80,17 +93,33 @@ static int64_t sort(int words, Run cells, Run spare) {
     int64_t a = sort(words, slice(words, cells, 0, half), spare);
     int64_t b = sort(words, slice(words, cells, half, cells.size), spare);
     if (a == OVERFLOWED || b == OVERFLOWED) return OVERFLOWED;
-    int64_t n = FOR_WIDTH(add_in_order, words, slice(words, cells, 0, a), slice(words, cells, half, half + b), spare);
-    return n == OVERFLOWED ? n : (int64_t)copy(words, slice(words, spare, 0, n), cells);
+    return FOR_WIDTH(join_halves, words, cells, a, slice(words, cells, half, half + b), spare);
+}
+
+/* Add most repeats without sorting: each slot remembers where the last key with its hash went. */
+GENERIC int64_t thin(int words, Run cells, Run out, u64 *slots, size_t slot_count) {
+    size_t n = 0;
+    for (size_t i = 0; i < cells.size; i++) {
+        u64 *key = cells.keys + i * words, hash = 0;
+        for (int k = 0; k < words; k++) hash = (hash ^ hash >> 32 ^ key[k]) * GOLDEN;
+        u64 *slot = slots + ((hash >> 32) * slot_count >> 32);
+        if (*slot < n && !memcmp(out.keys + *slot * words, key, 8 * words)) {
+            if (__builtin_add_overflow(out.counts[*slot], cells.counts[i], out.counts + *slot)) return OVERFLOWED;
+        } else {
+            memcpy(out.keys + n * words, key, 8 * words);
+            out.counts[*slot = n++] = cells.counts[i];
+        }
+    }
+    return n;
 }
 
 static size_t count_repeats(Run cells) {
     size_t n = 0;
     for (u64 i = 0, count = 0, before = cells.size ? cells.keys[0] : 0; i < cells.size; i++) {
-        u64 key = cells.keys[i], same = key == before;
-        n += !same;
+        u64 key = cells.keys[i], again = key == before;
+        n += !again;
         cells.keys[n] = before = key;
-        cells.counts[n] = count = (count & -same) + 1;
+        cells.counts[n] = count = (count & -again) + 1;
     }
     return cells.size ? n + 1 : 0;
 }
@@ -202,6 +231,8 @@ static bool borrow(Call *call, PyObject *args, const char *access) {
 LOOP(add, "rrrrww", IS_RUN(0) && IS_RUN(2) && IS_RUN(4) && KEYS(4) >= KEYS(0) + KEYS(2),
      add(WORDS, RUN(2), RUN(0), RUN(4)))
 LOOP(sort, "wwww", IS_RUN(0) && IS_RUN(2) && KEYS(2) >= KEYS(0), sort(WORDS, RUN(0), RUN(2)))
+LOOP(thin, "rrwww", IS_RUN(0) && IS_RUN(2) && KEYS(2) >= KEYS(0) && BYTES(4) >= 8,
+     FOR_WIDTH(thin, WORDS, RUN(0), RUN(2), DATA(4), BYTES(4) / 8))
 LOOP(count_repeats, "ww", WORDS == 1 && IS_RUN(0), count_repeats(RUN(0)))
 LOOP(fetch_rows, "rrww", WORDS == 1 && IS_RUN(0) && IS_RUN(2), fetch_rows(RUN(0), RUN(2)))
 LOOP(position, "rr", true, locate(WORDS, DATA(1), KEYS(1), DATA(0), BYTES(0)))
@@ -231,5 +262,5 @@ static PyObject *py_keep_freed_memory(PyObject *module, PyObject *args) {
 PyMethodDef matrix_methods[] = {
     METHOD(add), METHOD(sort), METHOD(count_repeats), METHOD(fetch_rows), METHOD(position), METHOD(fingerprint),
     METHOD(fingerprint_transposed), METHOD(fingerprint_keys), METHOD(fold_rows), METHOD(pack), METHOD(unpack),
-    METHOD(keep_freed_memory), {NULL},
+    METHOD(thin), METHOD(keep_freed_memory), {NULL},
 };

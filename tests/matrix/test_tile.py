@@ -1,0 +1,134 @@
+import random
+import struct
+
+import msgspec
+import numpy as np
+import pytest
+import zstandard
+from xxhash import xxh3_64_intdigest
+
+from hypersum.errors import Corrupt, InvariantError, Refused
+from hypersum.matrix.block import BLOCK_CELLS
+from hypersum.matrix.cells import count_keys
+from hypersum.matrix.keys import Section
+from hypersum.matrix.tile import block_index, decode, encode, slice_tile
+from tests.matrix.fuzz import fuzz, seal
+from tests.matrix.oracle import in_range, items, random_bound, random_matrix, to_chunks
+
+
+def read_as_documented(tile):
+    """A second reader, which follows docs/formats.md and uses nothing of the package."""
+    magic, version, index_size, checksum = struct.unpack_from("<4sIIQ", tile)
+    index, at = tile[20 : 20 + index_size], 20 + index_size
+    assert (magic, version, checksum) == (b"HSUM", 1, xxh3_64_intdigest(index, seed=1))
+    for first, _, cells, size, checksum in msgspec.msgpack.decode(index):
+        block, at = tile[at : at + size], at + size
+        assert xxh3_64_intdigest(block) == checksum
+        yield from read_block(block, first[:1], len(first) // 8, cells)
+
+
+def read_block(block, section, words, cells):
+    bit_bytes, tag_bytes = struct.unpack_from("<II", block)
+    tags = iter(zstandard.decompress(block[8 + bit_bytes :][:tag_bytes]))
+    used = 0
+
+    def take(width):
+        nonlocal used
+        start, used = used, used + width
+        return int.from_bytes(block[8 + start // 8 :][:9], "little") >> start % 8 & (1 << width) - 1
+
+    keys, counts = [[take(64) for _ in range(words)]], []
+    for _ in range(cells - 1):
+        key = []
+        for i, before in enumerate(keys[-1]):
+            if (tag := next(tags)) <= 64:
+                change = tag and 1 << tag - 1 | take(tag - 1)
+                key.append(before + change if key == keys[-1][:i] else before ^ change)
+            else:
+                kind, row_width = divmod(tag - 65, 33)
+                earlier = keys[-1 - take([0, 5, 9, 13][kind])][i]
+                row = (before >> 32) + (1 << row_width) + take(row_width) - 1
+                key.append(row << 32 | earlier % 2**32 if words == 1 else earlier)
+        keys.append(key)
+    for byte in zstandard.decompress(block[8 + bit_bytes + tag_bytes :]):
+        widths = (take(6), take(6)) if byte == 255 else (byte % 16, byte // 16)
+        counts += [1 << width | take(width) for width in widths]
+    return zip((section + struct.pack(f">{words}Q", *key) for key in keys), counts, strict=False)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_any_range_of_a_tile_or_its_slice_reads_back(seed):
+    rng = random.Random(seed)
+    matrix = random_matrix(rng, rng.choice([0, 1, 2, 50, 1000]))
+    tile = encode(to_chunks(matrix, rng))
+    assert items(decode(tile)) == list(read_as_documented(tile)) == in_range(matrix)
+    for _ in range(10):
+        lo, hi = random_bound(rng, matrix), random_bound(rng, matrix)
+        part = slice_tile(lambda at, size: tile[at : at + size], len(tile), lo, hi)
+        assert items(decode(tile, lo, hi)) == items(decode(part, lo, hi)) == in_range(matrix, lo, hi)
+        assert all(len(cells) for cells in decode(tile, lo, hi))
+
+
+@pytest.mark.parametrize("section", [Section.SRC4, Section.SRC6])
+@pytest.mark.parametrize("size", [BLOCK_CELLS, BLOCK_CELLS + 1])
+def test_full_blocks_of_the_widest_values(section, size):
+    rng = random.Random(size)
+    columns = [rng.randbytes(section.address_size) for _ in range(3000)]
+    keys = (
+        section.prefix + rng.randbytes(section.address_size) + rng.choice(columns) for _ in range(2 * size)
+    )
+    matrix = {key: 2**64 - 1 - rng.getrandbits(8) for key in list(dict.fromkeys(keys))[:size]}
+    tile = encode(to_chunks(matrix))
+    assert items(decode(tile)) == list(read_as_documented(tile)) == in_range(matrix)
+    assert len(block_index(tile)) == -(-size // BLOCK_CELLS)
+
+
+@pytest.mark.parametrize("section", [Section.SRC4, Section.SRC6])
+def test_the_longest_steps_between_keys(section):
+    zero, ones = bytes(section.address_size), b"\xff" * section.address_size
+    corners = [section.prefix + row + column for row in (zero, ones) for column in (zero, ones)]
+    for chosen in range(1, 16):
+        matrix = {key: 1 << 16 * i for i, key in enumerate(corners) if chosen >> i & 1}
+        assert items(decode(encode(to_chunks(matrix)))) == in_range(matrix)
+
+
+def test_a_narrow_slice_reads_the_index_and_one_block():
+    cells = count_keys(Section.SRC4, np.random.default_rng(0).integers(0, 2**63, 500_000, np.uint64))
+    tile, sizes = encode([cells]), []
+
+    def read(at, size):
+        sizes.append(size)
+        return tile[at : at + size]
+
+    lo, hi = cells.key(100_000), cells.key(100_003)
+    assert items(decode(slice_tile(read, len(tile), lo, hi), lo, hi)) == items([cells[100_000:100_003]])
+    assert len(sizes) == 3
+    assert sum(sizes) < len(tile) / 50
+
+
+def test_every_flipped_bit_and_every_cut_is_noticed():
+    tile = encode(to_chunks(random_matrix(random.Random(0), 12)))
+    damaged = [tile[:size] for size in range(len(tile))] + [tile + b"\0"]
+    damaged += [(int.from_bytes(tile) ^ 1 << bit).to_bytes(len(tile)) for bit in range(8 * len(tile))]
+    for data in damaged:
+        with pytest.raises(Corrupt):
+            list(decode(data))
+        with pytest.raises(Corrupt):
+            slice_tile(lambda at, size, data=data: data[at : at + size], len(data), b"", b"\xff")
+
+
+def test_a_newer_format_is_refused_and_not_called_damaged():
+    with pytest.raises(Refused, match=r"format 2 .* upgrade"):
+        list(decode(seal(b"whatever that format says", b"", version=2)))
+
+
+def test_cells_out_of_order_are_not_written():
+    chunks = to_chunks({b"\x01" + bytes(8): 1, b"\x03" + bytes(8): 1})
+    with pytest.raises(InvariantError, match="order"):
+        encode(reversed(chunks))
+
+
+def test_hostile_tiles_with_matching_checksums():
+    outcomes = fuzz(seed=0, keep_going=lambda number: number < 2500)
+    assert outcomes["read"] > 100
+    assert outcomes["refused"] > 100
