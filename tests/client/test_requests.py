@@ -38,7 +38,7 @@ def test_a_call_gets_past_dead_paused_and_hung_nodes_and_remembers_who_answered(
 
 
 def test_a_busy_cluster_is_asked_again_on_the_same_connection(fakes):
-    node = fakes.node(list_days=in_turn(fail(503), fail(503), fail(503), answer(DAYS)))
+    node = fakes.node(list_days=in_turn(fail(503), fail(429), fail(429), answer(DAYS)))
     assert fakes.client(node).days() == DAYS
     assert (len(node.asked), len(node.connections)) == (4, 1)
 

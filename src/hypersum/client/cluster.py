@@ -107,7 +107,7 @@ class Cluster:
 
         def ask(address: str, signal: Callable[[Sign], None]) -> None:
             # The reply starts before the outcome is known, so a failure comes as its body.
-            if failure := _decode(post(address, signal), Failure | None):  # type: ignore[arg-type,var-annotated]
+            if failure := _decode(post(address, signal), Failure | None):  # type: ignore[arg-type]
                 raise from_status(failure.status, failure.error)
 
         self._read(_stored(call.receipt).whole, ask, SLOW_SILENCE_S, any_node=True)

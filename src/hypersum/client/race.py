@@ -12,7 +12,7 @@ from time import monotonic
 from typing import Generic, Literal, TypeVar
 
 from hypersum.client.transport import Unreachable, Untrusted
-from hypersum.errors import HypersumError, NotFound, Unavailable
+from hypersum.errors import Busy, HypersumError, NotFound, Unavailable
 
 T = TypeVar("T")
 # What an attempt reports on its way: that it has a connection, or that some of the answer came.
@@ -103,6 +103,8 @@ class Race(Generic[T]):
                 raise event
             self._failures[address] = event
             next_s = now if queue else now + pause_s(passes)
+            if isinstance(event, Busy):  # Another node would only pass on the same reply.
+                queue.insert(0, address)
             if isinstance(event, Unavailable) and not isinstance(event, Unreachable):
                 next_s = now + pause_s(refusals)
                 refusals += 1
@@ -114,7 +116,7 @@ class Race(Generic[T]):
             try:
                 answer = self._ask(address, lambda sign: self._events.put((address, sign)))
             except Exception as error:
-                if isinstance(error, Unavailable | Untrusted):
+                if isinstance(error, Unavailable | Untrusted) and not isinstance(error, Busy):
                     self._suspects.add(address)
                 self._events.put((address, error))
             else:

@@ -71,6 +71,8 @@ class Transport:
             raise Denied("the token is malformed: give it as `hypersum token create` printed it")
         self.headers = {"Authorization": f"Bearer {config.token}"}
         self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        # Some systems prefer P-384, which makes a handshake five times dearer at both ends.
+        self._context.set_ecdh_curve("prime256v1")
         try:
             self._context.load_verify_locations(cadata=config.ca_certificate)
         except (ssl.SSLError, TypeError, ValueError) as error:

@@ -1,0 +1,95 @@
+"""The operator's commands, and how any command fails."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+import typer
+
+from hypersum.cli.main import COMMANDS, make_app
+from hypersum.client.cluster import Cluster
+from hypersum.client.windows import progress
+from hypersum.cluster import api
+from hypersum.store.folder import Folder
+from tests.client.commands import COMMAND, Traffic, json_lines, run, wait_for, write
+
+
+@pytest.fixture
+def client(cluster, monkeypatch):
+    monkeypatch.setenv("HYPERSUM_STORE", str(cluster.client_file))
+    return Cluster(cluster.client_file)
+
+
+def test_each_command_is_listed_under_the_module_that_has_it():
+    for names in map(str.split, COMMANDS.values()):
+        assert sorted(typer.main.get_command(make_app(names[0])).commands) == sorted(names)
+
+
+def test_a_failure_is_one_line_and_a_closed_pipe_is_none(tmp_path):
+    assert run("days", "--store", tmp_path / "no\nsuch", code=1).err.count("\n") == 1
+    reader, writer = os.pipe()
+    os.close(reader)
+    closed = subprocess.run([*COMMAND, "--version"], stdout=writer, stderr=subprocess.PIPE)
+    os.close(writer)
+    assert closed.stderr == b""
+    with open("/dev/full", "wb") as full:  # noqa: PTH123
+        failed = subprocess.run([*COMMAND, "--version"], stdout=full, stderr=subprocess.PIPE)
+    assert (failed.returncode, failed.stderr) == (1, b"hypersum: [Errno 28] No space left on device\n")
+
+
+def test_a_refused_build_publishes_nothing_and_status_shows_what_is_left_out(day, tmp_path):
+    store = tmp_path / "store"
+    run("build", write(tmp_path / "east/a.pcap", Traffic(day).pcap()), "--out", store)
+    write(tmp_path / "east/b.pcap", Traffic(day, 70, seed=1).pcap())
+    write(tmp_path / "east/c.pcap", Traffic(day, seed=2).corrupt())
+    assert "nothing published" in run("build", tmp_path / "east", "--out", store, "--jobs", 1, code=1).err
+    report = progress(Folder(store, None), day)
+    assert [(r.file, r.included, r.packets) for r in report.receipts] == [
+        ("a.pcap", True, 300),
+        ("b.pcap", False, 70),
+    ]
+    assert (report.version, report.included_windows, report.pending_windows) == (1, 1, 1)
+
+
+def test_a_tap_token_sends_as_its_own_tap_until_it_is_revoked(client, day, tmp_path):
+    file = tmp_path / "east.toml"
+    create = ["token", "create", "east", "--role", "tap", "--tap", "east", "--out"]
+    run(*create, file)
+    assert file.stat().st_mode & 0o777 == 0o600
+    assert "exists" in run(*create, file, code=1).err
+    assert "already" in run(*create, tmp_path / "second.toml", code=1).err
+    assert not (tmp_path / "second.toml").exists()
+    assert Cluster(file).config.token not in run("token", "list").out
+    for seed, name in enumerate(["east/a.pcap", "west/a.pcap", "west/b.pcap"]):
+        write(tmp_path / "taps" / name, Traffic(day, seed=seed).pcap())
+    assert "2 of 3 files not acknowledged" in run("send", tmp_path / "taps", "--store", file, code=1).err
+    assert [receipt.tap for receipt in client.receipts(day)] == ["east"]
+    run("token", "revoke", "east")
+    run("send", tmp_path / "taps/east", "--store", file, code=1)
+
+
+def test_delete_refuses_an_unpublished_day(client, day):
+    client.upload("east", "a", Traffic(day).pcap())
+    assert "publish" in run("delete", day, code=1).err
+    client.publish(day)
+    assert json_lines(run("delete", day, "--dry-run", "--json"))[0]["captures"] == 1
+    assert client.receipts(day)[0].stored
+    assert day in run("usage").out
+    run("delete", day, "--captures")
+    assert client.receipts(day)[0].stored is None and client.manifest(day).version == 1
+    run("delete", day)
+    assert day not in [info.day for info in client.days()]
+
+
+def test_health_follows_a_cluster_down(start_cluster, monkeypatch):
+    cluster = start_cluster(4)
+    monkeypatch.setenv("HYPERSUM_STORE", str(cluster.client_file))
+    assert run("health").out == "ok\n"
+    os.kill(cluster.nodes[3].pid, signal.SIGKILL)
+    wait_for(lambda: Cluster(cluster.client_file).call(api.GetStatus()).roster.down, "the loss")
+    assert [r["kind"] for r in json_lines(run("health", "--json", code=1))[0]["reasons"]] == ["lost-node"]
+    assert "3 of 4 nodes up" in run("status").out
+    for node in cluster.nodes[:3]:
+        os.kill(node.pid, signal.SIGKILL)
+    assert "critical" in run("health", code=2).out

@@ -1,0 +1,161 @@
+"""`send`, `publish` and `curl` against real nodes."""
+
+import os
+import pty
+import shutil
+import subprocess
+import time
+from contextlib import suppress
+
+import pytest
+
+from hypersum.client.bodies import Body
+from hypersum.client.cluster import Cluster
+from hypersum.client.upload import Upload
+from hypersum.cluster import api
+from hypersum.errors import NotFound, Unavailable
+from hypersum.periods import day_of
+from tests.client.commands import COMMAND, Traffic, cells_of, json_lines, run, wait_for, write
+
+
+@pytest.fixture
+def client(cluster, monkeypatch):
+    monkeypatch.setenv("HYPERSUM_STORE", str(cluster.client_file))
+    with Cluster(cluster.client_file) as client:
+        yield client
+
+
+def test_send_prints_a_line_for_each_file_and_a_resend_gets_the_first_receipt(client, day, tmp_path):
+    path = write(tmp_path / "east/a.pcap", Traffic(day).pcap()[:-1])
+    (first,), (second,) = (json_lines(run("send", path, "--json")) for _ in range(2))
+    expected = {"file": str(path), "packets": 299, "windows": 1, "duplicate": False, "cut_short": True}
+    assert first | expected == first
+    assert (second["receipt"], second["duplicate"]) == (first["receipt"], True)
+    assert [(receipt.tap, receipt.name) for receipt in client.receipts(day)] == [("east", "a.pcap")]
+    assert client.capture(client.receipts(day)[0]).read() == path.read_bytes()
+    assert "version 1" in run("publish", day).out
+    assert json_lines(run("rebuild", day, "--json"))[0]["version"] == 2
+    assert cells_of(os.environ["HYPERSUM_STORE"], day) == Traffic(day).cells(299)
+
+
+def test_only_acknowledged_closed_files_go_and_only_faultless_taps_sign_off(client, day, tmp_path):
+    for seed, name in enumerate(["east/a.pcap", "east/open.pcap", "west/a.pcap"]):
+        write(tmp_path / name, Traffic(day, seed=seed).pcap())
+    write(tmp_path / "west/bad.pcap", Traffic(day, seed=9).corrupt())
+    with (tmp_path / "east/open.pcap").open("ab"):
+        done = run("send", tmp_path, "--remove-sent", "--done", day, code=1)
+    assert sorted(path.name for path in tmp_path.rglob("*.pcap")) == ["bad.pcap", "open.pcap"]
+    assert f"{tmp_path}/west/bad.pcap: offset" in done.err
+    assert client.call(api.GetDay(day)).signed_off == ("east",)
+
+
+def test_a_lost_acknowledgement_counts_once(client, day, monkeypatch):
+    attempts, attempt = [], Upload.run
+
+    def lose_the_first(*arguments):
+        attempts.append(attempt(*arguments))
+        if len(attempts) == 1:
+            raise Unavailable("lost")
+        return attempts[-1]
+
+    monkeypatch.setattr(Upload, "run", lose_the_first)
+    assert client.upload("east", "a", Traffic(day).pcap()).duplicate
+    assert client.publish(day).packets == 300
+
+
+@pytest.mark.parametrize("chunked", [False, True])
+def test_an_upload_cut_in_transit_counts_nothing(client, day, chunked):
+    traffic = Traffic(day, 20_000)
+
+    def cut_between_records():
+        yield traffic.pcap(15_000)
+        wait_for(lambda: any(r.uploads for r in client.call(api.GetStatus()).reports.values()), "the upload")
+        raise InterruptedError
+
+    with pytest.raises(InterruptedError):
+        client.upload("cut", "a", Body(cut_between_records, None if chunked else len(traffic.pcap())))
+    client.call(api.SignOff("cut", day))  # It waits for the tap's uploads to end.
+    assert client.receipts(day) == []
+
+
+@pytest.mark.skipif(not shutil.which("curl"), reason="curl is not installed")
+def test_curl_uploads_a_file_and_a_pipe(cluster, client, day, tmp_path):
+    def curl(source, name, **options):
+        url = f"https://{cluster.nodes[2].address}/v1/captures/east/{name}"
+        words = [
+            "curl",
+            "-sS",
+            "--fail-with-body",
+            "--noproxy",
+            "*",
+            "--cacert",
+            cluster.directory / "ca.pem",
+        ]
+        words += ["--oauth2-bearer", client.config.token, "-T", source, url]
+        return subprocess.run(words, capture_output=True, timeout=60, **options)
+
+    first, second = Traffic(day, 30_000), Traffic(day, seed=1)
+    assert curl(write(tmp_path / "a.pcap", first.pcap()), "").returncode == 0
+    assert curl("-", "b.pcap", input=second.pcap()).returncode == 0
+    refusal = curl("-", "c.pcap", input=first.corrupt())
+    assert refusal.returncode == 22 and b"c.pcap: offset" in refusal.stdout
+    client.publish(day)
+    assert cells_of(cluster.client_file, day) == first.cells() + second.cells()
+
+
+def test_the_progress_bar_goes_to_a_terminal_and_json_to_the_pipe(client, day, tmp_path):
+    path = write(tmp_path / "east/[red]a.pcap", Traffic(day).pcap())
+    ours, theirs = pty.openpty()
+    environment = os.environ | {"TERM": "xterm"}
+    sent = subprocess.Popen(
+        [*COMMAND, "send", path, "--json"], stdout=subprocess.PIPE, stderr=theirs, env=environment
+    )
+    os.close(theirs)
+    screen = b""
+    with suppress(OSError), os.fdopen(ours, "rb", buffering=0) as terminal:
+        while chunk := terminal.read(4096):
+            screen += chunk
+    assert sent.communicate()[0].startswith(b'{"file"')
+    assert b" kB" in screen and b"[red]a.pcap" in screen
+
+
+def test_a_day_is_published_when_every_listed_tap_has_signed_off(start_cluster, day, tmp_path, monkeypatch):
+    monkeypatch.setenv("HYPERSUM_STORE", str(store := start_cluster(1).client_file))
+    client = Cluster(store)
+    run("tap", "add", "east", "quiet", "dead")
+    run("send", write(tmp_path / "east/a.pcap", Traffic(day).pcap()), "--done", day)
+    run("send", "--tap", "quiet", "--done", day)
+    status = client.call(api.GetDay(day))
+    assert (status.requested, status.version, status.unsigned_taps) == (False, 0, ("dead",))
+    run("tap", "retire", "dead")
+    wait_for(client.days, "publication")
+    assert cells_of(store, day) == Traffic(day).cells()
+
+
+def test_a_dead_tap_delays_a_day_only_until_its_publish_by_time(start_cluster):
+    now_s = time.time()
+    overdue, not_due = (day_of(int(now_s // 3600) - 24 * back) for back in (4, 1))
+    client = Cluster(start_cluster(1, publish_after_s=2 * 86400).client_file)
+    client.call(api.SetTap("dead", listed=True))
+    for day in (not_due, overdue):
+        client.upload("east", "a", Traffic(day).pcap())
+    assert [info.day for info in wait_for(client.days, "publication")] == [overdue]
+    assert client.manifest(overdue).unsigned_taps == ("dead",)
+    assert not client.call(api.GetDay(not_due)).requested
+
+
+def test_a_capture_is_remembered_after_it_has_expired(start_cluster, tmp_path):
+    day, store = "2020-02-02", start_cluster(3, keep_captures_s=0, audit_every_s=0.5).client_file
+    client, traffic = Cluster(store), Traffic(day)
+    first = client.upload("east", "a", traffic.pcap(200))
+    client.publish(day)
+    wait_for(lambda: not client.receipts(day)[0].stored, "expiry")
+    with pytest.raises(NotFound, match="no longer kept"):
+        client.capture(client.receipts(day)[0])
+    again = client.upload("east", "renamed", traffic.pcap(200))
+    assert (again.receipt, again.duplicate) == (first.receipt, True)
+    shorter = run("send", write(tmp_path / "east/short.pcap", traffic.pcap(100)), "--store", store, code=1)
+    assert "no longer kept" in shorter.err
+    assert client.upload("east", "longer", traffic.pcap()).new_packets == 100
+    client.publish(day)
+    assert cells_of(store, day) == traffic.cells()

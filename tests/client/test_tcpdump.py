@@ -1,0 +1,74 @@
+"""`send --watch` beside a real tcpdump, which captures only this test's own loopback port."""
+
+import getpass
+import shutil
+import signal
+import socket
+import subprocess
+import threading
+import time
+from contextlib import ExitStack, contextmanager
+
+import pytest
+
+from hypersum.client.cluster import Cluster
+from hypersum.cluster import api, local
+from tests.client.commands import COMMAND, cells_of, wait_for
+
+pytestmark = pytest.mark.skipif(not shutil.which("tcpdump"), reason="tcpdump is not installed")
+
+PACKETS = 2400
+
+
+@contextmanager
+def running(words, **options):
+    with subprocess.Popen(words, **options) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize("options", [[], ["-U", "-z", "gzip"]], ids=["buffered", "compressed"])
+def test_every_packet_counts_once_through_a_crash_and_an_outage(start_cluster, tmp_path, options):
+    (folder := tmp_path / "east").mkdir()
+    with ExitStack() as stack:
+        port = stack.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
+        port.bind(("127.0.0.1", 0))
+        words = ["tcpdump", "-i", "lo", "-Z", getpass.getuser(), "--immediate-mode", "-s", "64", "-G", "1"]
+        words += [*options, "-w", folder / "%H%M%S.pcap", f"udp and src port {port.getsockname()[1]}"]
+        tcpdump = stack.enter_context(running(words, stderr=subprocess.PIPE))
+        if b"listening on lo" not in (line := tcpdump.stderr.readline()):
+            pytest.skip(f"tcpdump may not capture here: {line}")
+
+        def talk():
+            for _ in range(PACKETS):
+                port.sendto(b"x", port.getsockname())
+                time.sleep(0.005)
+
+        cluster = start_cluster(1)
+        client = Cluster(cluster.client_file)
+        (talker := threading.Thread(target=talk)).start()
+        watch = [*COMMAND, "send", "--watch", "--remove-sent", folder, "--store", cluster.client_file]
+        with running(watch):
+            wait_for(lambda: client.call(api.GetStatus()).days, "a first file")
+        watcher = stack.enter_context(running(watch))
+        local.down(cluster.directory)
+        time.sleep(3)
+        local.up(cluster.directory)
+        talker.join()
+        time.sleep(1)  # For tcpdump to take the last packet from the kernel.
+        tcpdump.send_signal(signal.SIGINT)
+        assert f"{PACKETS} packets captured".encode() in tcpdump.communicate()[1]
+        wait_for(lambda: not any(folder.iterdir()), "removal of every file")
+        assert watcher.poll() is None
+
+    days = client.call(api.GetStatus()).days
+    assert sum(day.receipts for day in days) > 5
+    packets = 0
+    for day in days:
+        client.publish(day.day)
+        cells = cells_of(cluster.client_file, day.day)
+        assert {key[1:] for key in cells} == {("127.0.0.1", "127.0.0.1")}
+        packets += cells.total()
+    assert packets == PACKETS
