@@ -16,17 +16,23 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 from hypersum.analysis.export_workers import batches, in_order
+from hypersum.analysis.rows import _run_starts, row_of
 from hypersum.analysis.selection import Rollup
 from hypersum.errors import HypersumError
 from hypersum.matrix import tile
 from hypersum.matrix.cells import Cells, add, count_keys, sample_keys
 from hypersum.matrix.keys import FIRST, LAST, Section
 
+Octets = NDArray[np.uint8]
+
 KEY_BYTES = 32
-BATCH_WORDS = 1 << 15  # Its cipher blocks, in and out, stay in a core's cache.
-RUN_BATCHES = 128  # A sorted run is 4 million IPv4 cells, 64 MB. A full day makes 500 runs.
-RANGE_CELLS = 1 << 20  # Merged at once, give or take one sample's stride from each run.
-SAMPLE_STRIDE = 1 << 12
+BATCH_WORDS = 1 << 17  # With fewer, threads spend their time waiting for the interpreter's lock.
+RUN_BATCHES = 32  # A sorted run is 4 million IPv4 cells, 64 MB. A full day makes 500 runs.
+RANGE_CELLS = 1 << 19  # Merged at once, give or take one sample's stride from each run.
+SAMPLE_STRIDE = 1 << 11
+
+_BIT = np.array([[0x80 >> bit] for bit in range(8)], np.uint8)
+_FROM_PAD = np.array([[0xFF >> bit] for bit in range(8)], np.uint8)
 
 
 def read_key(path: Path) -> bytes:
@@ -49,7 +55,7 @@ def anonymized(chunks: Iterable[Cells], key: bytes, rollup: Rollup) -> Iterator[
     runs: list[tuple[int, int]] = []
     samples: list[bytes] = []
     with tempfile.TemporaryFile() as spill:
-        renamed = in_order(lambda cells: _rename(cells, key, rollup), batches(chunks, BATCH_WORDS))
+        renamed = in_order(_Renamer(key, rollup), batches(chunks, BATCH_WORDS))
         for _, group in groupby(enumerate(renamed), lambda item: (item[0] // RUN_BATCHES, item[1].section)):
             run = add([cells for _, cells in group])
             samples += sample_keys([run], SAMPLE_STRIDE, offset=0)
@@ -69,32 +75,47 @@ def anonymized(chunks: Iterable[Cells], key: bytes, rollup: Rollup) -> Iterator[
             yield from merged
 
 
-def _rename(cells: Cells, key: bytes, rollup: Rollup) -> Cells:
-    if cells.section == Section.UNADDRESSED:
-        return cells
-    size = cells.section.address_size
-    pairs = cells.keys.astype(">u8").view(np.uint8).reshape(-1, 2, size)
-    rows, columns = pairs[:, 0], pairs[:, 1]
-    is_new = np.append(True, (rows[1:] != rows[:-1]).any(axis=1))
-    rows ^= _flips(rows[is_new], key, rollup.bits(size))[np.cumsum(is_new) - 1]
-    columns ^= _flips(columns, key, rollup.bits(size))
-    return count_keys(cells.section, pairs.reshape(-1).view(">u8").astype(np.uint64), cells.counts)
+class _Renamer:
+    """Bit i of an address is flipped by the first bit of AES(its first i bits, then a secret pad)."""
 
+    def __init__(self, key: bytes, rollup: Rollup) -> None:
+        self._aes = Cipher(algorithms.AES(key[:16]), modes.ECB())
+        self._pad = np.frombuffer(self._aes.encryptor().update(key[16:]), np.uint8)
+        self._rollup = rollup
+        # The first 16 bits' flips, for every address of either family. That is half of IPv4's work.
+        heads = np.arange(1 << 16).astype(">u2").view(np.uint8).reshape(-1, 2)
+        self._head_flips = self._flips(heads, range(2)).view(np.uint16)
 
-def _flips(addresses: NDArray[np.uint8], key: bytes, bits: int) -> NDArray[np.uint8]:
-    """Bit i is the first bit of AES(an address's first i bits, then the rest of a secret pad)."""
-    cipher = Cipher(algorithms.AES(key[:16]), modes.ECB()).encryptor()
-    pad = np.frombuffer(cipher.update(key[16:]), np.uint8)
-    blocks = np.tile(pad, len(addresses))
-    encrypted = np.empty(len(blocks) + 16, np.uint8)  # The library wants a block to spare.
-    octets = addresses.T.copy()
-    flips = np.zeros_like(octets)
-    for position in range(bits):
-        octet, bit = divmod(position, 8)
-        if octet and not bit:
-            blocks[octet - 1 :: 16] = octets[octet - 1]
-        from_pad = 0xFF >> bit
-        blocks[octet::16] = octets[octet] & (0xFF - from_pad) | pad[octet] & from_pad
-        cipher.update_into(blocks.data, encrypted.data)
-        flips[octet] |= (encrypted[:-16:16].copy() & 0x80) >> bit
-    return flips.T
+    def __call__(self, cells: Cells) -> Cells:
+        if cells.section == Section.UNADDRESSED:
+            return cells
+        pairs = cells.keys.astype(">u8").view(np.uint8).reshape(len(cells), 2, -1)
+        starts = _run_starts(row_of(cells.keys))
+        pairs[:, 0] = np.repeat(self._rename(pairs[starts, 0]), np.diff(starts, append=len(cells)), axis=0)
+        pairs[:, 1] = self._rename(pairs[:, 1].copy())
+        return count_keys(cells.section, pairs.reshape(-1).view(">u8").astype(np.uint64), cells.counts)
+
+    def _rename(self, addresses: Octets) -> Octets:
+        size = addresses.shape[1]
+        bits = self._rollup.bits(size)
+        flips = self._flips(addresses, range(2, -(-bits // 8)))
+        flips.view(np.uint16)[:, :1] = self._head_flips[addresses.view(">u2")[:, 0]]
+        # A prefix keeps its host bits at zero.
+        return addresses ^ flips & np.packbits(np.arange(8 * size) < bits)
+
+    def _flips(self, addresses: Octets, octets: range) -> Octets:
+        cipher = self._aes.encryptor()
+        blocks = np.tile(self._pad, (len(addresses), 1))
+        blocks[:, : octets.start] = addresses[:, : octets.start]
+        encrypted = np.empty((len(addresses) + 1, 16), np.uint8)  # The library wants a block to spare.
+        firsts = np.empty((8, len(addresses)), np.uint8)
+        flips = np.zeros_like(addresses)
+        for octet in octets:
+            own = addresses[:, octet].copy()
+            for bit, mixed in enumerate(own & ~_FROM_PAD | self._pad[octet] & _FROM_PAD):
+                blocks[:, octet] = mixed
+                cipher.update_into(blocks.reshape(-1).data, encrypted.reshape(-1).data)
+                firsts[bit] = encrypted[:-1, 0]
+            flips[:, octet] = np.bitwise_or.reduce((firsts >= 0x80) * _BIT)
+            blocks[:, octet] = own
+        return flips

@@ -31,7 +31,7 @@ def encode_group(table: pa.Table) -> memoryview:
         table,
         sink,
         row_group_size=max(len(table), 1),
-        compression="zstd",
+        compression="snappy",
         use_dictionary=["packets"],
         # Text order isn't address order, so bounds on the address columns would prune little.
         write_statistics=["packets"],

@@ -35,6 +35,7 @@ def export(
 ) -> None:
     """Write the selected cells for other tools."""
     from hypersum.analysis import export
+    from hypersum.matrix.cells import reuse_memory
 
     path = None if out in ("-", "/dev/stdout") else Path(out)
     if path and not path.parent.is_dir():
@@ -47,6 +48,7 @@ def export(
         key = read_key(anonymize)
         if path and path.exists() and path.samefile(anonymize):
             raise HypersumError(f"{out} is the key: write to another file")
+    reuse_memory()
     # Unwind, as for Ctrl-C, so that the unfinished file is removed.
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     if rest := export.export(view, kind, path, key=key):

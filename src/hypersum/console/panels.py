@@ -1,6 +1,7 @@
 """What each part of the hunt and host pages shows, as a function of a pinned view."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
 from ipaddress import ip_network
 from typing import get_args
 
@@ -10,6 +11,8 @@ from hypersum.analysis.rows import column_of, row_of
 from hypersum.analysis.selection import Rollup
 from hypersum.analysis.view import View, each
 from hypersum.errors import HypersumError
+from hypersum.matrix.keys import Section
+from hypersum.matrix.summary import Summary
 from hypersum.periods import HOURS
 
 Query = Mapping[str, str]
@@ -18,7 +21,18 @@ HEAT_BITS = 6  # A heat map is 64 prefixes square.
 TOP_SHOWN = 10
 
 
+@dataclass(frozen=True, kw_only=True)
+class _Summarized(View):
+    """A view whose summary is known, so that the seven readers of it cost one pass over the tiles."""
+
+    known: Summary
+
+    def summary(self, sections: Iterable[Section] = Section) -> Summary:
+        return Summary({at: self.known.sections[at] for at in sections if at in self.known.sections})
+
+
 def overview(view: View, _: Query) -> object:
+    view = _Summarized(**vars(view), known=view.summary())
     return {
         "totals": view.totals(),
         "stats": stats.stats(view),
