@@ -66,7 +66,12 @@ def count_keys(section: Section, keys: Words, counts: Words | None = None) -> Ce
     counts = np.ones(len(keys), np.uint64) if counts is None else np.ascontiguousarray(counts, np.uint64)
     keys, spare = np.ascontiguousarray(keys), Cells.allocate(section, len(keys))
     slots = np.zeros(min(len(keys) + 1, _THINNING_SLOTS), np.uint64)
-    spare = _filled(spare, _loops.thin(section.words, keys, counts, spare.keys, spare.counts, slots))
+    return _sorted(_filled(spare, _loops.thin(section.words, keys, counts, spare.keys, spare.counts, slots)))
+
+
+def _sorted(spare: Cells) -> Cells:
+    """Sort cells and add repeats. It overwrites its argument."""
+    section = spare.section
     # The vector sort orders keys by their leading bits, and leaves only the ties to the slow one.
     position_bits = len(spare).bit_length()
     order = _sort_with_positions(spare.keys[:, 0] & np.uint64(2**64 - 2**position_bits))
@@ -105,7 +110,7 @@ def transpose(cells: Cells) -> Cells:
     """The same addressed cells in the other orientation."""
     section = cells.section.transposed
     if section.words > 1 or len(cells) >> 32:
-        return count_keys(section, _swap_halves(cells.keys), cells.counts)
+        return _sorted(Cells(section, _swap_halves(cells.keys), cells.counts.copy()))
     # Rows are in order already, so a cell's position can stand in for its row during the sort.
     # That leaves one plain word to sort, and the position then fetches the row and the count.
     order = _sort_with_positions(cells.keys[:, 0] << np.uint64(32))

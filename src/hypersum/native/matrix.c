@@ -75,9 +75,11 @@ static int64_t add(int words, Run a, Run b, Run out) {
 
 /* Add `b` into the first `a_size` of `cells`, which lie before it. Only their overlap costs much. */
 GENERIC int64_t join_halves(int words, Run cells, size_t a_size, Run b, Run spare) {
-    size_t from = position(words, cells.keys, a_size, b.keys), n = a_size, to = 0;
-    if (from < a_size) {
-        to = 1 + position(words, b.keys, b.size - 1, cells.keys + (a_size - 1) * words);
+    size_t n = a_size, to = 0;
+    const u64 *last = cells.keys + (a_size - 1) * words;
+    if (!less(words, last, b.keys)) {
+        size_t from = position(words, cells.keys, a_size, b.keys);
+        to = 1 + position(words, b.keys, b.size - 1, last);
         int64_t added = add_in_order(words, slice(words, cells, from, a_size), slice(words, b, 0, to), spare);
         if (added == OVERFLOWED) return OVERFLOWED;
         n = from + copy(words, slice(words, spare, 0, added), slice(words, cells, from, from));
