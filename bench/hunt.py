@@ -8,7 +8,10 @@ each time with and without the two days before it.
 
 import argparse
 from collections import Counter, defaultdict
+from ipaddress import ip_network
 from itertools import count
+
+import numpy as np
 
 from hypersum.analysis.hunt import hunt
 from hypersum.analysis.selection import Selection
@@ -47,6 +50,13 @@ def main() -> None:
     for seed in range(options.seeds):
         addresses = (f"198.18.{n}.0" for n in count(seed * 50 % 200))
         events = {(name, n): make(next(addresses), n) for name, (sizes, make) in KINDS.items() for n in sizes}
+        keys = np.concatenate(
+            [cells.keys[:, 0] for event in events.values() for cells in event.cells.values()]
+        )
+        counts = np.concatenate([cells.counts for event in events.values() for cells in event.cells.values()])
+        # The other end of a heavy planted link did change, so a finding about it is no false alarm.
+        subnets = {*(keys[counts >= 1000] >> 40).tolist()}
+        subnets |= {int(ip_network(event.address)[0]) >> 8 for event in events.values()}
         store = Memory()
         for day in EARLIER:
             store.publish(day, planted.quiet_day(day, options.packets, seed))
@@ -56,14 +66,16 @@ def main() -> None:
             for baseline in 0, 7:
                 reported = {(f.kind, f.address) for f in hunt(View.open(store, Selection((DAY,))), baseline)}
                 found.update((*case, baseline) for case, event in present.items() if event[:2] in reported)
-                others = reported - {event[:2] for event in present.values()}
+                others = {
+                    each for each in reported if not (present and int(ip_network(each[1])[0]) >> 8 in subnets)
+                }
                 alarms[label, baseline] += sorted(f"{kind} {address}" for kind, address in others)
     print(f"Found, of {options.seeds}: without earlier days / with them")
     for name, (sizes, _) in KINDS.items():
         print(f"{name:40}", *(f"{n:>8,}: {found[name, n, 0]}/{found[name, n, 7]}" for n in sizes))
     for (label, baseline), others in alarms.items():
         days = f"{options.seeds} {label} days, {'with' if baseline else 'without'} earlier days"
-        print(f"Other findings on {days}: {len(others)}", *others[:4], sep="  ")
+        print(f"False alarms on {days}: {len(others)}", *others[:4], sep="  ")
 
 
 if __name__ == "__main__":

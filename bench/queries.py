@@ -14,7 +14,7 @@ import os
 import shutil
 import time
 from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from functools import cache, partial
 from ipaddress import IPv4Address
 from pathlib import Path
@@ -73,9 +73,11 @@ def ask_duckdb(db: duckdb.DuckDBPyConnection, query: str, address: int) -> Any:
         if query == "top":
             return rows("SELECT src, count(*) n FROM day_src GROUP BY src ORDER BY n DESC, src LIMIT 20")
         if query == "stats":
-            ends = "SELECT count(*), max(p), max(n) FROM (SELECT sum(packets) p, count(*) n FROM day_{0} GROUP BY {0})"
-            whole = "SELECT sum(packets), count(*), max(packets) FROM day_src"
-            return sum((rows(sql)[0] for sql in (whole, ends.format("src"), ends.format("dst"))), ())
+            answer = rows("SELECT sum(packets), count(*), max(packets) FROM day_src")[0]
+            for end in "src", "dst":
+                each = f"SELECT sum(packets) p, count(*) n FROM day_{end} GROUP BY {end}"
+                answer += rows(f"SELECT count(*), max(p), max(n) FROM ({each})")[0]
+            return answer
         if query == "host":
             table, peers = np.zeros((25, 4), np.int64), []
             for at, end in (0, "src"), (2, "dst"):
@@ -84,9 +86,8 @@ def ask_duckdb(db: duckdb.DuckDBPyConnection, query: str, address: int) -> Any:
                     f"SELECT hour, sum(packets), count(*) FROM hours_{where} GROUP BY hour"
                 ):
                     table[1 + hour, at : at + 2] = values
-                best = rows(
-                    f"SELECT packets, sum(packets) OVER (), count(*) OVER () FROM day_{where} ORDER BY 1 DESC LIMIT 10"
-                )
+                columns = "packets, sum(packets) OVER (), count(*) OVER ()"
+                best = rows(f"SELECT {columns} FROM day_{where} ORDER BY 1 DESC LIMIT 10")
                 table[0, at : at + 2] = best[0][1:] if best else 0
                 peers.append([row[0] for row in best])
             return list(map(tuple, table.tolist())), peers
@@ -164,7 +165,9 @@ def connect_duckdb(folder: Path, cells: int, threads: int) -> duckdb.DuckDBPyCon
     return db
 
 
-def measure(pool: Any, ask: Callable[[str, int], Any], query: str, clients: int, seconds: float) -> Samples:
+def measure(
+    pool: Executor, ask: Callable[[str, int], Any], query: str, clients: int, seconds: float
+) -> Samples:
     return [
         s
         for samples in pool.map(partial(client, ask, query, time.time() + 1, seconds), range(clients))
@@ -174,10 +177,21 @@ def measure(pool: Any, ask: Callable[[str, int], Any], query: str, clients: int,
 
 def report(system: str, query: str, clients: int, samples: Samples) -> None:
     p50, p99 = np.percentile([seconds * 1000 for _, seconds, _ in samples], [50, 99])
-    print(
-        f"{query:7}{system:9}{clients:3} clients {len(samples):7,} answers  p50 {p50:9.1f} ms  p99 {p99:9.1f} ms",
-        flush=True,
-    )
+    times = f"p50 {p50:9.1f} ms  p99 {p99:9.1f} ms  load {os.getloadavg()[0]:.0f}"
+    print(f"{query:7}{system:9}{clients:3} clients {len(samples):7,} answers  {times}", flush=True)
+
+
+def time_hunt(pool: Executor, store: Path, nodes: int, clients: int) -> None:
+    """Nodes remember costly answers, so they are restarted first."""
+    for count in sorted({1, clients}):
+        if nodes:
+            local.down(store.parent)
+            local.up(store.parent)
+            measure(pool, partial(ask_hypersum, store), "host", clients, 2)  # Opens connections again.
+        found = measure(pool, partial(ask_hypersum, store), "hunt", count, 0)
+        report("hypersum", "hunt", count, found)
+        if any(answer != [("scan", str(day.SCANNER), [day.SCAN_HOUR])] for *_, answer in found):
+            raise SystemExit("hunt didn't find just the scanner")
 
 
 def main() -> None:
@@ -210,14 +224,7 @@ def main() -> None:
                 measure(processes, ours, "top", options.clients, 1)
             for query in options.queries:
                 if query == "hunt":
-                    for clients in 1, options.clients:
-                        report(
-                            "hypersum", query, clients, found := measure(processes, ours, query, clients, 0)
-                        )
-                        if any(
-                            answer[0] != ("scan", str(day.SCANNER), [day.SCAN_HOUR]) for *_, answer in found
-                        ):
-                            raise SystemExit("hunt didn't put the scanner first")
+                    time_hunt(processes, store, options.nodes, options.clients if options.nodes else 1)
                     continue
                 report(
                     "hypersum",

@@ -23,7 +23,7 @@ DAY = "2027-01-04"
 TAPS = 4
 SCAN_HOUR = 14
 FILES = [(hour, tap) for hour in HOURS for tap in range(TAPS)]
-PACKETS_PER_CELL = 1.3  # Ordinary ones, measured at 200 million cells.
+DRAWS_PER_CELL = 1.42  # Drawn links for each ordinary cell, at 200 million cells.
 NETWORK = Network(Traffic(DAY, 10**6))
 
 _RECORD = np.dtype(
@@ -38,7 +38,7 @@ def hosts(uniform: np.ndarray, side: int) -> np.ndarray:
 
 def draw(cells: int, hour: int, tap: int) -> tuple[np.ndarray, np.ndarray]:
     random = np.random.default_rng([hour, tap])
-    count = int(0.75 * cells * PACKETS_PER_CELL / len(FILES) * (1 + 0.3 * np.cos((hour - 17) * np.pi / 12)))
+    count = int(0.75 * cells * DRAWS_PER_CELL / len(FILES) * (1 + 0.3 * np.cos((hour - 17) * np.pi / 12)))
     src, dst = hosts(random.random(count), 0), hosts(random.random(count), 1)
     dst[random.random(count) < 0.08] = int(SERVER)
     repeats = np.where(random.random(count) < 0.3, 3, 1)  # So that no ordinary host looks like a scanner.
@@ -76,7 +76,8 @@ def write_parquet(cells: int, folder: Path, threads: int) -> None:
             )
             for first, second in ("src", "dst"), ("dst", "src"):
                 db.execute(
-                    f"COPY (FROM cells ORDER BY {first}, {second}) TO ? (COMPRESSION zstd, PARQUET_VERSION v2)",
+                    f"COPY (FROM cells ORDER BY {first}, {second}) TO ? "
+                    "(COMPRESSION zstd, PARQUET_VERSION v2)",
                     [str(folder / f"{name}-{first}.parquet")],
                 )
     (folder / "packets.parquet").unlink()

@@ -12,13 +12,14 @@ from hypersum.analysis.scan import Scan, answer, pack
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.signals import Rules, Survey
 from hypersum.analysis.stats import fit_zipf_mandelbrot, stats
+from hypersum.analysis.store import open_source
 from hypersum.analysis.top import top
 from hypersum.analysis.view import View
-from hypersum.errors import HypersumError
+from hypersum.errors import HypersumError, NotFound
 from hypersum.matrix.cells import add, concatenate, count_keys
 from hypersum.matrix.keys import Section
 from hypersum.plan.receipt import Ref
-from tests.analysis.stores import Memory, ipv4_cells
+from tests.analysis.stores import Memory, ipv4_cells, publish
 
 DAY = "2027-01-04"
 WHOLE = ((b"\x01", b"\x02"),)
@@ -135,3 +136,41 @@ def test_the_fit_recovers_a_known_law(alpha, delta):
     pooled = np.add.reduceat(chances / chances.sum(), 2 ** np.arange(16) - 1)
     found = fit_zipf_mandelbrot(np.random.default_rng(1).multinomial(10**7, pooled).tolist())
     assert found == (pytest.approx(alpha, abs=0.01), pytest.approx(delta, abs=0.02, rel=0.02))
+
+
+def test_a_node_remembers_costly_scans_within_its_bound_and_never_a_check(hours, monkeypatch):
+    store, scanner, reads = Memory().publish(DAY, hours), scan.RememberingScanner(), []
+    monkeypatch.setattr(scan, "REMEMBER_CPU_S", 0)
+    monkeypatch.setattr(scan, "REMEMBER_BYTES", 20_000)
+
+    def reads_for(request):
+        reads.clear()
+        assert scanner(request, lambda *asked: reads.append(asked) or store.slice(*asked)) == store.scan(
+            None, request
+        )
+        return len(reads)
+
+    requests = [
+        pack(Scan(Section.SRC4, ((b"\x01", b"\x01\0\0\0" + bytes([n])),), REFS, Take(1))) for n in range(99)
+    ]
+    assert [reads_for(request) for request in (*requests, requests[-1], requests[0])] == [1] * 99 + [0, 1]
+    monkeypatch.setattr(scan, "REMEMBER_BYTES", 2**30)
+    check = pack(scan.Check(view_of(store).pages()[0].tiles[0]))
+    assert [reads_for(check), reads_for(check)] == [1, 1]
+
+
+def test_a_folder_s_workers_give_the_same_answers_and_errors(tmp_path):
+    source = open_source(publish(tmp_path, {(DAY, 1): {("10.0.0.1", "10.0.0.2"): 3}}))
+    view = view_of(source, min_packets=2)
+    alone = stats(view)
+    with source._here:  # As if another scan were running.
+        assert stats(view) == alone
+        assert alone.n_packets == 3
+        for worker in source._idle:
+            worker.process.kill()
+        with pytest.raises(HypersumError, match="a worker process ended"):
+            stats(view)
+        source._idle.clear()
+        (tmp_path / "store/blobs" / view.pages()[0].tiles[0].ref.blob).unlink()
+        with pytest.raises(NotFound):
+            stats(view)

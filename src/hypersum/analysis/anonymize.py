@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 from hypersum.analysis.export_workers import batches, in_order
-from hypersum.analysis.rows import _run_starts, row_of
+from hypersum.analysis.rows import row_of, run_starts
 from hypersum.analysis.selection import Rollup
 from hypersum.errors import HypersumError
 from hypersum.matrix import tile
@@ -90,7 +90,7 @@ class _Renamer:
         if cells.section == Section.UNADDRESSED:
             return cells
         pairs = cells.keys.astype(">u8").view(np.uint8).reshape(len(cells), 2, -1)
-        starts = _run_starts(row_of(cells.keys))
+        starts = run_starts(row_of(cells.keys))
         pairs[:, 0] = np.repeat(self._rename(pairs[starts, 0]), np.diff(starts, append=len(cells)), axis=0)
         pairs[:, 1] = self._rename(pairs[:, 1].copy())
         return count_keys(cells.section, pairs.reshape(-1).view(">u8").astype(np.uint64), cells.counts)

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.reductions import Take
-from hypersum.analysis.rows import _run_starts, row_of
+from hypersum.analysis.rows import row_of, run_starts
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import Cells, Words, add, concatenate
@@ -176,7 +176,7 @@ def join(rows: Words, columns: Words) -> Words:
 def sum_rows(cells: Cells) -> Cells:
     """Unlike `rows_of`, this takes signed values."""
     rows = np.zeros_like(cells.keys) if cells.section == Section.UNADDRESSED else row_of(cells.keys)
-    starts = _run_starts(rows)
+    starts = run_starts(rows)
     in_range(np.add.reduceat(np.abs(values(cells)).astype(float), starts))
     keys = join(rows[starts], np.zeros_like(rows[starts]))
     return Cells(cells.section, keys, np.add.reduceat(values(cells), starts).view(np.uint64))

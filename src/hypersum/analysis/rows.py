@@ -89,7 +89,7 @@ def distinct(parts: Sequence[Words]) -> Words:
     """Return the union of arrays of addresses or keys, in order."""
     words = np.concatenate(parts)
     words = words[np.argsort(comparable(words))]
-    return words[_run_starts(words)]
+    return words[run_starts(words)]
 
 
 def find(wanted: Words, among: Words) -> tuple[Indexes, Indexes]:
@@ -142,7 +142,7 @@ def rolled_up(cells: Cells, bits: int) -> Cells:
     mask = _mask(1, bits) * np.uint64(2**32 + 1) if cells.section.words == 1 else np.tile(_mask(2, bits), 2)
     keys = cells.keys & mask
     # Neighbours often fall together, and adding them first leaves less to sort.
-    starts = _run_starts(keys)
+    starts = run_starts(keys)
     return count_keys(cells.section, keys[starts], np.add.reduceat(cells.counts, starts))
 
 
@@ -153,13 +153,18 @@ def _mask(words: int, bits: int) -> Words:
 
 
 def _add_runs(rows: Rows) -> Rows:
-    starts = _run_starts(rows.addresses)
-    return Rows(
-        rows.addresses[starts], np.add.reduceat(rows.packets, starts), np.add.reduceat(rows.degree, starts)
-    )
+    starts = run_starts(rows.addresses)
+
+    def add(values: Words) -> Words:
+        # Several times faster than `add.reduceat` when most runs are short.
+        totals = np.zeros((len(values) + 1, *values.shape[1:]), np.uint64)
+        np.cumsum(values, axis=0, out=totals[1:])
+        return np.diff(totals.take(np.append(starts, len(values)), axis=0), axis=0)
+
+    return Rows(rows.addresses.take(starts, axis=0), add(rows.packets), add(rows.degree))
 
 
-def _run_starts(words: Words) -> Indexes:
+def run_starts(words: Words) -> Indexes:
     changed = np.ones(len(words), bool)
     np.not_equal(words[1:, 0], words[:-1, 0], out=changed[1:])
     for n in range(1, words.shape[1]):

@@ -4,7 +4,11 @@ A request comes from any reader, so it is validated, and it may only read. A sca
 tile's worth of cells: given more, it answers with the keys at which to split it instead.
 """
 
+import threading
+import time
+from collections import OrderedDict
 from collections.abc import Sequence
+from hashlib import sha256
 from itertools import chain, product
 from typing import Annotated, Any, Generic, TypeVar
 
@@ -33,6 +37,9 @@ Span = tuple[bytes, bytes]
 
 SCAN_CELLS = 3_000_000  # More than a tile, so that a scan of one is never split. 120 MB of IPv6.
 MAX_SLICES = 1024  # Each may add a block to SCAN_CELLS.
+REMEMBER_BYTES = 16 << 20
+REMEMBER_CPU_S = 0.01
+_ENTRY_BYTES = 250
 
 
 class Scan(Struct, frozen=True, tag=True):
@@ -67,12 +74,44 @@ class Answer(Struct, Generic[R], frozen=True, array_like=True):
     tail: Edge | None = None
 
 
+class RememberingScanner:
+    """`answer`, for a node. Tiles never change, and analysts ask much the same in the same morning."""
+
+    def __init__(self) -> None:
+        self._answers: OrderedDict[bytes, bytes] = OrderedDict()
+        self._size = 0
+        self._lock = threading.Lock()
+
+    def __call__(self, request: bytes, slicer: Slicer) -> bytes:
+        key = sha256(request).digest()  # One reader must not be able to plant another's answer.
+        if (known := self._answers.get(key)) is not None:
+            return known
+        asked, began_s = _parse(request), time.thread_time()
+        reply = _respond(asked, slicer)
+        costly = time.thread_time() - began_s >= REMEMBER_CPU_S
+        # A check is there to read the disk again.
+        if costly and isinstance(asked, Scan) and len(reply) <= REMEMBER_BYTES // 64:
+            with self._lock:
+                self._size += 0 if key in self._answers else len(reply) + _ENTRY_BYTES
+                self._answers[key] = reply
+                while self._size > REMEMBER_BYTES:
+                    self._size -= len(self._answers.popitem(last=False)[1]) + _ENTRY_BYTES
+        return reply
+
+
 def answer(request: bytes, slicer: Slicer) -> bytes:
     """The `Scanner` that every store runs."""
+    return _respond(_parse(request), slicer)
+
+
+def _parse(request: bytes) -> Scan | Check:
     try:
-        asked = _REQUESTS.decode(request)
+        return _REQUESTS.decode(request)
     except msgspec.DecodeError as error:
         raise HypersumError(f"a scan request is malformed ({error}): use the nodes' version") from None
+
+
+def _respond(asked: Scan | Check, slicer: Slicer) -> bytes:
     if isinstance(asked, Check):
         return pack(_check(asked.tile, slicer))
     if len(asked.spans) * sum(map(len, asked.layers)) > MAX_SLICES:

@@ -17,7 +17,7 @@ from hypersum.analysis.reductions import Reduction
 from hypersum.analysis.rows import Rows, distinct, find, prefixes_of, rows_of, table
 from hypersum.analysis.selection import Count, Rollup
 from hypersum.errors import HypersumError
-from hypersum.matrix.cells import Cells
+from hypersum.matrix.cells import Cells, add
 from hypersum.periods import HOURS, WHOLE_DAY
 
 Floats = NDArray[np.float64]
@@ -148,8 +148,12 @@ def _beacons(layers: Sequence[Cells], rules: Rules) -> tuple[Words, Words]:
     full = sorted((layers[hour] for hour in rules.full_hours), key=len)
     keys = layers[0].keys[:0]
     if len(full) >= BEACON_HOURS:
-        # A beacon is in one of any three hours. Few cells outlive the next look-ups.
-        keys = distinct([layer.keys for layer in full[: BEACON_SLIPS + 1]])
+        # A beacon is in two of any four hours, and few other cells are.
+        first = [
+            Cells(hour.section, hour.keys, np.ones_like(hour.counts)) for hour in full[: BEACON_SLIPS + 2]
+        ]
+        seen = add(first)
+        keys = seen.keys[np.flatnonzero(seen.counts >= 2)]
         misses = np.zeros(len(keys), np.int8)
         for layer in full:
             misses += 1
@@ -172,7 +176,7 @@ def _beacons(layers: Sequence[Cells], rules: Rules) -> tuple[Words, Words]:
 def _table(layers: Sequence[Rows], large: Sequence[Marks]) -> Rows:
     """Tabulate the rows that are large in some layer, and the first and last."""
     addresses = distinct(
-        [rows.addresses[_with_ends(marks)] for rows, marks in zip(layers, large, strict=True)]
+        [rows.addresses[np.flatnonzero(_with_ends(marks))] for rows, marks in zip(layers, large, strict=True)]
     )
     return table(addresses, layers)
 

@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-from hypersum.analysis.scan import answer
 from hypersum.errors import NotFound
 from hypersum.store.source import Source
 
@@ -11,9 +10,9 @@ def open_source(path: str | Path) -> Source:
     """Open a folder made by `build`, or the cluster that a client file describes."""
     path = Path(path)
     if path.is_dir():
-        from hypersum.store.folder import Folder
+        from hypersum.analysis.folder_workers import ParallelFolder
 
-        return Folder(path, answer)
+        return ParallelFolder(path)
     if not path.exists():
         raise NotFound(f"{path}: no such store: name a folder made by `build`, or a cluster's client.toml")
     from hypersum.client.cluster import Cluster

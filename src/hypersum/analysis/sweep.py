@@ -18,6 +18,7 @@ from zlib import crc32
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.outline import Outline
 from hypersum.analysis.reductions import Reduction, Take
 from hypersum.analysis.scan import (
     MAX_SLICES,
@@ -36,15 +37,16 @@ from hypersum.errors import HypersumError
 from hypersum.matrix.cells import concatenate, transpose
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.tile import decode, encode, slice_tile
-from hypersum.plan.manifest import Page, TileEntry
+from hypersum.plan.manifest import TileEntry
 from hypersum.plan.receipt import Ref
 from hypersum.store.source import Source
 
 R = TypeVar("R")
-Layers = Sequence[Sequence[Page]]  # The periods of a layer are added.
+Layers = Sequence[Sequence[Outline]]  # The periods of a layer are added.
 
 GATHER_CELLS = 16_000_000  # About 64 MB.
 MAX_SPANS = 32  # With more in one tile, it is cheaper to read through the gaps.
+LOCAL_WORKERS = min(len(os.sched_getaffinity(0)), 16)  # On a folder, each takes up to 300 MB.
 _SLICE_CELLS = 10_000  # What a narrow slice costs, about a block.
 
 
@@ -77,7 +79,7 @@ def any_selected(source: Source, tiles: Sequence[Ref], by: Filter) -> bool:
 def parallelism(refs: Sequence[Ref]) -> int:
     """A few requests for each core of a folder, and about one for each node of a cluster."""
     nodes = len({node for ref in refs[:256] for node in ref.holders})
-    return min(max(nodes, min(len(os.sched_getaffinity(0)), 12), 2), 64)
+    return min(max(nodes, LOCAL_WORKERS, 2), 64)
 
 
 def _spans(section: Section, by: Filter) -> list[Span]:
@@ -97,7 +99,7 @@ def _spans(section: Section, by: Filter) -> list[Span]:
     return [(section.prefix + first, after(section.prefix + last)) for first, last in ranges]
 
 
-def _overlapping(page: Page, lo: bytes, hi: bytes) -> Sequence[TileEntry]:
+def _overlapping(page: Outline, lo: bytes, hi: bytes) -> Sequence[TileEntry]:
     key = attrgetter("lo")
     return page.tiles[bisect_right(page.tiles, lo, key=key) - 1 : bisect_left(page.tiles, hi, key=key)]
 
@@ -110,8 +112,8 @@ def _clip(spans: Sequence[Span], lo: bytes, hi: bytes) -> tuple[Span, ...]:
 def _cost(layers: Layers, section: Section, by: Filter) -> int:
     """Estimate the cells read. A tile that is read only in part counts as a narrow slice."""
     spans, cost = _spans(section, by), 0
-    for page in (page for layer in layers for page in layer if section in page.summary.sections):
-        whole = page.summary.sections[section].cells
+    for page in (page for layer in layers for page in layer if section in page.cells):
+        whole = page.cells[section]
         if spans == [(section.prefix, section_end(section))]:
             cost += whole
         else:
@@ -159,7 +161,7 @@ def _gather(source: Source, layers: Layers, section: Section, by: Filter) -> lis
 def _plan(layers: Layers, model: Scan) -> list[Scan]:
     """Cut the spans wherever any period is cut, so that a scan reads one tile of each at most."""
     section = model.section
-    layers = [[page for page in layer if section in page.summary.sections] for layer in layers]
+    layers = [[page for page in layer if section in page.cells] for layer in layers]
     pages = [page for layer in layers for page in layer]
     spans = _spans(section, model.filter)
     if not spans or not pages:

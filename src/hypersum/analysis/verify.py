@@ -1,6 +1,8 @@
 """Checks a snapshot from its bytes up, trusting no summary. Each tile is read where it lies."""
 
-from collections.abc import Iterable
+from functools import partial
+from itertools import takewhile
+from tempfile import TemporaryFile
 
 from msgspec import Struct
 
@@ -8,7 +10,6 @@ from hypersum.analysis.scan import Check, pack
 from hypersum.analysis.sweep import parallelism
 from hypersum.analysis.taps import included
 from hypersum.analysis.view import View, each
-from hypersum.capture.census import HourCount
 from hypersum.errors import Corrupt, InvariantError, NotFound, Refused
 from hypersum.matrix.summary import Summary, merge
 from hypersum.periods import WHOLE_DAY, day_of
@@ -109,6 +110,7 @@ def _recount_all(source: Source, receipts: list[Receipt], report: Report) -> Non
 
 
 def _recount(source: Source, day: str, receipt: Receipt) -> None:
+    from hypersum.capture.compression import Content
     from hypersum.capture.count import count_capture
     from hypersum.client.cluster import Cluster
     from hypersum.cluster.api import Recount
@@ -116,15 +118,17 @@ def _recount(source: Source, day: str, receipt: Receipt) -> None:
     if isinstance(source, Cluster) and receipt.stored is not None:
         source.call(Recount(receipt))
         return
+    known = receipt.census
+    count = partial(count_capture, on_leaf=lambda _: None, skip=known.skipped, sample_stride=_NO_SAMPLES)
     with source.capture(receipt) as stream:
-        census = count_capture(
-            stream, on_leaf=lambda _: None, skip=receipt.census.skipped, sample_stride=_NO_SAMPLES
-        )
-    if census.digest != receipt.census.digest:
+        census = count(stream)
+    if census.size > known.size:  # Its tap went on writing to it, so count just what was there.
+        with source.capture(receipt) as stream, TemporaryFile() as start:
+            start.writelines(takewhile(lambda _: start.tell() < known.size, Content(stream)))
+            start.truncate(known.size)
+            start.seek(0)
+            census = count(start)
+    if census.digest != known.digest:
         raise Corrupt(f"{receipt.path} has changed since it was counted")
-    if _of_day(day, census.hours) != _of_day(day, receipt.census.hours):
+    if tuple(hour for hour in census.hours if day_of(hour.epoch_hour) == day) != known.hours:
         raise Corrupt("counted again, it doesn't match its receipt")
-
-
-def _of_day(day: str, hours: Iterable[HourCount]) -> list[HourCount]:
-    return [hour for hour in hours if day_of(hour.epoch_hour) == day]

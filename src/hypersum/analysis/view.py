@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
+from hypersum.analysis.outline import Outline
 from hypersum.analysis.reductions import Reduction, Summarize, Take, Tally
 from hypersum.analysis.rows import Rows, joined
 from hypersum.analysis.selection import Selection
@@ -21,8 +22,7 @@ from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary, merge
 from hypersum.matrix.tile import decode
-from hypersum.plan import records
-from hypersum.plan.manifest import Manifest, Page, Part
+from hypersum.plan.manifest import Manifest, Part
 from hypersum.store.source import Source
 
 T = TypeVar("T")
@@ -42,7 +42,7 @@ class View:
     source: Source
     selection: Selection
     manifests: dict[str, Manifest]
-    _pages: dict[Part, Page] = field(default_factory=dict, repr=False, compare=False)
+    _pages: dict[Part, Outline] = field(default_factory=dict, repr=False, compare=False)
 
     @classmethod
     def open(cls, source: Source, selection: Selection) -> "View":
@@ -71,7 +71,7 @@ class View:
                 notes.append(f"{day} may be incomplete: no sign-off from {', '.join(manifest.unsigned_taps)}")
         return notes
 
-    def pages(self) -> list[Page]:
+    def pages(self) -> list[Outline]:
         """Return the pages of the selected periods that have packets."""
         return pages_of([self])[0]
 
@@ -124,12 +124,12 @@ class View:
         return [period.page for period in periods if period is not None]
 
 
-def pages_of(views: Sequence[View]) -> list[list[Page]]:
+def pages_of(views: Sequence[View]) -> list[list[Outline]]:
     """Return each view's pages. Those not yet held are fetched together."""
 
     def fetch(wanted: tuple[Part, View]) -> None:
         part, view = wanted
-        view._pages[part] = records.decode(view.source.part(part), Page)
+        view._pages[part] = Outline(view.source.part(part))
 
     parts = [view._parts() for view in views]
     pairs = [(part, view) for view, own in zip(views, parts, strict=True) for part in own]

@@ -24,7 +24,7 @@ def node(
 
     import uvloop
 
-    from hypersum.analysis.scan import answer
+    from hypersum.analysis.scan import RememberingScanner
     from hypersum.cluster import logs
     from hypersum.cluster.api import Member
     from hypersum.cluster.config import ClusterConfig, host_of, load
@@ -40,7 +40,9 @@ def node(
     async def serve() -> None:
         node = Node(cluster, config.parent, folder, me)
         gc.freeze()
-        await node.run(Routes(node, answer).application(), listen or host_of(address).strip("[]"))
+        await node.run(
+            Routes(node, RememberingScanner()).application(), listen or host_of(address).strip("[]")
+        )
 
     logs.configure()
     reuse_memory()

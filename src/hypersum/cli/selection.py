@@ -41,7 +41,9 @@ def _open(
     from hypersum.analysis.selection import Selection
     from hypersum.analysis.store import open_source
     from hypersum.analysis.view import View
+    from hypersum.matrix.cells import reuse_memory
 
+    reuse_memory()
     selection = Selection.parse(
         days,
         hour=hour,

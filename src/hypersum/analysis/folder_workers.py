@@ -1,0 +1,106 @@
+"""A folder whose long queries run on every core.
+
+Threads can't do it: a native call on one block lasts some tens of microseconds, so they spend more
+time passing the interpreter's lock around than adding. Workers are plain subprocesses, because
+forking is unsafe among threads, and `multiprocessing` would run a user's script again in each.
+"""
+
+import os
+import socket
+import subprocess
+import sys
+import threading
+import weakref
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from pathlib import Path
+
+import msgspec
+
+from hypersum.analysis.scan import answer
+from hypersum.analysis.sweep import LOCAL_WORKERS
+from hypersum.errors import HypersumError, from_status
+from hypersum.matrix.cells import reuse_memory
+from hypersum.plan.receipt import Ref
+from hypersum.store.blobs import Blobs
+from hypersum.store.folder import Folder
+
+START_S = 0.2  # What starting a worker costs. A scan that would wait longer for this process goes to one.
+HANDOVER_S = 0.02  # The same, once workers run.
+
+
+class _Worker:
+    def __init__(self, root: Path) -> None:
+        ours, theirs = socket.socketpair()
+        with theirs:
+            command = [sys.executable, "-P", "-m", __name__, str(root)]
+            # In a session of its own, so that Ctrl-C reaches only the parent. It ends when its socket does.
+            environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+            self.process = subprocess.Popen(
+                command,
+                stdin=theirs.fileno(),
+                env=environment,
+                stdout=subprocess.DEVNULL,
+                start_new_session=True,
+            )
+        self._connection = Connection(ours.detach())
+        weakref.finalize(self, _stop, self.process)
+
+    def scan(self, request: bytes) -> tuple[int, bytes]:
+        self._connection.send_bytes(request)
+        return msgspec.msgpack.decode(self._connection.recv_bytes(), type=tuple[int, bytes])
+
+
+class ParallelFolder(Folder):
+    """Scans run one at a time in this process, until they begin to queue."""
+
+    def __init__(self, path: Path) -> None:
+        super().__init__(path.absolute(), answer)
+        self._root, self._here, self._patience_s = path.absolute(), threading.Lock(), START_S
+        self._room = threading.Semaphore(LOCAL_WORKERS)
+        self._idle: list[_Worker] = []
+
+    def scan(self, near: Ref, request: bytes) -> bytes:
+        if self._here.acquire(timeout=self._patience_s):
+            try:
+                return super().scan(near, request)
+            finally:
+                self._here.release()
+        self._patience_s = HANDOVER_S
+        with self._room:
+            try:
+                worker = self._idle.pop()
+            except IndexError:
+                worker = _Worker(self._root)
+            try:
+                status, reply = worker.scan(request)
+            except (EOFError, OSError):
+                raise HypersumError(
+                    f"{self._root}: a worker process ended, perhaps for lack of memory"
+                ) from None
+            self._idle.append(worker)
+        if status:
+            raise from_status(status, reply.decode())
+        return reply
+
+
+def _stop(process: "subprocess.Popen[bytes]") -> None:
+    process.kill()
+    process.wait()
+
+
+def _serve(root: Path) -> None:
+    reuse_memory()
+    connection, blobs = Connection(sys.stdin.fileno()), Blobs(root)
+    with suppress(EOFError, ConnectionError):
+        while True:
+            request = connection.recv_bytes()
+            try:
+                reply = 0, answer(request, blobs.slice)
+            except (HypersumError, OSError) as error:
+                reply = getattr(error, "status", HypersumError.status), str(error).encode(errors="replace")
+            connection.send_bytes(msgspec.msgpack.encode(reply))
+
+
+if __name__ == "__main__":
+    _serve(Path(sys.argv[1]))
