@@ -16,6 +16,7 @@ if TYPE_CHECKING:
     from hypersum.cluster.local import LocalCluster
 
 POLL_S = 0.5
+NOTICE_S = 4.0
 RESTORE_PATIENCE_S = 600.0
 
 
@@ -135,6 +136,10 @@ def backup(
 
     with connect(store) as cluster:
         records = cluster.call(api.Backup())
+        if out.exists() and cluster.call(api.GetStatus()).halted:
+            raise HypersumError(
+                f"{out}: is kept, since the catalog is halted; run `hypersum cluster restore`"
+            )
         backups.write(out, records, cluster.config.ca_certificate)
     note(f"Saved {len(records):,} records in {out}.")
 
@@ -151,7 +156,16 @@ def restore(
 
     with connect(store) as cluster:
         records = backups.read(source, cluster.config.ca_certificate) if source else {}
-        days = cluster.call(api.Restore(records), busy_s=RESTORE_PATIENCE_S)
+        # A cluster that has just started may not yet have heard from the node that shows the loss.
+        deadline = time.monotonic() + NOTICE_S
+        while not (status := cluster.call(api.GetStatus())).halted and time.monotonic() < deadline:
+            time.sleep(POLL_S)
+        if status.halted:
+            days = cluster.call(api.Restore(records), busy_s=RESTORE_PATIENCE_S)
+            note("Restored. Check `token list` and `tap list`: the nodes' disks hold neither.")
+        else:
+            days = list(status.days)
+            note("The catalog isn't halted, so nothing was changed.")
     if as_json:
         print_json(days)
     else:

@@ -4,17 +4,22 @@ import asyncio
 import contextlib
 import fcntl
 import ipaddress
+import logging
 import os
 import shutil
 import subprocess
 import sys
+import threading
 from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import IO
 
 from hypersum.cluster.config import ClusterConfig, Control, host_of
 from hypersum.cluster.tls import Identity
 from hypersum.errors import HypersumError
 from hypersum.store.catalog import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
+
+log = logging.getLogger(__name__)
 
 HEARTBEAT_MS = 100
 ELECTION_MS = 700  # A follower stands after one to two of these.
@@ -108,8 +113,10 @@ async def running(command: list[str], lock: int) -> AsyncIterator[subprocess.Pop
         [sys.executable, "-I", "-S", "-c", TETHER, str(os.getpid()), *command],
         env=environment,
         stdin=subprocess.DEVNULL,
+        stderr=subprocess.PIPE,
         pass_fds=[lock],
     )
+    threading.Thread(target=_relay_log, args=[process.stderr], daemon=True).start()
     try:
         yield process
     finally:
@@ -121,6 +128,14 @@ async def running(command: list[str], lock: int) -> AsyncIterator[subprocess.Pop
         finally:
             process.kill()
         await _exited(process)
+
+
+def _relay_log(pipe: IO[bytes]) -> None:
+    with pipe:
+        for line in pipe:
+            # etcd 3.4 lets gRPC warn of every request that is given up, as hedged ones are.
+            if not line.startswith(b"WARNING: "):
+                log.warning("etcd: %s", line.decode(errors="replace").rstrip())
 
 
 async def _exited(process: subprocess.Popen[bytes]) -> None:

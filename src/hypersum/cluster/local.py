@@ -29,7 +29,7 @@ from hypersum.cluster.config import (
 from hypersum.cluster.local_processes import HOST, POLL_S, find_nodes, free_ports, has_ended, spawn, stop
 from hypersum.cluster.setup import CLIENT_FILE, CONFIG_FILE
 from hypersum.cluster.tls import Identity
-from hypersum.errors import Denied, HypersumError, from_status
+from hypersum.errors import HypersumError, from_status
 from hypersum.store import durable
 
 NODES_FILE = "cluster.json"
@@ -100,7 +100,7 @@ def up(
                     started.append(pid := spawn(node.command, node.log))
                 listed[i] = replace(node, pid=pid)
             _write_nodes(directory, listed)
-            return LocalCluster(directory, config, tuple(listed), _wait_until_up(directory, listed))
+            return LocalCluster(directory, config, tuple(listed), _wait_until_up(directory, config, listed))
         except BaseException:
             stop(started)
             raise
@@ -193,28 +193,24 @@ def _describe(directory: Path, index: int, addresses: Sequence[str]) -> Node:
     return Node(str(index), 0, addresses[index], data, index < MAX_CONTROL, command)
 
 
-def _wait_until_up(directory: Path, nodes: Sequence[Node]) -> api.ClusterStatus:
-    client = load(directory / CLIENT_FILE, ClientConfig)
-    context = ssl.create_default_context(cadata=client.ca_certificate)
+def _wait_until_up(directory: Path, config: ClusterConfig, nodes: Sequence[Node]) -> api.ClusterStatus:
+    context = ssl.create_default_context(cafile=directory / config.ca_certificate)
     fewest, deadline = len(nodes) + 1, 0.0
     while True:
         for node in nodes:
             if has_ended(node.pid):
-                last_line = node.log.read_bytes().strip().rpartition(b"\n")[2].decode(errors="replace")
-                raise HypersumError(f"node {node.id} stopped: {last_line} (see {node.log})")
+                raise HypersumError(f"node {node.id} stopped: {_last_words(node)} (see {node.log})")
         # The catalog remembers a roster from before the restart, so the ports are tried as well.
         missing = [node for node in nodes if not _listens(node.address)]
         cause = "isn't listening"
         if not missing:
             try:
-                status = _get_status(client, context)
+                status = _get_status(config, context)
                 heard = {member.id for member in status.roster.members} & status.reports.keys()
                 missing = [node for node in nodes if node.id not in heard or node.id in status.roster.down]
-                if not missing or status.halted:  # A halted cluster must stay up to be restored.
+                if not missing:
                     return status
                 cause = "isn't in the roster"
-            except Denied:
-                raise
             except (HypersumError, OSError, http.client.HTTPException) as error:
                 missing, cause = list(nodes), f"has no coordinator: {error}"
         if len(missing) < fewest:
@@ -224,16 +220,26 @@ def _wait_until_up(directory: Path, nodes: Sequence[Node]) -> api.ClusterStatus:
         time.sleep(POLL_S * (1 + len(nodes) / 32))
 
 
+def _last_words(node: Node) -> str:
+    """Return the last line that isn't a log record: the command's own message, or a traceback's end."""
+    lines = node.log.read_text(errors="replace").splitlines()[-5:]
+    return next((line for line in reversed(lines) if not line.startswith("{")), "killed").removeprefix(
+        "hypersum: "
+    )
+
+
 def _listens(address: str) -> bool:
     with socket.socket() as probe:
         probe.settimeout(1)
         return probe.connect_ex((HOST, int(address.rpartition(":")[2]))) == 0
 
 
-def _get_status(client: ClientConfig, context: ssl.SSLContext) -> api.ClusterStatus:
-    connection = http.client.HTTPSConnection(client.addresses[0], context=context, timeout=2 * api.CALL_S)
+def _get_status(config: ClusterConfig, context: ssl.SSLContext) -> api.ClusterStatus:
+    connection = http.client.HTTPSConnection(
+        config.control[0].address, context=context, timeout=2 * api.CALL_S
+    )
     with contextlib.closing(connection):
-        connection.request("POST", api.GetStatus.route(), b"{}", {"Authorization": f"Bearer {client.token}"})
+        connection.request("POST", api.GetStatus.route(), b"{}", {"Authorization": f"Bearer {config.secret}"})
         response = connection.getresponse()
         body = response.read()
     if response.status != 200:

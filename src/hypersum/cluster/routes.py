@@ -92,8 +92,10 @@ class Routes:
         scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
         if scheme.lower() != "bearer" or not secret:
             raise Denied("the request has no token: send `Authorization: Bearer <token>`")
-        if role == "node":
-            if not hmac.compare_digest(secret.encode(errors="replace"), self._node.config.secret.encode()):
+        is_node = hmac.compare_digest(secret.encode(errors="replace"), self._node.config.secret.encode())
+        # `cluster up` asks for the status this way, since any other token may have been revoked.
+        if role == "node" or (is_node and request.path == api.GetStatus.route()):
+            if not is_node:
                 raise Denied("only the cluster's nodes may ask this")
             if (protocol := request.headers.get(PROTOCOL_HEADER, str(PROTOCOL))) != str(PROTOCOL):
                 raise Unavailable(

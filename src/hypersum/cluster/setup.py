@@ -1,6 +1,7 @@
 """A new cluster's files: its settings, secrets and authority, and what several machines need to run it."""
 
 import secrets
+import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -21,6 +22,7 @@ from hypersum.store import durable
 CONFIG_FILE = "cluster.toml"
 CLIENT_FILE = "client.toml"
 UNIT_FILE = "hypersum.service"
+ALERTS = Path(__file__).with_name("alerts.yml")
 
 UNIT = """\
 [Unit]
@@ -36,7 +38,8 @@ StateDirectoryMode=0700
 # /etc/hypersum/node.env may set ADDRESS=HOST:PORT, and OPTIONS such as "--zone a --cores 4".
 Environment=ADDRESS=%H:{port}
 EnvironmentFile=-/etc/hypersum/node.env
-ExecStart={program} node --config /etc/hypersum/cluster.toml --dir /var/lib/hypersum --address ${{ADDRESS}} $OPTIONS
+ExecStart={program} node --config /etc/hypersum/cluster.toml --dir /var/lib/hypersum \\
+    --address ${{ADDRESS}} --listen 0.0.0.0 $OPTIONS
 Restart=always
 RestartSec=1
 # The node stops its own etcd member.
@@ -49,7 +52,7 @@ PrivateTmp=yes
 
 [Install]
 WantedBy=multi-user.target
-"""  # noqa: E501
+"""
 
 
 def new_cluster(
@@ -105,5 +108,6 @@ def init(
     control = [Control(address, address, etcd_client_port, etcd_peer_port) for address in addresses]
     config = new_cluster(directory, control, "etcd", settings)
     (directory / UNIT_FILE).write_text(UNIT.format(program=program, port=port))
+    shutil.copy(ALERTS, directory)
     save(directory, config, config.admin_token)
     return config

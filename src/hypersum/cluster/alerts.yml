@@ -1,0 +1,54 @@
+# Prometheus alert rules for one hypersum cluster. The limits are those of `hypersum health`.
+groups:
+  - name: hypersum
+    rules:
+      - alert: HypersumNoCoordinator
+        expr: absent(hypersum_coordinator == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No node coordinates, so nothing is acknowledged. Start all the control nodes."}
+      - alert: HypersumHalted
+        expr: hypersum_halted == 1
+        labels: {severity: critical}
+        annotations: {summary: "The catalog has gone backwards. Start every node, then run hypersum cluster restore."}
+      - alert: HypersumLatePublication
+        expr: hypersum_late_days > 0
+        labels: {severity: critical}
+        annotations: {summary: "Publication is overdue. hypersum status names what it waits for."}
+      - alert: HypersumLostData
+        expr: hypersum_lost_blobs > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} captures or tiles have too few copies to restore. Bring their nodes back."}
+      - alert: HypersumNodesDown
+        expr: hypersum_nodes_down > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes don't answer. Start them, or drain those that are gone for good."}
+      - alert: HypersumMissingCopies
+        expr: hypersum_missing_copies > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} copies have yet to be made again."}
+      - alert: HypersumSilentTap
+        expr: time() - hypersum_tap_heard_seconds > 2 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.tap }} has sent nothing for two hours. Check it, or retire it."}
+      - alert: HypersumDiskFilling
+        expr: hypersum_disk_used_bytes / (hypersum_disk_used_bytes + hypersum_disk_free_bytes) > 0.85
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is over 85% full. Add nodes, or delete old days."}
+      - alert: HypersumDiskFull
+        expr: hypersum_disk_full == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} refuses uploads. Add nodes, or delete old days."}
+      - alert: HypersumDamagedBlobs
+        expr: increase(hypersum_damaged_blobs_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has found damaged blobs. Check its disk."}
+      - alert: HypersumCertificateExpiring
+        expr: hypersum_certificate_expiry_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} hasn't renewed its certificate. Its log says why."}

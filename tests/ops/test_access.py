@@ -1,0 +1,113 @@
+"""Who may ask what, on every route that a node has."""
+
+import asyncio
+import contextlib
+import http.client
+import re
+import secrets
+import ssl
+
+import pytest
+import yaml
+from prometheus_client.parser import text_string_to_metric_families
+
+from hypersum.cluster import api
+from hypersum.cluster.node import Node
+from hypersum.cluster.routes import Routes
+from hypersum.cluster.setup import ALERTS
+from tests.client.commands import run
+from tests.ops.days import connect
+
+TAP = {"POST /v1/reserve", "POST /v1/sign-off", "PUT /v1/captures/x/x", "POST /v1/get-roster"}
+READ = {
+    *("GET /v1/blobs/x/x", "GET /v1/metrics"),
+    *(f"POST /v1/{name}" for name in ("get-roster", "get-status", "list-days", "get-day", "find-manifest")),
+    *(f"POST /v1/{name}" for name in ("list-receipts", "list-taps", "recount", "captures", "scan")),
+}
+
+
+def ask(cluster, node, route, token, body=b"malformed text"):
+    """The body is malformed, so that a request which is let in does nothing."""
+    context = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
+    with contextlib.closing(http.client.HTTPSConnection(node.address, context=context)) as connection:
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        connection.request(*route.split(), None if route.startswith("GET") else body, headers)
+        response = connection.getresponse()
+        return response.status, response.read().decode(errors="replace")
+
+
+def create(cluster, role, tap=None):
+    secret = secrets.token_hex(32)
+    with connect(cluster) as client:
+        client.call(api.CreateToken(secret[:8], secret, role, tap))
+    return secret
+
+
+@pytest.fixture
+def routes(cluster, tmp_path):
+    """Taken from a control node's own table, so that a new route is tested unasked."""
+
+    async def listed():
+        node = Node(cluster.config, cluster.directory, tmp_path, api.Member("0", "127.0.0.1:1", "a", 1, True))
+        closing = asyncio.create_task(node.peers.watch())
+        await asyncio.sleep(0)
+        closing.cancel()
+        table = Routes(node, None).application().router.routes()
+        return [f"{r.method} {re.sub('{.*?}', 'x', r.resource.canonical)}" for r in table if r.method != "*"]
+
+    return asyncio.run(listed())
+
+
+def test_each_route_admits_exactly_its_roles(cluster, routes):
+    peer = {route for route in routes if " /peer/" in route}
+    assert set(routes) - peer > TAP | READ
+    assert len(peer) > 10
+    for token, allowed in [
+        (None, set()),
+        ("0" * 64, set()),
+        (create(cluster, "tap"), TAP),
+        (create(cluster, "read"), READ),
+        (cluster.config.admin_token, set(routes) - peer),
+        (cluster.config.secret, peer | {"POST /v1/get-status"}),
+    ]:
+        assert {
+            route for route in routes if ask(cluster, cluster.nodes[0], route, token)[0] != 403
+        } == allowed
+    assert ask(cluster, cluster.nodes[0], "GET /", None)[0] == 403
+
+
+def test_a_bound_token_sends_as_its_own_tap_only(cluster):
+    token, node = create(cluster, "tap", tap="north"), cluster.nodes[1]
+    assert ask(cluster, node, "PUT /v1/captures/north/x", token)[0] == 422
+    assert ask(cluster, node, "PUT /v1/captures/south/x", token)[0] == 403
+    assert ask(cluster, node, "POST /v1/sign-off", token, b'{"tap": "south", "day": "2027-01-01"}')[0] == 403
+
+
+def test_a_token_works_everywhere_once_created_and_nowhere_once_revoked(cluster):
+    store = ("--store", cluster.client_file)
+
+    def statuses():
+        return {ask(cluster, node, "POST /v1/list-days", token, b"{}")[0] for node in cluster.nodes}
+
+    token = run("token", "create", "analyst", "--role", "read", *store).out.strip()
+    assert statuses() == {200}
+    assert token not in run("token", "list", *store).out
+    run("token", "revoke", "analyst", *store)
+    assert statuses() == {403}
+    assert "last admin token" in run("token", "revoke", "admin", *store, code=1).err
+    for node in cluster.nodes:
+        assert not any(
+            s in node.log.read_text() for s in (token, cluster.config.secret, cluster.config.admin_token)
+        )
+
+
+def test_the_alert_rules_use_only_metrics_that_are_served(cluster):
+    token = create(cluster, "read")
+    run("tap", "add", 'a "tap"', "--store", cluster.client_file)
+    pages = [ask(cluster, node, "GET /v1/metrics", token)[1] for node in cluster.nodes]
+    families = [family for page in pages for family in text_string_to_metric_families(page)]
+    served = {sample.name for family in families for sample in family.samples}
+    (group,) = yaml.safe_load(ALERTS.read_text())["groups"]
+    used = {name for rule in group["rules"] for name in re.findall(r"hypersum_\w+", rule["expr"])}
+    assert len(used) > 8
+    assert used <= served
