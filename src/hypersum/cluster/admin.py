@@ -14,9 +14,10 @@ from hypersum.cluster.janitor import Janitor
 from hypersum.cluster.messages import Grant
 from hypersum.cluster.recovery import Recovery
 from hypersum.cluster.rounds import Rounds
-from hypersum.cluster.state import State
+from hypersum.cluster.state import TOKENS, State
 from hypersum.cluster.transport import as_error
 from hypersum.errors import Busy, HypersumError, NotFound
+from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.store.catalog import HEAD
 
@@ -30,9 +31,10 @@ class Admin:
         self._state, self._heartbeat, self._rounds, self._janitor = state, heartbeat, rounds, janitor
         self._recoveries: asyncio.Queue[Mapping[str, bytes]] = asyncio.Queue()
         self._recovering, self._recovery_failure = False, ""
+        self._first_digest = token_digest(admin_token)
         if not state.grants:
             state.put_grant(
-                "admin", Grant(api.Token("admin", "admin", None, time.time()), token_digest(admin_token))
+                "admin", Grant(api.Token("admin", "admin", None, time.time()), self._first_digest)
             )
 
     async def run(self) -> None:
@@ -41,10 +43,19 @@ class Admin:
             backup = await self._recoveries.get()
             try:
                 await Recovery(self._state, self._heartbeat).run(backup)
+                await self._revoke_first_token_again(backup)
             except Exception as error:
                 self._recovery_failure = str(as_error(error))
             self._recovering = False
             self._recoveries.task_done()
+
+    async def _revoke_first_token_again(self, backup: Mapping[str, bytes]) -> None:
+        """An empty catalog lets the config's admin token in, so that there is one to restore with."""
+        grants = [records.decode(data, Grant) for key, data in backup.items() if key.startswith(TOKENS)]
+        saved, first = {grant.token.name: grant for grant in grants}, self._state.grants.get("admin")
+        if saved and first and first.digest == self._first_digest:
+            self._state.put_grant("admin", saved.get("admin"))
+            await self._heartbeat.fresh()
 
     async def recover(self, backup: Mapping[str, bytes]) -> None:
         await self._heartbeat.reach(1)
