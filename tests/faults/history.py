@@ -71,6 +71,7 @@ class History:
     def __init__(self, folder: Path):
         self.folder = folder
         self.extra = {}
+        self.restored = False
         with (folder / "history.jsonl").open() as file:
             self.events = [json.loads(line) for line in file]
 
@@ -84,6 +85,7 @@ class History:
         losses = [event["start"] for event in self.of("fault") if event["fault"] == "lose_catalog"]
         for begin, end, loss in zip(begins, ends, [*losses, math.inf], strict=False):
             era = copy.copy(self)
+            era.restored = begin > 0
             era.events = [
                 event
                 for event in self.events

@@ -83,15 +83,17 @@ class Judge:
         return [line.split(" ", 2) for line in self.history.body(event["reply"]).splitlines()]
 
     def _number_receipts(self):
-        orders = defaultdict(list)
+        orders, claims = defaultdict(list), defaultdict(list)
         for event in self.live("receipts"):
             seen, known = [row[0] for row in self.listing(event)], orders[event["day"]]
             if seen[: len(known)] != known[: len(seen)]:
                 self.report("P4", event, "the day's receipts were renumbered")
+            if self.history.restored:
+                claims[event["day"]] += [row[2] for row in self.listing(event)[len(known) :]]
             known += seen[len(known) :]
         names = {day for file in self.files.values() for day in file.days}
         names |= {event["day"] for event in self.history.events if "day" in event}
-        return {name: model.Day(name, orders[name], self.files) for name in names}
+        return {name: model.Day(name, orders[name], self.files, claims[name]) for name in names}
 
     def _find_floors(self):
         for event in self.live("manifest"):
@@ -167,6 +169,12 @@ class Judge:
         for event in self.history.of("send"):
             if not event["spoiled"]:
                 offered[event["id"]] = min(event["start"], offered.get(event["id"], math.inf))
+        for day in self.days.values():
+            gaps = [r for r in day.order if r in self.files and day.needs(self.files[r]) is None]
+            if day.doubled or gaps:
+                self.report(
+                    "P2", {"start": 0, "day": day.name}, f"added twice: {day.doubled}; in part: {gaps}"
+                )
         checked = set()
         for event in self.live("receipts"):
             day, rows = self.days[event["day"]], self.listing(event)

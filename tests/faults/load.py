@@ -189,6 +189,10 @@ class Load:
         self._deadline = time.monotonic() + SETTLE_S
         for thread in self._threads:
             thread.join(max(0, self._deadline + 60 - time.monotonic()))
+        # The checker needs every receipt's number, even if the run ends here.
+        for day in sorted((self.calendar.open | self.acknowledged) - self.deleted):
+            with suppress(Failed):
+                self.reader.receipts(day)
         self.expect("service", not any(thread.is_alive() for thread in self._threads), "a client hangs")
 
     def read_all_back(self):

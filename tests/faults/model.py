@@ -5,6 +5,7 @@ a receipt adds is decided here: the segments of its stream that no earlier recei
 """
 
 import ipaddress
+import re
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from functools import cache
@@ -52,17 +53,22 @@ def selects(cell, src, dst):
 
 
 class Day:
-    def __init__(self, name, order, files):
+    def __init__(self, name, order, files, claims=None):
+        """`claims` are the receipts' own hours, which count only after a restore: see `_first_added`."""
         self.name, self.order, self.files = name, order, files
         self.added = []  # For each receipt: hour -> cells.
         self.windows = []  # For each receipt: hour -> indexes.
         self._number = {}  # (stream, segment) -> the receipt that adds it.
+        self.doubled = []  # Receipts that add what another has added.
         reached = Counter()
         for number, receipt in enumerate(order, 1):
             cells, windows = defaultdict(Counter), defaultdict(set)
             if file := files.get(receipt):
-                for index in range(reached[file.stream], file.length):
-                    self._number[file.stream, index] = number
+                first = self._first_added(file, claims[number - 1]) if claims else reached[file.stream]
+                for index in range(first, file.length):
+                    if (file.stream, index) in self._number and self._hours(file.segments[index]):
+                        self.doubled.append(receipt)
+                    self._number.setdefault((file.stream, index), number)
                     segment = file.segments[index]
                     for hour in self._hours(segment):
                         cells[int(hour[11:])].update(segment["cells"][hour])
@@ -70,6 +76,18 @@ class Day:
                 reached[file.stream] = max(reached[file.stream], file.length)
             self.added.append(cells)
             self.windows.append(windows)
+
+    def _first_added(self, file, claim):
+        """A restore may number a file before its shorter self, which then adds the packets they share.
+
+        So a receipt adds as many of its last segments as it claims, and each must be added just once.
+        """
+        left, first = sum(map(int, re.findall(r"[0-9]+:([0-9]+):", claim))), file.length
+        while first and left > 0:
+            first -= 1
+            segment = file.segments[first]
+            left -= sum(sum(segment["cells"][hour].values()) for hour in self._hours(segment))
+        return first
 
     def _hours(self, segment):
         return [hour for hour in segment["cells"] if hour.startswith(self.name)]
