@@ -10,7 +10,7 @@ import lzma
 import mmap
 import re
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import cycle
@@ -89,11 +89,11 @@ class Input:
 class Buffers:
     """Reused chunks, since faulting in fresh pages costs more than walking them.
 
-    A chunk is overwritten by the `count`-th one after it.
+    They are taken in turn from `memory`. By default there is one, which each chunk overwrites.
     """
 
-    def __init__(self, count: int = 1, size: int = CHUNK_BYTES) -> None:
-        view = memoryview(mmap.mmap(-1, count * size, mmap.MAP_PRIVATE))
+    def __init__(self, memory: memoryview | None = None, size: int = CHUNK_BYTES) -> None:
+        view = memoryview(memory or mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE))
         self._ring = cycle(view[at : at + size] for at in range(0, len(view), size))
         self._free = next(self._ring)
 
@@ -256,7 +256,13 @@ class Content:
                 raise Refused(f"offset {end}: {what} where compressed data should: the file is damaged")
         elif first := source.take():
             yield first
-            yield from self.plain()
+            yield from self.buffers.fill(source.stream.readinto)
+
+    def digested(self, update: Callable[[Chunk], None]) -> Generator[Chunk, None, None]:
+        """The chunks, whose bytes have by then been given to `update`."""
+        for chunk in self:
+            update(chunk)
+            yield chunk
 
     def decoded(self) -> Iterator[Chunk]:
         """The content of as many members as come next."""
@@ -276,10 +282,6 @@ class Content:
         except CutShort:
             self.source.take()
             self.cut_short = True
-
-    def plain(self) -> Iterator[Chunk]:
-        """The rest of an uncompressed stream."""
-        return self.buffers.fill(self.source.stream.readinto)
 
     def members(self, codec: Codec) -> Iterator[Chunk]:
         """The content of the member that comes next."""

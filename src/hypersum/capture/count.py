@@ -17,19 +17,17 @@ from xxhash import xxh3_128
 
 from hypersum.capture import leaves
 from hypersum.capture.census import Census, HourCount, Leaf
-from hypersum.capture.compression import Chunk, Content, Stream
+from hypersum.capture.compression import Content, Stream
 from hypersum.capture.cutting import Cutter
 from hypersum.capture.formats import NotACapture
 from hypersum.capture.parallel import ParallelContent
 from hypersum.capture.records import Records
-from hypersum.capture.threads import ahead, in_order
+from hypersum.capture.threads import in_order
 from hypersum.capture.window import HourKeys
 from hypersum.matrix.cells import count_keys, fingerprint_keys
 from hypersum.matrix.keys import Section, reason_text
 
 __all__ = ["NotACapture", "count_capture", "digest_prefix"]
-
-_CHUNKS_AHEAD = 4
 
 
 def count_capture(
@@ -51,16 +49,11 @@ def count_capture(
         spread: Callable[[Callable[[Any], Any], Iterable[Any]], Iterator[Any]] = map
         if threads == 1:
             content = Content(stream)
-            chunks = _digested(iter(content), digest)
         else:
             pool = ThreadPoolExecutor(threads)
             stack.callback(pool.shutdown, cancel_futures=True)
-            spread = partial(in_order, pool, threads)
-            content = ParallelContent(stream, pool, threads, keep=2 * _CHUNKS_AHEAD + 2)
-            chunks = stack.enter_context(closing(ahead(iter(content), _CHUNKS_AHEAD)))
-            chunks = stack.enter_context(closing(ahead(_digested(chunks, digest), _CHUNKS_AHEAD)))
-
-        records = Records(chunks)
+            content, spread = ParallelContent(stream, pool, threads), partial(in_order, pool, threads)
+        records = Records(stack.enter_context(closing(content.digested(digest.update))))
         cutter = Cutter(records, on_start, skip)
         counted = spread(leaves.count_batch, leaves.batches(map(tally.observe, cutter)))
         make_leaf = partial(leaves.make_leaf, sample_stride=sample_stride)
@@ -87,12 +80,6 @@ def digest_prefix(stream: Stream, size: int) -> bytes | None:
         digest.update(chunk)
         size -= len(chunk)
     return None if size else digest.digest()
-
-
-def _digested(chunks: Iterator[Chunk], digest: xxh3_128) -> Iterator[Chunk]:
-    for chunk in chunks:
-        digest.update(chunk)
-        yield chunk
 
 
 class _Tally:

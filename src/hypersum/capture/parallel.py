@@ -8,51 +8,42 @@ exactly its own end: that proves that the next cut is real. Otherwise one core t
 import io
 import os
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Executor, Future
-from itertools import count
+from contextlib import closing
 
 import numpy as np
 
-from hypersum.capture.compression import Buffers, Chunk, Codec, Content, Stream
-from hypersum.capture.threads import in_order
+from hypersum.capture.compression import MAGIC_BYTES, Buffers, Chunk, Codec, Content, Stream, codec_of
+from hypersum.capture.threads import ahead
 from hypersum.errors import Refused
 
-CHUNK_BYTES = 2 << 20  # Handing a chunk to another thread costs as much as walking 500 kB.
-READERS = 4
+CHUNK_BYTES = 4 << 20  # Handing a chunk to another thread costs as much as walking 1 MB.
+CHUNKS_AHEAD = 4
 PIECE_BYTES = 2 << 20
 MAX_PIECE_BYTES = 32 << 20
 MAX_PIECE_CONTENT = 96 << 20
 
 
 class ParallelContent(Content):
-    """The caller may hold `keep` chunks at once."""
-
-    def __init__(self, stream: Stream, pool: Executor, threads: int, keep: int) -> None:
-        super().__init__(stream, Buffers(keep + READERS + 1, CHUNK_BYTES))
+    def __init__(self, stream: Stream, pool: Executor, threads: int) -> None:
+        super().__init__(stream, _buffers(CHUNKS_AHEAD + 1))
         self._pool = pool
         self._threads = threads
         self._serial_until = 1  # Most files are one member, and looking for a second would delay them.
 
-    def plain(self) -> Iterator[Chunk]:
+    def digested(self, update: Callable[[Chunk], None]) -> Generator[Chunk, None, None]:
         file = self.source.stream
-        if not (isinstance(file, io.BufferedReader | io.FileIO) and file.seekable()):
-            yield from super().plain()
+        compressed = codec_of(self.source.peek(MAGIC_BYTES))
+        if compressed or not (isinstance(file, io.BufferedReader | io.FileIO) and file.seekable()):
+            yield from ahead(super().digested(update), CHUNKS_AHEAD)
             return
-
-        def read(task: tuple[memoryview, int]) -> memoryview:
-            buffer, offset = task
-            return buffer[: os.preadv(file.fileno(), [buffer], offset)]
-
-        end = file.tell()
-        tasks = ((self.buffers.take(), offset) for offset in count(end, CHUNK_BYTES))
-        for chunk in in_order(self._pool, READERS, read, tasks):
-            end += len(chunk)
-            if chunk:
+        # Reading a file twice is faster than passing its bytes from one core's cache to another's.
+        start = file.tell() - len(self.source.take())
+        offsets = range(start, file.seek(0, os.SEEK_END), CHUNK_BYTES)
+        with closing(ahead(map(update, _read(file.fileno(), offsets)), CHUNKS_AHEAD)) as digesting:
+            for _, chunk in zip(digesting, _read(file.fileno(), offsets), strict=True):
                 yield chunk
-            if len(chunk) < CHUNK_BYTES:  # If the file is growing, a later read would leave a gap.
-                break
-        file.seek(end)
 
     def members(self, codec: Codec) -> Iterator[Chunk]:
         if self.source.offset < self._serial_until:
@@ -84,6 +75,19 @@ class ParallelContent(Content):
                 return self.source.take()
             searched = wanted
         return b""
+
+
+def _buffers(count: int) -> Buffers:
+    return Buffers(np.empty(count * CHUNK_BYTES, np.uint8).data, CHUNK_BYTES)  # NumPy asks for huge pages.
+
+
+def _read(fd: int, offsets: range) -> Iterator[Chunk]:
+    buffer = _buffers(1).take()
+    for offset in offsets:
+        chunk = buffer[: offsets.stop - offset]
+        if os.preadv(fd, [chunk], offset) < len(chunk):
+            raise Refused(f"offset {offset}: the file shrank while it was being read")
+        yield chunk
 
 
 def _decode(piece: Chunk) -> memoryview | None:

@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
-from itertools import repeat
+from itertools import islice, repeat
 from typing import TypeVar
 
 T = TypeVar("T")
@@ -22,12 +22,12 @@ def in_order(pool: Executor, depth: int, work: Callable[[T], U], items: Iterable
 
 
 def ahead(items: Iterator[T], depth: int) -> Generator[T, None, None]:
-    """Run `items`, none of which is None, up to `depth` ahead in a thread of its own. Close to end it."""
+    """Run `items` up to `depth` ahead, in a thread of its own. Closing the result ends the thread."""
     thread = ThreadPoolExecutor(1)
     try:
-        for item in in_order(thread, depth, lambda _: next(items, None), repeat(None)):
-            if item is None:
+        for taken in in_order(thread, depth, lambda _: list(islice(items, 1)), repeat(None)):
+            if not taken:
                 return
-            yield item
+            yield taken[0]
     finally:
         thread.shutdown(cancel_futures=True)

@@ -112,7 +112,7 @@ INLINE int walk_records(int format, int big, const Interface *interfaces, Detail
     int stop = FULL;
 
     for (; limit > 0; p += r.size) {
-        __builtin_prefetch(p + 1024);
+        __builtin_prefetch(p + 4096); /* Each length leads to the next, so the processor can't run ahead. */
         r.second = filled.second;
         int read = format == PCAPNG ? read_pcapng(&r, p, end - p, big, interfaces, known)
                    : format == ERF  ? read_erf(&r, p, end - p)
