@@ -1,7 +1,7 @@
 """Who may read. No answer, cached or not, leaves the console before its token has been checked.
 
-The console's own token stands for whoever started it. With a cluster, any other token is passed on
-in every request, so that the cluster's roles and revocations apply here as they do to commands.
+The console's own token stands for whoever started it. With a cluster, any other token is shown to it
+at every request, so that the cluster's roles and revocations apply here as they do to commands.
 """
 
 import hmac

@@ -1,18 +1,37 @@
 """The day as it fills: what each tap has sent, what the newest snapshot includes, and the nodes."""
 
-import time
 from collections import defaultdict
 
 from hypersum.client.cluster import Cluster
-from hypersum.client.health import judge
+from hypersum.client.health import check
 from hypersum.client.windows import progress, runs_text
 from hypersum.cluster import api
 from hypersum.errors import NotFound
 from hypersum.periods import HOURS
 from hypersum.plan.manifest import Manifest
+from hypersum.plan.receipt import Receipt
 from hypersum.store.source import Source
 
 FILES_SHOWN = 50
+
+
+class Follower(Cluster):
+    """Asks only for new receipts, since listing a full day at every reload would slow the coordinator."""
+
+    _known: tuple[str, tuple[Receipt, ...]] = ("", ())
+
+    def receipts(self, day: str) -> list[Receipt]:
+        known_day, known = self._known
+        receipts = list(known) if known_day == day else []
+        # The last one is read again, to see that the day has not been deleted and begun anew.
+        page = self.call(api.ListReceipts(day, max(len(receipts) - 1, 0)))
+        if receipts and not (page and page[0].received_s == receipts.pop().received_s):
+            receipts, page = [], self.call(api.ListReceipts(day))
+        while page:
+            receipts += page
+            page = self.call(api.ListReceipts(day, len(receipts)))
+        self._known = day, tuple(receipts)
+        return receipts
 
 
 def days(source: Source) -> object:
@@ -45,7 +64,7 @@ def filling(source: Source, day: str) -> object:
     included = snapshot.taps if snapshot else {}
     return {
         "version": published.version if published else 0,
-        "timeline": list(published.timeline.items()) if published else [],
+        "close": _close(source, published),
         "published_files": published.cutoff if published else 0,
         "snapshot_s": snapshot.created_s if snapshot else None,
         "totals": totals,
@@ -71,10 +90,17 @@ def filling(source: Source, day: str) -> object:
             for receipt in reversed(receipts[-FILES_SHOWN:])
         ],
         "nodes": _nodes(status) if status else None,
-        "health": judge(status, source.call(api.ListTaps()), time.time())
-        if status and isinstance(source, Cluster)
-        else [],
+        "health": check(lambda: source) if isinstance(source, Cluster) else [],
     }
+
+
+def _close(source: Source, published: Manifest | None) -> object:
+    """Return the day's own close, or while it has none, that of the latest published day."""
+    if published is None and (closed := source.days()):
+        published = source.manifest(closed[-1].day)
+    if published is None:
+        return None
+    return {"day": published.day, "version": published.version, "timeline": list(published.timeline.items())}
 
 
 def _nodes(status: api.ClusterStatus) -> object:

@@ -7,9 +7,11 @@ import asyncio
 import signal
 import ssl
 import threading
+import time
 from collections import OrderedDict
 from collections.abc import Callable, Hashable
 from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -17,9 +19,10 @@ import msgspec
 from aiohttp import web
 
 from hypersum.analysis.selection import Selection
+from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.console.access import Access
-from hypersum.console.filling import days, filling
+from hypersum.console.filling import Follower, days, filling
 from hypersum.console.panels import PANELS, Query
 from hypersum.errors import HypersumError, NotFound
 from hypersum.periods import parse_day
@@ -30,7 +33,9 @@ T = TypeVar("T")
 
 STATIC = Path(__file__).with_name("static")
 KEPT_ANSWERS = 512  # At most 80 kB each.
-KEPT_SNAPSHOTS = 64
+KEPT_SNAPSHOTS = 16  # With their pages, a few megabytes each.
+KEPT_FILLINGS = 8
+FILLING_AGE_S = 2
 THREADS = 32
 HEADERS = {
     "Content-Security-Policy": "default-src 'self'; base-uri 'none'; frame-ancestors 'none'",
@@ -68,15 +73,20 @@ class Recent(Generic[T]):
 class Console:
     def __init__(self, store: Path) -> None:
         self.access = Access(store)
+        self._followed = open_source(store) if store.is_dir() else Follower(store)
+        self._fillings: Recent[bytes] = Recent(KEPT_FILLINGS)
         self._answers: Recent[bytes] = Recent(KEPT_ANSWERS)
-        self._snapshots: Recent[Manifest] = Recent(KEPT_SNAPSHOTS)
+        self._snapshots: Recent[View] = Recent(KEPT_SNAPSHOTS)
 
     def answer(self, token: str, name: str, query: Query) -> bytes:
         source = self.access.source(token)
         if name == "days":
             return msgspec.json.encode(days(source))
         if name == "filling":
-            return msgspec.json.encode(filling(source, parse_day(query.get("day", ""))))
+            source.days()  # This has the token checked. All who watch then share one look at the day.
+            day = parse_day(query.get("day", ""))
+            moment = (day, time.monotonic() // FILLING_AGE_S)
+            return self._fillings.get(moment, lambda: msgspec.json.encode(filling(self._followed, day)))
         view = self._open(source, query)  # This reads from the store, and so has the token checked.
         (manifest,) = view.manifests.values()
         if name == "pin":
@@ -109,16 +119,17 @@ class Console:
             so_far=version == "so-far",
             version=int(version) if version.isdecimal() else None,
         )
-        newest = View.open(source, selection).manifests[day]
+        newest = View.open(source, selection)
+        newest_id = _snapshot_id(newest.manifests[day])
         # A snapshot has no number to ask the store for, so a page's panels find theirs here.
-        wanted = query.get("snapshot", _snapshot_id(newest))
+        wanted = query.get("snapshot", newest_id)
 
-        def first_seen() -> Manifest:
-            if wanted != _snapshot_id(newest):
+        def first_seen() -> View:
+            if wanted != newest_id:
                 raise NotFound(f"{day}: this page's snapshot has been replaced: reload the page")
             return newest
 
-        return View(source, selection, {day: self._snapshots.get((day, wanted), first_seen)})
+        return replace(self._snapshots.get((day, wanted), first_seen), source=source, selection=selection)
 
 
 def make_app(console: Console) -> web.Application:

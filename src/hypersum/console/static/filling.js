@@ -46,9 +46,10 @@ function draw(state, day) {
       card("taps", "Packets included, by tap and hour", tapGrid(day.taps)),
       h("div", { class: "stack" },
         card("nodes", "Nodes", nodes(day.nodes)),
-        card("close", day.version ? `The close of version ${day.version}` : "The close", timeline(day.timeline)),
+        card("close", day.close ? `The close of ${day.close.day}, version ${day.close.version}` : "The last close",
+          timeline(day.close?.timeline ?? [])),
         card("files", "Newest files", table(["Tap", "File", "Windows", "State", "Packets"], day.files.map((file) =>
-          [file.tap, file.name, file.windows, file.included ? "included" : "waiting", file.packets]))))),
+          [file.tap, file.name, file.windows && `#${file.windows}`, file.included ? "included" : "waiting", file.packets]))))),
   ];
 }
 
