@@ -7,11 +7,15 @@ import shutil
 import sys
 import time
 from collections.abc import Callable, Sequence
-from contextlib import closing
+from contextlib import closing, nullcontext
 from dataclasses import dataclass, field
 from pathlib import Path
 from tempfile import NamedTemporaryFile
+from typing import IO
 
+from msgspec.structs import replace
+
+from hypersum.capture import names
 from hypersum.capture.count import digest_prefix
 from hypersum.capture.files import find_captures
 from hypersum.errors import HypersumError, NotFound, Refused
@@ -33,6 +37,7 @@ from hypersum.work.intake import admit
 from hypersum.work.round import Contents, Round, read_contents
 from hypersum.work.site import all_of
 
+STDIN = Path("-")
 KEEP_VERSIONS_S = 3600
 SMALL_FILES, SMALL_BYTES = 4, 1 << 20
 
@@ -59,13 +64,16 @@ def build(
     captures, skipped = find_captures([Path(path) for path in paths])
     captures = [path for path in captures if not _is_stored_in(path, out)]
     skipped = [(path, reason) for path, reason in skipped if not _is_stored_in(path, out)]
+    if not captures:
+        first = "".join(f" ({names.text_of(path)} is skipped: {reason})" for path, reason in skipped[:1])
+        raise NotFound(f"no captures found in {', '.join(map(names.text_of, paths))}{first}")
     durable.make_folder(out)
     with (out / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        jobs = 1 if _is_small(captures, out) else jobs or len(os.sched_getaffinity(0))
-        with closing(Crew(out, jobs)) as crew:
+        processes = 0 if _is_small(captures, out) else jobs or len(os.sched_getaffinity(0))
+        with closing(Crew(out, processes)) as crew:
             crew.blobs.prepare()
-            builder = _Builder(crew, jobs, shape, BuildResult(skipped=skipped))
+            builder = _Builder(crew, max(1, processes), shape, BuildResult(skipped=skipped))
             return asyncio.run(builder.run(captures, tap, skip_refused, on_file))
 
 
@@ -79,7 +87,20 @@ def _is_small(captures: Sequence[Path], out: Path) -> bool:
     """Whether the work would be over before worker processes had started."""
     if (out / CATALOG_FILE).exists() or len(captures) > SMALL_FILES:
         return False
-    return all(path.is_file() and path.stat().st_size < SMALL_BYTES for path in captures)
+    return STDIN not in captures and all(path.is_file() and _size(path) < SMALL_BYTES for path in captures)
+
+
+def _size(path: Path) -> int:
+    try:
+        return path.stat().st_size
+    except OSError:
+        return 0  # Reading it will say why.
+
+
+def _copy(pipe: Path, spool: IO[bytes]) -> None:
+    with nullcontext(sys.stdin.buffer) if pipe == STDIN else pipe.open("rb") as stream:
+        shutil.copyfileobj(stream, spool)
+    spool.flush()
 
 
 @dataclass
@@ -125,7 +146,7 @@ class _Builder:
         skip_refused: bool,
         on_file: Callable[[Ack | HypersumError], None],
     ) -> BuildResult:
-        catalog = SqliteCatalog(self.out / CATALOG_FILE)
+        catalog = SqliteCatalog(self.out / CATALOG_FILE, shared=False)
         commits = await Commits.take_over(catalog, (await catalog.read(HEAD)).get(HEAD), HERE, {})
         self.books = Books(commits, layout.days(await catalog.read(layout.DAYS)), self.crew.part)
         committing = asyncio.create_task(commits.run())
@@ -147,30 +168,31 @@ class _Builder:
         self, captures: list[Path], tap: str | None, on_file: Callable[[Ack | HypersumError], None]
     ) -> set[str]:
         days: set[str] = set()
-        waiting, threads = iter(captures), max(1, self.jobs // max(1, len(captures)))
+        waiting, all_bytes = iter(captures), sum(map(_size, captures))
 
         async def count_file(path: Path, tap: str, name: str) -> Ack:
+            # A file that is much of the input gets as much of the cores.
+            threads = max(1, min(self.jobs, self.jobs * _size(path) // max(1, all_bytes)))
             file = _File(self, Counting(path.absolute(), tap, name, self.shape.sample_stride, threads))
             return await admit(file, await file.recount(0))
 
         async def count(path: Path) -> Ack:
-            if str(path) != "-":
-                return await count_file(path, tap or path.resolve().parent.name, path.name)
-            # Settling a capture's identity may take a second reading.
+            if path != STDIN and path.is_file():
+                return await count_file(path, tap or names.tap_of(path), names.name_of(path))
+            # Settling a capture's identity may take a second reading, which a pipe can't give.
             with NamedTemporaryFile(dir=self.out / "drafts") as spool:
-                await asyncio.to_thread(shutil.copyfileobj, sys.stdin.buffer, spool)
-                spool.flush()
-                return await count_file(Path(spool.name), tap or "stdin", "-")
+                await asyncio.to_thread(_copy, path, spool)
+                return await count_file(Path(spool.name), tap or "stdin", names.name_of(path))
 
         async def take_turns() -> None:
             for path in waiting:
                 try:
                     days.update((ack := await count(path)).days)
                 except (Refused, PermissionError, FileNotFoundError) as error:
-                    self.result.refused.append(refusal := Refused(f"{path}: {error}"))
+                    self.result.refused.append(refusal := Refused(f"{names.text_of(path)}: {error}"))
                     on_file(refusal)
                 else:
-                    on_file(ack)
+                    on_file(replace(ack, file=names.text_of(path)))
 
         # More turns than workers, so that a core counts while other files' commits wait for the disk.
         await all_of(take_turns() for _ in range(2 * self.jobs + 16))

@@ -7,6 +7,7 @@ Any key range can be read from the index and the blocks that overlap it. Damaged
 import struct
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import lru_cache
 from itertools import accumulate, groupby
 from operator import attrgetter
 
@@ -120,7 +121,7 @@ def _read_blocks(read: Read, size: int, lo: bytes, hi: bytes) -> list[StoredBloc
     return [(index[i], data[offsets[i] - base : offsets[i + 1] - base]) for i in range(start, stop)]
 
 
-def _read_index(read: Read, size: int) -> tuple[list[Block], list[int]]:
+def _read_index(read: Read, size: int) -> tuple[Sequence[Block], Sequence[int]]:
     """The blocks, and the offset of each and of the tile's end."""
     header = read(0, min(size, _HEADER.size))
     if len(header) != _HEADER.size or header[:4] != _MAGIC:
@@ -131,6 +132,14 @@ def _read_index(read: Read, size: int) -> tuple[list[Block], list[int]]:
         raise Corrupt("the tile's index fails its checksum")
     if version != FORMAT_VERSION:
         raise Refused(f"the tile has format {version} and this hypersum reads {FORMAT_VERSION}: upgrade it")
+    index, offsets = _parse_index(bytes(encoded))
+    if offsets[-1] != size:
+        raise Corrupt(f"the tile has {size} bytes, but its index describes {offsets[-1]}")
+    return index, offsets
+
+
+@lru_cache(maxsize=128)  # Of about 70 kB for a full tile. Parsing is most of the cost of a narrow read.
+def _parse_index(encoded: bytes) -> tuple[Sequence[Block], Sequence[int]]:
     try:
         index = _index_decoder.decode(encoded)
     except (msgspec.DecodeError, RecursionError) as error:
@@ -141,7 +150,4 @@ def _read_index(read: Read, size: int) -> tuple[list[Block], list[int]]:
         if not (before < first <= last and _KEY_SIZES.get(first[:1]) == len(first) and first[0] == last[0]):
             raise Corrupt(f"the tile's index is malformed at key {first[:33].hex()}")
         before = last
-    offsets = list(accumulate((block.size for block in index), initial=_HEADER.size + index_size))
-    if offsets[-1] != size:
-        raise Corrupt(f"the tile has {size} bytes, but its index describes {offsets[-1]}")
-    return index, offsets
+    return index, list(accumulate((block.size for block in index), initial=_HEADER.size + len(encoded)))

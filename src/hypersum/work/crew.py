@@ -17,10 +17,11 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import BrokenExecutor, Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
-from multiprocessing.process import BaseProcess
+from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import TypeVar
 
+from hypersum.capture.names import text_of
 from hypersum.errors import HypersumError
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
@@ -70,13 +71,15 @@ class _WorkerSite:
 class Crew(_WorkerSite):
     """The `Site` of a folder. Make it before starting any thread, since it forks."""
 
-    def __init__(self, root: Path, workers: int) -> None:
+    def __init__(self, root: Path, processes: int) -> None:
+        """With no processes, one thread does the work."""
         super().__init__(root)
+        self._lifeline = multiprocessing.Pipe(duplex=False)
         self._pool: Executor = ThreadPoolExecutor(1, initializer=_settle_in, initargs=(root,))
-        if workers > 1:
+        if processes:
             # Forked workers needn't import anything, and they share the folder's lock until they end.
             context = multiprocessing.get_context("fork")
-            self._pool = ProcessPoolExecutor(workers, context, _start_process, (root,))
+            self._pool = ProcessPoolExecutor(processes, context, _start_process, (root, *self._lifeline))
             self._pool.submit(int)  # The first job starts them all.
 
     async def count(self, job: Counting, skip: int) -> Receipt:
@@ -96,7 +99,9 @@ class Crew(_WorkerSite):
         return Ref(blob, (HERE,), 0, len(data))
 
     def close(self) -> None:
-        """Drop the jobs that haven't started, and wait for the rest."""
+        """End the workers, whatever they are doing. Nothing names a blob that they leave half done."""
+        for end in self._lifeline:
+            end.close()
         self._pool.shutdown(cancel_futures=True)
 
     async def _run(self, job: Callable[[], T]) -> T:
@@ -122,16 +127,16 @@ def _settle_in(root: Path) -> None:
     _own.site = _WorkerSite(root)
 
 
-def _start_process(root: Path) -> None:
-    """End with the parent, however it ends, so that no orphan keeps the folder locked."""
-
-    def follow(parent: BaseProcess) -> None:
-        parent.join()
+def _start_process(root: Path, lifeline: Connection, parents_end: Connection) -> None:
+    def end_with_parent() -> None:
+        # However the parent ends, its end closes, so no orphan keeps the folder locked.
+        lifeline.poll(None)
         os._exit(1)
 
+    parents_end.close()
+    threading.Thread(target=end_with_parent, daemon=True).start()
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the parent too, which reports it once.
     _settle_in(root)
-    signal.signal(signal.SIGINT, signal.SIG_DFL)
-    threading.Thread(target=follow, args=[multiprocessing.parent_process()], daemon=True).start()
 
 
 def _count(job: Counting, skip: int) -> Receipt:
@@ -139,7 +144,9 @@ def _count(job: Counting, skip: int) -> Receipt:
         packer = Packer(new_owner(0), partial(_own.site.save, durable=True), job.sample_stride)
         with job.path.open("rb") as file:
             census = await asyncio.to_thread(packer.count, file, skip=skip, threads=job.threads)
-        return await packer.finish(Receipt(job.tap, job.name, time.time(), census, (), path=str(job.path)))
+        return await packer.finish(
+            Receipt(job.tap, job.name, time.time(), census, (), path=text_of(job.path))
+        )
 
     return asyncio.run(count())
 
