@@ -45,6 +45,7 @@ class Election:
             raise Unavailable(f"node {self._me} is no longer the coordinator")
         finally:
             answering.cancel()
+            answering.add_done_callback(lambda task: task.cancelled() or task.exception())
 
     async def run(self) -> None:
         try:

@@ -255,6 +255,11 @@ class Janitor:
             return True
         digests, days = {r.census.digest for r in going}, {day for r in going for day in r.days}
         receipts = [r.expired() if r.census.digest in digests else r for r in receipts]
+        # With the capture gone, a lost catalog could get its other days' receipts only from their archives.
+        for other in days - {name}:
+            day = books.day(other)
+            if day.archived < day.receipts and not await self.archive(other, expire=False):
+                return False
         with state.owner() as owner:
             [archive] = await save_parts(state.storage, f"{name}/{owner}.archive", [records.encode(receipts)])
             await books.load(days)

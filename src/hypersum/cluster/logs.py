@@ -24,5 +24,7 @@ def configure() -> None:
     handler.setFormatter(_JsonLines())
     # aiohttp reports a malformed request by quoting it, token and all.
     handler.addFilter(lambda record: record.name != "aiohttp.server")
+    # uvloop reports with a traceback that a peer hung up while it had more to say.
+    handler.addFilter(lambda record: not record.getMessage().startswith("Fatal error on SSL protocol"))
     logging.basicConfig(level=logging.INFO, handlers=[handler])
     logging.raiseExceptions = False  # A full disk mustn't turn each line into a traceback.

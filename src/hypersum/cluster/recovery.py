@@ -56,6 +56,7 @@ class Recovery:
         wanted = {name for name, day in state.books.days.items() if day.requested or day.publication}
         for day in sorted(self._blobs.keys() | state.books.days.keys()):
             await self._adopt_receipts(day, backup)
+        await self._share_expiries()
         await self._readmit()
         for day in sorted(state.books.days):
             await self._adopt_publication(day, versions.get(day, 0), day in wanted)
@@ -113,7 +114,7 @@ class Recovery:
         raise Corrupt(f"every copy of {ref.blob} is damaged")
 
     async def _adopt_receipts(self, name: str, backup: Mapping[str, bytes]) -> None:
-        """Start the day again from the receipts of expired captures, which nothing else could bring back."""
+        """Start the day again from the receipts that are left. The newest archive has the last word."""
         state, books = self._state, self._state.books
         found: list[Receipt] = []
         for ref in self._newest_first(name, "archive"):
@@ -153,12 +154,28 @@ class Recovery:
             )
         )
 
+    async def _share_expiries(self) -> None:
+        """Only a capture's first day says whether it is kept: another day's archive may be older."""
+        books = self._state.books
+        await books.load(list(books.days))
+        for name in list(books.days):
+            for receipt in books.ledgers[name].receipts:
+                if receipt.stored is None and receipt.days[0] == name:
+                    for other in books.days.keys() & receipt.days[1:]:
+                        books.expire_copy(other, receipt.census.digest)
+
     async def _readmit(self) -> None:
         state = self._state
         shares: dict[str, list[str]] = defaultdict(list)
         for name, blobs in self._blobs.items():
             ledger = await state.books.ledger(name)
-            known = {pack.blob for receipt in ledger.receipts for pack in receipt.packs}
+            await state.books.load({day for receipt in ledger.receipts for day in receipt.days})
+            known = {
+                pack.blob
+                for receipt in ledger.receipts
+                if all(state.books.ledgers[day].number(receipt.census.digest) for day in receipt.days)
+                for pack in receipt.packs
+            }
             for ref in self._newest_first(name, "noted"):
                 if ref.blob not in known:
                     whole = blobs.get(f"{name}/{owner_of(ref.blob)}.capture")
@@ -201,4 +218,7 @@ class Recovery:
             ordered = included + [receipt for digest, receipt in receipts.items() if digest not in covered]
             await self._rewrite(replace(day, snapshots=(pointer,), requested=len(ordered)), ordered)
             return
-        state.books.put(day.request(time.time()) if day.receipts and (wanted or published) else day)
+        # The archive then has every receipt, so a later recovery can't mix them with older ones
+        # that split a growing file's packets another way.
+        again = day.receipts and (wanted or published)
+        await self._rewrite(day.request(time.time()) if again else day, list(receipts.values()))

@@ -53,7 +53,7 @@ class Packer:
         blob = f"{self.day}/{self._owner}.{kind}-{os.urandom(4).hex()}"
         self._packs.append(pack := await self._save(blob, b"".join([*(leaf.data for leaf in leaves), note])))
         for leaf in leaves:
-            ref = Ref(blob, pack.holders, offset, len(leaf.data))
+            ref = Ref(pack.blob, pack.holders, offset, len(leaf.data))
             self._entries.append(LeafEntry(leaf.epoch_hour, ref, leaf.cells, leaf.samples))
             offset += ref.size
 
