@@ -21,6 +21,7 @@ def node(
     """Run one node in the foreground."""
     import gc
     import resource
+    import socket
 
     import uvloop
 
@@ -35,14 +36,14 @@ def node(
     cluster = load(config, ClusterConfig)
     control = {entry.address: entry.id for entry in cluster.control}
     name = node_id or control.get(address, address)
-    me = Member(name, address, zone, cores or len(os.sched_getaffinity(0)), control=name in control.values())
+    host = host_of(address).strip("[]")
+    ip = str(socket.getaddrinfo(host, None)[0][4][0])
+    me = Member(name, address, zone, cores or len(os.sched_getaffinity(0)), name in control.values(), ip)
 
     async def serve() -> None:
         node = Node(cluster, config.parent, folder, me)
         gc.freeze()
-        await node.run(
-            Routes(node, RememberingScanner()).application(), listen or host_of(address).strip("[]")
-        )
+        await node.run(Routes(node, RememberingScanner()).application(), listen or host)
 
     logs.configure()
     reuse_memory()

@@ -46,6 +46,7 @@ class Member(Struct, frozen=True):
     zone: str
     cores: int
     control: bool = False
+    ip: str = ""  # What its host's name resolves to, by which a sender on the same machine is known.
     # "in" takes new work. The copies of a "draining" or "out" node belong with its heirs.
     state: Literal["in", "draining", "out"] = "in"
     heirs: tuple[str, ...] = ()

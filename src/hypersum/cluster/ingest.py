@@ -41,6 +41,7 @@ SENDER_SILENCE_S = 60.0
 WAIT_FOR_SLOT_S = 60.0
 COMMIT_PATIENCE_S = 20.0  # Several changes of coordinator: sending the file again would cost more.
 ROOM_CHECK_BYTES = 2**24
+CACHED_BYTES = 3 * 2**24  # How far a copy may lag behind the upload before it reads from the disk.
 NOTE_SIZE_BYTES = 4
 
 
@@ -98,8 +99,9 @@ class _Arrival(io.RawIOBase):
                 while not self.ended and self.draft.size < offset + size:
                     self._grown.clear()
                     await self._grown.wait()
-                # Just written, so it is in the page cache and doesn't block the loop.
-                if not (data := self.draft.read(offset, size)):
+                read = partial(self.draft.read, offset, size)
+                cached = self.draft.size - offset < CACHED_BYTES  # Then it doesn't block the loop.
+                if not (data := read() if cached else await asyncio.to_thread(read)):
                     return
                 yield stripes.unit_of(data)
 
@@ -142,7 +144,7 @@ class Ingest:
         self.storage.require_room()
         started_s = time.monotonic()
         async with self._slot(tap) as (owner, packer):
-            with self.storage.blobs.draft() as draft:
+            with self.storage.blobs.draft(CACHED_BYTES) as draft:
                 census, stored = await self._store(_Arrival(read, draft, self.storage), owner, packer)
             stored_s = time.monotonic()
             if stored is None:

@@ -4,7 +4,6 @@ from collections import defaultdict, deque
 from time import monotonic
 
 from hypersum.cluster.api import Member
-from hypersum.cluster.config import host_of
 from hypersum.cluster.placement import GROUP, UPLOADS_PER_CORE, Layout
 from hypersum.cluster.state import State
 from hypersum.errors import Busy, DiskFull
@@ -45,7 +44,7 @@ class Slots:
             order = sorted(range(len(layout.ring)), key=lambda index: (index % GROUP, index))
             self._layout, self._turns, self._by_host = layout, deque(layout.ring[i] for i in order), {}
             for member in layout.ring:
-                self._by_host.setdefault(host_of(member.address), []).append(member)
+                self._by_host.setdefault(member.ip, []).append(member)
         # A node alone on the sender's own machine saves the capture a trip over the network.
         own = self._by_host.get(sender_host, [])
         choices = [

@@ -24,6 +24,7 @@ from hypersum.store import durable
 MAGIC = b"hsblob01"
 TRAILER_BYTES = 16 + len(MAGIC)
 CHUNK_BYTES = 2**18
+SYNC_BYTES = 2**24
 _NAME = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}/[0-9]{1,19}-[0-9a-f]{16}\.[a-z0-9-]{1,40}")
 
 
@@ -47,20 +48,35 @@ def trailer(checksum: bytes) -> bytes:
 class Draft:
     """A blob being written. It can be read meanwhile, and has no name until it is committed."""
 
-    def __init__(self, blobs: "Blobs") -> None:
-        self._blobs = blobs
+    def __init__(self, blobs: "Blobs", cached_bytes: int) -> None:
+        self._blobs, self._cached_bytes = blobs, cached_bytes
         self.path = blobs.root / "drafts" / os.urandom(8).hex()
-        self._file = self.path.open("x+b")
         self._hash = xxhash.xxh3_128()
         self.size = 0
+        self._opened: BinaryIO | None = None
+        self._closed = self._committed = False
+
+    @property
+    def _file(self) -> BinaryIO:
+        """Made by the first write, since a busy file system would keep an event loop waiting."""
+        if self._opened is None:
+            self._opened = self.path.open("x+b")
+            if self._closed:  # Abandoned meanwhile, by another thread.
+                self.close()
+        return self._opened
 
     def write(self, data: bytes | memoryview) -> None:
         self._file.write(data)
         self._file.flush()
         self._hash.update(data)
         # Start writing back early, so that the fsync after the last byte has little left to do.
-        if (self.size + len(data)) >> 24 != self.size >> 24:
+        if (self.size + len(data)) // SYNC_BYTES != self.size // SYNC_BYTES:
             os.fdatasync(self._file.fileno())
+            # A capture is seldom read again, and filling recycled pages takes a third of the time.
+            if self.size > self._cached_bytes:
+                os.posix_fadvise(
+                    self._file.fileno(), 0, self.size - self._cached_bytes, os.POSIX_FADV_DONTNEED
+                )
         self.size += len(data)
 
     def read(self, offset: int, size: int) -> bytes:
@@ -71,6 +87,7 @@ class Draft:
         return self._hash.digest()
 
     def open(self) -> "Payload":
+        self._file.flush()
         return Payload(self.path.open("rb", buffering=0), trailer_bytes=0)
 
     def commit(self, name: str, *, synced: bool = True) -> None:
@@ -82,12 +99,16 @@ class Draft:
         else:
             self._file.flush()
             self.path.replace(path)
+        self._committed = True
         self._blobs.account(self.size + TRAILER_BYTES)
 
     def close(self) -> None:
-        self.path.unlink(missing_ok=True)
-        with suppress(OSError):  # A full disk has already failed the write that this would flush.
-            self._file.close()
+        self._closed = True
+        if self._opened:
+            if not self._committed:
+                self.path.unlink(missing_ok=True)
+            with suppress(OSError):  # A full disk has already failed the write that this would flush.
+                self._opened.close()
 
 
 class Payload(io.RawIOBase):
@@ -148,8 +169,9 @@ class Blobs:
             self.used_bytes += size
 
     @contextmanager
-    def draft(self) -> Iterator[Draft]:
-        draft = Draft(self)
+    def draft(self, cached_bytes: int = 0) -> Iterator[Draft]:
+        """Of a large draft, only the last `cached_bytes` are sure to stay in the page cache."""
+        draft = Draft(self, cached_bytes)
         try:
             yield draft
         finally:
