@@ -83,6 +83,21 @@ def test_heat_map(running, window, cells):
     assert running.get("heat", day=DAY, **window)[1]["cells"] == cells
 
 
+@pytest.mark.parametrize(
+    ("query", "packets", "cells"),
+    [
+        ({}, 11, 3),
+        ({"src": "10.1.2.0/24 2001:db8::1"}, 10, 3),
+        ({"dst": "255.0.0.1", "exclude": "10.1.2.4"}, 5, 1),
+        ({"src": "10.0.0.0/8"}, 7, 2),
+        ({"src": "9.9.9.9"}, 0, 0),
+    ],
+)
+def test_hourly_series(running, query, packets, cells):
+    hours = [(hour["packets"], hour["cells"]) for hour in running.get("hourly", day=DAY, **query)[1]]
+    assert hours == [(0, 0)] * 7 + [(packets, cells)] + [(0, 0)] * 16
+
+
 def test_a_filtered_overview(running):
     overview = running.get("overview", day=DAY, dst="255.0.0.0/8")[1]
     assert overview["totals"] == {"packets": 7, "cells": 2, "unaddressed": 0}

@@ -1,6 +1,7 @@
 """The associative array against plain dictionaries, and against python-graphblas."""
 
 import ipaddress
+import itertools
 import operator
 import random
 import sys
@@ -161,6 +162,8 @@ def test_kinds_of_key(tmp_path):
     ]:
         assert day[keys, :].equals(two)
     assert day[[], :].nnz == 0
+    with pytest.raises(hypersum.HypersumError, match="1,000,000 keys"):
+        day[itertools.repeat("10.0.0.1"), :]
     for keys in ["10.0.0.1", (7, slice(None)), ("nonsense", slice(None)), (slice("10.0.0.1", None),) * 2]:
         with pytest.raises(hypersum.HypersumError):
             day[keys]

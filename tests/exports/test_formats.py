@@ -18,6 +18,7 @@ from hypersum.analysis import export_grb, export_text
 from hypersum.analysis.export import export
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.matrix.keys import Section
+from hypersum.native import _loops
 from tests.exports.samples import in_order, random_cells, spell, view_of
 
 CELLS = random_cells(1, 3000)
@@ -85,6 +86,12 @@ def test_numbers_of_every_length():
     for end in range(1, len(numbers) + 1):
         chosen = sorted(numbers)[:end]
         assert export_text.to_list(export_text.numbers(np.array(chosen, np.uint64))) == list(map(str, chosen))
+
+
+@pytest.mark.parametrize(("words", "room", "rows"), [(4, 31, 2), (4, 32, 3), (4, 32, 0)])
+def test_the_native_loop_refuses_buffers_that_do_not_match(words, room, rows):
+    with pytest.raises(ValueError, match="don't match"):
+        _loops.squeeze(np.ones(words, np.uint64), np.empty(room, np.uint8), np.empty(rows, np.int32))
 
 
 def test_parquet_in_duckdb_and_pandas(view, tmp_path):

@@ -156,7 +156,7 @@ class _Array(Generic[A, K]):
 
     def to_dict(self) -> dict[K, int]:
         parts = self._load(self._max_cells // OBJECT_COST)
-        return {key: value for cells in parts for key, value in self._items(cells)}
+        return {key: value for cells in batches(parts, BATCH_WORDS) for key, value in self._items(cells)}
 
     def to_arrow(self) -> "pyarrow.Table":
         import pyarrow as pa
@@ -310,7 +310,8 @@ class Assoc(_Array["Assoc", tuple[str, str]]):
         for cells in self._load(self._max_cells):
             _, first = np.unique(_places(cells, half), return_index=True)
             sample = Cells(cells.section, cells.keys[first], cells.counts[first])
-            keys += text.to_list(text.key_text(sample, self._rollup)[half])
+            for batch in batches([sample], BATCH_WORDS):
+                keys += text.to_list(text.key_text(batch, self._rollup)[half])
         return keys
 
     def _coordinates(self, compact: bool) -> tuple[NDArray[Any], NDArray[Any], NDArray[Any], tuple[int, int]]:

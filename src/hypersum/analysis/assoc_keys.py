@@ -2,11 +2,14 @@
 
 from collections.abc import Iterable
 from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network
+from itertools import islice
 from pathlib import Path
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.selection import Rollup
 from hypersum.errors import HypersumError
+
+MAX_KEYS = 1_000_000
 
 Key = str | IPv4Address | IPv6Address | IPv4Network | IPv6Network | Path
 Keys = Key | slice | Iterable[Key]  # A vector is an iterable of its addresses.
@@ -29,7 +32,9 @@ def addresses(keys: Keys, rollup: Rollup) -> Addresses | None:
     if isinstance(keys, Key) or not isinstance(keys, Iterable):
         keys = [keys]
     else:
-        keys = [key for key in keys if key != "unaddressed"]  # As a vector of sums has.
+        keys = [key for key in islice(keys, MAX_KEYS + 2) if key != "unaddressed"]  # As a vector has.
+        if len(keys) > MAX_KEYS:
+            raise HypersumError(f"an index may have {MAX_KEYS:,} keys: use prefixes, or a threshold")
     chosen = Addresses.parse((f"@{key}" if isinstance(key, Path) else str(key) for key in keys), files=True)
     for first, last in chosen.ranges():
         size = 1 << 8 * len(first) - rollup.bits(len(first))

@@ -15,7 +15,7 @@ SCHEMA = pa.schema(
 
 
 def table(cells: Cells, rollup: Rollup) -> pa.Table:
-    """Take at most 40 million cells, since a column's text must stay under 2 GiB."""
+    """Take at most 20 million cells, since a column's text must stay under 2 GiB."""
     return pa.Table.from_arrays(
         [*map(strings, text.key_text(cells, rollup)), array(cells.counts)], schema=SCHEMA
     )
@@ -29,6 +29,5 @@ def array(numbers: NDArray[np.integer]) -> pa.Array:
 
 
 def strings(column: Words) -> pa.Array:
-    offsets = np.zeros(len(column) + 1, np.int32)
-    np.cumsum(text.lengths(column), out=offsets[1:])
-    return pa.StringArray.from_buffers(len(column), pa.py_buffer(offsets), pa.py_buffer(text.squeeze(column)))
+    data, offsets = text.with_offsets(column)
+    return pa.StringArray.from_buffers(len(column), pa.py_buffer(offsets), pa.py_buffer(data))

@@ -16,6 +16,7 @@ from hypersum.analysis.rows import column_of, row_of
 from hypersum.analysis.selection import Rollup
 from hypersum.matrix.cells import Cells, Words
 from hypersum.matrix.keys import Section, reason_text
+from hypersum.native import _loops
 
 _DIGITS = 10**4  # One table look-up writes four digits.
 _GROUP = 1 << 16
@@ -35,16 +36,18 @@ def key_text(cells: Cells, rollup: Rollup, *, fixed_width: bool = False) -> tupl
     return np.hstack([rows, suffix]), np.hstack([columns, suffix])
 
 
+def with_offsets(column: Words) -> tuple[NDArray[np.uint8], NDArray[np.int32]]:
+    """Return all the values' bytes, joined, and where each starts and the last ends."""
+    text, offsets = np.empty(column.nbytes, np.uint8), np.zeros(len(column) + 1, np.int32)
+    return text[: _loops.squeeze(np.ascontiguousarray(column), text, offsets[1:])], offsets
+
+
 def squeeze(column: Words) -> NDArray[np.uint8]:
-    """Return all the values' bytes, joined."""
-    padded = column.reshape(-1).view(np.uint8)
-    text: NDArray[np.uint8] = padded[padded != 0]
-    return text
+    return with_offsets(column)[0]
 
 
 def lengths(column: Words) -> NDArray[np.int32]:
-    in_word = np.bitwise_count((column.view(np.uint8) != 0).view(np.uint64))
-    return sum(in_word.T, np.zeros(len(column), np.int32))
+    return np.diff(with_offsets(column)[1])
 
 
 def lines(columns: Sequence[Words], separator: bytes) -> NDArray[np.uint8]:
@@ -118,10 +121,8 @@ def _number_table() -> NDArray[np.uint32]:
 def _ipv4_tables(fixed_width: bool) -> tuple[Words, Words]:
     bare = [(b"%03d" if fixed_width else b"%d") % i for i in range(256)]
     dotted = [octet + b"." for octet in bare]
-    high = _pairs(dotted, dotted).astype("S8")
-    # Padding goes first, so that an address is one run of bytes, which `squeeze` copies faster.
-    padding_bits = (64 - 8 * np.strings.str_len(high)).astype(np.uint64)
-    return high.view(np.uint64) << padding_bits, _pairs(dotted, bare).astype("S8").view(np.uint64)
+    high, low = (_pairs(dotted, second).astype("S8").view(np.uint64) for second in (dotted, bare))
+    return high, low
 
 
 @cache

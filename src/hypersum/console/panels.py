@@ -5,13 +5,16 @@ from dataclasses import dataclass
 from ipaddress import ip_network
 from typing import get_args
 
+import numpy as np
+
 from hypersum.analysis import host, hunt, stats, top
 from hypersum.analysis.addresses import Addresses, Words, packed
+from hypersum.analysis.reductions import Tabulate
 from hypersum.analysis.rows import column_of, row_of
 from hypersum.analysis.selection import Rollup
-from hypersum.analysis.view import View, each
+from hypersum.analysis.view import Totals, View, each
 from hypersum.errors import HypersumError
-from hypersum.matrix.keys import Section
+from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary
 from hypersum.periods import HOURS
 
@@ -19,6 +22,7 @@ Query = Mapping[str, str]
 
 HEAT_BITS = 6  # A heat map is 64 prefixes square.
 TOP_SHOWN = 10
+FEW_ROWS = 4096
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -42,7 +46,21 @@ def overview(view: View, _: Query) -> object:
 
 
 def hourly(view: View, _: Query) -> object:
-    return each(lambda hour: view.where(hours=(hour,)).totals(), HOURS)
+    hours = [view.where(hours=(hour,)) for hour in HOURS]
+    by = view.selection.filter
+    for by_destination, rows in enumerate((by.src, by.dst)):
+        if rows is not None and _size(rows) <= FEW_ROWS:
+            # One scan across the hours takes a tenth of the CPU of one for each.
+            sums = np.zeros((2, len(hours)), np.uint64)
+            for section in addressed_sections(bool(by_destination)):
+                for table in view.reduce(section, Tabulate(), hours):
+                    sums += np.stack([table.packets, table.degree]).sum(axis=1)
+            return [Totals(packets, cells, 0) for packets, cells in sums.T.tolist()]
+    return each(View.totals, hours)
+
+
+def _size(addresses: Addresses) -> int:
+    return sum(int.from_bytes(last) - int.from_bytes(first) + 1 for first, last in addresses.ranges())
 
 
 def heat(view: View, query: Query) -> object:

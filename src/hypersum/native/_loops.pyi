@@ -61,3 +61,6 @@ def walk(
     /,
 ) -> tuple[int, int, int, int]:
     """Append up to `limit` packets from `data[at:]`. Returns why and where it stopped, a size and a link."""
+
+def squeeze(padded: _Words, out: npt.NDArray[np.uint8], ends: npt.NDArray[np.int32], /) -> int:
+    """Copy the bytes that aren't NUL, and note where each of the equal rows ends. Returns how many."""
