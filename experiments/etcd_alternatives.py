@@ -5,9 +5,9 @@ import contextlib
 import sys
 from pathlib import Path
 
-from hypersum.cluster.config import host_of
 from hypersum.cluster.etcd_gate import Start
 from hypersum.cluster.etcd_member import PROBE, WRITE_S, Answer, EtcdMember
+from hypersum.cluster.etcd_process import peer_url
 from hypersum.errors import Unavailable
 from tests.ops.etcd_rig import supervise
 
@@ -23,8 +23,7 @@ class LearnerMember(EtcdMember):
     """Remove the member, add it as a learner, and promote it."""
 
     async def _pass_warm(self):
-        me = self._config.etcd_members[self._me]
-        url = f"https://{host_of(me.address)}:{me.etcd_peer_port}"
+        url = peer_url(self._config.etcd_members[self._me])
         peer = self._addresses[self._others[0]]
         try:
             await self._post(peer, "kv/put", PROBE, Answer, WRITE_S)

@@ -9,8 +9,13 @@ import socket
 import ssl
 
 import pytest
+from msgspec.structs import replace
 
+from hypersum.cluster import setup
+from hypersum.cluster.config import Control
 from hypersum.cluster.etcd_log import EMPTY, read_tail
+from hypersum.cluster.etcd_process import client_address
+from hypersum.cluster.local_processes import free_ports
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.store.etcd import EtcdCatalog
 from tests.ops.etcd_rig import Rig, Writer, needs_etcd
@@ -84,6 +89,25 @@ def test_a_member_left_alone_stops_for_a_cold_start(tmp_path):
         rig.spoil(0, "old")
         rig.start(0, 1)
         await writer.check(rig)
+
+    under_writes(tmp_path, scenario)
+
+
+def test_a_machine_with_a_new_address_replaces_a_lost_one(tmp_path):
+    async def scenario(rig, writer):
+        rig.kill(2)
+        rig.spoil(2, "empty")
+        port, *etcd_ports = free_ports(3)
+        moved = Control("2", f"127.0.0.1:{port}", *etcd_ports)
+        config = replace(rig.config, control=(*rig.config.control[:2], moved))
+        setup.save(tmp_path, config, config.admin_token)
+        rig.addresses[2] = client_address(moved)
+        rig.start(2)
+        await writer.check(rig)
+        for member in (0, 1):  # Each reads the new config, and needs the new member to rejoin.
+            rig.kill(member)
+            rig.start(member)
+            await writer.check(rig)
 
     under_writes(tmp_path, scenario)
 

@@ -125,6 +125,9 @@ def drain(
             if time.monotonic() > deadline:
                 raise HypersumError(f"node {node} is still draining; leave it on, and run this again")
             time.sleep(POLL_S)
+        control = [member.id for member in cluster.call(api.GetRoster()).members if member.control]
+    if node in control:
+        note("It is a control node: until it is back or replaced, the other control nodes must stay up.")
     note(f"Node {node} can be switched off.")
 
 

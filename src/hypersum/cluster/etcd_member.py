@@ -52,9 +52,10 @@ class Status(Struct):
     leader: int = 0
 
 
-class Listed(Struct):
-    ID: int
-    name: str = ""
+class Listed(Struct, rename={"id": "ID", "peer_urls": "peerURLs"}):
+    id: int
+    name: str
+    peer_urls: list[str]
 
 
 class Listing(Struct):
@@ -166,24 +167,32 @@ class EtcdMember:
         ]
         if not leaders:
             return False
+        leader = leaders[0]
         # From here on no cold start may count on us: the proof below must be newer than any "waiting".
         self._advert = Advert()
         try:
-            before = await self._post(leaders[0], "kv/put", PROBE, Answer, WRITE_S)
-            listing = await self._post(leaders[0], "cluster/member/list", {}, Listing)
-            # A new leader has no record of how far our log reached, which is what makes etcd panic
-            # on a shorter log or apply writes that were never committed.
-            status = await self._post(leaders[0], "maintenance/status", {}, Status)
-            for member in listing.members:
-                if member.name != f"m{self._me}" and status.leader != member.ID:
-                    await self._post(
-                        leaders[0], "maintenance/transfer-leadership", {"targetID": member.ID}, Json
-                    )
-            after = await self._post(leaders[0], "kv/put", PROBE, Answer, WRITE_S)
+            before = await self._post(leader, "kv/put", PROBE, Answer, WRITE_S)
+            status = await self._post(leader, "maintenance/status", {}, Status)
+            for member in (await self._post(leader, "cluster/member/list", {}, Listing)).members:
+                if member.name == f"m{self._me}":
+                    await self._claim(leader, member)
+                elif status.leader != member.id:
+                    # A new leader has no record of how far our log reached, which is what makes etcd
+                    # panic on a shorter log, or apply writes that were never committed.
+                    await self._post(leader, "maintenance/transfer-leadership", {"targetID": member.id}, Json)
+            after = await self._post(leader, "kv/put", PROBE, Answer, WRITE_S)
         except Unavailable as error:
             log.info("etcd's other members can't commit yet: %s", error)
             return False
         return after.header.raft_term > before.header.raft_term
+
+    async def _claim(self, leader: str, member: Listed) -> None:
+        """Take our place among the members, if this machine replaces one that had another address."""
+        urls = [etcd_process.peer_url(self._config.etcd_members[self._me])]
+        if member.peer_urls != urls:
+            await self._post(
+                leader, "cluster/member/update", {"ID": member.id, "peerURLs": urls}, Json, WRITE_S
+            )
 
     async def _watch(self, process: subprocess.Popen[bytes]) -> str:
         """Return how etcd failed, or nothing if it should stop for a cold start."""

@@ -49,9 +49,13 @@ def client_address(member: Control) -> str:
     return f"{host_of(member.address)}:{member.etcd_client_port}"
 
 
+def peer_url(member: Control) -> str:
+    return f"https://{host_of(member.address)}:{member.etcd_peer_port}"
+
+
 def flags(config: ClusterConfig, me: int, folder: Path, identity: Identity, *, founding: bool) -> list[str]:
     members = config.etcd_members
-    peer_urls = [f"https://{host_of(member.address)}:{member.etcd_peer_port}" for member in members]
+    peer_urls = [peer_url(member) for member in members]
     # etcd binds only to addresses, and a machine's own name often resolves to loopback.
     listen = host_of(members[me].address)
     try:

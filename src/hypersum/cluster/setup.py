@@ -1,6 +1,7 @@
 """A new cluster's files: its settings, secrets and authority, and what several machines need to run it."""
 
 import secrets
+import shlex
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
@@ -47,7 +48,7 @@ KillMode=mixed
 LimitNOFILE=65536
 NoNewPrivileges=yes
 ProtectSystem=strict
-ProtectHome=yes
+ProtectHome=read-only
 PrivateTmp=yes
 
 [Install]
@@ -107,7 +108,9 @@ def init(
         raise HypersumError("a node's port and etcd's two ports must all differ")
     control = [Control(address, address, etcd_client_port, etcd_peer_port) for address in addresses]
     config = new_cluster(directory, control, "etcd", settings)
-    (directory / UNIT_FILE).write_text(UNIT.format(program=program, port=port))
+    (directory / UNIT_FILE).write_text(
+        UNIT.format(program=shlex.quote(program).replace("%", "%%"), port=port)
+    )
     shutil.copy(ALERTS, directory)
     save(directory, config, config.admin_token)
     return config
