@@ -16,7 +16,7 @@ static PyObject *py_squeeze(PyObject *module, PyObject *args) {
     Py_buffer in, out, ends;
     if (!PyArg_ParseTuple(args, "y*w*w*", &in, &out, &ends)) return NULL;
     size_t rows = ends.len / 4, size = 0;
-    int fits = out.len >= in.len && in.len <= INT32_MAX && (rows ? in.len % (8 * rows) : in.len) == 0;
+    int fits = out.len >= in.len && in.len <= INT32_MAX && (rows ? in.len % (8 * rows) == 0 : !in.len);
     Py_BEGIN_ALLOW_THREADS
     if (fits && rows) size = squeeze(in.buf, rows, in.len / rows, out.buf, ends.buf);
     Py_END_ALLOW_THREADS
