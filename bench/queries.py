@@ -109,7 +109,7 @@ def client(
     uniform = np.random.default_rng([number, QUERIES.index(query) if query in QUERIES else 0]).uniform(
         0.4, 0.9, 100_000
     )
-    addresses = day.hosts(uniform, side=query == "column").tolist()
+    addresses = day.hosts(uniform).tolist()
     time.sleep(max(0, start_s - time.time()))
     samples: Samples = []
     for address in addresses:

@@ -15,7 +15,7 @@ import pyarrow.parquet as pq
 import zstandard
 
 from hypersum.generate.flows import SCANNER, SERVER, Network
-from hypersum.generate.laws import DESTINATIONS, SOURCES
+from hypersum.generate.laws import SOURCES
 from hypersum.generate.traffic import Traffic
 from hypersum.periods import HOURS, start_s
 
@@ -23,7 +23,7 @@ DAY = "2027-01-04"
 TAPS = 4
 SCAN_HOUR = 14
 FILES = [(hour, tap) for hour in HOURS for tap in range(TAPS)]
-DRAWS_PER_CELL = 1.42  # Drawn links for each ordinary cell, at 200 million cells.
+DRAWS_PER_CELL = 1.48  # Drawn links for each ordinary cell, at 200 million cells.
 NETWORK = Network(Traffic(DAY, 10**6))
 
 _RECORD = np.dtype(
@@ -31,15 +31,15 @@ _RECORD = np.dtype(
 )
 
 
-def hosts(uniform: np.ndarray, side: int) -> np.ndarray:
-    """Turn numbers in [0, 1) into sources (side 0) or destinations. Small numbers give busy hosts."""
-    return NETWORK.hosts((SOURCES, DESTINATIONS)[side].ranks(uniform), side, ipv6=False)[:, 0]
+def hosts(uniform: np.ndarray) -> np.ndarray:
+    """Turn numbers in [0, 1) into addresses, which both send and receive. Small numbers give busy hosts."""
+    return NETWORK.hosts(SOURCES.ranks(uniform), 0, ipv6=False)[:, 0]
 
 
 def draw(cells: int, hour: int, tap: int) -> tuple[np.ndarray, np.ndarray]:
     random = np.random.default_rng([hour, tap])
     count = int(0.75 * cells * DRAWS_PER_CELL / len(FILES) * (1 + 0.3 * np.cos((hour - 17) * np.pi / 12)))
-    src, dst = hosts(random.random(count), 0), hosts(random.random(count), 1)
+    src, dst = hosts(random.random(count)), hosts(random.random(count))
     dst[random.random(count) < 0.08] = int(SERVER)
     repeats = np.where(random.random(count) < 0.3, 3, 1)  # So that no ordinary host looks like a scanner.
     src, dst = np.repeat(src, repeats), np.repeat(dst, repeats)

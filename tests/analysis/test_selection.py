@@ -72,6 +72,7 @@ def test_files_are_read_only_where_allowed(tmp_path):
         {"days": "2027-01-03..2027-01-04", "version": 1},
         {"so_far": True, "version": 1},
         {"version": 0},
+        {"days": "2026-11-01..2027-01-04", "hour": "0-20"},
         *({"hour": hour} for hour in ("24", "14-9", "", "-1", "9-", "\u0663")),
         *({"rollup": rollup} for rollup in ("33", "24,129", "", "48,24")),
         {"min_packets": -1},

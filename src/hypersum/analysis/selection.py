@@ -17,6 +17,7 @@ from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY, parse_day
 
 MAX_DAYS = 366
+MAX_PERIODS = 500  # A scan reads a slice of each, and a diff of twice as many.
 Count = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 
 
@@ -70,6 +71,8 @@ class Selection(Struct, frozen=True):
             raise HypersumError("--version names one publication of one day: drop --so-far and the range")
         if self.version is not None and not 0 < self.version < 2**63:
             raise HypersumError(f"--version {self.version} can't exist: versions count from 1")
+        if len(self.days) * len(self.periods) > MAX_PERIODS:
+            raise HypersumError(f"a selection may add {MAX_PERIODS} separate hours at most: use whole days")
         if not 0 <= self.min_packets < 2**63:
             raise HypersumError(f"--min-packets {self.min_packets} is out of range: use 0 to 2^63 - 1")
 

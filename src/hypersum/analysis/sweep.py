@@ -6,7 +6,7 @@ most GATHER_CELLS compressed cells that were read in the other orientation.
 
 import os
 from bisect import bisect_left, bisect_right
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
@@ -33,7 +33,6 @@ from hypersum.analysis.scan import (
     unpack,
 )
 from hypersum.analysis.selection import Filter, Rollup, Selection
-from hypersum.errors import HypersumError
 from hypersum.matrix.cells import concatenate, transpose
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.tile import decode, encode, slice_tile
@@ -47,6 +46,7 @@ Layers = Sequence[Sequence[Outline]]  # The periods of a layer are added.
 GATHER_CELLS = 16_000_000  # About 64 MB.
 MAX_SPANS = 32  # With more in one tile, it is cheaper to read through the gaps.
 LOCAL_WORKERS = min(len(os.sched_getaffinity(0)), 16)  # On a folder, each takes up to 300 MB.
+_GROUP_LAYERS = 32
 _SLICE_CELLS = 10_000  # What a narrow slice costs, about a block.
 
 
@@ -54,8 +54,6 @@ def sweep(
     source: Source, layers: Layers, section: Section, selection: Selection, reduction: Reduction[R]
 ) -> Iterator[R]:
     """Reduce the selected cells of one section, range by range. Empty ranges yield nothing."""
-    if sum(map(len, layers)) > MAX_SLICES:
-        raise HypersumError(f"a selection may add {MAX_SLICES} periods at most: use whole days, or fewer")
     model = Scan(section, (), (), reduction, selection.filter, selection.rollup, selection.min_packets)  # type: ignore[arg-type]
     gathered = _gather(source, layers, section, selection.filter)
     if gathered is None:
@@ -74,6 +72,21 @@ def any_selected(source: Source, tiles: Sequence[Ref], by: Filter) -> bool:
                 if any(answer.result for answer in _in_order(partial(_send, source), scans, workers=2)):
                     return True
     return False
+
+
+def by_holder(layers: Layers, key: bytes) -> list[list[int]]:
+    """Put the layers' positions in a few groups, such that one node holds each group's tiles at `key`."""
+    holders = {
+        n: {node for page in layer[:1] for node in _overlapping(page, key, after(key))[0].ref.holders}
+        for n, layer in enumerate(layers)
+    }
+    groups = []
+    while counts := Counter(node for nodes in holders.values() for node in nodes):
+        best = max(sorted(counts), key=counts.__getitem__)
+        groups.append([n for n, nodes in holders.items() if best in nodes])
+        holders = {n: nodes for n, nodes in holders.items() if best not in nodes}
+    groups.append(list(holders))
+    return [group[at : at + _GROUP_LAYERS] for group in groups for at in range(0, len(group), _GROUP_LAYERS)]
 
 
 def parallelism(refs: Sequence[Ref]) -> int:
@@ -196,9 +209,12 @@ def _send(source: Source, scan: Scan) -> Answer[Any]:
 
 
 def _near(scan: Scan) -> Ref:
-    """Spread scans over the holders of all their tiles, and always send the same scan to the same one."""
-    refs = [ref for layer in scan.layers for ref in layer]
-    return refs[crc32(scan.spans[0][0]) % len(refs)]
+    """Prefer a node that holds every tile. Spread scans out, but send the same scan to the same node."""
+    refs, turn = [ref for layer in scan.layers for ref in layer], crc32(scan.spans[0][0])
+    ref = refs[turn % len(refs)]
+    if common := [node for node in ref.holders if all(node in other.holders for other in refs)]:
+        return replace(ref, holders=tuple(dict.fromkeys((common[turn % len(common)], *ref.holders))))
+    return ref
 
 
 def _reduce_here(tiles: list[list[bytes]], model: Scan) -> Iterator[Any]:

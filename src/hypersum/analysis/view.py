@@ -4,6 +4,7 @@ A view and everything derived from it read the manifests that were current when 
 a later publication never shows through. Views are immutable and thread-safe.
 """
 
+import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -28,7 +29,12 @@ from hypersum.store.source import Source
 T = TypeVar("T")
 R = TypeVar("R")
 
+RECENT_PAGES = 100  # Four days'. A page of 4,000 tiles takes about 2 MB, and an hour's far less.
 _READERS = 8
+
+# A part is named by its digest, so this can't go stale, whichever store or version is opened next.
+_recent: dict[Part, Outline] = {}
+_recent_lock = threading.Lock()
 
 
 class Totals(Struct, frozen=True):
@@ -129,10 +135,17 @@ def pages_of(views: Sequence[View]) -> list[list[Outline]]:
 
     def fetch(wanted: tuple[Part, View]) -> None:
         part, view = wanted
-        view._pages[part] = Outline(view.source.part(part))
+        view._pages[part] = page = Outline(view.source.part(part))
+        with _recent_lock:
+            _recent[part] = page
+            if len(_recent) > RECENT_PAGES:
+                del _recent[next(iter(_recent))]
 
     parts = [view._parts() for view in views]
     pairs = [(part, view) for view, own in zip(views, parts, strict=True) for part in own]
+    for part, view in pairs:
+        if page := _recent.get(part):
+            view._pages[part] = page
     each(fetch, [(part, view) for part, view in pairs if part not in view._pages])
     return [[view._pages[part] for part in own] for view, own in zip(views, parts, strict=True)]
 

@@ -38,6 +38,7 @@ def _open(
     so_far: Annotated[bool, typer.Option("--so-far", help="Read the newest snapshot.")] = False,
     version: Annotated[int | None, typer.Option(metavar="N", help="Read an older publication.")] = None,
 ) -> "View":
+    from hypersum.analysis.addresses import Addresses
     from hypersum.analysis.selection import Selection
     from hypersum.analysis.store import open_source
     from hypersum.analysis.view import View
@@ -57,6 +58,9 @@ def _open(
         version=version,
         files=True,
     )
+    for name in "src", "dst", "either":
+        if getattr(selection.filter, name) == Addresses():
+            note(f"--{name}: the list has no address, so nothing is selected")
     return announced(View.open(open_source(store), selection))
 
 
