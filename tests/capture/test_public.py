@@ -8,10 +8,14 @@ from pathlib import Path
 
 import pytest
 
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.store import open_source
+from hypersum.analysis.view import View
+from hypersum.build import build
 from hypersum.capture.files import find_captures
 from hypersum.errors import Refused
-from hypersum.periods import day_of
-from tests.capture.counting import Trickle, count
+from hypersum.periods import HOURS, day_of, start_s
+from tests.capture.counting import Trickle, count, pairs
 
 FOLDER = Path(os.environ.get("HYPERSUM_CAPTURES", ""))
 ANSWERS = sorted(FOLDER.rglob("*.expected.json")) if FOLDER.name else []
@@ -57,3 +61,16 @@ def test_counts_match(path):
 def test_other_links_are_refused_by_name_and_number(path):
     with pytest.raises(Refused, match=REFUSED[path.name]):
         count(path.read_bytes())
+
+
+@pytest.mark.parametrize("path", READABLE, ids=lambda path: path.name)
+def test_build_publishes_the_same_counts(path, tmp_path):
+    acks = []
+    result = build([path], tmp_path, jobs=1, on_file=acks.append)
+    cells = Counter()
+    for day in result.days:
+        for hour in HOURS:
+            view = View.open(open_source(tmp_path), Selection.parse(day.day, hour=str(hour)))
+            for chunk in view.cells():
+                cells.update({(start_s(day.day) // 3600 + hour, *key): n for key, n in pairs(chunk)})
+    assert [ack.cut_short for ack in acks] == [check(path, cells)["cut_short"]]
