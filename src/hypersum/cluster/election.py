@@ -7,7 +7,7 @@ import asyncio
 import logging
 import random
 from time import monotonic
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from hypersum.cluster.api import Call
 from hypersum.cluster.coordinator import Coordinator
@@ -39,7 +39,8 @@ class Election:
             raise Unavailable(f"node {self._me} is not the coordinator")
         answering = asyncio.ensure_future(self.coordinator.answer(call))
         try:
-            await asyncio.wait([answering, self._term_ended], return_when=asyncio.FIRST_COMPLETED)
+            either: list[asyncio.Future[Any]] = [answering, self._term_ended]
+            await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
             if answering.done():
                 return answering.result()
             raise Unavailable(f"node {self._me} is no longer the coordinator")

@@ -241,7 +241,7 @@ class Janitor:
     async def archive(self, name: str, *, expire: bool, forced: bool = False) -> bool:
         """Move the day's receipts to a blob. With `expire`, without the captures that no day needs.
 
-        `forced` is for an operator, who needn't wait for an audit. Returns False if the day changed meanwhile.
+        `forced` is for an operator, who needn't wait for an audit. Returns False if the day has changed.
         """
         state, books = self._state, self._state.books
 

@@ -9,7 +9,7 @@ from hypersum.plan.bands import Band
 from hypersum.plan.ledger import Verdict
 from hypersum.plan.receipt import LeafEntry, Receipt, Ref, Stored
 from hypersum.plan.snapshot import BandResult
-from hypersum.plan.task import Order, Result
+from hypersum.plan.task import Order, Recipe, Result
 
 PROTOCOL = 1
 
@@ -88,6 +88,14 @@ class Lead(Call[BandResult], frozen=True):
 
 class Add(Call[Result], frozen=True):
     order: Order
+
+
+class Derive(Call[None], frozen=True):
+    """Store a copy of a tile by making it again from local ones. Fails unless it comes out the same."""
+
+    blob: str
+    recipe: Recipe
+    digest: bytes
 
 
 class Read(Call[bytes], frozen=True):

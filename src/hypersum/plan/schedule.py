@@ -19,6 +19,7 @@ SLOW_S = 0.7  # No attempt is slow before this,
 SLOW_FACTOR = 3  # nor before this many times the median of its level.
 MAX_ATTEMPTS_AT_ONCE = 3
 MAX_FAILURES = 8
+LONG_QUEUE = 6  # A task this far back is done sooner elsewhere, though its old tile must then travel.
 REST_S = 1.0  # For a worker whose attempt failed, so that a dead one doesn't eat the queue.
 
 
@@ -48,6 +49,7 @@ class Schedule:
         self._running: dict[int, list[Attempt]] = defaultdict(list)
         self._took_s: dict[int, list[float]] = defaultdict(list)
         self._failures: Counter[int] = Counter()
+        self._progressed_s: dict[str, float] = {}
         self._rests_until_s: dict[str, float] = {}
         self._producers: dict[str, int] = {}  # Of every blob that was ever a result.
 
@@ -73,14 +75,12 @@ class Schedule:
             raise Unavailable(f"no worker of {', '.join(self._free)} answers")
         started = []
         for worker in usable:
-            while self._free[worker] and (task := self._next(self._queues[worker], own=True)):
+            while self._free[worker] and (task := self._next(self._queues[worker])):
                 started.append(self._begin(task, worker, now_s))
-        while idle := [worker for worker in usable if self._free[worker]]:
-            if not (task := self._next(max(self._queues.values(), key=len), own=False)):
-                if any(self._queues.values()):
-                    continue
-                break
-            started.append(self._begin(task, max(idle, key=self._free.__getitem__), now_s))
+        for far in (False, True) if any(self._queues.values()) else ():
+            for worker in sorted(usable, key=self._free.__getitem__, reverse=True):
+                while self._free[worker] and (task := self._steal(worker, now_s, far=far)):
+                    started.append(self._begin(task, worker, now_s))
         for task in self._slow(now_s):
             busy = {attempt.worker for attempt in self._running[task.id]}
             if idle := [worker for worker in usable if self._free[worker] and worker not in busy]:
@@ -131,15 +131,28 @@ class Schedule:
     def _is_ready(self, task: Task) -> bool:
         return all(task_id in self.results for task_id, _ in task.computed)
 
-    def _next(self, queue: deque[Task], *, own: bool) -> Task | None:
-        """A worker takes its own largest task first, and others steal its smallest."""
+    def _next(self, queue: deque[Task]) -> Task | None:
         while queue:
-            task = queue.popleft() if own else queue.pop()
-            if task.id in self.results:
-                continue
-            if self._is_ready(task):
+            if self._take(task := queue.popleft()):
                 return task
+        return None
+
+    def _take(self, task: Task) -> bool:
+        """Return whether a task that has left its queue should start now."""
+        if task.id not in self.results and not self._is_ready(task):
             self._blocked.append(task)
+            return False
+        return task.id not in self.results
+
+    def _steal(self, worker: str, now_s: float, *, far: bool) -> Task | None:
+        """Take from the end of another's queue. A task with an old tile leaves it only if kept waiting."""
+        for owner, queue in sorted(self._queues.items(), key=lambda pair: -len(pair[1])):
+            stuck = now_s - self._progressed_s.get(owner, 0) > SLOW_S or len(queue) > LONG_QUEUE
+            for task in list(reversed(queue)):
+                if worker in task.near or (far and (stuck or owner not in task.near or task.period is None)):
+                    queue.remove(task)
+                    if self._take(task):
+                        return task
         return None
 
     def _slow(self, now_s: float) -> list[Task]:
@@ -157,6 +170,7 @@ class Schedule:
 
     def _begin(self, task: Task, worker: str, now_s: float) -> Attempt:
         self._free[worker] -= 1
+        self._progressed_s[worker] = now_s
         self._running[task.id].append(attempt := Attempt(task, worker, now_s))
         return attempt
 

@@ -40,6 +40,15 @@ class Order(Struct, frozen=True):
     final: bool  # Its tiles are summarised and made durable. A partial is neither.
 
 
+class Recipe(Struct, frozen=True):
+    """How a node that has the old tiles can make a new one, which is less to send than the tile."""
+
+    lo: bytes
+    hi: bytes
+    old: tuple[Ref, ...]
+    additions: tuple[bytes, ...]
+
+
 class Result(Struct, frozen=True):
     tiles: tuple[TileEntry, ...] = ()
     summary: Summary | None = None

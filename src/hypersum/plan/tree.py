@@ -16,7 +16,7 @@ from hypersum.plan.manifest import TileEntry
 from hypersum.plan.task import OLD, Coverage, Order, Piece, Result
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Task:
     id: int
     level: int

@@ -9,7 +9,7 @@ from hypersum.matrix.tile import block_index, decode
 from hypersum.plan.cuts import Mark, thin
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.schedule import InputLost
-from hypersum.plan.task import OLD, Order, Piece, Result, refuse_overlap
+from hypersum.plan.task import OLD, Order, Piece, Recipe, Result, refuse_overlap
 from hypersum.work.site import Site, all_of
 
 
@@ -40,8 +40,9 @@ async def perform(site: Site, order: Order) -> Result:
     else:
         # Each attempt has its own names, so a late one can't overwrite what was taken.
         name = f"{order.day}/{order.round_id}.{'tile' if order.final else 'partial'}-{os.urandom(6).hex()}"
+        recipe = _recipe(order, inputs, tiles)
         refs = await all_of(
-            site.save(f"{name}-{i}", t.data, durable=order.final) for i, t in enumerate(tiles)
+            site.save(f"{name}-{i}", t.data, durable=order.final, recipe=recipe) for i, t in enumerate(tiles)
         )
     return Result(
         tiles=tuple(TileEntry(t.lo, t.hi, ref, t.cells) for t, ref in zip(tiles, refs, strict=True)),
@@ -49,6 +50,15 @@ async def perform(site: Site, order: Order) -> Result:
         marks=tuple(marks),
         input_cells=input_cells,
     )
+
+
+def _recipe(order: Order, inputs: list[bytes], tiles: list[Tile]) -> Recipe | None:
+    old = tuple(piece.ref for piece in order.pieces if piece.covers == OLD)
+    additions = tuple(inputs[len(old) :])  # The old tiles come first.
+    # Adding again costs a copy's holder about a third of what receiving the tile would.
+    if old and len(tiles) == 1 and sum(map(len, additions)) < len(tiles[0].data) // 2:
+        return Recipe(order.lo, order.hi, old, additions)
+    return None
 
 
 def _untouched(order: Order, inputs: list[bytes]) -> Piece | None:

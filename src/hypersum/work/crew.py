@@ -60,7 +60,7 @@ class _WorkerSite:
     async def part(self, part: Part) -> bytes:
         return records.checked(part, self.blobs.read(part.ref))
 
-    async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
+    async def save(self, blob: str, data: bytes, *, durable: bool, recipe: object = None) -> Ref:
         self.blobs.put(blob, data, synced=False)
         return Ref(blob, (HERE,), 0, len(data))
 
@@ -94,7 +94,7 @@ class Crew(_WorkerSite):
             await self._sync(tile.ref.blob for tile in result.tiles)
         return result
 
-    async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
+    async def save(self, blob: str, data: bytes, *, durable: bool, recipe: object = None) -> Ref:
         await asyncio.to_thread(self.blobs.put, blob, data, synced=durable)
         return Ref(blob, (HERE,), 0, len(data))
 
