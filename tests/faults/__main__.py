@@ -15,18 +15,11 @@ from tests.faults.report import summary
 
 SCENARIOS = {scenario.__name__: scenario for scenario in (runs.mixed, runs.beyond, runs.catalog, runs.rounds)}
 # The shell is the namespace's first process: it reaps orphans, and takes them all with it.
-ISOLATE = (
-    "unshare",
-    "--net",
-    "--mount",
-    "--pid",
-    "--kill-child",
-    "--mount-proc",
-    "bash",
-    "-c",
-    '"$@"; exit',
-    "-",
-)
+ISOLATE = [
+    *("setpriv", "--pdeathsig", "KILL"),
+    *("unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"),
+    *("bash", "-c", '"$@"; exit', "-"),
+]
 SHOWN = 12
 
 
