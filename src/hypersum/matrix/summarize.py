@@ -63,11 +63,11 @@ def extend(summary: Summary, cells: Cells) -> Summary:
 
 def _best(values: Words, to_beat: Ranking) -> np.ndarray[tuple[int, ...], np.dtype[np.intp]]:
     """Positions of the values that may enter the ranking, best first. Later keys lose ties."""
-    if len(to_beat) == TOP:
-        floor = to_beat[-1][1]
-    else:
-        floor = int(np.partition(values, -TOP)[-TOP]) - 1 if len(values) > TOP else 0
-    contenders = np.flatnonzero(values > floor)
+    contenders = np.flatnonzero(values > (to_beat[-1][1] if len(to_beat) == TOP else 0))
+    if len(contenders) > 8 * TOP:
+        # A plain sort is the fastest way to the threshold. `np.partition` is slow among so many ties.
+        least = np.sort(values)[-TOP]
+        contenders = np.concatenate([np.flatnonzero(values > least), np.flatnonzero(values == least)[:TOP]])
     return contenders[np.argsort(~values[contenders], kind="stable")[:TOP]]
 
 
