@@ -4,7 +4,6 @@ import os
 import pty
 import shutil
 import subprocess
-import time
 from contextlib import suppress
 
 import pytest
@@ -14,7 +13,6 @@ from hypersum.client.cluster import Cluster
 from hypersum.client.upload import Upload
 from hypersum.cluster import api
 from hypersum.errors import NotFound, Unavailable
-from hypersum.periods import day_of
 from tests.client.commands import COMMAND, Traffic, cells_of, json_lines, run, wait_for, write
 
 
@@ -132,13 +130,12 @@ def test_a_day_is_published_when_every_listed_tap_has_signed_off(start_cluster, 
     assert cells_of(store, day) == Traffic(day).cells()
 
 
-def test_a_dead_tap_delays_a_day_only_until_its_publish_by_time(start_cluster):
-    now_s = time.time()
-    overdue, not_due = (day_of(int(now_s // 3600) - 24 * back) for back in (4, 1))
-    client = Cluster(start_cluster(1, publish_after_s=2 * 86400).client_file)
+def test_a_dead_tap_delays_a_day_only_until_its_publish_by_time(start_cluster, day):
+    overdue, not_due = "2020-02-02", day
+    client = Cluster(start_cluster(1, publish_after_s=1).client_file)
     client.call(api.SetTap("dead", listed=True))
-    for day in (not_due, overdue):
-        client.upload("east", "a", Traffic(day).pcap())
+    for sent in (not_due, overdue):
+        client.upload("east", "a", Traffic(sent).pcap())
     assert [info.day for info in wait_for(client.days, "publication")] == [overdue]
     assert client.manifest(overdue).unsigned_taps == ("dead",)
     assert not client.call(api.GetDay(not_due)).requested

@@ -1,4 +1,4 @@
-"""`send --watch` beside a real tcpdump, which captures only this test's own loopback port."""
+"""`send --watch` as a process, beside a real tcpdump that captures only this test's own loopback port."""
 
 import getpass
 import shutil
@@ -13,9 +13,7 @@ import pytest
 
 from hypersum.client.cluster import Cluster
 from hypersum.cluster import api, local
-from tests.client.commands import COMMAND, cells_of, wait_for
-
-pytestmark = pytest.mark.skipif(not shutil.which("tcpdump"), reason="tcpdump is not installed")
+from tests.client.commands import COMMAND, Traffic, cells_of, wait_for, write
 
 PACKETS = 2400
 
@@ -29,6 +27,7 @@ def running(words, **options):
             process.kill()
 
 
+@pytest.mark.skipif(not shutil.which("tcpdump"), reason="tcpdump is not installed")
 @pytest.mark.parametrize("options", [[], ["-U", "-z", "gzip"]], ids=["buffered", "compressed"])
 def test_every_packet_counts_once_through_a_crash_and_an_outage(start_cluster, tmp_path, options):
     (folder := tmp_path / "east").mkdir()
@@ -72,3 +71,16 @@ def test_every_packet_counts_once_through_a_crash_and_an_outage(start_cluster, t
         assert {key[1:] for key in cells} == {("127.0.0.1", "127.0.0.1")}
         packets += cells.total()
     assert packets == PACKETS
+
+
+def test_a_watcher_signs_a_past_day_off_and_so_publishes_it(start_cluster, tmp_path):
+    cluster, first = start_cluster(1), Traffic("2020-02-02")
+    client = Cluster(cluster.client_file)
+    client.call(api.SetTap("east", listed=True))
+    write(tmp_path / "east/a.pcap", first.pcap())
+    with running([*COMMAND, "send", "--watch", tmp_path / "east", "--store", cluster.client_file]) as watcher:
+        write(tmp_path / "east/b.pcap", Traffic("2020-02-03").pcap())
+        assert [info.day for info in wait_for(client.days, "publication")] == ["2020-02-02"]
+        watcher.send_signal(signal.SIGINT)
+        assert watcher.wait(30) == 130
+    assert cells_of(cluster.client_file, "2020-02-02") == first.cells()

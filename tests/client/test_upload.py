@@ -72,7 +72,7 @@ def test_an_upload_leaves_a_stopped_node(fakes, monkeypatch, after_the_body, kno
 
 def test_an_upload_stays_with_a_slow_node_that_answers(fakes):
     def dawdle(request):
-        time.sleep(3 * upload.STALL_S)
+        time.sleep(3)
         accept(request)
 
     slow, other = fakes.node(upload=dawdle), fakes.node()

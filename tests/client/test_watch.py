@@ -184,3 +184,20 @@ def test_a_name_reused_at_the_moment_of_removal_loses_nothing(tmp_path, monkeypa
     monkeypatch.setattr(type(path), "rename", reuse_then_rename)
     assert not tapfiles.remove_sent(path, stamp)
     assert [kept.read_bytes() for kept in path.parent.glob("*.pcap")] == [b"new packets"]
+
+
+def test_a_watcher_that_cannot_keep_notes_still_works(tap, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(write(tmp_path / "not a folder", b"")))
+    tap.restart(remove_sent=True)
+    tap.add("a.pcap", pcap(MONDAY))
+    tap.add("b.pcap", pcap(TUESDAY))
+    tap.wait()
+    assert (tap.names(), tap.signed) == ([], [("east", MONDAY)])
+
+
+def test_a_folder_that_goes_missing_is_waited_for(tap):
+    tap.folder.rmdir()
+    tap.wait()
+    tap.add("a.pcap", pcap(TUESDAY))
+    tap.wait()
+    assert tap.sent == [("a.pcap", 20)]

@@ -1,5 +1,7 @@
 """The `hypersum` command. It imports only the module of the command that is run."""
 
+import atexit
+import gc
 import os
 import sys
 from importlib import import_module
@@ -61,6 +63,8 @@ def make_app(command: str | None = None) -> typer.Typer:
 def main() -> None:
     # Nothing here multiplies dense matrices, and OpenBLAS would start a thread for each core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # The last collection would walk every imported object: a quarter of a small query's time.
+    atexit.register(gc.freeze)
     words = sys.argv[3:] if sys.argv[1:2] == ["--store"] else sys.argv[1:]
     try:
         try:

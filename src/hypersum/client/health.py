@@ -33,7 +33,9 @@ def check(connect: Callable[[], Cluster]) -> list[Reason]:
     """Return what is wrong, worst first. A cluster that can't be asked is critical."""
     try:
         cluster = connect()
-        return judge(cluster.call(api.GetStatus()), cluster.call(api.ListTaps()), time.time())
+        status = cluster.call(api.GetStatus())
+        # A halted cluster answers nothing else.
+        return judge(status, [] if status.halted else cluster.call(api.ListTaps()), time.time())
     except HypersumError as error:
         return [Reason(Level.CRITICAL, "unreachable", str(error))]
 

@@ -1,13 +1,16 @@
-"""What a watcher remembers across restarts. Losing it costs re-sends, which count nothing twice."""
+"""What a watcher remembers across restarts. Losing it costs re-sends, which count nothing twice.
+
+So no failure here stops the watcher: on a full disk, sending is what makes room.
+"""
 
 import hashlib
 import os
 import sqlite3
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from hypersum.client.tapfiles import Stamp
-from hypersum.errors import HypersumError
 
 SCHEMA = """
 PRAGMA journal_mode = WAL;
@@ -18,17 +21,21 @@ CREATE TABLE IF NOT EXISTS days (tap TEXT, day TEXT, signed INTEGER, PRIMARY KEY
 
 
 class Ledger:
-    def __init__(self, cluster_id: str, tap: str | None, folders: Sequence[Path]) -> None:
+    def __init__(
+        self, cluster_id: str, tap: str | None, folders: Sequence[Path], on_note: Callable[[str], None]
+    ) -> None:
         """Open the one for this cluster, tap and folders, so that another cluster gets every file."""
         identity = repr((cluster_id, tap, sorted(str(folder.resolve()) for folder in folders)))
         home = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "hypersum"
-        home.mkdir(parents=True, exist_ok=True)
         path = home / f"watch-{hashlib.sha256(identity.encode()).hexdigest()[:16]}.sqlite"
         try:
+            home.mkdir(parents=True, exist_ok=True)
             self._db = sqlite3.connect(path)
             self._db.executescript(SCHEMA)
-        except sqlite3.Error as error:
-            raise HypersumError(f"{path}: {error}: remove it, and files will be sent again") from error
+        except (OSError, sqlite3.Error) as error:
+            on_note(f"{path}: {error}: without it, files are sent again after each restart")
+            self._db = sqlite3.connect(":memory:")
+            self._db.executescript(SCHEMA)
 
     def close(self) -> None:
         self._db.close()
@@ -38,13 +45,13 @@ class Ledger:
         return bool(row == (repr(stamp),))
 
     def record(self, path: Path, stamp: Stamp, tap: str, days: Iterable[str]) -> None:
-        with self._db:
+        with suppress(sqlite3.OperationalError), self._db:
             self._db.execute("REPLACE INTO sent VALUES (?, ?)", [_key(path), repr(stamp)])
             self._db.executemany("INSERT OR IGNORE INTO days VALUES (?, ?, 0)", [(tap, d) for d in days])
 
     def keep_only(self, paths: Iterable[Path]) -> None:
         gone = set(self._db.execute("SELECT path FROM sent")) - {(_key(path),) for path in paths}
-        with self._db:
+        with suppress(sqlite3.OperationalError), self._db:
             self._db.executemany("DELETE FROM sent WHERE path = ?", gone)
 
     def unsigned(self, *, before: str) -> list[tuple[str, str]]:
@@ -55,7 +62,7 @@ class Ledger:
         return [day for (day,) in self._db.execute("SELECT day FROM days WHERE tap = ?", [tap])]
 
     def sign(self, tap: str, day: str) -> None:
-        with self._db:
+        with suppress(sqlite3.OperationalError), self._db:
             self._db.execute("UPDATE days SET signed = 1 WHERE tap = ? AND day = ?", [tap, day])
 
 

@@ -23,6 +23,7 @@ from hypersum.client import tapfiles
 from hypersum.client.bodies import file_body, stream_body
 from hypersum.client.cluster import UPLOAD_PATIENCE_S, Cluster
 from hypersum.client.tapfiles import Stamp
+from hypersum.client.transport import Untrusted
 from hypersum.cluster import api
 from hypersum.errors import Denied, HypersumError, Unavailable
 from hypersum.plan.receipt import Ack
@@ -53,22 +54,28 @@ class Sender:
     on_note: Callable[[str], None] = lambda _: None
     on_bytes: Callable[[int], None] = lambda _: None  # Negative when an upload starts again.
 
+    def __post_init__(self) -> None:
+        try:
+            msgspec.convert(self.tap, api.Name | None)
+        except (msgspec.ValidationError, UnicodeError):
+            raise HypersumError(f"{self.tap!r} can't name a tap: use 1 to 255 characters, and no /") from None
+
     def tap_of(self, path: Path) -> str:
         return self.tap or names.tap_of(path)
 
     def upload(self, paths: Sequence[Path]) -> Iterator[Outcome]:
         """Yield each file's outcome as it comes. Files that are given up unsent have none.
 
-        Raises Unavailable or Denied at the end, once, if files were given up for that reason.
+        Raises Unavailable, Untrusted or Denied at the end, once, if files were given up for that reason.
         """
-        outages: list[Unavailable] = []
+        outages: list[Unavailable | Untrusted] = []
         denials: dict[str, Denied] = {}
 
         def attempt(path: Path) -> Outcome | None:
             tap = self.tap_of(path)
             try:
                 return None if outages or tap in denials else self._upload(path, tap)
-            except Unavailable as error:
+            except (Unavailable, Untrusted) as error:
                 outages.append(error)
             except Denied as error:
                 denials[tap] = error
@@ -113,7 +120,7 @@ class Sender:
                     on_retry=lambda error: self.on_note(f"{path}: trying again: {error}"),
                 )
             return Outcome(path, tap, stamp, msgspec.structs.replace(ack, file=names.text_of(path)))
-        except (Unavailable, Denied):
+        except (Unavailable, Untrusted, Denied):
             raise
         except HypersumError as error:
             cause = str(error).removeprefix(f"{tap}/").removeprefix(f"{path.name}: ")

@@ -18,7 +18,7 @@ from hypersum.client.transport import Transport, Unreachable, check, network_err
 from hypersum.errors import HypersumError
 
 HANDSHAKE_S = 3.0
-STALL_S = 1.0  # Without progress, before the node is probed.
+STALL_S = 0.5  # Without progress, before the node is probed.
 PROBE_S = 1.0
 CUT_OFF_S = 15.0  # For a node that answers no probe, though the cluster still hears it.
 BUSY_S = 600.0  # For a node that answers probes.

@@ -16,7 +16,8 @@ from hypersum.client import tapfiles
 from hypersum.client.ledger import Ledger
 from hypersum.client.sending import Sender, Vanished
 from hypersum.client.tapfiles import Stamp
-from hypersum.errors import HypersumError, Refused, Unavailable
+from hypersum.client.transport import Untrusted
+from hypersum.errors import HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import day_of, start_s
 
 SCAN_S = 0.5
@@ -24,6 +25,7 @@ SETTLE_S = 1.0  # A closed file must stay unchanged this long, in which `tcpdump
 # tcpdump rotates only when a packet comes, so a quiet tap's file can stay open for days. After this
 # long it is sent as it is, and again if it grows.
 IDLE_S = 300.0
+PAUSE_S = 5.0  # After an outage.
 RETRY_S = 60.0  # For a file that couldn't be read or removed.
 
 
@@ -51,7 +53,7 @@ class Watcher:
             if not folder.is_dir():
                 raise HypersumError(f"{folder}: --watch needs a folder")
         self._sender, self._folders, self._remove_sent, self._clock = sender, folders, remove_sent, clock
-        self._ledger = Ledger(sender.cluster.config.ca_certificate, sender.tap, folders)
+        self._ledger = Ledger(sender.cluster.config.ca_certificate, sender.tap, folders, sender.on_note)
         self._files: dict[Path, _File] = {}
         self._skipped: set[Path] = set()
         self._changed_s = clock()
@@ -61,20 +63,23 @@ class Watcher:
         with closing(self._ledger):
             while True:
                 started_s = time.process_time()
-                self.step()
+                if failure := self.step():
+                    self._sender.on_note(f"{failure}; will keep trying")
+                    time.sleep(PAUSE_S)
                 # A folder of many thousand files is scanned less often, rather than all the time.
                 time.sleep(min(max(SCAN_S, 10 * (time.process_time() - started_s)), 10 * SCAN_S))
 
-    def step(self) -> None:
-        """Scan once, and do what is due. An outage leaves it for a later step."""
-        self._scan()
+    def step(self) -> Exception | None:
+        """Scan once, and do what is due. Return the cause, if some of it is left for a later step."""
         try:
+            self._scan()
+            for path, file in self._files.items():
+                self._remove(path, file)
             self._sign_off()
             self._send()
-        except Unavailable as error:
-            self._sender.on_note(f"{error}; will keep trying")
-        for path, file in self._files.items():
-            self._remove(path, file)
+        except (Unavailable, Untrusted, NotFound, FileNotFoundError) as error:  # Also a missing folder.
+            return error
+        return None
 
     def _scan(self) -> None:
         captures, skipped = find_captures(self._folders)

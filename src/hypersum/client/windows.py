@@ -3,7 +3,8 @@
 from msgspec import Struct
 
 from hypersum.capture.census import WINDOW_PACKETS
-from hypersum.errors import NotFound
+from hypersum.client.cluster import Cluster
+from hypersum.cluster import api
 from hypersum.plan.receipt import Receipt
 from hypersum.store.source import Source
 
@@ -41,8 +42,7 @@ class Progress(Struct, frozen=True):
 
 def progress(source: Source, day: str) -> Progress:
     # Cutoffs only grow, so reading them before the receipts means that each names receipts we have.
-    version, published = _snapshot(source, day, so_far=False)
-    included = max(published, _snapshot(source, day, so_far=True)[1])
+    version, published, included = _cutoffs(source, day)
     receipts = [
         _describe(receipt, day, number, included=number <= included, published=number <= published)
         for number, receipt in enumerate(source.receipts(day), 1)
@@ -65,12 +65,15 @@ def runs_text(runs: Runs) -> str:
     return ",".join(f"{start}-{end - 1}" if end - start > 1 else str(start) for start, end in runs)
 
 
-def _snapshot(source: Source, day: str, *, so_far: bool) -> tuple[int, int]:
-    try:
-        manifest = source.manifest(day, so_far=so_far)
-    except NotFound:
-        return 0, 0
-    return manifest.version, manifest.cutoff
+def _cutoffs(source: Source, day: str) -> tuple[int, int, int]:
+    """Return the version, and how many receipts are published and included."""
+    if isinstance(source, Cluster):  # The catalog knows, even while the manifest's holders are down.
+        status = source.call(api.GetDay(day))
+        return status.version, status.published, status.included
+    if day not in {info.day for info in source.days()}:
+        return 0, 0, 0
+    manifest = source.manifest(day)  # A folder's only snapshots are its publications.
+    return manifest.version, manifest.cutoff, manifest.cutoff
 
 
 def _describe(receipt: Receipt, day: str, number: int, *, included: bool, published: bool) -> ReceiptWindows:

@@ -1,0 +1,127 @@
+"""The commands in the README and docs exist, and those that can run here succeed.
+
+A page's blocks run in order, in an empty folder, beside a cluster that has published 2027-01-04,
+the day before it, and yesterday. They find `client.toml`, `ca.pem`, `$HYPERSUM_STORE`, `$NODE` and
+`$TOKEN`. Generated days are made small.
+"""
+
+import os
+import re
+import shlex
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import typer
+
+from hypersum.cli.main import make_app
+from hypersum.client.cluster import Cluster
+from hypersum.cluster import local
+from hypersum.periods import parse_day
+from tests.client.commands import run
+
+ROOT = Path(__file__).parents[2]
+PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
+DAYS = {"2027-01-03", "2027-01-04", parse_day("yesterday")}
+BLOCK = re.compile(r"^```(\w*)\n((?s:.*?))^```|(?<=\n\n)((?: {4}.*\n)+)", re.MULTILINE)
+# A block runs only if each of its lines is one of these, and ends by itself without leaving this machine.
+RUNS = re.compile(r"(hypersum|export|head|echo|printf|mkdir|for|done)\b|curl .*https://\$NODE/")
+DOES_NOT_RUN = re.compile(
+    r"hypersum (demo|node|console|cluster (init|drain|up(?!.*--detach)))|--watch"
+    r"| \[|[ =](DAY|DIR|FILE|NAME|NODE|PATH)\b"  # A synopsis.
+    r"|[ =][~/](?!dev/urandom)"  # A path outside the test's folder.
+)
+
+
+def blocks(page):
+    """Yield each shell block as its lines."""
+    for language, fenced, indented in BLOCK.findall(page.read_text()):
+        if language in ("", "sh", "bash"):
+            text = (fenced or indented).replace("\\\n", " ").replace(".venv/bin/hypersum", "hypersum")
+            yield [line for line in map(str.strip, text.splitlines()) if line and not line.startswith("#")]
+
+
+def script(page):
+    chosen = [
+        block
+        for block in blocks(page)
+        if all(RUNS.match(line) and not DOES_NOT_RUN.search(line) for line in block)
+    ]
+    return re.sub(r"(?<= --packets )\S+", "2e4", "\n".join(line for block in chosen for line in block))
+
+
+def leaves(command, words=()):
+    if not hasattr(command, "commands"):
+        yield words, command
+    for name, child in getattr(command, "commands", {}).items():
+        yield from leaves(child, (*words, name))
+
+
+def options(command):
+    return {option for parameter in command.params for option in parameter.opts if option.startswith("-")}
+
+
+@pytest.fixture(scope="module")
+def commands():
+    return dict(leaves(typer.main.get_command(make_app())))
+
+
+@pytest.fixture(scope="module")
+def captures(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("captures")
+    for day in DAYS:
+        run("generate", folder / day, "--packets", "5e4", "--taps", 2, "--day", day, "--jobs", 1)
+    return folder
+
+
+def test_the_command_reference_has_every_command_and_option(commands):
+    text = (ROOT / "docs/commands.md").read_text()
+    names = {f"`{' '.join(words)}" for words in commands}
+    names |= {f"`{option}" for command in commands.values() for option in options(command) - {"--exclude"}}
+    assert [name for name in sorted(names) if not re.search(re.escape(name) + "[` ]", text)] == []
+
+
+def test_every_command_shown_exists_with_its_options(commands):
+    lines = [(page.name, line) for page in PAGES for block in blocks(page) for line in block]
+    shown = [
+        (page, m[1]) for page, line in lines if (m := re.search(r"(?:^|[|&] )hypersum ([a-z][^|&>]*)", line))
+    ]
+    assert len(shown) > 20
+    for page, line in shown:
+        words = shlex.split(line, comments=True)
+        command = commands.get(tuple(words[:1])) or commands.get(tuple(words[:2]))
+        assert command, (page, line)
+        used = {word.partition("=")[0] for word in words if word.startswith("--")}
+        assert used <= options(command) | {"--help"}, (page, line)
+
+
+@pytest.mark.parametrize("page", [page for page in PAGES if script(page)], ids=lambda page: page.name)
+def test_a_pages_commands_succeed(page, captures, start_cluster, tmp_path):
+    if "curl" in script(page) and not shutil.which("curl"):
+        pytest.skip("curl is not installed")
+    cluster = start_cluster(1)
+    client = Cluster(cluster.client_file)
+    for path in captures.glob("*/*/*"):
+        client.upload(path.parent.name, path.name, path)
+    for day in DAYS:
+        client.publish(day)
+    (folder := tmp_path / "reader").mkdir()
+    for name in ("client.toml", "ca.pem"):
+        shutil.copy(cluster.directory / name, folder)
+    environment = os.environ | {
+        "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
+        "HYPERSUM_STORE": "client.toml",
+        "NODE": cluster.nodes[0].address,
+        "TOKEN": client.config.token,
+        "no_proxy": "127.0.0.1",
+    }
+    try:
+        done = subprocess.run(
+            ["bash", "-exc", script(page)], cwd=folder, env=environment, capture_output=True, timeout=300
+        )
+    finally:
+        for config in folder.rglob("cluster.toml"):
+            local.down(config.parent)
+    assert done.returncode == 0, done.stderr.decode()[-2000:]
