@@ -18,10 +18,12 @@ import time
 from collections import Counter
 from itertools import cycle
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 
 import hypersum
+from hypersum.capture import parallel
 from hypersum.capture.count import count_capture
 from hypersum.capture.evidence import PcapngWriter, copy_packets
 from hypersum.capture.records import DETAIL
@@ -106,9 +108,9 @@ def walk_exactly(rng, files):
         assert 0 <= start < frame_at <= frame_at + captured <= at
 
 
-def outcome(stream):
+def outcome(stream, threads=1):
     try:
-        return count_capture(stream, on_leaf=lambda leaf: None, sample_stride=8)
+        return count_capture(stream, on_leaf=lambda leaf: None, sample_stride=8, threads=threads)
     except Refused as error:
         assert str(error).startswith("offset ")
         return None
@@ -120,6 +122,9 @@ def read_whole(rng, files):
     data = mutate(rng, forms.members(compress, data, rng.choice([300, 9000])) if compress else data)
     census = outcome(io.BytesIO(data))
     assert outcome(Trickle(data, cycle([rng.randint(1, 99) for _ in range(5)]))) == census, data.hex()
+    if compress:
+        with mock.patch.object(parallel, "PIECE_BYTES", rng.choice([30, 400])):
+            assert outcome(io.BytesIO(data), threads=3) == census, data.hex()
     if census is None:
         return "refused"
     assert sum(hour.packets for hour in census.hours) == census.packets

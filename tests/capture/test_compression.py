@@ -137,6 +137,23 @@ def test_a_cut_gives_the_same_census_on_threads(compress, small_pieces):
     assert counted.census.cut_short and counted.cells == Counter(KEYS[: counted.census.packets])
 
 
+@each_codec
+def test_threads_decode_pieces_that_expand_a_lot(compress, monkeypatch):
+    data = forms.bulk([NOON] * 3000, np.arange(3000) % 7)
+    monkeypatch.setattr(parallel, "PIECE_BYTES", 300)
+    decode, sizes = parallel._decode, []
+    monkeypatch.setattr(parallel, "_decode", lambda piece: sizes.append(len(out := decode(piece))) or out)
+    assert count(members(compress, data, 9000), threads=3) == count(data)
+    assert len(sizes) > 1 and sum(sizes) == len(data) - 9000
+
+
+def test_a_file_that_shrinks_under_two_readers_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(parallel, "CHUNK_BYTES", 500)
+    (path := tmp_path / "a.pcap").write_bytes(DATA)
+    with path.open("rb") as file, pytest.raises(Refused, match="shrank"):
+        count_capture(file, on_leaf=id, on_start=lambda _: path.write_bytes(b""), sample_stride=9, threads=2)
+
+
 def test_windows_past_the_limit_are_refused():
     parameters = zstandard.ZstdCompressionParameters(window_log=28)
     writer = zstandard.ZstdCompressor(compression_params=parameters).compressobj()

@@ -13,7 +13,6 @@ import sys
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
 from functools import partial
-from itertools import cycle
 from typing import Any, Protocol
 
 import lz4.frame
@@ -56,19 +55,18 @@ class Input:
         self._at = 0
 
     def peek(self, size: int) -> memoryview:
-        """The next `size` bytes, or fewer at the end."""
+        """The next `size` bytes or more. There are fewer only at the end."""
         if (have := len(self._data) - self._at) < size:
             parts: list[Chunk] = [self._data[self._at :]] if have else []
             while have < size and (data := self.stream.read(max(size - have, READ_BYTES))):
                 parts.append(data)
                 have += len(data)
             self._data, self._at = memoryview(b"".join(parts)), 0
-        return self._data[self._at : self._at + size]
+        return self._data[self._at :]
 
     def take(self, most: int = sys.maxsize) -> memoryview:
         """Up to `most` bytes, without waiting for more than one read. Empty at the end."""
-        self.peek(1)
-        data = self._data[self._at :][:most]
+        data = self.peek(1)[:most]
         self._at += len(data)
         self.offset += len(data)
         return data
@@ -82,28 +80,22 @@ class Input:
         self.offset -= len(data)
 
     def skip_zeros(self) -> None:
-        while bytes(self.peek(1)) == b"\0":
+        while bytes(self.peek(1)[:1]) == b"\0":
             self.unread(bytes(self.take(4096)).lstrip(b"\0"))
 
 
 class Buffers:
-    """Reused chunks, since faulting in fresh pages costs more than walking them.
+    """Where chunks are put. This reuses one, since faulting in fresh pages costs more than walking them."""
 
-    They are taken in turn from `memory`. By default there is one, which each chunk overwrites.
-    """
-
-    def __init__(self, memory: memoryview | None = None, size: int = CHUNK_BYTES) -> None:
-        view = memoryview(memory or mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE))
-        self._ring = cycle(view[at : at + size] for at in range(0, len(view), size))
-        self._free = next(self._ring)
-
-    def take(self) -> memoryview:
-        taken, self._free = self._free, next(self._ring)
-        return taken
+    def __init__(self, memory: memoryview | None = None) -> None:
+        self.free = memory or memoryview(mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE))
 
     def fill(self, readinto: Callable[[memoryview], int]) -> Iterator[memoryview]:
-        while size := readinto(self._free):
-            yield self.take()[:size]
+        while size := readinto(self.free):
+            yield self.use(size)
+
+    def use(self, size: int) -> memoryview:
+        return self.free[:size]
 
 
 class _ZstdFrame:
@@ -114,7 +106,7 @@ class _ZstdFrame:
 
     def __init__(self, source: Input) -> None:
         self._source = source
-        head = source.peek(8)
+        head = source.peek(8)[:8]
         if len(head) < 8:
             raise CutShort
         self._last = head[0] != 0x28  # A skippable frame is one stretch of a stated size.
@@ -125,17 +117,18 @@ class _ZstdFrame:
         self.cut_short = False
 
     def read(self, size: int) -> Chunk:
-        if not self._left and not self._last:
-            header = self._source.peek(3)
-            if len(header) < 3:
-                # The reader drains the decoder only while it has input. One byte can't start a block.
-                filler, self.cut_short = b"" if self.cut_short else b"\0", True
-                return filler
-            fields = int.from_bytes(header, "little")
-            self._last, repeated = bool(fields & 1), fields & 6 == 2
-            self._left = 3 + (1 if repeated else fields >> 3) + self._last * self._checksum_size
-        if not self._left:
+        """All the frame's bytes that are at hand, since the decoder takes the GIL back for each call."""
+        if self._last and not self._left:
             return b""
+        held = self._source.peek(1 if self._left else 3)
+        while not self._last and self._left + 3 <= len(held):
+            fields = int.from_bytes(held[self._left : self._left + 3], "little")
+            self._last, repeated = bool(fields & 1), fields & 6 == 2
+            self._left += 3 + (1 if repeated else fields >> 3) + self._last * self._checksum_size
+        if not self._left:
+            # The reader drains the decoder only while it has input. One byte can't start a block.
+            filler, self.cut_short = b"" if self.cut_short else b"\0", True
+            return filler
         data = self._source.take(min(size, self._left))
         self._left -= len(data)
         self.cut_short = not data
@@ -149,7 +142,7 @@ def _zstd_members(buffers: Buffers) -> Callable[[Input], Iterator[Chunk]]:
         try:
             frame = _ZstdFrame(source)
             yield from buffers.fill(
-                decoder.stream_reader(frame, READ_BYTES, read_across_frames=True).readinto
+                decoder.stream_reader(frame, sys.maxsize, read_across_frames=True).readinto
             )
         except zstandard.ZstdError as error:
             raise _undecodable(source, error) from None

@@ -11,6 +11,7 @@ from collections import deque
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Executor, Future
 from contextlib import closing
+from itertools import cycle
 
 import numpy as np
 
@@ -27,7 +28,7 @@ MAX_PIECE_CONTENT = 96 << 20
 
 class ParallelContent(Content):
     def __init__(self, stream: Stream, pool: Executor, threads: int) -> None:
-        super().__init__(stream, _buffers(CHUNKS_AHEAD + 1))
+        super().__init__(stream, _Ring(CHUNKS_AHEAD + 1))
         self._pool = pool
         self._threads = threads
         self._serial_until = 1  # Most files are one member, and looking for a second would delay them.
@@ -59,8 +60,8 @@ class ParallelContent(Content):
                 break
             pending.popleft()
             yield from (content[at : at + CHUNK_BYTES] for at in range(0, len(content), CHUNK_BYTES))
-        # Nothing is tried twice, so wrong guesses can at worst double the work.
-        self._serial_until = self.source.offset + 1
+        # Nothing is searched or tried twice, so wrong guesses can at worst double the work.
+        self._serial_until = self.source.offset + MAX_PIECE_BYTES
         self.source.unread(b"".join(piece for piece, _ in pending))
 
     def _cut(self, codec: Codec) -> Chunk:
@@ -73,16 +74,24 @@ class ParallelContent(Content):
                 return self.source.take(found.start())
             if len(data) < wanted:
                 return self.source.take()
-            searched = wanted
+            searched = len(data)
         return b""
 
 
-def _buffers(count: int) -> Buffers:
-    return Buffers(np.empty(count * CHUNK_BYTES, np.uint8).data, CHUNK_BYTES)  # NumPy asks for huge pages.
+class _Ring(Buffers):
+    """Lets `count` chunks be in use at once."""
+
+    def __init__(self, count: int) -> None:
+        self._ring = cycle(np.empty((count, CHUNK_BYTES), np.uint8))  # NumPy asks for huge pages.
+        super().__init__(next(self._ring).data)
+
+    def use(self, size: int) -> memoryview:
+        chunk, self.free = self.free[:size], next(self._ring).data
+        return chunk
 
 
 def _read(fd: int, offsets: range) -> Iterator[Chunk]:
-    buffer = _buffers(1).take()
+    buffer = _Ring(1).free
     for offset in offsets:
         chunk = buffer[: offsets.stop - offset]
         if os.preadv(fd, [chunk], offset) < len(chunk):
@@ -92,15 +101,19 @@ def _read(fd: int, offsets: range) -> Iterator[Chunk]:
 
 def _decode(piece: Chunk) -> memoryview | None:
     """The content of a piece that is whole members and nothing else, if it is not too large."""
-    out, size = np.empty(MAX_PIECE_CONTENT, np.uint8), 0
-    content = Content(io.BytesIO())
+    out, size = np.empty(3 * len(piece), np.uint8), 0
+    content = Content(io.BytesIO(), Buffers(out.data))
     content.source.unread(piece)
     try:
         for chunk in content.decoded():
-            if size + len(chunk) > len(out):
+            if (end := size + len(chunk)) > MAX_PIECE_CONTENT:
                 return None
-            out[size : size + len(chunk)] = np.frombuffer(chunk, np.uint8)
-            size += len(chunk)
+            if end >= len(out):  # A decoder that is given no room seems to have finished.
+                out, filled = np.empty(2 * end, np.uint8), out[:size]
+                out[:size] = filled
+            # zstd has written it there already, and then NumPy copies nothing.
+            out[size:end] = np.frombuffer(chunk, np.uint8)
+            size, content.buffers.free = end, out[end:].data
     except Refused:
         return None
     return None if content.cut_short or content.source.peek(1) else out[:size].data
