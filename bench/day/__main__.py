@@ -14,6 +14,7 @@ from hypersum.cli.common import print_json
 from hypersum.cli.generate import parse_count
 from hypersum.client.cluster import Cluster
 from hypersum.client.sending import JOBS
+from hypersum.cluster import api
 from hypersum.cluster import local as local_cluster
 from hypersum.cluster.config import MAX_CONTROL
 from hypersum.errors import HypersumError
@@ -143,6 +144,8 @@ def _local(args: argparse.Namespace) -> None:
             found, run = judge.results(reports), judge.Run(reports)
             if args.every_cell:
                 with Cluster(cluster.client_file) as client:
+                    # They may lie in a memory file system, and the comparison needs the room.
+                    client.call(api.Delete(job.traffic.day, captures_only=True), busy_s=60)
                     found["every_cell"] = {"compared": local.compare_every_cell(client, run)}
         finally:
             local_cluster.down(cluster.directory)
