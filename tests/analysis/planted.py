@@ -13,6 +13,8 @@ from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY
 from tests.analysis.stores import ipv4_cells
 
+CONTROLLER = int(IPv4Address("192.0.2.99"))  # What every beacon calls.
+
 
 class Event(NamedTuple):
     kind: str
@@ -57,7 +59,7 @@ def flood(address, sources, hours=(3,), each=1):
 def beacon(address, packets, jitter=0, absent=()):
     counts = packets + np.random.default_rng(_number(address)).integers(-jitter, jitter + 1, len(HOURS))
     hours = (hour for hour in HOURS if hour not in absent)
-    return Event("beacon", address, {h: ipv4_cells([_number(address)], 0xC0000263, counts[h]) for h in hours})
+    return Event("beacon", address, {h: ipv4_cells([_number(address)], CONTROLLER, counts[h]) for h in hours})
 
 
 def subnet(first, packets, hours):

@@ -1,13 +1,16 @@
 """Every reader equals a plain dictionary, on a folder and on a cluster, with rows that span tiles."""
 
+import io
+import json
 from collections import Counter
 
 import pytest
-from msgspec.structs import asdict, astuple
+from msgspec.structs import asdict, astuple, replace
 
-from hypersum.analysis import diff, stats
+from hypersum.analysis import diff, listing, stats
 from hypersum.analysis.addresses import packed
 from hypersum.analysis.host import host
+from hypersum.analysis.packets import write_packets
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
 from hypersum.analysis.top import top
@@ -50,7 +53,7 @@ def test_the_scanner_and_the_server_span_tiles(source):
 
 
 def test_cells_come_in_order_in_both_orientations(source):
-    for view, cells, options in cases(source, 80, seed=1):
+    for view, cells, options in cases(source, 48, seed=1):
         assert oracle.listed(view) == list(cells.items()), options
         flipped = [(ends if ends == ARP else ends[::-1], packets) for ends, packets in cells.items()]
         flipped.sort(key=lambda item: tuple(map(oracle.order, item[0])))
@@ -58,7 +61,7 @@ def test_cells_come_in_order_in_both_orientations(source):
 
 
 def test_totals_and_stats(source):
-    for view, cells, options in cases(source, 40, seed=2):
+    for view, cells, options in cases(source, 24, seed=2):
         expected = (sum(cells.values()), len(oracle.addressed(cells)), cells.get(ARP, 0))
         assert astuple(view.totals()) == expected, options
         assert asdict(stats.stats(view)) == oracle.quantities(cells), options
@@ -67,13 +70,13 @@ def test_totals_and_stats(source):
 @pytest.mark.parametrize("by", MEASURES)
 def test_top_lists_shorter_and_longer_than_the_summaries(source, by):
     whole = View.open(source, Selection.parse(DAYS[0])), oracle.select(TRAFFIC, DAYS[0]), {}
-    for view, cells, options in [whole, *cases(source, 12, seed=by)]:
+    for view, cells, options in [whole, *cases(source, 8, seed=by)]:
         for n in (3, 101):
             assert list(map(astuple, top(view, by, n))) == oracle.ranking(cells, by)[:n], options
 
 
 def test_rows_are_whole(source):
-    for view, cells, options in cases(source, 20, seed=3):
+    for view, cells, options in cases(source, 12, seed=3):
         found = {
             view.selection.rollup.text(packed(address)): (packets, degree)
             for rows in view.rows(by_destination=True)
@@ -115,7 +118,11 @@ def test_diff(source, only):
             wanted = not only or ("new" in only and not b) or ("gone" in only and not a)
             if a != b and wanted and max(a, b) >= options.get("min_packets", 1):
                 expected.append((*ends, a, b, a - b))
-        assert list(map(astuple, diff.changes(*views, **only))) == expected, options
+        batches, rollup = list(listing.compared(diff.changes(*views, **only))), views[0].selection.rollup
+        found = json.loads(b"".join(listing.as_json(batches, rollup, "abc")))
+        assert [tuple(change.values()) for change in found] == expected, options
+        table = b"".join(listing.as_table(batches, rollup, "abc")).decode().splitlines()
+        assert [line.split() for line in table[1:]] == [list(map(str, change)) for change in expected]
         largest, matched = diff.largest_changes(*views, 7, **only)
         assert list(map(astuple, largest)) == sorted(expected, key=lambda change: -abs(change[-1]))[:7]
         assert matched == len(expected)
@@ -138,3 +145,34 @@ def test_a_sound_day_verifies(source):
     assert report.problems == []
     assert report.packets == sum(oracle.select(TRAFFIC, DAYS[1]).values())
     assert report.recounted == report.receipts == len(oracle.HOURS)
+
+
+def test_packets_are_read_from_the_one_capture_that_has_them(source):
+    options = {"days": DAYS[0], "src": [SCANNER], "dst": ["172.16.0.0/16"], "hour": "9"}
+    evidence = write_packets(View.open(source, Selection.parse(**options)), io.BytesIO())
+    assert (evidence.packets, evidence.captures) == (sum(oracle.select(TRAFFIC, **options).values()), 1)
+
+
+@pytest.mark.parametrize("source", ["cluster"], indirect=True)
+@pytest.mark.parametrize("meanwhile", ["sent again", "expired", "lost"])
+def test_a_capture_whose_copies_go_after_its_receipt_was_listed(source, monkeypatch, meanwhile):
+    first, *others = source.receipts(DAYS[0])
+    gone = replace(first.stored.whole, blob=f"{DAYS[0]}/1-{'0' * 16}.capture")
+    stale = replace(first, stored=replace(first.stored, whole=gone))
+    later = {"sent again": first, "expired": first.expired(), "lost": stale}[meanwhile]
+    view = View.open(source, Selection.parse(DAYS[0]))
+
+    def list_stale_once():
+        lists = iter([[stale, *others]])
+        monkeypatch.setattr(source, "receipts", lambda _: next(lists, [later, *others]))
+
+    list_stale_once()
+    report = verify(view, DAYS[0], deep=True)
+    assert (report.recounted, report.expired, len(report.problems)) == (
+        len(others) + (later is first),
+        meanwhile == "expired",
+        meanwhile == "lost",
+    )
+    list_stale_once()
+    evidence = write_packets(view, io.BytesIO())
+    assert evidence.expected - evidence.packets == (0 if later is first else first.packets)

@@ -99,7 +99,11 @@ def test_a_finding_s_command_shows_it(store):
     assert finding.keys() >= {"kind", "address", "hours", "value", "baseline", "why", "command"}
     shown = read(store, finding["command"].removeprefix("hypersum "))
     assert (shown["address"], shown["hours"][10]["destinations"]) == (SCANNER, finding["value"])
-    assert not [f for f in read(store, f"hunt {DAY} --ignore {SCANNER}") if f["kind"] == "scan"]
+    for narrower in f"--ignore {SCANNER}", "--hour 11-23", "--dst 10.0.0.0/8":
+        assert not [f for f in read(store, f"hunt {DAY} {narrower}") if f["kind"] == "scan"]
+    (part,) = (f for f in read(store, f"hunt {DAY} --dst 172.17.0.0/25") if f["kind"] == "scan")
+    shown = read(store, part["command"].removeprefix("hypersum "))
+    assert shown["total"]["destinations"] == part["value"] == 128
 
 
 def test_diff_lists_new_links(store):

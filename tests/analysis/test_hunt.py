@@ -43,6 +43,7 @@ def test_each_event_is_found_once_with_its_hours_and_size(quiet):
         (planted.scan("198.18.0.1", 100_000), 100_000),  # Its row spans tiles.
         (planted.scan("198.18.1.1", 120, hours=range(9, 15)), 120),
         (planted.scan("198.18.2.1", 1500, hours=HOURS), 1500),
+        (planted.scan("198.18.10.1", 150, hours=HOURS, tries=3), 150),
         (planted.flood("198.18.3.1", 40_000), 40_000),
         (planted.flood("198.18.4.1", 3, hours=(22, 23), each=1000), 3000),
         (planted.beacon("198.18.5.1", 1), 1),

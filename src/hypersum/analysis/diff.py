@@ -8,7 +8,10 @@ from msgspec import Struct
 from hypersum.analysis.reductions import Changes, Compare
 from hypersum.analysis.top import best, check_length
 from hypersum.analysis.view import View
-from hypersum.matrix.keys import addressed_sections
+from hypersum.matrix.cells import Cells, Words
+from hypersum.matrix.keys import Section, addressed_sections
+
+_CHUNK_CELLS = 1 << 16
 
 
 class Change(Struct, frozen=True):
@@ -19,10 +22,15 @@ class Change(Struct, frozen=True):
     change: int
 
 
-def changes(view: View, against: View, *, new: bool = False, gone: bool = False) -> Iterator[Change]:
-    """Stream them all, in key order."""
+def changes(
+    view: View, against: View, *, new: bool = False, gone: bool = False
+) -> Iterator[tuple[Cells, Words]]:
+    """Stream them all in key order: cells, whose counts may here be 0, and their counts in `against`."""
     for found in _compare(view, against, new, gone, None):
-        yield from (_change(view, *entry) for entry in _entries(found))
+        section = Section.SRC4 if found.keys.shape[1] == 1 else Section.SRC6
+        for start in range(0, len(found.keys), _CHUNK_CELLS):
+            part = slice(start, start + _CHUNK_CELLS)
+            yield Cells(section, found.keys[part], found.now[part]), found.before[part]
 
 
 def largest_changes(
@@ -35,7 +43,8 @@ def largest_changes(
     for found in _compare(view, against, new, gone, n):
         ranking = best(ranking, ((entry, abs(entry[1] - entry[2])) for entry in _entries(found)), n)
         matched += found.matched
-    return [_change(view, *entry) for entry, _ in ranking], matched
+    ends = view.selection.rollup.ends
+    return [Change(*ends(key), now, before, now - before) for (key, now, before), _ in ranking], matched
 
 
 def _compare(view: View, against: View, new: bool, gone: bool, top: int | None) -> Iterator[Changes]:
@@ -48,7 +57,3 @@ def _compare(view: View, against: View, new: bool, gone: bool, top: int | None) 
 def _entries(found: Changes) -> Iterator[tuple[bytes, int, int]]:
     keys = found.keys.astype(">u8").view(np.dtype((np.void, 8 * found.keys.shape[1])))[:, 0]
     return zip(keys.tolist(), found.now.tolist(), found.before.tolist(), strict=True)
-
-
-def _change(view: View, key: bytes, now: int, before: int) -> Change:
-    return Change(*view.selection.rollup.ends(key), now, before, now - before)

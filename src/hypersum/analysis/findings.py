@@ -48,15 +48,15 @@ class Judge:
         findings = []
         for at in range(len(rows)):
             row, address = rows[at : at + 1], Rollup().text(packed(rows.addresses[at]))
-            if section.by_destination:
-                peers = self._rise("flood", address, row.degree, MIN_PEERS, "heard from {:,} sources")
-                found = peers or self._rise(
-                    "flood", address, row.packets, self.rules.min_packets, "received {:,} packets"
-                )
-                found = found or self._thin("flood", address, row, "heard from {:,} sources")
-            else:
-                found = self._rise("scan", address, row.degree, MIN_PEERS, "reached {:,} destinations")
-                found = found or self._thin("scan", address, row, "reached {:,} destinations")
+            kind: Kind = "flood" if section.by_destination else "scan"
+            did = "heard from {:,} sources" if section.by_destination else "reached {:,} destinations"
+            found = self._rise(kind, address, row.degree, MIN_PEERS, did)
+            # A flood has a rate: a trickle that only adds up over the day is a change of its subnet.
+            if section.by_destination and row.packets[0, :WHOLE_DAY].max() >= (
+                least := self.rules.min_packets
+            ):
+                found = found or self._rise(kind, address, row.packets, least, "received {:,} packets")
+            found = found or self._thin(kind, address, row, did)
             findings += [found] if found else []
         return findings
 
@@ -119,12 +119,14 @@ class Judge:
         return None
 
     def _thin(self, kind: Kind, address: str, row: Rows, did: str) -> Finding | None:
-        if not (hours := _hours(self.rules.thin(row)[0])):
+        fresh = _hours(self.rules.fresh(row)[0])
+        if not (hours := fresh or _hours(self.rules.thin(row)[0])):
             return None
         peak = max(hours, key=lambda hour: int(row.degree[0, hour]))
         value, usual = int(row.degree[0, peak]), int(self.rules.usual(row.degree)[0])
         each = row.packets[0, peak] / value
         why = f"{did.format(value)} in hour {peak}, with only {each:.1f} packets for each"
+        why += ", and new ones every hour" if fresh else ""
         return self._finding(kind, address, hours, value, usual, why, MIN_PEERS, row.degree)
 
     def _by_day(self, kind: Kind, address: str, values: Words, least: int, did: str) -> Finding:

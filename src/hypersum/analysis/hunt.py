@@ -42,9 +42,15 @@ def hunt(
     baseline_days: int = 7,
     *,
     ignored: Sequence[str] = (),
+    narrowed: Sequence[str] = (),
     on_note: Callable[[str], None] = lambda _: None,
 ) -> list[Finding]:
-    """Return the findings, most notable first. `ignored` is `exclude` as typed, for their commands."""
+    """Return the findings that touch the view's hours, most notable first. All hours are the baseline.
+
+    The findings' commands repeat the view's filter: the addresses in `ignored`, and the words in `narrowed`.
+    """
+    hours = set(view.selection.hours)
+    narrowed = [*narrowed, *(word for item in ignored for word in ("--exclude", item))]
     view = view.where(hours=tuple(HOURS), rollup=Rollup(), min_packets=1)
     published = [info.day for info in view.source.days()] if baseline_days else []
     findings: list[Finding] = []
@@ -57,12 +63,13 @@ def hunt(
         opened = View.open(view.source, Selection(tuple(earlier), filter=view.selection.filter))
         for caveat in opened.caveats():
             on_note(caveat)
-        findings += _hunt_day(view.where(days=(day,)), opened, ignored, on_note)
+        findings += _hunt_day(view.where(days=(day,)), opened, narrowed, on_note)
+    findings = [finding for finding in findings if hours.intersection(finding.hours)]
     return sorted(findings, key=lambda finding: (finding.recurring, -finding.score))
 
 
 def _hunt_day(
-    view: View, past: View, ignored: Sequence[str], on_note: Callable[[str], None]
+    view: View, past: View, narrowed: Sequence[str], on_note: Callable[[str], None]
 ) -> Iterator[Finding]:
     ((day, manifest),) = view.manifests.items()
     usual_hour, full_hours = _ordinary(manifest)
@@ -87,9 +94,9 @@ def _hunt_day(
         beacon_chance=1 / min(max(min(manifest.periods[hour].cells for hour in full_hours), 10**5), 10**8),
         growth=tuple(volume / volumes[old] for old in comparable),
     )
-    judge = Judge(day, rules, [*options, *(word for item in ignored for word in ("--exclude", item))])
+    judge = Judge(day, rules, [*options, *narrowed])
     earlier = [past.where(days=(old,)) for old in comparable]
-    layers = [*(view.where(hours=(hour,)) for hour in HOURS), *([view, earlier[0]] if earlier else [])]
+    layers = [*(view.where(hours=(hour,)) for hour in HOURS), view, *earlier[:1]]
     pages_of([*layers, *earlier])
     first_look = replace(rules, growth=rules.growth[:1])
 

@@ -1,6 +1,7 @@
 """Cells as an aligned table or as JSON, streamed, so that the first line doesn't wait for the last."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain
 
 import numpy as np
 
@@ -8,28 +9,43 @@ from hypersum.analysis import export_text as text
 from hypersum.analysis.selection import Rollup
 from hypersum.matrix.cells import Cells, Words
 
+Batch = tuple[Cells, list[Words]]  # Cells, and the text of each value that follows their addresses.
+
 _COUNT_WIDTH = 12
 
 
-def as_table(chunks: Iterable[Cells], rollup: Rollup) -> Iterator[bytes]:
+def as_table(batches: Iterable[Batch], rollup: Rollup, names: Sequence[str]) -> Iterator[bytes]:
     """Columns are as wide as a family's longest prefix, since later cells are not known yet."""
-    yield f"{'src':19} {'dst':19} {'packets':>{_COUNT_WIDTH}}\n".encode()
-    for cells in chunks:
+    yield " ".join([f"{'src':19} {'dst':19}", *(name.rjust(_COUNT_WIDTH) for name in names)]).encode() + b"\n"
+    for cells, values in batches:
         width = 19 if cells.section.words == 1 else 44
-        src, dst = (np.hstack([end, _spaces(end, width)]) for end in text.key_text(cells, rollup))
-        counts = text.numbers(cells.counts)
-        yield text.lines([src, dst, np.hstack([_spaces(counts, _COUNT_WIDTH), counts])], b" ").tobytes()
+        columns = [np.hstack([end, _spaces(end, width)]) for end in text.key_text(cells, rollup)]
+        columns += (np.hstack([_spaces(value, _COUNT_WIDTH), value]) for value in values)
+        yield text.lines(columns, b" ").tobytes()
 
 
-def as_json(chunks: Iterable[Cells], rollup: Rollup) -> Iterator[bytes]:
-    """A list of `{src, dst, packets}`."""
+def as_json(batches: Iterable[Batch], rollup: Rollup, names: Sequence[str]) -> Iterator[bytes]:
+    """A list of objects with `src`, `dst` and the names."""
+    glue = [',{"src":"', '","dst":"', f'","{names[0]}":', *(f',"{name}":' for name in names[1:]), "}"]
     yield b"["
-    for position, cells in enumerate(chunks):
-        glue = [_repeated(part, len(cells)) for part in (b',{"src":"', b'","dst":"', b'","packets":', b"}")]
-        src, dst = text.key_text(cells, rollup)
-        table = np.hstack([glue[0], src, glue[1], dst, glue[2], text.numbers(cells.counts), glue[3]])
-        yield text.squeeze(table)[0 if position else 1 :].tobytes()
+    for position, (cells, values) in enumerate(batches):
+        *befores, end = (_repeated(part.encode(), len(cells)) for part in glue)
+        pairs = zip(befores, [*text.key_text(cells, rollup), *values], strict=True)
+        yield text.squeeze(np.hstack([*chain(*pairs), end]))[0 if position else 1 :].tobytes()
     yield b"]\n"
+
+
+def counted(chunks: Iterable[Cells]) -> Iterator[Batch]:
+    return ((cells, [text.numbers(cells.counts)]) for cells in chunks)
+
+
+def compared(chunks: Iterable[tuple[Cells, Words]]) -> Iterator[Batch]:
+    """Give each cell its packets, those of before, and the change."""
+    for cells, before in chunks:
+        now = cells.counts
+        sign = (now < before)[:, None] * np.uint64(ord("-"))
+        change = np.hstack([sign, text.numbers(np.maximum(now, before) - np.minimum(now, before))])
+        yield cells, [text.numbers(now), text.numbers(before), change]
 
 
 def first(chunks: Iterable[Cells], count: int) -> Iterator[Cells]:

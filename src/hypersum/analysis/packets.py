@@ -11,9 +11,9 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Words
+from hypersum.analysis.receipts import Receipts
 from hypersum.analysis.rows import passing
 from hypersum.analysis.sweep import any_selected
-from hypersum.analysis.taps import included
 from hypersum.analysis.view import View, each
 from hypersum.capture.count import digest_prefix
 from hypersum.capture.evidence import PcapngWriter, copy_packets
@@ -41,8 +41,9 @@ def write_packets(view: View, file: BinaryIO) -> Evidence:
         evidence.expected += sum(totals)
         first_hour = start_s(day) // 3600
         epoch_hours = [first_hour + hour for hour, packets in zip(hours, totals, strict=True) if packets]
-        for receipt in _worth_reading(view, day, epoch_hours):
-            _copy(view, receipt, epoch_hours, writer, evidence)
+        listed = Receipts(view.source, view.manifests[day])
+        for receipt in _worth_reading(view, listed.included, epoch_hours):
+            _copy(view, listed, receipt, epoch_hours, writer, evidence)
     if evidence.packets > evidence.expected or (
         evidence.packets < evidence.expected and not evidence.missing
     ):
@@ -57,7 +58,7 @@ def write_packets(view: View, file: BinaryIO) -> Evidence:
     return evidence
 
 
-def _worth_reading(view: View, day: str, epoch_hours: Sequence[int]) -> list[Receipt]:
+def _worth_reading(view: View, included: Sequence[Receipt], epoch_hours: Sequence[int]) -> list[Receipt]:
     def may_hold(receipt: Receipt) -> bool:
         leaves = [leaf.ref for leaf in receipt.leaves if leaf.epoch_hour in epoch_hours]
         try:
@@ -67,7 +68,7 @@ def _worth_reading(view: View, day: str, epoch_hours: Sequence[int]) -> list[Rec
 
     receipts = [
         receipt
-        for receipt in included(view.source, view.manifests[day])
+        for receipt in included
         if any(count.epoch_hour in epoch_hours for count in receipt.census.hours)
     ]
     found = [receipt for receipt, held in zip(receipts, each(may_hold, receipts, 16), strict=True) if held]
@@ -75,7 +76,12 @@ def _worth_reading(view: View, day: str, epoch_hours: Sequence[int]) -> list[Rec
 
 
 def _copy(
-    view: View, receipt: Receipt, epoch_hours: Sequence[int], writer: PcapngWriter, evidence: Evidence
+    view: View,
+    listed: Receipts,
+    receipt: Receipt,
+    epoch_hours: Sequence[int],
+    writer: PcapngWriter,
+    evidence: Evidence,
 ) -> None:
     def wanted(section: Section, keys: Words, hours: NDArray[np.int64]) -> NDArray[np.bool_]:
         return passing(section, keys, view.selection.filter) & np.isin(hours, epoch_hours)
@@ -85,7 +91,7 @@ def _copy(
         # A tap may have reused the name of a file that `build` read, or gone on writing to it.
         if receipt.path is not None and not _is_unchanged(view, receipt):
             raise NotFound(f"{receipt.path} has changed since `build` read it")
-        stream = view.source.capture(receipt)
+        stream = listed.use(receipt, view.source.capture)
     except NotFound as error:
         evidence.missing.append(str(error))
         return

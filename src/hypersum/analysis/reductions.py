@@ -22,12 +22,20 @@ from hypersum.matrix.tile import encode
 R = TypeVar("R")
 
 MAX_TOP = 100_000
+TILE_BYTES = 8 << 20  # A full tile, encoded.
+_ARRAY_BYTES = 48 << 20  # The same as arrays.
+_ENTRY_BYTES = 48
 Top = Annotated[int, Meta(ge=1, le=MAX_TOP)]
 
 
 class Reduction(Struct, Generic[R], frozen=True, tag=True):
     def apply(self, layers: Sequence[Cells]) -> R:
         raise NotImplementedError
+
+    @property
+    def answer_bytes(self) -> int:
+        """About the most that a result takes, which decides how many are fetched ahead."""
+        return 1 << 16
 
     @classmethod
     def result(cls) -> type[R]:
@@ -47,6 +55,10 @@ class Take(Reduction[Piece], frozen=True):
 
     top: Top | None = None
 
+    @property
+    def answer_bytes(self) -> int:
+        return self.top * _ENTRY_BYTES if self.top else TILE_BYTES
+
     def apply(self, layers: Sequence[Cells]) -> Piece:
         cells = layers[0]
         if self.top is not None:
@@ -65,6 +77,10 @@ class Tally(Reduction[Rows], frozen=True):
 
     top: Top | None = None
     by: Literal["packets", "degree"] = "packets"
+
+    @property
+    def answer_bytes(self) -> int:
+        return self.top * _ENTRY_BYTES if self.top else _ARRAY_BYTES
 
     def apply(self, layers: Sequence[Cells]) -> Rows:
         rows = rows_of(layers[0])
@@ -99,6 +115,10 @@ class Compare(Reduction[Changes], frozen=True):
     gone: bool = False  # or that the first lacks.
     min_packets: Count = 1
     top: Top | None = None
+
+    @property
+    def answer_bytes(self) -> int:
+        return self.top * _ENTRY_BYTES if self.top else _ARRAY_BYTES
 
     def apply(self, layers: Sequence[Cells]) -> Changes:
         first = layers[0]

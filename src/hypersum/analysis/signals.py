@@ -1,7 +1,7 @@
 """The rules by which rows and cells stand out, and the reduction that applies them beside the tiles.
 
-A table has a column for each of the 24 hours and, if there are earlier days, one for the whole day
-and one for each of those. The same rules pick candidates on the nodes and judge them afterwards.
+A table has a column for each of the 24 hours, one for the whole day, and one for each earlier day.
+The same rules pick candidates on the nodes and judge them afterwards.
 """
 
 from collections.abc import Sequence
@@ -29,6 +29,9 @@ DAY_RATIO = 4
 MIN_PEERS = 100
 THIN_PEERS = 1000  # So many peers in an hour stand out by their shape alone,
 THIN_PACKETS = 1.5  # if each gets fewer packets than this, as no conversation does.
+FRESH_SHARE = 0.98  # So does a host with this share of each hour's peers seen in no other hour,
+FRESH_HOURS = 8  # for this many hours,
+FRESH_PACKETS = 5  # and at most a few tries for each.
 BEACON_HOURS = 8  # With fewer hours of traffic, steadiness proves nothing.
 BEACON_SLIPS = 2  # Hours in which a beacon may be absent or off its count.
 BEACON_PACKETS = 3600  # An hour. More than one a second is a stream.
@@ -65,6 +68,14 @@ class Rules(Struct, frozen=True):
         peers, packets = rows.degree[:, :WHOLE_DAY], rows.packets[:, :WHOLE_DAY]
         return np.asarray((peers >= THIN_PEERS) & (packets < THIN_PACKETS * peers))
 
+    def fresh(self, rows: Rows) -> Marks:
+        peers, all_day = rows.degree[:, :WHOLE_DAY], rows.degree[:, WHOLE_DAY]
+        busy = peers >= MIN_PEERS
+        never_twice = (all_day >= FRESH_SHARE * peers.sum(axis=1)) & (busy.sum(axis=1) >= FRESH_HOURS)
+        return np.asarray(
+            busy & (never_twice & (rows.packets[:, WHOLE_DAY] <= FRESH_PACKETS * all_day))[:, None]
+        )
+
     def rose(self, values: Words, least: int) -> Marks:
         """Say which rows' whole day is far above the earlier days'. `least` is for an hour."""
         if not self.growth:
@@ -79,9 +90,9 @@ class Rules(Struct, frozen=True):
         return np.asarray(before >= DAY_RATIO * np.maximum(values[:, WHOLE_DAY], self.min_packets))
 
     def odd_hosts(self, rows: Rows, by_destination: bool) -> Marks:
-        odd = (self.surges(rows.degree, MIN_PEERS) | self.thin(rows)).any(axis=1) | self.rose(
-            rows.degree, MIN_PEERS
-        )
+        odd = (self.surges(rows.degree, MIN_PEERS) | self.thin(rows) | self.fresh(rows)).any(
+            axis=1
+        ) | self.rose(rows.degree, MIN_PEERS)
         if by_destination:
             odd |= self.surges(rows.packets, self.min_packets).any(axis=1) | self.rose(
                 rows.packets, self.min_packets
@@ -107,7 +118,7 @@ class Survey(Reduction[Sightings], frozen=True):
 
     def apply(self, layers: Sequence[Cells]) -> Sightings:
         rules, section = self.rules, layers[0].section
-        if len(layers) != len(HOURS) + (len(rules.growth) + 1 if rules.growth else 0):
+        if len(layers) != len(HOURS) + 1 + len(rules.growth):
             raise HypersumError("a survey needs a layer for each hour, and for each day that it compares")
         rows = [rows_of(layer) for layer in layers]
         least = rules.min_packets

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.outline import Outline
-from hypersum.analysis.reductions import Reduction, Take
+from hypersum.analysis.reductions import TILE_BYTES, Reduction, Take
 from hypersum.analysis.scan import (
     MAX_SLICES,
     Answer,
@@ -44,6 +44,7 @@ R = TypeVar("R")
 Layers = Sequence[Sequence[Outline]]  # The periods of a layer are added.
 
 GATHER_CELLS = 16_000_000  # About 64 MB.
+WAITING_BYTES = 256 << 20  # Of answers that are fetched ahead.
 MAX_SPANS = 32  # With more in one tile, it is cheaper to read through the gaps.
 LOCAL_WORKERS = min(len(os.sched_getaffinity(0)), 16)  # On a folder, each takes up to 300 MB.
 _GROUP_LAYERS = 32
@@ -197,10 +198,8 @@ def _plan(layers: Layers, model: Scan) -> list[Scan]:
 def _ask(source: Source, layers: Layers, model: Scan) -> Iterator[Answer[Any]]:
     scans = _plan(layers, model)
     workers = parallelism([_near(scan) for scan in scans[:256]])
-    # Only cells are bulky: about 8 MB an answer.
-    return _in_order(
-        partial(_send, source), scans, min(workers, 16) if model.reduction == Take() else workers
-    )
+    size = max(model.reduction.answer_bytes, TILE_BYTES if model.rollup != Rollup() else 1)
+    return _in_order(partial(_send, source), scans, max(min(workers, WAITING_BYTES // (2 * size)), 2))
 
 
 def _send(source: Source, scan: Scan) -> Answer[Any]:

@@ -6,12 +6,10 @@ from statistics import median
 
 from msgspec import Struct
 
+from hypersum.analysis.receipts import Receipts
 from hypersum.analysis.view import View
-from hypersum.errors import Corrupt
 from hypersum.periods import HOURS, start_s
 from hypersum.plan.manifest import Manifest
-from hypersum.plan.receipt import Receipt
-from hypersum.store.source import Source
 
 MIN_GAP_S = 60
 GAP_PACKETS = 20  # A silence is a gap if this many packets would have come at the tap's own rate.
@@ -31,14 +29,6 @@ class TapReport(Struct, frozen=True):
     unsigned: bool  # It is listed, and had not signed the day off.
 
 
-def included(source: Source, manifest: Manifest) -> list[Receipt]:
-    """Return the receipts that a snapshot covers, checked against its own list of them."""
-    receipts = source.receipts(manifest.day)[: manifest.cutoff]
-    if b"".join(receipt.census.digest for receipt in receipts) != source.part(manifest.coverage):
-        raise Corrupt(f"{manifest.day}: its first {manifest.cutoff} receipts are not those of its manifest")
-    return receipts
-
-
 def taps(view: View) -> list[TapReport]:
     return [report for manifest in view.manifests.values() for report in _reports(view, manifest)]
 
@@ -47,7 +37,7 @@ def _reports(view: View, manifest: Manifest) -> list[TapReport]:
     midnight = start_s(manifest.day)
     heard: dict[str, list[tuple[int, int]]] = defaultdict(list)
     delays: dict[str, float] = {}
-    for receipt in included(view.source, manifest):
+    for receipt in Receipts(view.source, manifest).included:
         counts = receipt.census.hours
         today = (count for count in counts if count.epoch_hour // 24 == midnight // 86400)
         heard[receipt.tap] += ((count.first_s - midnight, count.last_s + 1 - midnight) for count in today)

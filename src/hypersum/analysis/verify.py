@@ -6,9 +6,9 @@ from tempfile import TemporaryFile
 
 from msgspec import Struct
 
+from hypersum.analysis.receipts import NotKept, Receipts
 from hypersum.analysis.scan import Check, pack
 from hypersum.analysis.sweep import parallelism
-from hypersum.analysis.taps import included
 from hypersum.analysis.view import View, each
 from hypersum.errors import Corrupt, InvariantError, NotFound, Refused
 from hypersum.matrix.summary import Summary, merge
@@ -40,7 +40,8 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
     source, manifest = view.source, view.manifests[day]
     report = Report(day, manifest.version, sum(sum(tap.packets) for tap in manifest.taps.values()))
     try:
-        receipts = included(source, manifest)
+        listed = Receipts(source, manifest)
+        receipts = listed.included
         pages = {n: records.decode(source.part(period.page), Page) for n, period in manifest.periods.items()}
         report.receipts, report.tiles = len(receipts), sum(len(page.tiles) for page in pages.values())
         report.problems += _check_tiles(source, manifest, pages)
@@ -49,7 +50,7 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
         if snapshot.tap_hours(receipts) != manifest.taps:
             report.problems.append(f"{day}: the manifest's packets by tap differ from the receipts'")
         if deep:
-            _recount_all(source, receipts, report)
+            _recount_all(source, listed, report)
     except _FAULTS as error:
         report.problems.append(str(error))
     report.ok = not report.problems
@@ -90,18 +91,18 @@ def _check_tiles(source: Source, manifest: Manifest, pages: dict[int, Page]) -> 
     return problems
 
 
-def _recount_all(source: Source, receipts: list[Receipt], report: Report) -> None:
+def _recount_all(source: Source, listed: Receipts, report: Report) -> None:
     def attempt(receipt: Receipt) -> None:
         try:
-            _recount(source, report.day, receipt)
+            listed.use(receipt, partial(_recount, source, report.day))
+        except NotKept:
+            expired.append(receipt)
         except NotFound:
-            if receipt.stored is None:
-                expired.append(receipt)
-            else:
-                failed.append(f"{receipt.tap}/{receipt.name}: it should still be kept, but no copy was found")
+            failed.append(f"{receipt.tap}/{receipt.name}: it should still be kept, but no copy was found")
         except _FAULTS as error:
             failed.append(f"{receipt.tap}/{receipt.name}: {error}")
 
+    receipts = listed.included
     expired: list[Receipt] = []
     failed: list[str] = []
     each(attempt, receipts, parallelism([r.stored.whole for r in receipts if r.stored]))

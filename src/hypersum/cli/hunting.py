@@ -1,12 +1,11 @@
 """Commands for following a lead: host, diff, hunt, taps and packets."""
 
+import shlex
 import sys
-from collections.abc import Iterable
 from contextlib import nullcontext
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
-import msgspec
 import typer
 from msgspec.structs import astuple, replace
 
@@ -15,7 +14,6 @@ from hypersum.cli.selection import CELL_OPTIONS, Length, announced, selects
 from hypersum.errors import NotFound
 
 if TYPE_CHECKING:
-    from hypersum.analysis.diff import Change
     from hypersum.analysis.view import View
 
 
@@ -60,6 +58,7 @@ def diff(
     as_json: Json = False,
 ) -> None:
     """List the links whose packets differ between two days, in order of source."""
+    from hypersum.analysis import listing
     from hypersum.analysis.diff import changes, largest_changes
     from hypersum.analysis.selection import parse_days, parse_hours
     from hypersum.analysis.view import View
@@ -71,36 +70,28 @@ def diff(
     else:
         chosen = replace(view.selection, days=days, hours=hours, so_far=False, version=against_version)
         other = announced(View.open(view.source, chosen))
+    names = ("packets", "against", "change")
     if n is None:
-        _print_changes(changes(view, other, new=new, gone=gone), as_json)
-    else:
-        largest, matched = largest_changes(view, other, n, new=new, gone=gone)
-        _print_changes(largest, as_json)
-        note(f"the largest {len(largest):,} of {matched:,} links that differ")
-
-
-def _print_changes(changes: Iterable["Change"], as_json: bool) -> None:
-    write = sys.stdout.write
-    if as_json:
-        write("[")
-        for position, change in enumerate(changes):
-            write("," * bool(position) + msgspec.json.encode(change).decode())
-        write("]\n")
+        batches = listing.compared(changes(view, other, new=new, gone=gone))
+        write = listing.as_json if as_json else listing.as_table
+        sys.stdout.buffer.writelines(write(batches, view.selection.rollup, names))
         return
-    write(f"{'src':19} {'dst':19} {'packets':>12} {'against':>12} {'change':>13}\n")
-    for c in changes:
-        write(f"{c.src:19} {c.dst:19} {c.packets:12} {c.against:12} {c.change:+13}\n")
+    largest, matched = largest_changes(view, other, n, new=new, gone=gone)
+    note(f"the largest {len(largest):,} of {matched:,} links that differ")
+    if as_json:
+        print_json(largest)
+    else:
+        print_table(("src", "dst", *names), map(astuple, largest))
 
 
-@selects(without=("hour", *CELL_OPTIONS))
+@selects(without=("rollup", "min_packets"))
 def hunt(
+    context: typer.Context,
     view: "View",
     baseline: Annotated[str, typer.Option(metavar="Nd", help="Earlier days to compare with.")] = "7d",
     ignore: Annotated[
         list[str] | None,
-        typer.Option(
-            "--ignore", "--exclude", metavar="ADDRESS|PREFIX|@FILE", help="Leave out their traffic."
-        ),
+        typer.Option(metavar="ADDRESS|PREFIX|@FILE", help="The same as --exclude."),
     ] = None,
     as_json: Json = False,
 ) -> None:
@@ -108,11 +99,24 @@ def hunt(
     from hypersum.analysis.addresses import Addresses
     from hypersum.analysis.hunt import hunt as search
     from hypersum.analysis.hunt import parse_baseline
-    from hypersum.analysis.selection import Filter, hours_text
+    from hypersum.analysis.selection import hours_text
 
     if ignore:
-        view = view.where(filter=Filter(exclude=Addresses.parse(ignore, files=True)))
-    findings = search(view, parse_baseline(baseline), ignored=ignore or (), on_note=note)
+        chosen = view.selection.filter
+        excluded = Addresses.parse(ignore, files=True) | (chosen.exclude or Addresses())
+        view = view.where(filter=replace(chosen, exclude=excluded))
+    # A finding's command must work when pasted, and read the same cells.
+    typed = context.params
+    options = [
+        word
+        for name in ("src", "dst", "either", "exclude")
+        for item in typed[name] or ()
+        for word in (f"--{name}", item)
+    ]
+    findings = search(view, parse_baseline(baseline), ignored=ignore or (), narrowed=options, on_note=note)
+    if any(word.startswith("--store") for word in sys.argv):
+        store = shlex.quote(str(typed["store"]))
+        findings = [replace(found, command=f"{found.command} --store {store}") for found in findings]
     if as_json:
         print_json(findings)
         return

@@ -96,7 +96,9 @@ def query(
     from hypersum.analysis import listing
 
     chunks = view.cells() if limit is None else listing.first(view.cells(), limit)
-    parts = (listing.as_json if as_json else listing.as_table)(chunks, view.selection.rollup)
+    parts = (listing.as_json if as_json else listing.as_table)(
+        listing.counted(chunks), view.selection.rollup, ["packets"]
+    )
     sys.stdout.buffer.writelines(parts)
 
 

@@ -1,0 +1,44 @@
+"""A folder's long scans on one thread, on threads, and in worker processes.
+
+    python experiments/analysis_workers.py FOLDER DAY
+
+See journal/reading.md. `python -m bench.queries DIR --nodes 0` makes a suitable DIR/store.
+"""
+
+import sys
+import threading
+import time
+from pathlib import Path
+
+from hypersum.analysis.folder_workers import ParallelFolder
+from hypersum.analysis.scan import answer
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.stats import stats
+from hypersum.analysis.view import View
+from hypersum.matrix.cells import reuse_memory
+from hypersum.store.folder import Folder
+from hypersum.store.source import Slicer
+
+_turn = threading.Lock()
+
+
+def in_turn(request: bytes, slicer: Slicer) -> bytes:
+    with _turn:
+        return answer(request, slicer)
+
+
+def main(folder: Path, day: str) -> None:
+    reuse_memory()
+    answers = set()
+    for _ in range(3):
+        ways = {"one thread": Folder(folder, in_turn), "threads": Folder(folder, answer)}
+        for name, source in (ways | {"processes": ParallelFolder(folder)}).items():
+            began = time.perf_counter()
+            answers.add(stats(View.open(source, Selection.parse(day, hour="9-14"))))
+            print(f"{name:11}{time.perf_counter() - began:6.1f} s", flush=True)
+    if len(answers) != 1:
+        raise SystemExit("the answers differ")
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]), sys.argv[2])
