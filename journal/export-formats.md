@@ -33,8 +33,8 @@ where a clone is on the path.
 
 ## Anonymising
 
-Crypto-PAn keeps prefixes but not order, so cells written in their old order would show each address's true rank, and ranks give
-away most of an address. The output is sorted again: runs of 4 million cells go to a temporary file as tiles, and are merged by key
+Crypto-PAn keeps prefixes but not order, so cells written in their old order would show each source's true rank, and a rank narrows
+an address down. The output is sorted again: runs of 4 million cells go to a temporary file as tiles, and are merged by key
 range, at cuts sampled from the runs. That reuses the tile format and the addition, and holds no real address on disk.
 
 The cipher is not the cost: AES-ECB does 417 million blocks a second on one core here. Moving bytes in and out of its blocks is.

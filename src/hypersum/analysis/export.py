@@ -42,11 +42,11 @@ def export(view: View, kind: str, out: Path | None, *, key: bytes | None = None)
     if kind in ("mtx", "grb"):
         return _export_ipv4(view, chunks, kind, out)
     with _writing(out) as file:
-        {"csv": write_csv, "d4m": _write_d4m, "parquet": _write_parquet}[kind](chunks, rollup, file)
+        {"csv": _write_csv, "d4m": _write_d4m, "parquet": _write_parquet}[kind](chunks, rollup, file)
     return None
 
 
-def write_csv(chunks: Iterable[Cells], rollup: Rollup, file: BinaryIO) -> None:
+def _write_csv(chunks: Iterable[Cells], rollup: Rollup, file: BinaryIO) -> None:
     file.write(CSV_HEADER)
     _write_text(chunks, lambda cells: _triples(cells, rollup), file)
 
