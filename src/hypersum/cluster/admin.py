@@ -1,6 +1,7 @@
 """What an operator asks of the coordinator: taps, tokens, draining, deletion, backup and recovery."""
 
 import asyncio
+import math
 import time
 from collections.abc import Mapping
 from contextlib import suppress
@@ -8,6 +9,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from hypersum.cluster import api
+from hypersum.cluster.archive import archive
 from hypersum.cluster.follower import token_digest
 from hypersum.cluster.heartbeat import Heartbeat
 from hypersum.cluster.janitor import Janitor
@@ -136,20 +138,26 @@ class Admin:
                     f"run `hypersum publish {other}` first"
                 )
         usage = self._janitor.usage(books.day(call.day))
-        if call.captures_only and (usage.missing_copies or usage.lost):
-            raise Busy(f"the matrix of {call.day} is missing copies, so its captures are still needed")
+        # Captures are what a matrix is restored from, so they wait until that is seen to be redundant.
+        others = {day for receipt in kept for day in receipt.days[1:]} | (
+            {call.day} if call.captures_only else set()
+        )
+        for other in sorted(others) if kept else ():
+            if (day := books.day(other)).secured_before(math.inf) < day.receipts:
+                self._janitor.hurry(other)
+                raise Busy(f"the matrix of {other} has not yet been seen at full redundancy")
         stored = sum(receipt.stored.whole.size for receipt in kept if receipt.stored)
         deletion = api.Deletion(
             len(kept), usage.capture_bytes or stored, 0 if call.captures_only else usage.matrix_bytes
         )
         if call.dry_run:
             return deletion
-        if not await self._janitor.archive(call.day, expire=True, forced=True):
+        if not await archive(self._state, call.day, expire=lambda day: day.published):
             raise Busy(f"{call.day} has just received a capture")
         if not call.captures_only:
             if (day := books.day(call.day)).published < day.receipts:
                 raise Busy(f"{call.day} has just received a capture")
             self._rounds.forget(call.day)
             books.rewrite(Day(call.day, last_version=day.last_version))
-        self._state.disturbances += 1
+        self._janitor.hurry(call.day)
         return deletion

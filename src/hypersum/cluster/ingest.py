@@ -204,7 +204,7 @@ class Ingest:
             if None not in holders:
                 return tuple(filter(None, holders)), ()
         raise Unavailable(
-            f"too few nodes are up and have room for {copies} copies in different zones: see `hypersum health`"
+            f"too few nodes are up and have room for {copies} copies across zones: see `hypersum health`"
         )
 
     async def offer(

@@ -6,6 +6,7 @@ nothing can ever name it again, so it doesn't matter how late the order arrives.
 
 import asyncio
 import logging
+import math
 import time
 from collections import deque
 from dataclasses import dataclass
@@ -15,6 +16,7 @@ from time import monotonic
 from msgspec.structs import replace
 
 from hypersum.cluster import api
+from hypersum.cluster.archive import archive
 from hypersum.cluster.audit import Findings, audit
 from hypersum.cluster.heartbeat import Heartbeat
 from hypersum.cluster.messages import Inventory, ListFolders, Remove, Repair
@@ -23,11 +25,10 @@ from hypersum.cluster.rounds import NAMED_CAPTURES, Rounds
 from hypersum.cluster.state import State
 from hypersum.cluster.transport import as_error
 from hypersum.errors import Corrupt, NotFound, Unavailable
-from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Ref
-from hypersum.work.round import read_contents, save_parts
+from hypersum.work.round import read_contents
 
 log = logging.getLogger(__name__)
 
@@ -35,6 +36,7 @@ TICK_S = 0.5
 ABORT_AFTER_S = 3.0  # An upload's id is in its node's reports well within this.
 REST_FACTOR = 10  # Audits take at most a tenth of the coordinator's time, unless copies are missing.
 YIELD_TO_CLOSE_S = 30.0
+MILESTONES = 8  # Captures outstay their time by at most an eighth.
 ARCHIVE_RECEIPTS = 2000  # Fewer may stay in the catalog until their captures expire.
 
 
@@ -54,6 +56,7 @@ class Janitor:
         self._state, self._heartbeat, self._rounds = state, heartbeat, rounds
         self._audits: dict[str, _Audited] = {}
         self._refs: dict[str, dict[Part, list[Ref]]] = {}  # Of each kept snapshot of the days in flux.
+        self._urgent: set[str] = set()
         self._rotation: deque[str] = deque()
         self._floor: tuple[float, int] = monotonic(), state.commits.head.commit
 
@@ -72,13 +75,19 @@ class Janitor:
         audited = self._audits.get(day.day)
         return bool(audited and audited.clean and audited.key == self._key(day))
 
+    def hurry(self, day: str) -> None:
+        """Audit a day now, for an operator who is waiting."""
+        self._urgent.add(day)
+
     async def run(self) -> None:
         state, due_s, disturbances, hurry = self._state, 0.0, -1, False
         while True:
             await asyncio.sleep(TICK_S)
             if self._rounds.closing and monotonic() < due_s + YIELD_TO_CLOSE_S:
                 continue
-            if state.halted or not (hurry or disturbances != state.disturbances or monotonic() > due_s):
+            if state.halted or not (
+                hurry or self._urgent or disturbances != state.disturbances or monotonic() > due_s
+            ):
                 continue
             disturbances, started_s, hurry = state.disturbances, time.process_time(), False
             try:
@@ -104,7 +113,7 @@ class Janitor:
             self._rotation.extend(
                 {day for days in folders.values() for day in days} | state.books.days.keys()
             )
-        names = {self._rotation.popleft()} if self._rotation else set()
+        names, self._urgent = self._urgent | ({self._rotation.popleft()} if self._rotation else set()), set()
         for day in state.books.days.values():
             audited = self._audits.get(day.day)
             if not (audited and audited.settled and self.is_redundant(day)) or self._may_expire(day):
@@ -127,8 +136,10 @@ class Janitor:
                 "keep_snapshots_s": settings.keep_snapshots_s,
             }
             state.books.put(day.pruned(time.time(), **keep))
-        if day.expired < day.receipts:
-            await self._retire(name)
+        if self._may_expire(day):
+            await archive(state, name, expire=self._expirable)
+        elif day.published - day.archived >= ARCHIVE_RECEIPTS and self._is_quiet(day):
+            await archive(state, name, expire=None)
 
         day = state.books.day(name)
         ledger = await state.books.ledger(name) if day.expired < day.receipts else None
@@ -208,67 +219,28 @@ class Janitor:
             and day.published == day.receipts
         )
         self._audits[name] = _Audited(usage, key, settled)
+        now = self._state.books.day(name)
+        if self._audits[name].clean and day.publication in now.snapshots:
+            spacing_s = self._state.settings.keep_captures_s / MILESTONES
+            self._state.books.put(now.secured_at(day.published, time.time(), spacing_s))
         if settled:
             self._refs.pop(name, None)
             if not self._rounds.is_running(name):
                 self._state.books.ledgers.pop(name, None)
 
-    def _is_safe(self, day: Day) -> bool:
-        """Whether a day has no more need of its captures."""
-        return not day.receipts or (
-            day.published == day.receipts and not day.awaited and self.is_redundant(day)
-        )
+    def _is_quiet(self, day: Day) -> bool:
+        return time.time() - day.last_received_s > self._state.settings.keep_versions_s
+
+    def _expirable(self, day: Day) -> int:
+        """Return how many of the day's first receipts no longer need their captures."""
+        usage, state = self.usage(day), self._state
+        if not usage.audited or usage.missing_copies or usage.lost or day.rebuild > day.last_version:
+            return 0
+        keep_s = state.settings.keep_captures_s
+        if state.crowded:  # Give up the oldest day's captures, and see if that is enough.
+            kept = [d.day for d in state.books.days.values() if d.expired < d.secured_before(math.inf)]
+            keep_s = 0 if day.day <= min(kept, default="") else keep_s
+        return day.secured_before(time.time() - keep_s)
 
     def _may_expire(self, day: Day) -> bool:
-        if day.expired == day.receipts or not day.newest or not self._is_safe(day):
-            return False
-        age_s = time.time() - day.newest.committed_s
-        if self._state.crowded:  # Give up the oldest day's captures, and see if that is enough.
-            kept = (d for d in self._state.books.days.values() if d.expired < d.receipts and self._is_safe(d))
-            if day.day == min(other.day for other in kept):
-                return True
-        return age_s > self._state.settings.keep_captures_s
-
-    async def _retire(self, name: str) -> None:
-        """Expire the day's captures when it is time, and move a long list of receipts out of the catalog."""
-        day = self._state.books.day(name)
-        quiet = time.time() - day.last_received_s > self._state.settings.keep_versions_s
-        if self._may_expire(day):
-            await self.archive(name, expire=True)
-        elif quiet and day.receipts - day.archived >= ARCHIVE_RECEIPTS and self._is_safe(day):
-            await self.archive(name, expire=False)
-
-    async def archive(self, name: str, *, expire: bool, forced: bool = False) -> bool:
-        """Move the day's receipts to a blob. With `expire`, without the captures that no day needs.
-
-        `forced` is for an operator, who needn't wait for an audit. Returns False if the day has changed.
-        """
-        state, books = self._state, self._state.books
-
-        def safe(other: str) -> bool:
-            day = books.day(other)
-            return day.published == day.receipts and not day.awaited if forced else self._is_safe(day)
-
-        receipts, edits = list((await books.ledger(name)).receipts), books.edits[name]
-        going = [r for r in receipts if expire and r.stored and r.days[0] == name and all(map(safe, r.days))]
-        if expire and not going:
-            return True
-        digests, days = {r.census.digest for r in going}, {day for r in going for day in r.days}
-        receipts = [r.expired() if r.census.digest in digests else r for r in receipts]
-        # With the capture gone, a lost catalog could get its other days' receipts only from their archives.
-        for other in days - {name}:
-            day = books.day(other)
-            if day.archived < day.receipts and not await self.archive(other, expire=False):
-                return False
-        with state.owner() as owner:
-            [archive] = await save_parts(state.storage, f"{name}/{owner}.archive", [records.encode(receipts)])
-            await books.load(days)
-            if edits != books.edits[name] or state.halted or not all(map(safe, days)):
-                return False
-            for receipt in going:
-                for other in receipt.days[1:]:
-                    books.expire_copy(other, receipt.census.digest)
-            expired = sum(receipt.stored is None for receipt in receipts)
-            books.rewrite(replace(books.day(name), archive=archive, archived=len(receipts), expired=expired))
-        log.info("archived the receipts of %s, and let %d captures go", name, len(going))
-        return True
+        return day.expired < day.receipts and self._expirable(day) > 0

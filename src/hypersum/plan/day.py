@@ -1,5 +1,6 @@
 """A day's record in the catalog, and its transitions. Time is passed in."""
 
+import math
 from collections.abc import Collection
 
 from msgspec import Struct
@@ -10,6 +11,7 @@ from hypersum.periods import start_s
 from hypersum.plan.manifest import DayInfo, Part
 
 DAY_S = 86400
+MAX_SECURED = 16
 
 
 class Snapshot(Struct, frozen=True):
@@ -33,6 +35,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
     requested_s: float = 0
     rebuild: int = 0  # The first version that must be counted again from the captures.
     signed_off: tuple[str, ...] = ()
+    # Each (cutoff, time) says that an audit then found a publication of that cutoff at full redundancy.
+    secured: tuple[tuple[int, float], ...] = ()
     archive: Part | None = None  # Receipts that have left the catalog for the blob store.
     archived: int = 0
     expired: int = 0  # Receipts whose captures and leaves are no longer kept.
@@ -111,6 +115,18 @@ class Day(Struct, frozen=True, omit_defaults=True):
             raise InvariantError(f"{self.day}: version {snapshot.version} can't follow {self.last_version}")
         version = snapshot.version or self.last_version
         return replace(self, snapshots=(*self.snapshots, snapshot), last_version=version)
+
+    def secured_at(self, cutoff: int, now_s: float, spacing_s: float) -> "Day":
+        """Note a clean audit. Notes closer than `spacing_s` are merged, into the later time."""
+        if cutoff <= self.secured_before(math.inf):
+            return self
+        notes = self.secured[-MAX_SECURED:]
+        if len(notes) > 1 and notes[-1][1] - notes[-2][1] < spacing_s:
+            notes = notes[:-1]
+        return replace(self, secured=(*notes, (cutoff, now_s)))
+
+    def secured_before(self, time_s: float) -> int:
+        return max((cutoff for cutoff, at_s in self.secured if at_s <= time_s), default=0)
 
     def pruned(self, now_s: float, *, keep_versions_s: float, keep_snapshots_s: float) -> "Day":
         """Forget the snapshots that were replaced longer ago than their grace period."""

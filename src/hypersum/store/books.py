@@ -94,6 +94,17 @@ class Books:
             self.edits[day] += 1
             self.commits.stage({layout.day_key(day): record, layout.receipt_key(day, number): receipt})
 
+    def archived(self, name: str, archive: Part, first: list[Receipt]) -> None:
+        """Take the day's `first` receipts from `archive` from now on. The ledger must be loaded."""
+        receipts = self.ledgers[name].receipts
+        receipts[: len(first)] = first
+        expired = sum(receipt.stored is None for receipt in receipts)
+        day = self.days[name] = replace(
+            self.days[name], archive=archive, archived=len(first), expired=expired
+        )
+        self.edits[name] += 1
+        self.commits.stage({layout.day_key(name): day}, layout.prefixes_up_to(name, len(first)))
+
     def rewrite(self, day: Day) -> None:
         """Replace a day's record, and drop its receipts from the catalog: `day.archive` has them all."""
         self.days[day.day] = day

@@ -22,6 +22,12 @@ def receipt_key(day: str, number: int) -> str:
     return f"{receipts_prefix(day)}{number:09}"
 
 
+def prefixes_up_to(day: str, last: int) -> list[str]:
+    """Return a few prefixes that match just the keys of receipts 0 to `last`."""
+    end, start = receipt_key(day, last + 1), len(receipts_prefix(day))
+    return [end[:at] + str(digit) for at in range(start, len(end)) for digit in range(int(end[at]))]
+
+
 def days(entries: Mapping[str, bytes]) -> dict[str, Day]:
     return {key.removeprefix(DAYS): records.decode(entries[key], Day) for key in sorted(entries)}
 

@@ -1,0 +1,66 @@
+"""Moving receipts from the catalog to the blob store, and letting their captures expire."""
+
+import logging
+from collections.abc import Callable
+
+from hypersum.cluster.state import State
+from hypersum.plan import records
+from hypersum.plan.day import Day
+from hypersum.plan.receipt import Receipt
+from hypersum.work.round import save_parts
+
+log = logging.getLogger(__name__)
+
+
+async def archive(state: State, name: str, *, expire: Callable[[Day], int] | None) -> bool:
+    """Archive a day's receipts. Returns False if they changed meanwhile, so that nothing was done.
+
+    `expire` says how many of a day's first receipts it is done with. A capture goes when its first
+    day is done with it, and every other day that it touches has been published with it, and audited.
+    """
+    books = state.books
+    days = {
+        name,
+        *(day for receipt in (await books.ledger(name)).receipts if receipt.stored for day in receipt.days),
+    }
+    await books.load(days)
+    before = list(books.ledgers[name].receipts)
+
+    def is_needed(receipt: Receipt, other: str) -> bool:
+        day, ledger = books.day(other), books.ledgers.get(other)
+        number = ledger.number(receipt.census.digest) or 0 if ledger else day.receipts + 1
+        return number > day.secured_before(float("inf")) or day.rebuild > day.last_version
+
+    def going() -> list[Receipt]:
+        done = before[: expire(books.day(name))] if expire else []
+        return [
+            r for r in done if r.stored and r.days[0] == name and not any(is_needed(r, d) for d in r.days[1:])
+        ]
+
+    gone = going()
+    if expire and not gone:
+        return True
+    # With the capture gone, a lost catalog could get its other days' receipts only from their archives.
+    unarchived = {
+        other
+        for receipt in gone
+        for other in receipt.days[1:]
+        if (books.ledgers[other].number(receipt.census.digest) or 0) > books.day(other).archived
+    }
+    for other in unarchived:
+        if not await archive(state, other, expire=None):
+            return False
+    digests = {receipt.census.digest for receipt in gone}
+    after = [receipt.expired() if receipt.census.digest in digests else receipt for receipt in before]
+    with state.owner() as owner:
+        [part] = await save_parts(state.storage, f"{name}/{owner}.archive", [records.encode(after)])
+        await books.load(days)
+        unchanged = books.ledgers[name].receipts[: len(before)] == before
+        if state.halted or not unchanged or not digests <= {receipt.census.digest for receipt in going()}:
+            return False
+        for receipt in gone:
+            for other in receipt.days[1:]:
+                books.expire_copy(other, receipt.census.digest)
+        books.archived(name, part, after)
+    log.info("archived %d receipts of %s, and let %d captures go", len(after), name, len(gone))
+    return True
