@@ -9,6 +9,7 @@ from hypersum.cluster.state import State
 from hypersum.errors import Busy, DiskFull
 
 RESERVATION_S = 1.5  # By then the node reports the upload itself, or the sender has gone elsewhere.
+MAX_LOAD = 2  # As many uploads may wait at a node as it has slots.
 CHOICES = 24  # Looking at every node would cost nodes times uploads.
 
 
@@ -47,24 +48,27 @@ class Slots:
                 self._by_host.setdefault(member.ip, []).append(member)
         # A node alone on the sender's own machine saves the capture a trip over the network.
         own = self._by_host.get(sender_host, [])
-        choices = [
-            m
-            for m in own
-            if len(own) == 1 and self._usable(m) and m.address not in avoid and self._load(m) < 2
-        ]
-        if not choices:
-            for _ in range(len(self._turns)):
-                self._turns.rotate(-1)
-                if self._usable(member := self._turns[-1]):
-                    choices.append(member)
-                    if len(choices) == CHOICES or (not self._load(member) and member.address not in avoid):
-                        break
+        own = [member for member in own if len(own) == 1 and self._usable(member)]
+        choices = list(own)
+        for _ in range(len(self._turns)):
+            if len(choices) == CHOICES or (
+                choices and not self._load(choices[-1]) and choices[-1].address not in avoid
+            ):
+                break
+            self._turns.rotate(-1)
+            if self._usable(self._turns[-1]):
+                choices.append(self._turns[-1])
         if not choices:
             if any(report.full for report in self._state.reports.values()):
                 raise DiskFull("every disk is full: add nodes, or free space with `hypersum delete`")
             raise Busy("no node is ready for uploads yet")
-        member = min(choices, key=lambda member: (member.address in avoid, self._load(member)))
-        if self._load(member) >= 2:
+
+        def rank(member: Member) -> tuple[bool, bool, bool, bool, float]:
+            """An idle node is worth the trip, since machines differ in speed. A merely less busy one isn't."""
+            load = self._load(member)
+            return member.address in avoid, load >= MAX_LOAD, load > 0, member not in own, load
+
+        if self._load(member := min(choices, key=rank)) >= MAX_LOAD:
             raise Busy("every node is busy with other uploads")
         self._reserved[member.id].append(monotonic())
         return member.address
