@@ -19,6 +19,12 @@ DAYS = [DayInfo("2027-01-04", 1, 5)]
 DATA = random.Random(1).randbytes(3_000_000)
 
 
+@pytest.fixture
+def unshuffled(monkeypatch):
+    """Nodes are tried in the order given, so that a test can put the good one last."""
+    monkeypatch.setattr(random, "sample", lambda nodes, _: list(nodes))
+
+
 def held_by(*nodes):
     return Ref("2027-01-04/a.b", tuple(node.address for node in nodes), 0, len(DATA))
 
@@ -27,8 +33,7 @@ def day_status(published, version, waiting_for=""):
     return api.DayStatus("2027-01-04", 3, 9, 2, 6, published, version, True, False, (), (), waiting_for)
 
 
-def test_a_call_gets_past_dead_paused_and_hung_nodes_and_remembers_who_answered(fakes, monkeypatch):
-    monkeypatch.setattr(random, "sample", lambda addresses, _: list(addresses))
+def test_a_call_gets_past_dead_paused_and_hung_nodes_and_remembers_who_answered(fakes, unshuffled):
     paused, hung, good = fakes.node(), fakes.node(list_days=Request.hang), fakes.node(list_days=answer(DAYS))
     paused.pause()
     cluster = fakes.client(fakes.dead_address(), paused, hung, good)
@@ -96,7 +101,7 @@ def test_a_bad_client_file_is_refused_with_its_cause(tmp_path, text, cause):
     [fail(404), fail(502), fail(503), Request.hang, answer(DATA[::-1]), lambda r: r.reply(DATA, cut_at=999)],
     ids=["absent", "damaged", "busy", "hung", "wrong", "cut"],
 )
-def test_a_read_takes_the_one_good_copy(fakes, fault):
+def test_a_read_takes_the_one_good_copy(fakes, fault, unshuffled):
     nodes = [fakes.node(blobs=fault), fakes.node(blobs=fault), fakes.node(blobs=answer(DATA))]
     assert fakes.client(nodes[2]).part(Part(held_by(*nodes), records.digest(DATA))) == DATA
 

@@ -3,6 +3,7 @@
 import os
 import pty
 import shutil
+import signal
 import subprocess
 from contextlib import suppress
 
@@ -156,3 +157,14 @@ def test_a_capture_is_remembered_after_it_has_expired(start_cluster, tmp_path):
     assert client.upload("east", "longer", traffic.pcap()).new_packets == 100
     client.publish(day)
     assert cells_of(store, day) == traffic.cells()
+
+
+def test_ctrl_c_ends_a_send_that_is_waiting_for_its_pipe(client, day):
+    words = [*COMMAND, "send", "-", "--tap", "piped"]
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as sender:
+        sender.stdin.write(Traffic(day, 20_000).pcap())
+        sender.stdin.flush()
+        sender.send_signal(signal.SIGINT)
+        assert (sender.wait(30), sender.stderr.read().strip()) == (130, b"")
+    client.call(api.SignOff("piped", day))
+    assert client.receipts(day) == []

@@ -64,12 +64,12 @@ def _print_nodes(cluster: "ClusterStatus") -> None:
     print(
         f"{sum(member.id not in down for member in members)} of {len(members)} nodes up; "
         f"coordinator {printable(cluster.coordinator)}, term {cluster.term}; "
-        f"data survives the loss of {cluster.copies - 1} of them"
+        f"full redundancy survives the loss of {cluster.copies - 1}"
     )
     if cluster.halted:
         print(f"HALTED: {printable(cluster.halted)}")
     rows = []
-    for member in members:
+    for member in sorted(members, key=lambda member: (len(member.id), member.id)):
         report = cluster.reports.get(member.id)
         state: str = "down" if member.id in down and member.state == "in" else member.state
         state = "full" if state == "in" and report and report.full else state

@@ -5,7 +5,6 @@ import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from io import BufferedIOBase
 from typing import BinaryIO
 
 from hypersum.errors import HypersumError
@@ -44,7 +43,7 @@ def file_body(file: BinaryIO) -> Body:
 
 
 @contextmanager
-def stream_body(stream: BufferedIOBase) -> Iterator[Body]:
+def stream_body(stream: BinaryIO) -> Iterator[Body]:
     """Return a pipe's bytes as they come. A temporary file keeps them, since a pipe can't repeat."""
     with tempfile.TemporaryFile() as spool:
 
@@ -52,7 +51,7 @@ def stream_body(stream: BufferedIOBase) -> Iterator[Body]:
             spool.seek(0)
             while chunk := spool.read(CHUNK_BYTES):
                 yield chunk
-            while chunk := stream.read1(CHUNK_BYTES):
+            while chunk := stream.read(CHUNK_BYTES):
                 spool.write(chunk)
                 yield chunk
 

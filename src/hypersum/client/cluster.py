@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import lru_cache
 from itertools import chain
 from pathlib import Path
 from time import monotonic
@@ -17,6 +18,7 @@ from typing import BinaryIO, NamedTuple, Self, TypeVar, cast
 from urllib.parse import quote
 
 import msgspec
+from msgspec.structs import replace
 
 from hypersum.client.bodies import Body, file_body
 from hypersum.client.download import Download
@@ -42,6 +44,7 @@ CALL_SILENCE_S = 1.25  # GetDay may wait a second for its goal.
 SLOW_SILENCE_S = api.CALL_S + 1
 ROSTER_AGE_S = 0.5  # Threads that want a newer roster within this time share one.
 ROSTER_PATIENCE_S = 2.0
+MANIFESTS_KEPT = 32
 NODE_FAULTS = 3  # Nodes that may fail one upload for reasons of their own, such as a bad disk.
 
 
@@ -64,7 +67,7 @@ class Cluster:
             raise HypersumError(f"{path} is a folder: this needs a cluster's client file, client.toml")
         self.config = load(path, ClientConfig)
         if token is not None:
-            self.config = msgspec.structs.replace(self.config, token=token)
+            self.config = replace(self.config, token=token)
         try:
             self._transport = Transport(self.config)
         except ValueError as error:
@@ -72,6 +75,7 @@ class Cluster:
         self._addresses = random.sample(self.config.addresses, len(self.config.addresses))
         self._patience_s = patience_s
         self._suspects = Suspects()
+        self._manifest_at = lru_cache(MANIFESTS_KEPT)(lambda part: records.decode_manifest(self.part(part)))
         self._map: _Map | None = None
         self._map_asked_s = 0.0
         self._map_lock = threading.Lock()
@@ -116,11 +120,13 @@ class Cluster:
         return self.call(api.ListDays())
 
     def manifest(self, day: str, *, version: int | None = None, so_far: bool = False) -> Manifest:
-        return records.decode_manifest(self.part(self.call(api.FindManifest(day, version, so_far))))
+        return self._manifest_at(self.call(api.FindManifest(day, version, so_far)))
 
     def part(self, part: Part) -> bytes:
         fetch = self._asker(_blob_path(part.ref), None)
-        return self._read(part.ref, lambda address, signal: records.checked(part, fetch(address, signal)))
+        # Every reader wants the same few records, so all of their holders share the load.
+        ref = replace(part.ref, holders=tuple(random.sample(part.ref.holders, len(part.ref.holders))))
+        return self._read(ref, lambda address, signal: records.checked(part, fetch(address, signal)))
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         return self._read(ref, self._asker(f"{_blob_path(ref)}&lo={lo.hex()}&hi={hi.hex()}", None))

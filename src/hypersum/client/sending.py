@@ -6,14 +6,13 @@ tap signs a day off only when every one of its files was acknowledged.
 
 import os
 import stat
-import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, field
-from io import BufferedReader
+from functools import cache
+from io import FileIO
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
-from typing import cast
 
 import msgspec
 
@@ -96,7 +95,7 @@ class Sender:
         self.on_note(f"{tap} has signed off {day}")
 
     def _upload(self, path: Path, tap: str) -> Outcome:
-        counted, stamp = 0, None
+        counted, stamp, say_once = 0, None, cache(self.on_note)
 
         def on_sent(total: int) -> None:
             nonlocal counted
@@ -105,19 +104,20 @@ class Sender:
 
         try:
             with ExitStack() as stack:
-                file = sys.stdin.buffer if path == STDIN else stack.enter_context(path.open("rb"))
+                # Unbuffered, since Python can't exit while a thread waits in a buffered read.
+                file = stack.enter_context(FileIO(0, closefd=False) if path == STDIN else FileIO(path))
                 status = os.fstat(file.fileno())
-                if path != STDIN and stat.S_ISREG(status.st_mode):
-                    stamp, body = Stamp.of(status), file_body(file)
+                if stat.S_ISREG(status.st_mode) and file.tell() == 0:
+                    stamp, body = None if path == STDIN else Stamp.of(status), file_body(file)
                 else:
-                    body = stack.enter_context(stream_body(cast(BufferedReader, file)))
+                    body = stack.enter_context(stream_body(file))
                 ack = self.cluster.upload(
                     tap,
                     "stdin" if path == STDIN else names.name_of(path),
                     body,
                     timeout_s=self.timeout_s,
                     on_sent=on_sent,
-                    on_retry=lambda error: self.on_note(f"{path}: trying again: {error}"),
+                    on_retry=lambda error: say_once(f"{path}: trying again: {error}"),
                 )
             return Outcome(path, tap, stamp, msgspec.structs.replace(ack, file=names.text_of(path)))
         except (Unavailable, Untrusted, Denied):
@@ -170,9 +170,9 @@ def send(
         except HypersumError as error:
             sender.on_file(error)
             result.failures.append(error)
-    for tap in sorted(taps) if done else ():
-        if tap in failed_taps:
+    if done:
+        for tap in sorted(taps - failed_taps):
+            sender.sign_off(tap, done)
+        for tap in sorted(failed_taps):
             sender.on_note(f"{tap} has not signed off {done}, since not all of its files were acknowledged")
-        else:
-            sender.sign_off(tap, cast(str, done))
     return result
