@@ -13,7 +13,7 @@ import sys
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, Protocol
+from typing import Any, BinaryIO, Protocol, cast
 
 import lz4.frame
 import zstandard
@@ -34,11 +34,14 @@ Chunk = bytes | memoryview
 _DECODER_ERRORS: Any = (OSError, RuntimeError, lzma.LZMAError, igzip_lib.IsalError)  # bzip2, lz4, xz, gzip
 
 
-class Stream(Protocol):
+class Reader(Protocol):
     """Blocking and binary. Either call may be short, and gives nothing only at the end."""
 
     def read(self, size: int, /) -> bytes: ...
     def readinto(self, buffer: memoryview, /) -> int: ...
+
+
+Stream = Reader | BinaryIO  # Every real binary file has `readinto`, though that type leaves it out.
 
 
 class CutShort(Exception):
@@ -49,7 +52,8 @@ class Input:
     """A stream with look-ahead, which knows its offset."""
 
     def __init__(self, stream: Stream) -> None:
-        self.stream = stream
+        self.stream = cast(Reader, stream)
+        self.read_bytes = READ_BYTES
         self.offset = 0
         self._data = memoryview(b"")
         self._at = 0
@@ -58,10 +62,10 @@ class Input:
         """The next `size` bytes or more. There are fewer only at the end."""
         if (have := len(self._data) - self._at) < size:
             parts: list[Chunk] = [self._data[self._at :]] if have else []
-            while have < size and (data := self.stream.read(max(size - have, READ_BYTES))):
+            while have < size and (data := self.stream.read(self.read_bytes)):
                 parts.append(data)
                 have += len(data)
-            self._data, self._at = memoryview(b"".join(parts)), 0
+            self._data, self._at = memoryview(parts[0] if len(parts) == 1 else b"".join(parts)), 0
         return self._data[self._at :]
 
     def take(self, most: int = sys.maxsize) -> memoryview:
@@ -229,6 +233,12 @@ def codec_of(head: Chunk) -> Codec | None:
     return None
 
 
+def digesting(chunks: Iterator[Chunk], update: Callable[[Chunk], None]) -> Generator[Chunk, None, None]:
+    for chunk in chunks:
+        update(chunk)
+        yield chunk
+
+
 class Content:
     """A stream's content, to be iterated once. Its chunks may lie in `buffers`."""
 
@@ -253,9 +263,7 @@ class Content:
 
     def digested(self, update: Callable[[Chunk], None]) -> Generator[Chunk, None, None]:
         """The chunks, whose bytes have by then been given to `update`."""
-        for chunk in self:
-            update(chunk)
-            yield chunk
+        return digesting(iter(self), update)
 
     def decoded(self) -> Iterator[Chunk]:
         """The content of as many members as come next."""

@@ -12,23 +12,34 @@ from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Executor, Future
 from contextlib import closing
 from itertools import cycle
+from typing import cast
 
 import numpy as np
 
-from hypersum.capture.compression import MAGIC_BYTES, Buffers, Chunk, Codec, Content, Stream, codec_of
+from hypersum.capture.compression import (
+    MAGIC_BYTES,
+    Buffers,
+    Chunk,
+    Codec,
+    Content,
+    Stream,
+    codec_of,
+    digesting,
+)
 from hypersum.capture.threads import ahead
 from hypersum.errors import Refused
 
 CHUNK_BYTES = 4 << 20  # Handing a chunk to another thread costs as much as walking 1 MB.
-CHUNKS_AHEAD = 4
-PIECE_BYTES = 2 << 20
+CHUNKS_AHEAD = 3
+PIECE_BYTES = 4 << 20
 MAX_PIECE_BYTES = 32 << 20
 MAX_PIECE_CONTENT = 96 << 20
+_SEARCH_BYTES = 1 << 19
 
 
 class ParallelContent(Content):
     def __init__(self, stream: Stream, pool: Executor, threads: int) -> None:
-        super().__init__(stream, _Ring(CHUNKS_AHEAD + 1))
+        super().__init__(stream, _Ring(2 * CHUNKS_AHEAD + 1))
         self._pool = pool
         self._threads = threads
         self._serial_until = 1  # Most files are one member, and looking for a second would delay them.
@@ -37,21 +48,22 @@ class ParallelContent(Content):
         file = self.source.stream
         compressed = codec_of(self.source.peek(MAGIC_BYTES))
         if compressed or not (isinstance(file, io.BufferedReader | io.FileIO) and file.seekable()):
-            yield from ahead(super().digested(update), CHUNKS_AHEAD)
+            with closing(ahead(iter(self), CHUNKS_AHEAD)) as chunks:
+                yield from ahead(digesting(chunks, update), CHUNKS_AHEAD)
             return
         # Reading a file twice is faster than passing its bytes from one core's cache to another's.
         start = file.tell() - len(self.source.take())
         offsets = range(start, file.seek(0, os.SEEK_END), CHUNK_BYTES)
-        with closing(ahead(map(update, _read(file.fileno(), offsets)), CHUNKS_AHEAD)) as digesting:
-            for _, chunk in zip(digesting, _read(file.fileno(), offsets), strict=True):
+        with closing(ahead(map(update, _read(file.fileno(), offsets)), CHUNKS_AHEAD)) as digests:
+            for _, chunk in zip(digests, _read(file.fileno(), offsets), strict=True):
                 yield chunk
 
     def members(self, codec: Codec) -> Iterator[Chunk]:
         if self.source.offset < self._serial_until:
             yield from super().members(codec)
             return
-        pending: deque[tuple[Chunk, Future[memoryview | None]]] = deque()
-        more = True
+        pending: deque[tuple[list[Chunk], Future[memoryview | None]]] = deque()
+        more, self.source.read_bytes = True, PIECE_BYTES
         while more or pending:
             while more and len(pending) < self._threads:
                 if more := bool(piece := self._cut(codec)):
@@ -62,20 +74,42 @@ class ParallelContent(Content):
             yield from (content[at : at + CHUNK_BYTES] for at in range(0, len(content), CHUNK_BYTES))
         # Nothing is searched or tried twice, so wrong guesses can at worst double the work.
         self._serial_until = self.source.offset + MAX_PIECE_BYTES
-        self.source.unread(b"".join(piece for piece, _ in pending))
+        self.source.unread(b"".join(part for piece, _ in pending for part in piece))
 
-    def _cut(self, codec: Codec) -> Chunk:
-        """Take the input up to a likely start of a member, or nothing if none is near."""
-        searched = PIECE_BYTES
-        while searched < MAX_PIECE_BYTES:
-            wanted = searched + searched // 2
-            data = self.source.peek(wanted)
-            if found := codec.member_start.search(data, searched):
-                return self.source.take(found.start())
-            if len(data) < wanted:
-                return self.source.take()
-            searched = len(data)
-        return b""
+    def _cut(self, codec: Codec) -> list[Chunk]:
+        """Take the input up to a likely start of a member, uncopied. Nothing, if no start is near."""
+        piece: list[Chunk] = []
+        size = 0
+        while part := self.source.take(PIECE_BYTES):
+            if size > PIECE_BYTES // 2 and (start := _find_start(codec, part)) is not None:
+                self.source.unread(part[start:])
+                return [*piece, part[:start]]
+            piece.append(part)
+            if (size := size + len(part)) > MAX_PIECE_BYTES:
+                self.source.unread(b"".join(piece))
+                return []
+        return piece
+
+
+def _find_start(codec: Codec, data: memoryview) -> int | None:
+    # A search by regular expression would hold the GIL for milliseconds, and stall the decoders.
+    for at in range(0, len(data), _SEARCH_BYTES):
+        raw = np.frombuffer(data[at : at + _SEARCH_BYTES + 1], np.uint8)
+        places = np.flatnonzero(raw[:-1] == codec.magics[0][0])
+        for place in places[raw[places + 1] == codec.magics[0][1]].tolist():
+            if codec.member_start.match(data, at + place):
+                return at + int(place)
+    return None
+
+
+class _Parts:
+    """A piece as a stream. It has no `readinto`, which only uncompressed content needs."""
+
+    def __init__(self, piece: list[Chunk]) -> None:
+        self._parts = iter(piece)
+
+    def read(self, _: int) -> Chunk:
+        return next(self._parts, b"")
 
 
 class _Ring(Buffers):
@@ -99,11 +133,10 @@ def _read(fd: int, offsets: range) -> Iterator[Chunk]:
         yield chunk
 
 
-def _decode(piece: Chunk) -> memoryview | None:
+def _decode(piece: list[Chunk]) -> memoryview | None:
     """The content of a piece that is whole members and nothing else, if it is not too large."""
-    out, size = np.empty(3 * len(piece), np.uint8), 0
-    content = Content(io.BytesIO(), Buffers(out.data))
-    content.source.unread(piece)
+    out, size = np.empty(3 * sum(map(len, piece)), np.uint8), 0
+    content = Content(cast(Stream, _Parts(piece)), Buffers(out.data))
     try:
         for chunk in content.decoded():
             if (end := size + len(chunk)) > MAX_PIECE_CONTENT:
