@@ -108,7 +108,7 @@ def delete(
     from hypersum.cluster import api
 
     day = parse_day(day)
-    gone = connect(store).call(api.Delete(day, captures_only=captures, dry_run=dry_run))
+    gone = connect(store).call(api.Delete(day, captures_only=captures, dry_run=dry_run), busy_s=120)
     if as_json:
         return print_json(gone)
     print(

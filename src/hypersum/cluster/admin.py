@@ -115,7 +115,7 @@ class Admin:
             staying = [m for m in state.members.values() if m.state == "in" and m.id != member.id]
             if len(staying) < state.layout.copies:
                 raise HypersumError(
-                    f"without node {member.id} too few are left for {state.layout.copies} copies: add one first"
+                    f"without node {member.id} too few are left for {state.layout.copies} copies: add one"
                 )
             state.put_member(replace(member, state="draining", heirs=state.layout.heirs(member, state.down)))
             await self._heartbeat.fresh()

@@ -72,7 +72,7 @@ class Coordinator:
         self.heartbeat.join(call)
 
     async def reserve_from(self, call: ReserveFrom) -> str:
-        return self.slots.reserve(call.host, call.avoid)
+        return self.slots.reserve(call.ip, call.avoid)
 
     async def offer(self, call: Offer) -> Offered:
         def check() -> None:

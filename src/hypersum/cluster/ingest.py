@@ -14,7 +14,7 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
-from typing import BinaryIO, cast
+from typing import Any, BinaryIO, cast
 
 from msgspec import Struct
 
@@ -169,7 +169,8 @@ class Ingest:
         copying = asyncio.ensure_future(self._copy(arrival, owner, packer))
         counting = asyncio.wrap_future(self.threads.submit(packer.count, cast(BinaryIO, arrival)))
         try:
-            await asyncio.wait([copying, counting], return_when=asyncio.FIRST_COMPLETED)
+            either: list[asyncio.Future[Any]] = [copying, counting]
+            await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
             if copying.done():
                 copying.result()  # A failure ends the upload now, and not after its last byte.
             if not (census := await counting).packets:

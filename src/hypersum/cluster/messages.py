@@ -65,7 +65,7 @@ class Join(Call[None], frozen=True):
 
 
 class ReserveFrom(Call[str], frozen=True):
-    host: str  # The sender's.
+    ip: str  # The sender's.
     avoid: tuple[str, ...]
 
 

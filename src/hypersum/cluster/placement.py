@@ -56,13 +56,24 @@ class Layout:
     def zoned(self) -> bool:
         return len({member.zone for member in self._promised}) > 1
 
+    @cached_property
+    def _positions(self) -> dict[str, int]:
+        return {member.id: index for index, member in enumerate(self.ring)}
+
+    def _place(self, node: Member) -> tuple[int, int, int]:
+        """Return where in the ring the node's group starts, the node is, and the group ends."""
+        size, at = len(self.ring), self._positions.get(node.id, 0)
+        start = max(0, min(at // GROUP, size // GROUP - 1)) * GROUP
+        return start, at, size if size - start < 2 * GROUP else start + GROUP
+
+    def group(self, node: Member) -> list[Member]:
+        start, _, end = self._place(node)
+        return self.ring[start:end]
+
     def partners(self, node: Member) -> list[Member]:
         """Return the other nodes in the order that `node` sends them copies: its group first."""
         if node.id not in self._partners:
-            ring = self.ring
-            at = next((index for index, member in enumerate(ring) if member.id == node.id), 0)
-            start = max(0, min(at // GROUP, len(ring) // GROUP - 1)) * GROUP
-            end = len(ring) if len(ring) - start < 2 * GROUP else start + GROUP
+            ring, (start, at, end) = self.ring, self._place(node)
             group = sorted(ring[at:end] + ring[start:at], key=lambda member: member.zone == node.zone)
             others = [member for member in group + ring[end:] + ring[:start] if member.id != node.id]
             # Nobody tries more than a few, but they must not all be in one zone that is down.

@@ -1,7 +1,10 @@
 """Which node takes the next upload."""
 
 from collections import defaultdict, deque
+from collections.abc import Iterator
+from itertools import chain
 from time import monotonic
+from typing import NamedTuple
 
 from hypersum.cluster.api import Member
 from hypersum.cluster.placement import GROUP, UPLOADS_PER_CORE, Layout
@@ -11,6 +14,17 @@ from hypersum.errors import Busy, DiskFull
 RESERVATION_S = 1.5  # By then the node reports the upload itself, or the sender has gone elsewhere.
 MAX_LOAD = 2  # As many uploads may wait at a node as it has slots.
 CHOICES = 24  # Looking at every node would cost nodes times uploads.
+
+
+class _Rank(NamedTuple):
+    """The least is best."""
+
+    avoided: bool
+    full: bool
+    busy: bool
+    crowded: bool
+    far: bool
+    load: float
 
 
 class Slots:
@@ -27,48 +41,56 @@ class Slots:
         if self._reserved[node]:
             self._reserved[node].popleft()
 
-    def _load(self, member: Member) -> float:
-        """Return the node's uploads as a share of its slots."""
-        reserved, report = self._reserved[member.id], self._state.reports[member.id]
+    def _uploads(self, member: Member) -> int:
+        reserved, report = self._reserved[member.id], self._state.reports.get(member.id)
         while reserved and reserved[0] < monotonic() - RESERVATION_S:
             reserved.popleft()
-        reported = sum(upload.id not in self._finished[member.id] for upload in report.uploads)
-        return max(len(reserved), reported) / (UPLOADS_PER_CORE * member.cores)
+        reported = [up for up in report.uploads if up.id not in self._finished[member.id]] if report else []
+        return max(len(reserved), len(reported))
 
     def _usable(self, member: Member) -> bool:
         report = self._state.reports.get(member.id)
         return bool(report and not report.full and member.id not in self._state.down)
 
-    def reserve(self, sender_host: str, avoid: tuple[str, ...]) -> str:
+    def _arrange(self, layout: Layout) -> None:
+        # Uploads in a row go to different groups, since each one's stripes load its whole group.
+        order = sorted(range(len(layout.ring)), key=lambda index: (index % GROUP, index))
+        self._layout, self._turns, self._by_host = layout, deque(layout.ring[i] for i in order), {}
+        for member in layout.ring:
+            self._by_host.setdefault(member.ip, []).append(member)
+
+    def reserve(self, sender_ip: str, avoid: tuple[str, ...]) -> str:
         if (layout := self._state.layout) is not self._layout:
-            # Uploads in a row go to different groups, since each one's stripes load its whole group.
-            order = sorted(range(len(layout.ring)), key=lambda index: (index % GROUP, index))
-            self._layout, self._turns, self._by_host = layout, deque(layout.ring[i] for i in order), {}
-            for member in layout.ring:
-                self._by_host.setdefault(member.ip, []).append(member)
+            self._arrange(layout)
         # A node alone on the sender's own machine saves the capture a trip over the network.
-        own = self._by_host.get(sender_host, [])
-        own = [member for member in own if len(own) == 1 and self._usable(member)]
-        choices = list(own)
-        for _ in range(len(self._turns)):
-            if len(choices) == CHOICES or (
-                choices and not self._load(choices[-1]) and choices[-1].address not in avoid
-            ):
+        own = self._by_host.get(sender_ip, [])
+        own = own if len(own) == 1 else []
+
+        def rank(member: Member) -> _Rank:
+            """An idle node or group is worth that trip, and a merely less busy one isn't."""
+            load = self._uploads(member) / (UPLOADS_PER_CORE * member.cores)
+            crowded = sum(map(self._uploads, layout.group(member))) > (member in own)
+            return _Rank(
+                member.address in avoid, load >= MAX_LOAD, load > 0, crowded, member not in own, load
+            )
+
+        choices: dict[Member, _Rank] = {}
+        for member in filter(self._usable, chain(own, self._take_turns())):
+            choices[member] = best = rank(member)
+            if len(choices) == CHOICES or not (best.avoided or best.busy or best.crowded):
                 break
-            self._turns.rotate(-1)
-            if self._usable(self._turns[-1]):
-                choices.append(self._turns[-1])
         if not choices:
             if any(report.full for report in self._state.reports.values()):
                 raise DiskFull("every disk is full: add nodes, or free space with `hypersum delete`")
             raise Busy("no node is ready for uploads yet")
-
-        def rank(member: Member) -> tuple[bool, bool, bool, bool, float]:
-            """An idle node is worth the trip, since machines differ in speed. A merely less busy one isn't."""
-            load = self._load(member)
-            return member.address in avoid, load >= MAX_LOAD, load > 0, member not in own, load
-
-        if self._load(member := min(choices, key=rank)) >= MAX_LOAD:
+        if choices[member := min(choices, key=choices.__getitem__)].full:
             raise Busy("every node is busy with other uploads")
         self._reserved[member.id].append(monotonic())
+        if len(choices) == len(self._turns):  # Having gone right round, it would choose the same again.
+            self._turns.rotate(-1 - self._turns.index(member))
         return member.address
+
+    def _take_turns(self) -> Iterator[Member]:
+        for _ in range(len(self._turns)):
+            self._turns.rotate(-1)
+            yield self._turns[-1]

@@ -129,7 +129,7 @@ class Peers:
         status, reply = records.decode(data.lstrip(_PAD), tuple[int, msgspec.Raw])
         if status != 200:
             raise from_status(status, msgspec.msgpack.decode(reply, type=str))
-        return reply  # type: ignore[no-any-return]
+        return reply
 
     async def call(self, address: str, call: Call[T]) -> T:
         if address == self._address:

@@ -63,7 +63,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
         return self.requested > self.published or self.rebuild > self.last_version
 
     def info(self) -> DayInfo | None:
-        return self.publication and DayInfo(self.day, self.publication.version, self.publication.packets)
+        found = self.publication
+        return DayInfo(self.day, found.version, found.packets) if found else None
 
     def find(self, *, version: int | None, so_far: bool) -> Part:
         if version is not None:
