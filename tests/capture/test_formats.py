@@ -129,6 +129,18 @@ def test_a_file_cut_anywhere_counts_its_whole_records(name):
         assert counted.census.head == (whole.head if packets else b"")
 
 
+def test_a_cut_is_not_mistaken_for_damage():
+    """The last packet is longer than the header's snap length, and carries part of an older capture."""
+    older = pcap([(NOON - 10**6, FRAME)] * 3) + forms.pcapng(PACKETS[:2])
+    data = pcap([(NOON, FRAME), (NOON, FRAME + older)], snap_length=64)
+    for size in range(75, len(data)):
+        assert count(data[:size]).census.packets == 1
+
+
+def test_a_record_may_hold_a_little_more_than_its_wire_length():
+    assert count(patched(pcap([(NOON, FRAME)] * 2), 36, 20)).cells == {(HOUR, *V4): 2}
+
+
 def patched(data, at, word):
     return data[:at] + struct.pack("<I", word) + data[at + 4 :]
 
@@ -140,6 +152,9 @@ REFUSALS = {
     "huge length": (patched(GOOD, 82, 2**31), "offset 74: .*damaged"),
     "length that hides a record": (patched(GOOD + GOOD[24:] * 9, 82, 34 + 50 * 8), "offset 74: .*damaged"),
     "length past the end": (patched(GOOD, 82, 200), "offset 74: .*damaged"),
+    "both lengths past the end": (patched(patched(GOOD, 32, 9000), 36, 9000), "offset 24: .*damaged"),
+    "length that shifts every later header": (patched(GOOD, 32, 38), "offset 24: .*damaged"),
+    "wire length": (patched(GOOD, 86, 2**25), "offset 74: .*damaged"),
     "short length": (patched(GOOD, 82, 20), "offset 110: .*damaged"),
     "zeros in the middle": (GOOD + bytes(4096) + GOOD[24:], "offset 174: zeros"),
     "zeros at the end": (START + PACKET + bytes(4096), f"offset {AT}: zeros"),

@@ -11,6 +11,7 @@ from enum import IntEnum, auto
 import numpy as np
 import numpy.typing as npt
 
+from hypersum.capture import tails
 from hypersum.capture.compression import Chunk, codec_of
 from hypersum.capture.formats import (
     MIN_SNIFF_BYTES,
@@ -125,7 +126,7 @@ class Records:
     def walk(self, window: Window, limit: int, details: npt.NDArray[np.void] = _NO_DETAILS) -> None:
         """Append from 0 to `limit` packets that lie together in `data`. Call again until `ended`."""
         if not self._gather(self._needed):
-            self._end()
+            self._end(window.latest_s)
             return
         reasons, keys4, keys6 = window.buffers
         stop, self.at, size, link = _loops.walk(
@@ -172,32 +173,33 @@ class Records:
     def _next_chunk(self) -> memoryview:
         return memoryview(next(self._chunks, b""))
 
-    def _end(self) -> None:
+    def _end(self, latest_s: int) -> None:
+        """Tell a record that was cut off from one whose damaged length points past the end."""
         tail = self.data[self.at :]
         self.ended, self.cut_short = True, len(tail) > 0
-        if len(tail) >= 16 and self._has_false_length(tail):
-            raise self.refusal(_CAUSES[Stop.DAMAGED])
-
-    def _has_false_length(self, tail: memoryview) -> bool:
-        """Tell a record whose damaged length points past the end from one that was cut off."""
+        if len(tail) < 16:
+            return
+        order = ">" if self._big_endian else "<"
         if self._format == Format.ERF:
-            return bytes(tail[4:10]) in bytes(tail[16:])  # Another header of the same second and type.
-        if self._format == Format.PCAPNG:
-            # Look for the block's true length, repeated at its true end, with a whole block after it.
-            words = np.frombuffer(tail[: len(tail) // 4 * 4], ">u4" if self._big_endian else "<u4")
-            ends = 1 + np.flatnonzero(words[:-3] == np.arange(4, 4 * len(words) - 8, 4, dtype=np.uint32))
-            sizes = words[ends + 1]
-            trailers = words.take(ends + sizes // 4 - 1, mode="clip")
-            return bool(((sizes >= 12) & (ends + sizes // 4 <= len(words)) & (trailers == sizes)).any())
-        if not self._interfaces:
-            return False
-        _, snap_length, ticks_per_s, _ = _INTERFACE.unpack(self._interfaces)
-        ticks, captured = self._unpack("II", tail, 4)
-        return bool(ticks > ticks_per_s or captured > (snap_length or USUAL_SNAP_LENGTH))
+            damaged = tails.erf_is_damaged(tail)
+        elif self._format == Format.PCAPNG:
+            damaged = tails.pcapng_is_damaged(tail, order)
+        else:
+            _, snap_length, ticks_per_s, _ = _INTERFACE.unpack(self._interfaces)
+            damaged = tails.pcap_is_damaged(
+                tail,
+                order,
+                header_size=16 if self._format == Format.PCAP else 24,
+                most_captured=max(snap_length, USUAL_SNAP_LENGTH),
+                ticks_per_s=ticks_per_s,
+                latest_s=latest_s,
+            )
+        if damaged:
+            raise self.refusal(_CAUSES[Stop.DAMAGED])
 
     def _read_pcap_header(self) -> None:
         if not self._gather(24):
-            self._end()
+            self.ended, self.cut_short = True, len(self.data) > 0
             return
         magic = bytes(self.data[:4])
         self._big_endian = magic in PCAP_MAGICS

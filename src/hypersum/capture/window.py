@@ -44,6 +44,10 @@ class Window:
         return sum(self.filled[:3].tolist())
 
     @property
+    def latest_s(self) -> int:
+        return int(self.filled[4])
+
+    @property
     def seconds(self) -> npt.NDArray[np.int64]:
         """Each run's second."""
         return self.runs[: self.filled[3], 0]

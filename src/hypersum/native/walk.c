@@ -63,8 +63,10 @@ INLINE int read_pcap(Record *r, Bytes p, int64_t left, int big, int header, cons
     /* pcap has no checksum. Catch zeros, a second file header, and a length that no writer would give. */
     if (!(captured | r->wire) && (!r->second || r->second >> 16 == 0xa1b2 || (r->second & 0xffff) == 0xb2a1))
         return DAMAGED;
-    if (captured > r->wire + 256 && r->wire && r->link != LINK_ERF) return DAMAGED;
+    if (r->wire > MAX_RECORD || (captured > r->wire + 256 && r->wire && r->link != LINK_ERF)) return DAMAGED;
     HAVE(header + captured);
+    /* Some writers do keep a little more than was on the wire, but not the next record's timestamp. */
+    if (captured >= r->wire + 4 && (uint64_t)(load32(p + header + r->wire, big) - r->second) < 2) return DAMAGED;
     r->frame = p + header, r->end = p + r->size;
     return PACKET;
 }
