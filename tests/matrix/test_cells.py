@@ -125,3 +125,14 @@ def test_samples_run_on_across_chunks(seed):
 def test_every_reason_has_a_name_of_its_own():
     assert len({reason_text(reason << 32) for reason in Reason}) == len(Reason)
     assert reason_text(Reason.ETHERTYPE << 32 | 0x0806) == "ethertype-0x0806"
+
+
+@pytest.mark.parametrize("shared_bytes", [(0, 0), (4, 4), (8, 8), (15, 3), (16, 12), (13, 16), (16, 16)])
+@pytest.mark.parametrize("stray", [[], [b"\x02" + b"\xfe" * 32]])
+def test_ipv6_addresses_that_share_a_long_prefix(shared_bytes, stray):
+    rng = random.Random(0)
+    rows, columns = ([b"\x20" * size + rng.randbytes(16 - size) for _ in range(60)] for size in shared_bytes)
+    packets = [b"\x02" + rng.choice(rows) + rng.choice(columns) for _ in range(3000)] + stray
+    cells = count_keys(Section.SRC6, key_words(Section.SRC6, packets))
+    assert items([cells]) == in_range(Counter(packets))
+    assert items([transpose(cells)]) == in_range(transposed(Counter(packets)))

@@ -69,15 +69,37 @@ def count_keys(section: Section, keys: Words, counts: Words | None = None) -> Ce
     return _sorted(_filled(spare, _loops.thin(section.words, keys, counts, spare.keys, spare.counts, slots)))
 
 
-def _sorted(spare: Cells) -> Cells:
-    """Sort cells and add repeats. It overwrites its argument."""
-    section = spare.section
-    # The vector sort orders keys by their leading bits, and leaves only the ties to the slow one.
-    position_bits = len(spare).bit_length()
-    order = _sort_with_positions(spare.keys[:, 0] & np.uint64(2**64 - 2**position_bits))
-    positions = (order & (1 << position_bits) - 1).view(np.int64)
-    cells = Cells(section, spare.keys.take(positions, axis=0), spare.counts.take(positions))
-    return _filled(cells, _loops.sort(section.words, cells.keys, cells.counts, spare.keys, spare.counts))
+def _sorted(spare: Cells, *, columns_in_order: bool = False) -> Cells:
+    """Sort cells and add repeats. It overwrites its argument.
+
+    Vector sorts put the cells nearly in order, by column and then by row. The native sort finishes
+    any order, but is fast only where little is left to do.
+    """
+    section, keys = spare.section, spare.keys
+    if section.words == 1 or columns_in_order:
+        order = _rough_order(_leading_bits(keys[:, :2]))
+    else:
+        order = _rough_order(_leading_bits(keys[:, 2:]))
+        order = order.take(_rough_order(_leading_bits(keys[:, :2]).take(order)))
+    cells = Cells(section, keys.take(order, axis=0), spare.counts.take(order))
+    return _filled(cells, _loops.sort(section.words, cells.keys, cells.counts, keys, spare.counts))
+
+
+def _leading_bits(keys: Words) -> Words:
+    """A word for each key, which starts at the first bit in which any two of them differ."""
+    for index in range(keys.shape[1] if len(keys) else 0):
+        words = keys[:, index].copy()
+        if differing := int(words.min() ^ words.max()).bit_length():
+            words <<= np.uint64(64 - differing)
+            return words
+    return np.zeros(len(keys), np.uint64)
+
+
+def _rough_order(words: Words) -> npt.NDArray[np.int64]:
+    """Positions, in stable order of all but the words' lowest bits. It overwrites its argument."""
+    low_bits = np.uint64(2 ** len(words).bit_length() - 1)
+    words &= ~low_bits
+    return (_sort_with_positions(words) & low_bits).view(np.int64)
 
 
 def concatenate(chunks: Sequence[Cells]) -> Cells:
@@ -110,7 +132,7 @@ def transpose(cells: Cells) -> Cells:
     """The same addressed cells in the other orientation."""
     section = cells.section.transposed
     if section.words > 1 or len(cells) >> 32:
-        return _sorted(Cells(section, _swap_halves(cells.keys), cells.counts.copy()))
+        return _sorted(Cells(section, _swap_halves(cells.keys), cells.counts.copy()), columns_in_order=True)
     # Rows are in order already, so a cell's position can stand in for its row during the sort.
     # That leaves one plain word to sort, and the position then fetches the row and the count.
     order = _sort_with_positions(cells.keys[:, 0] << np.uint64(32))
@@ -147,8 +169,8 @@ def _sort_with_positions(words: Words) -> Words:
 
 
 def _swap_halves(keys: Words) -> Words:
-    halves = keys.view(np.uint32)
-    return np.roll(halves, halves.shape[1] // 2, axis=1).view(np.uint64)
+    halves = keys.view(f"V{4 * keys.shape[1]}")
+    return halves[:, ::-1].copy().view(np.uint64)
 
 
 def _filled(out: Cells, size: int) -> Cells:
