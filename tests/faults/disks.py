@@ -20,7 +20,8 @@ class Disks:
         self._sound = {}
         zones = {machine.zone for machine in machines}
         self._tolerated = [set(pair) for pair in itertools.combinations((m.id for m in machines), 2)]
-        self._tolerated += [{m.id for m in machines if m.zone == zone} for zone in zones]
+        if len(zones) > 2:  # With one zone gone already, a second is more than is tolerated.
+            self._tolerated += [{m.id for m in machines if m.zone == zone} for zone in zones]
 
     def needed(self):
         """Return each kept capture and each blob of the newest snapshots, with its number of stripes."""

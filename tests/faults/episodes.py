@@ -163,6 +163,10 @@ class Episodes:
         time.sleep(LONG_S)
         for what, when in (("upload", self.load.acknowledged_s), ("publication", self.load.published_s)):
             self.load.expect("service", when > since_s, f"no {what} in {LONG_S} s of a tolerated {kind}")
+        # The victims may never return, so the rest must have become redundant without them.
+        rest = Disks([machine for machine in self.machines if machine not in victims], self.load)
+        problem = wait_until_clear(rest.shortfall, LONG_S)
+        self.load.expect("redundancy", not problem, f"without {[m.id for m in victims]}: {problem}")
         end()
 
     def crowded(self):
