@@ -60,14 +60,16 @@ def recut(lo: bytes, hi: bytes, old: Sequence[TileEntry], new: Sequence[Mark], t
     stretches: list[Stretch] = []
     for tile in kept or [Stretch(lo, hi, 0)]:
         marks = marks_within(new, tile.lo, tile.hi)
-        parts = split(tile.lo, tile.hi, marks, round((tile.cells + weight(marks)) / target))
-        for part in parts:
-            cells = part.cells + tile.cells // len(parts)
-            if stretches and stretches[-1].cells + cells <= target:
+        # A scanner's cells are one row, so the old cells all go to the first part or the last.
+        # Counting half at each end keeps either under one and a half shares.
+        half, last = tile.cells // 2, marks[-1][0] if marks else tile.lo
+        marks = [(tile.lo, half), *marks, (last, tile.cells - half)]
+        for part in split(tile.lo, tile.hi, marks, round(weight(marks) / target)):
+            if stretches and stretches[-1].cells + part.cells <= target:
                 before = stretches.pop()
-                stretches.append(Stretch(before.lo, part.hi, before.cells + cells))
+                stretches.append(Stretch(before.lo, part.hi, before.cells + part.cells))
             else:
-                stretches.append(Stretch(part.lo, part.hi, cells))
+                stretches.append(part)
     return stretches
 
 
