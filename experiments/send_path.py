@@ -14,7 +14,6 @@ import tempfile
 import time
 from http.client import HTTPSConnection
 from pathlib import Path
-from unittest.mock import patch
 
 import aiohttp
 import uvloop
@@ -51,13 +50,13 @@ def main(size, folder):
     address, context = f"127.0.0.1:{listener.getsockname()[1]}", ssl.create_default_context(cadata=ca)
     multiprocessing.Process(target=sink, args=(listener, pem, size), daemon=True).start()
 
-    def ours(file):
-        transport = Transport(ClientConfig((address,), "token", ca))
-        Upload(transport, address, lambda _: False).run("/", file_body(file), lambda _: None)
+    def ours(file, cork=False):
+        upload = Upload(Transport(ClientConfig((address,), "token", ca)), address, lambda _: False)
 
-    def uncorked(file):
-        with patch.object(Upload, "_cork"):
-            ours(file)
+        def on_sent(sent):
+            upload._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, sent < size)
+
+        upload.run("/", file_body(file), on_sent if cork else lambda _: None)
 
     def http_client(file, blocksize=8192):
         connection = HTTPSConnection(address, context=context, timeout=30, blocksize=blocksize)
@@ -72,8 +71,8 @@ def main(size, folder):
             pass
 
     ways = {
-        "non-blocking, corked (chosen)": ours,
-        "non-blocking, not corked": uncorked,
+        "non-blocking (chosen)": ours,
+        "non-blocking, TCP_CORK": lambda file: ours(file, cork=True),
         "http.client, 256 KiB blocks": lambda file: http_client(file, 1 << 18),
         "http.client, defaults": http_client,
         "aiohttp on uvloop": lambda file: asyncio.Runner(loop_factory=uvloop.new_event_loop).run(

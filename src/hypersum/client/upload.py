@@ -6,7 +6,6 @@ the connection short of its Content-Length or its last chunk.
 """
 
 import select
-import socket
 import ssl
 import threading
 from collections.abc import Callable, Iterator
@@ -65,13 +64,8 @@ class Upload:
 
     def _start(self, path: str, size: int | None) -> None:
         framing = {"Transfer-Encoding": "chunked"} if size is None else {"Content-Length": str(size)}
-        self._cork(True)
         self._connection.request("PUT", path, headers=self._transport.headers | framing)
         self._socket.setblocking(False)
-
-    def _cork(self, on: bool) -> None:
-        # OpenSSL writes 16 KiB at a time. Corked, the kernel joins those into full segments.
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, on)
 
     def _write(self, piece: bytes) -> None:
         view = memoryview(piece)
@@ -87,8 +81,6 @@ class Upload:
                     raise
 
     def _finish(self) -> bytes:
-        if not self._response:
-            self._cork(False)
         while not self._response:
             self._wait(0)
         self._socket.settimeout(CUT_OFF_S)
