@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from hashlib import sha256
 from itertools import chain, product
 from typing import Annotated, Any, Generic, TypeVar
+from weakref import WeakValueDictionary
 
 import msgspec
 import numpy as np
@@ -35,7 +36,7 @@ from hypersum.store.source import Slicer
 R = TypeVar("R")
 Span = tuple[bytes, bytes]
 
-SCAN_CELLS = 3_000_000  # More than a tile, so that a scan of one is never split. 120 MB of IPv6.
+SCAN_CELLS = 4_000_000  # Two tiles: 64 MB of IPv4, or 160 MB of IPv6.
 MAX_SLICES = 1024  # Each may add a block to SCAN_CELLS.
 REMEMBER_BYTES = 16 << 20
 REMEMBER_CPU_S = 0.01
@@ -79,20 +80,25 @@ class RememberingScanner:
 
     def __init__(self) -> None:
         self._answers: OrderedDict[bytes, bytes] = OrderedDict()
+        self._turns: WeakValueDictionary[bytes, threading.Lock] = WeakValueDictionary()
         self._size = 0
         self._lock = threading.Lock()
 
     def __call__(self, request: bytes, slicer: Slicer) -> bytes:
         key = sha256(request).digest()  # One reader must not be able to plant another's answer.
-        if (known := self._answers.get(key)) is not None:
-            return known
+        with self._lock:
+            turn = self._turns.setdefault(key, threading.Lock())
+        with turn:  # Whoever asks the same meanwhile waits for this answer.
+            return self._answers.get(key) or self._work_out(key, request, slicer)
+
+    def _work_out(self, key: bytes, request: bytes, slicer: Slicer) -> bytes:
         asked, began_s = _parse(request), time.thread_time()
         reply = _respond(asked, slicer)
         costly = time.thread_time() - began_s >= REMEMBER_CPU_S
         # A check is there to read the disk again.
         if costly and isinstance(asked, Scan) and len(reply) <= REMEMBER_BYTES // 64:
             with self._lock:
-                self._size += 0 if key in self._answers else len(reply) + _ENTRY_BYTES
+                self._size += len(reply) + _ENTRY_BYTES
                 self._answers[key] = reply
                 while self._size > REMEMBER_BYTES:
                     self._size -= len(self._answers.popitem(last=False)[1]) + _ENTRY_BYTES

@@ -9,8 +9,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from functools import partial
-from itertools import islice, pairwise
+from itertools import accumulate, islice, pairwise
 from operator import attrgetter, itemgetter
 from typing import Any, TypeVar
 from zlib import crc32
@@ -47,6 +46,7 @@ GATHER_CELLS = 16_000_000  # About 64 MB.
 WAITING_BYTES = 256 << 20  # Of answers that are fetched ahead.
 MAX_SPANS = 32  # With more in one tile, it is cheaper to read through the gaps.
 LOCAL_WORKERS = min(len(os.sched_getaffinity(0)), 16)  # On a folder, each takes up to 300 MB.
+PLAN_CELLS = 2_800_000  # Short of SCAN_CELLS, since it is a guess.
 _GROUP_LAYERS = 32
 _SLICE_CELLS = 10_000  # What a narrow slice costs, about a block.
 
@@ -70,7 +70,8 @@ def any_selected(source: Source, tiles: Sequence[Ref], by: Filter) -> bool:
             if spans := _spans(section, part):
                 spans = spans if len(spans) <= MAX_SPANS else [(spans[0][0], spans[-1][1])]
                 scans = [Scan(section, tuple(spans), ((tile,),), Take(1), part) for tile in tiles]
-                if any(answer.result for answer in _in_order(partial(_send, source), scans, workers=2)):
+                answers = _in_order(lambda scan: _send(source, scan.layers[0][0], scan), scans, workers=2)
+                if any(answer.result for answer in answers):
                     return True
     return False
 
@@ -91,9 +92,9 @@ def by_holder(layers: Layers, key: bytes) -> list[list[int]]:
 
 
 def parallelism(refs: Sequence[Ref]) -> int:
-    """A few requests for each core of a folder, and about one for each node of a cluster."""
+    """One request for each core of a folder, and two for each node of a cluster."""
     nodes = len({node for ref in refs[:256] for node in ref.holders})
-    return min(max(nodes, LOCAL_WORKERS, 2), 64)
+    return min(max(2 * nodes, LOCAL_WORKERS), 64)
 
 
 def _spans(section: Section, by: Filter) -> list[Span]:
@@ -172,48 +173,81 @@ def _gather(source: Source, layers: Layers, section: Section, by: Filter) -> lis
     return tiles
 
 
+def _cuts(pages: Sequence[Outline], lo: bytes, hi: bytes) -> list[bytes]:
+    """Cut [lo, hi) at tiles' edges, into ranges that are likely to fit a scan.
+
+    A scan costs a request for each period, so it takes in as many edges as it can.
+    """
+    tiles = [tile for page in pages for tile in _overlapping(page, lo, hi)]
+    edges = sorted({lo, hi, *(tile.lo for tile in tiles if tile.lo > lo)})
+    if len(pages) == 1:
+        return edges
+    # Guess that a tile's cells are spread evenly over the other periods' edges.
+    steps = [0.0] * len(edges)
+    for tile in tiles:
+        first, last = bisect_left(edges, tile.lo), bisect_left(edges, min(tile.hi, hi))
+        share = tile.cells / (last - first) if lo <= tile.lo and tile.hi <= hi else 0
+        steps[first] += share
+        steps[last] -= share
+    starting = Counter(tile.lo for tile in tiles)
+    cuts, cells, slices = [lo], 0.0, len(pages)
+    for edge, more in zip(edges[:-1], accumulate(steps), strict=False):
+        cells, slices = cells + more, slices + starting[edge] * (edge > lo)
+        if edge > lo and (cells > PLAN_CELLS or slices > min(2 * len(pages), MAX_SLICES)):
+            cuts.append(edge)
+            cells, slices = more, len(pages)
+    return [*cuts, hi]
+
+
 def _plan(layers: Layers, model: Scan) -> list[Scan]:
-    """Cut the spans wherever any period is cut, so that a scan reads one tile of each at most."""
     section = model.section
     layers = [[page for page in layer if section in page.cells] for layer in layers]
     pages = [page for layer in layers for page in layer]
     spans = _spans(section, model.filter)
     if not spans or not pages:
         return []
-    lo, hi = spans[0][0], spans[-1][1]
-    cuts = sorted({lo, hi, *(tile.lo for page in pages for tile in _overlapping(page, lo, hi)[1:])})
     # Spans that are exact select the rows already.
     exact = replace(model.filter, **{"dst" if section.by_destination else "src": None})
     scans = []
-    for start, end in pairwise(cuts):
+    for start, end in pairwise(_cuts(pages, spans[0][0], spans[-1][1])):
         if inside := _clip(spans, start, end):
-            refs = tuple(tuple(_overlapping(page, start, end)[0].ref for page in layer) for layer in layers)
-            if len(inside) <= min(MAX_SPANS, MAX_SLICES // len(pages)):
+            hull = inside[0][0], inside[-1][1]
+            refs = tuple(
+                tuple(t.ref for page in layer for t in _overlapping(page, *hull)) for layer in layers
+            )
+            if len(inside) <= min(MAX_SPANS, MAX_SLICES // sum(map(len, refs))):
                 scans.append(replace(model, spans=inside, layers=refs, filter=exact))
             else:
-                scans.append(replace(model, spans=((inside[0][0], inside[-1][1]),), layers=refs))
+                scans.append(replace(model, spans=(hull,), layers=refs))
     return scans
 
 
 def _ask(source: Source, layers: Layers, model: Scan) -> Iterator[Answer[Any]]:
     scans = _plan(layers, model)
-    workers = parallelism([_near(scan) for scan in scans[:256]])
+    sites = _sites(scans)
     size = max(model.reduction.answer_bytes, TILE_BYTES if model.rollup != Rollup() else 1)
-    return _in_order(partial(_send, source), scans, max(min(workers, WAITING_BYTES // (2 * size)), 2))
+    workers = max(min(parallelism(list(sites.values())), WAITING_BYTES // (2 * size)), 2)
+    return _in_order(lambda scan: _send(source, sites[scan.layers], scan), scans, workers)
 
 
-def _send(source: Source, scan: Scan) -> Answer[Any]:
+def _send(source: Source, near: Ref, scan: Scan) -> Answer[Any]:
     reduction: Reduction[Any] = scan.reduction
-    return unpack(source.scan(_near(scan), pack(scan)), reduction)
+    return unpack(source.scan(near, pack(scan)), reduction)
 
 
-def _near(scan: Scan) -> Ref:
-    """Prefer a node that holds every tile. Spread scans out, but send the same scan to the same node."""
-    refs, turn = [ref for layer in scan.layers for ref in layer], crc32(scan.spans[0][0])
-    ref = refs[turn % len(refs)]
-    if common := [node for node in ref.holders if all(node in other.holders for other in refs)]:
-        return replace(ref, holders=tuple(dict.fromkeys((common[turn % len(common)], *ref.holders))))
-    return ref
+def _sites(scans: Sequence[Scan]) -> dict[tuple[tuple[Ref, ...], ...], Ref]:
+    """Run each scan where the least must be fetched, and evenly. The same plan gets the same nodes."""
+    uses = Counter(ref for scan in scans for layer in scan.layers for ref in layer)
+    load: Counter[str] = Counter()
+    sites = {}
+    for scan in scans:
+        refs = [ref for layer in scan.layers for ref in layer]
+        most = max(refs, key=lambda ref: ref.size / uses[ref])
+        nodes = [node for node in most.holders if all(node in ref.holders for ref in refs)] or most.holders
+        best = sorted(nodes, key=lambda node: (load[node], crc32(scan.spans[0][0] + node.encode())))[:1]
+        load.update(best)
+        sites[scan.layers] = replace(most, holders=tuple(dict.fromkeys((*best, *most.holders))))
+    return sites
 
 
 def _reduce_here(tiles: list[list[bytes]], model: Scan) -> Iterator[Any]:

@@ -1,0 +1,56 @@
+# What `hunt` looks at, and when it speaks
+
+## The problem
+
+`hunt` has to find events of very different sizes in a power-law day, in a few seconds, and stay silent on a quiet one. It
+has counts by hour and nothing else.
+
+## Where the candidates come from
+
+| Option | Cost | What it sees |
+| --- | --- | --- |
+| The top 100 of each hour's summary | No tile read | Only what outranks the ordinary hosts. On a day of 190 million cells, 122 of those had a fan-out above 65,000. |
+| Every row of every hour, judged on the nodes | Both orientations of the hours, the day and one earlier day | Anything above a fixed floor |
+| The same for all seven earlier days | About three times that (projected from the cells read) | Also an event that began yesterday and has no hourly contrast |
+
+We chose the second. The first was not built: the degree histogram already showed that a scan of 10,000 addresses could not reach the day's top list. What the third
+adds was reported the day before. Candidates are then looked up in the other earlier days, which is a few slices each.
+
+The nodes and the client run the same predicates (`signals.Rules`). A row that a cut divides can't be judged on a node, so every scan also reports its
+first and last row, and the client judges again after joining them.
+
+## The rules, and what changed them
+
+- **The baseline is the lower quartile of a row's hours.** With the median, an event of more than twelve hours is its own baseline.
+- **Hours are not scaled by their total traffic.** That was the first plan, to cancel the day's swing. But a flood of the busiest server inflates its own hour's
+  total, and so hides itself. A ratio of 8 is above the swing anyway. For taps, where the swing does matter, the median tap sets each hour's level for the same reason.
+- **An all-day scanner that retries was missed at every size**, up to 10,000 destinations an hour, on a day with no earlier days. It has no hourly contrast, and three
+  packets a peer is what ordinary hosts have. What gives it away is that its peers never recur: its day's fan-out equals the sum of its hours'. That needs the day's
+  matrix in the pass even when there is no earlier day, and we pay for it. It is now found from 100 destinations an hour.
+- **A trickle was called a flood.** The address that ten planted beacons called got 32,000 packets more than on earlier days, and fired as one. A flood now needs an hour at
+  the least rate. That address's /24 still fires as a `change`, which is true, and the benchmark counts it against us.
+- **A recurring event is ranked last, not dropped.** A scanner that comes every day at 14:00 is still a scanner.
+- **Beacons.** "Present in every hour" is true of every busy link. The test is that the counts are steadier than Poisson arrivals would make them, with up to two hours
+  forgiven at a price. The threshold is one over the cells in the smallest hour. A beacon of one packet an hour passes. One of two packets that varies by one can't be told from chance,
+  and is missed.
+
+## Result
+
+`python -m bench.hunt`: five networks, days of 20 million packets, 50 planted events each. Each entry is the smallest size tried that was found in all five, and
+every larger one was too.
+
+| Event | Sizes tried | Without earlier days | With two |
+| --- | --- | --- | --- |
+| Scan in one hour, destinations | 30 to 10,000 | 100 | 100 |
+| Scan all day, with one try or three, destinations an hour | 30 to 10,000 | 100 | 30 |
+| Flood in one hour, sources | 30 to 10,000 | 100 | 100 |
+| Flood from ten sources, packets | 1,000 to 100,000 | 3,000 | 3,000 |
+| Exact beacon, packets an hour | 1 to 600 | 1 | 1 |
+| Beacon off by up to 1, and absent twice | 2 to 600 | 12 | 12 |
+| Subnet wakes at 18:00, packets an hour | 1,000 to 100,000 | 3,000 | 3,000 |
+| Subnet stops at 20:00 | 1,000 to 100,000 | 3,000 | 1,000 |
+| Subnet is new, all day | 1,000 to 100,000 | Never | 1,000 |
+
+Quiet days gave no finding. Planted days gave one other finding each, the `change` above. The subnets of the ten heavy flooding sources also fire, and are not counted, since they did change.
+
+The generator's hosts keep steady rates all day. Real hosts have office hours and nightly jobs, so expect more findings on real traffic, which we have not tried.
