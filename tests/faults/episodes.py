@@ -240,17 +240,30 @@ class Episodes:
             load.insist(lambda day=day: load.reader.receipts(day))
         self.inject("lose_catalog", self.controls, self.rng.choice(STEPS))()
 
+        def unhalted():
+            with suppress(Failed):
+                if load.wire.call("get-status")["halted"]:
+                    return ""
+            return "the catalog went backwards, and the cluster hasn't halted"
+
         def unrestored():
             try:
-                if not load.wire.call("get-status")["halted"]:
-                    return "the catalog went backwards, and the cluster hasn't halted"
                 load.wire.command("cluster", "restore", backup)
             except Failed as error:
                 return str(error)
             return ""
 
-        if text := wait_until_clear(unrestored):
+        if text := wait_until_clear(unhalted):
             raise Unrecovered(text)
+        victim = self.coordinator() if self.rng.random() < 0.7 else self.rng.choice(self.workers)
+        with ThreadPoolExecutor(1) as pool:
+            restoring = pool.submit(wait_until_clear, unrestored)
+            if self.rng.random() < 0.6:
+                self.faults.wait_for("merge", victim)  # A halted cluster writes only the restore's own blobs.
+                time.sleep(self.rng.uniform(0, 0.5))
+                self.inject("kill", [victim], recovering=True)()
+            if text := restoring.result():
+                raise Unrecovered(text)
         self.record.note("era-begins")
 
     def recover(self):

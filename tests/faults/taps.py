@@ -70,6 +70,8 @@ class Tap:
         steps = {
             self.new: 45,
             self.resend: 15,
+            # A restore may credit such a file to either tap, and runs with restores delete no days.
+            self.relayed: 2 * self.load.shape.deletes,
             self.grow: 12,
             self.late: 6,
             self.midnight: 5,
@@ -127,6 +129,14 @@ class Tap:
         self.sent = [capture for capture in self.sent if self.load.calendar.open.issuperset(capture.days)]
         if self.sent:
             self.deliver(self.rng.choice(self.sent))
+
+    def relayed(self):
+        """An acknowledged file is sent again by another tap."""
+        (capture,) = self.write(self.runs(self.load.calendar.day()))
+        self.deliver(capture)
+        with self.load.calendar.using(capture.days) as is_open:
+            if is_open:
+                self.rng.choice(self.load.taps).insist(capture)
 
     def grow(self):
         """Send a file at two or three lengths: in any order, or all at once."""
