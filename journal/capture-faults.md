@@ -1,0 +1,58 @@
+# Telling a cut capture from a damaged one, and what fuzzing found
+
+A killed `tcpdump` leaves a file that ends inside a record, and its whole records must count. A damaged file must be refused. The two can
+look alike: a length that points past the end of the file may be either. Getting it wrong drops packets under a harmless label.
+
+## pcap has no checksum
+
+The first reader refused only absurd lengths: over 16 MiB, or 256 bytes more than the wire length. To see what that missed, one bit of
+one length was flipped in the little-endian public captures, and the packet count compared with the true one.
+
+| Checks | Flips | Refused | Passed as cut short | Passed silently, with a wrong count |
+| --- | ---: | ---: | ---: | ---: |
+| Absurd lengths, and a whole record at the end of a "cut" tail | 2,216 | 2,161 | 50 | 4 |
+| Also: no wire length over 16 MiB, and no timestamp where the frame should have ended | 4,400 | 4,387 | 8 | 5 |
+
+The guess had been that a reader which loses its place meets an absurd length at once. It doesn't when a length is 4 too long. Each later
+wire length is then read as the captured length, the two are usually equal, and the chain runs on to the end of the file with every
+timestamp and address wrong. The second row's checks cost two comparisons.
+
+Refusing every record that is longer than its wire length would be simpler, and would catch more. It wasn't chosen, because one
+careless writer would then lose a tap all its files. For the same reason a record may exceed the header's snap length, and the fraction
+of a timestamp may be a second or more: it is ignored, so it never moves a packet to another hour.
+
+The other direction was checked too. The public captures were cut at 51,778 places. The only refusals were of files left with nothing but
+untimed packets, and of ERF files cut inside their first record, which can't be recognised. 2,184 overwrites of 32 bytes across a record
+header were all refused.
+
+Sixteen zeros are a valid pcap record: an empty packet in 1970. A power cut leaves blocks of them, so they are refused by name.
+
+## Tags
+
+A small limit on tag depth looked natural. But anyone on the watched link could then send one frame with 100 VLAN tags and have the tap's
+file refused. The limit is 4,096, more than fit in a jumbo frame, and the cost is linear in the frame anyway.
+
+## Compression
+
+- **zstd's bounded reader doesn't report a cut.** It returns no bytes, as at a clean end. The library's other interface knows where a frame
+  ends but has no bound on its output, and 32 kB can expand to 1 GB. So the reader follows the block headers itself, in 30 lines.
+- **It stops draining when its input runs out.** A killed compressor's file ends on a block boundary, and part of that block could stay in
+  the decoder. One byte of filler, too little to start a block, drains it.
+- **Zeros between members were skipped as padding,** which xz allows. A gzip member wiped to zeros then vanished, and if it ended between
+  records nothing noticed. Now zeros may only follow the last member, or an xz stream.
+- **ISA-L misreads a gzip header that arrives in two calls,** when it has several optional fields. A sound file was refused or not
+  depending on how a socket split it. The first call now gets 72 KiB.
+
+## Fuzzing
+
+`python -m tests.capture.fuzz CPU_SECONDS SEED` builds the native module with AddressSanitizer and UndefinedBehaviorSanitizer. Each round
+mutates a file of some format and compression, and demands:
+
+- a count or a refusal, and no other exception;
+- the same census from reads of 1 to 99 bytes, and from three threads if it is compressed;
+- the same hours and fingerprints from the pcapng that `evidence.py` copies out of it.
+
+The reader's own buffers are larger than any small file, so a sanitizer would never see it read past a record. Each round therefore also
+calls the native loop 100 times on buffers of the exact size, half of them with a damaged frame at the very end. The mutations are blind,
+with a dictionary of lengths and EtherTypes. They are not guided by coverage.
+
