@@ -1,0 +1,42 @@
+# Skew: sampled ranges against partitioning by source
+
+The target is that the busiest task of a round has at most twice the mean input, even when a scanner or a spoofed flood first appears in the day's last five minutes.
+`python -m experiments.skew` makes a day of a billion packets, adds all the earlier files, and then measures the round that adds the late ones.
+It runs the real counting, planner and tasks, planned for 64 one-core machines. Inputs are cells decoded, in both orientations. Times are CPU seconds on a busy machine.
+
+| Day | Partition | Tasks | Mean input | Largest | Ratio | Slowest task |
+| --- | --- | --- | --- | --- | --- | --- |
+| Late scanner, 79 M cells | Ranges, level 1 | 42 | 1.32 M | 1.45 M | 1.10 | 0.15 |
+| | Ranges, level 2 | 230 | 0.97 M | 1.66 M | 1.70 | 0.26 |
+| | Hash of the source | 182 | 0.91 M | 38.8 M | 42.9 | 2.5 |
+| | Hash of the row in each orientation | 182 | 0.91 M | 19.9 M | 22.0 | 0.9 |
+| Late flood and no scanner, 113 M cells | Ranges, level 1 | 100 | 1.37 M | 1.59 M | 1.16 | 0.17 |
+| | Ranges, level 2 | 325 | 1.13 M | 1.83 M | 1.62 | 0.30 |
+| | Hash of the source | 215 | 1.08 M | 1.49 M | 1.38 | 0.20 |
+| | Hash of the row in each orientation | 215 | 1.08 M | 56.2 M | 52.2 | 3.6 |
+
+The hashed variants get only the day's inputs, in as many tasks as the planner gave the day tiles. Their largest task is the scanner's row or the victim's column, so it grows with the day.
+
+Hashing the source balances a flood well, since its sources are random. But every column is then spread over all the parts, and no part knows a fan-in.
+Once the transposed matrix is partitioned by its own rows, which is what makes columns readable, the flood is the worse of the two cases.
+
+## The planner first missed the target
+
+The first run gave 2.08 at level 2 with the scanner, and 2.03 with another seed. It was one task, of 2.03 million cells where the next had 1.7.
+
+My guess was the rounding: a range is split only past one and a half shares. It was wrong. Splitting at 1.3, 1.2 and 1.0 shares gave 2.09 each time.
+
+Only new cells are sampled, so the planner took an old tile's cells to be spread evenly over the parts that it was cut into. A scanner is one row. All the cuts fall
+inside that row, and the old cells all lie before it or after it: one part got a full share of new cells and most of an old tile.
+The planner now counts half of the old cells at each end. Keeping samples of each old tile would place them better, but would enlarge every page.
+
+| Largest over mean, at the day's level, after two earlier rounds | Spread evenly | Half at each end |
+| --- | --- | --- |
+| Late scanner, two seeds | 2.08, 2.03 | 1.66, 1.59 |
+| Late flood | 1.79 | 1.64 |
+| Six times the files in one round, no sudden skew, three days | 1.35, 1.36, 1.27 | 1.39, 1.37, 1.37 |
+
+## A limit
+
+The ratio is a poor measure on a small day. At 100 million packets, before that change, level 1 gave 2.25 with no task above 0.92 million cells: files there span
+several hours, and the small hours pull the mean down.
