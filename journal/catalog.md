@@ -37,11 +37,19 @@ etcd 3.4.23, with the three members, the client and six busy loops on three core
 | Election timeout | SIGKILL | SIGSTOP |
 | --- | --- | --- |
 | 500 ms | 0.87 s, 0.99 s | 0.96 s, 1.09 s |
-| **700 ms** | 0.94 s, 1.51 s | 1.10 s, 1.64 s |
-| 1000 ms, etcd's default | 1.46 s, 1.93 s | 1.25 s, 1.85 s |
+| 700 ms | 0.94 s, 1.51 s | 1.10 s, 1.64 s |
+| **1000 ms**, etcd's default | 1.46 s, 1.93 s | 1.25 s, 1.85 s |
 
-A standby watches the head while etcd elects, so the two waits overlap and 700 ms is fast enough. 500 ms is faster, but an
-election needs two syncs in a row, and it leaves less room for slow disks. That last reason is argued, not measured.
+I chose 700 ms from that table, which was wrong. Two more measurements, on a busy machine:
+
+| Election timeout | The coordinator's node, also etcd's leader, is paused: until the next term (median, worst of 12) | Every sync delayed by 450 ms with `strace`: a member rejoins after |
+| --- | --- | --- |
+| 500 ms | not run | not within 120 s: moving the leadership kept timing out |
+| 700 ms | 1.90 s, 2.09 s | 14, 32 and 47 s |
+| **1000 ms** | 1.88 s, 2.05 s | 15, 16 and 26 s |
+
+A standby watches the head for 2 s while etcd elects, so a faster election buys nothing. And an election needs two syncs
+in a row, so a short timeout fails on slow disks. On those disks a commit took 1.2 to 1.5 s.
 
 Reads are transactions with a put that is never reached, because plain reads can be stale after a pause before etcd 3.5.28.
 

@@ -20,24 +20,24 @@ So a supervisor doubts the disk at every start. With no leader, it waits for all
 | May vote before it has caught up | No | Yes, harmlessly: both peers are proved to hold every write, and refuse their votes to a shorter log |
 | Answers before it has caught up | No | No: every read goes through the log |
 
-`python -m experiments.etcd_faults rejoin --member learner|gate`. The learner was the starting design. It is slow because etcd
+`python -m experiments.etcd_faults rejoin --member learner|gate`, with a 700 ms election timeout. The learner was the starting design. It is slow because etcd
 refuses a change of membership until peers have been connected for 5 s. Its real fault is the second row: it throws a good
 disk away and leaves two voters, so one bad disk in that window is fatal. The other way never changes membership.
 
 ## Results
 
-`python -m experiments.etcd_faults random --count 60`, seeds 1 to 4, etcd 3.4.23, separate processes with adverts over TLS:
-**240 faults, 14,989 acknowledged writes, none lost on any member**, and no step by hand. The bad disk was old in 54, empty in 52,
-had a flipped bit in its log in 53, and was intact in 40.
+`python -m experiments.etcd_faults random --count 60`, seeds 1 to 3 on etcd 3.4.23 and seed 4 on 3.5.16, in separate processes with adverts over TLS:
+**240 faults, 13,910 acknowledged writes, none lost on any member**, and no step by hand. The bad disk was old in 54, empty in 52,
+had a flipped bit in its log in 53, and was intact in 40. Two earlier runs of the same 240, with a 700 ms election timeout, lost none of 29,318.
 
 | Fault | Count | Worst time from the last restart until all three serve |
 | --- | --- | --- |
 | One member paused for up to 8 s | 41 | 0.4 s |
-| One killed | 43 | 3.4 s |
-| Two killed | 36 | 9.5 s |
-| All killed | 41 | 4.2 s |
-| One lagging, then the other two killed | 46 | 5.5 s |
-| All killed, then three more kills during recovery | 33 | 5.9 s |
+| One killed | 43 | 4.4 s |
+| Two killed | 36 | 10.1 s |
+| All killed | 41 | 4.6 s |
+| One lagging, then the other two killed | 46 | 5.2 s |
+| All killed, then three more kills during recovery | 33 | 6.4 s |
 
 With 90 MB in the catalog, a member served 1.2 s after a restart on its own disk, and 2.1 s on an empty one.
 These runs had no partitions and no real power loss.

@@ -66,7 +66,7 @@ def test_after_a_drain_any_two_more_nodes_can_be_lost(start_cluster, nodes):
 
 
 def test_a_drain_that_would_leave_too_few_is_refused(cluster):
-    assert "add one first" in run("cluster", "drain", 0, "--store", cluster.client_file, code=1).err
+    assert "too few are left" in run("cluster", "drain", 0, "--store", cluster.client_file, code=1).err
 
 
 def lose_catalog(cluster):

@@ -39,6 +39,7 @@ CATCH_UP_S = 300.0  # For a member to serve once the others do, with a whole sna
 AUDIT_EVERY_S = 600.0
 AUDIT_AGAIN_S = 5.0  # If a member didn't answer.
 REPORT_EVERY_S = 10.0
+MAX_BACKOFF_S = 30.0
 PROBE = {"key": b"gate"}
 
 
@@ -88,6 +89,7 @@ class EtcdMember:
         self._addresses = [etcd_process.client_address(member) for member in config.etcd_members]
         self._gateway = Gateway(identity.peer_context)
         self._failed = False
+        self._backoff_s = 0.0  # Grows with each failure, until etcd is found sound.
 
     def advert(self) -> bytes:
         return msgspec.json.encode(self._advert)
@@ -137,12 +139,14 @@ class EtcdMember:
         """Return how to start cold, or None to start behind the other two."""
         tail: Tail | None = None
         report_at = time.monotonic() + REPORT_EVERY_S
+        # Each warm start moves the leadership, so a member that keeps failing would disturb the others.
+        warm_at = time.monotonic() + self._backoff_s
+        if self._failed:
+            self._backoff_s = min(2 * self._backoff_s + ASK_S, MAX_BACKOFF_S)
         while True:
             adverts = await self._other_adverts()
-            if (
-                not any(advert and advert.state == "waiting" for advert in adverts)
-                and await self._pass_warm()
-            ):
+            alone = not any(advert and advert.state == "waiting" for advert in adverts)
+            if alone and time.monotonic() >= warm_at and await self._pass_warm():
                 return None
             if self._advert.state == "waiting":
                 adverts.insert(self._me, self._advert)
@@ -179,7 +183,9 @@ class EtcdMember:
                 elif status.leader != member.id:
                     # A new leader has no record of how far our log reached, which is what makes etcd
                     # panic on a shorter log, or apply writes that were never committed.
-                    await self._post(leader, "maintenance/transfer-leadership", {"targetID": member.id}, Json)
+                    await self._post(
+                        leader, "maintenance/transfer-leadership", {"targetID": member.id}, Json, WRITE_S
+                    )
             after = await self._post(leader, "kv/put", PROBE, Answer, WRITE_S)
         except Unavailable as error:
             log.info("etcd's other members can't commit yet: %s", error)
@@ -207,7 +213,7 @@ class EtcdMember:
                 if led_at >= audit_at:
                     try:
                         await self._audit()
-                        audit_at = time.monotonic() + AUDIT_EVERY_S
+                        audit_at, self._backoff_s = time.monotonic() + AUDIT_EVERY_S, 0
                     except Corrupt as error:
                         return f"is damaged: {error}"
                     except Unavailable:

@@ -22,7 +22,9 @@ from hypersum.store.catalog import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
 log = logging.getLogger(__name__)
 
 HEARTBEAT_MS = 100
-ELECTION_MS = 700  # A follower stands after one to two of these.
+# A follower stands after one to two of these, which is within a standby coordinator's own wait.
+# An election needs two syncs in a row, so a shorter one fails on slow disks.
+ELECTION_MS = 1000
 STOP_S = 1.0  # Time for a leader to hand over.
 POLL_S = 0.02
 
