@@ -3,7 +3,7 @@
     python -m bench.queries DIR [--cells 2e8] [--nodes 8] [--clients 30] [--seconds 10]
 
 DIR keeps the day between runs. With `--nodes 0` it is a `build` folder. Each client is a process that
-asks one query after another without a pause, and opens the day afresh for each. DuckDB's clients are
+asks one query after another, by default without a pause, and opens the day afresh for each. DuckDB's clients are
 threads of one process, which is how it shares its cores and its cache of footers. Answers to the same
 question must be equal.
 """
@@ -17,8 +17,9 @@ from collections.abc import Callable
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from functools import cache, partial
 from ipaddress import IPv4Address
+from itertools import chain
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import duckdb
 import numpy as np
@@ -40,6 +41,7 @@ from hypersum.matrix.cells import reuse_memory
 
 BY_ADDRESS = ("row", "column", "host")
 QUERIES = (*BY_ADDRESS, "top", "stats")
+Ask = Callable[[str, int], Any]
 Samples = list[tuple[int, float, Any]]  # The address asked about, the seconds taken, and the answer.
 
 source_of = cache(open_source)
@@ -102,21 +104,25 @@ def _digest(keys: np.ndarray, counts: np.ndarray) -> tuple[int, int]:
     )
 
 
-def client(
-    ask: Callable[[str, int], Any], query: str, start_s: float, seconds: float, number: int
-) -> Samples:
+class Load(NamedTuple):
+    query: str
+    clients: int
+    seconds: float
+    pause_s: float = 0  # The mean, between one answer and the next question.
+
+
+def client(ask: Ask, load: Load, start_s: float, number: int) -> Samples:
     """An ordinary host is one drawn by its traffic from below the thousand busiest."""
-    uniform = np.random.default_rng([number, QUERIES.index(query) if query in QUERIES else 0]).uniform(
-        0.4, 0.9, 100_000
-    )
-    addresses = day.hosts(uniform).tolist()
+    random = np.random.default_rng([number, *load.query.encode()])
+    addresses = day.hosts(random.uniform(0.4, 0.9, 100_000)).tolist()
     time.sleep(max(0, start_s - time.time()))
     samples: Samples = []
     for address in addresses:
+        time.sleep(random.uniform(0, 2 * load.pause_s))
         began = time.perf_counter()
-        answer = ask(query, address)
-        samples.append((address if query in BY_ADDRESS else 0, time.perf_counter() - began, answer))
-        if time.time() > start_s + seconds:
+        answer = ask(load.query, address)
+        samples.append((address if load.query in BY_ADDRESS else 0, time.perf_counter() - began, answer))
+        if time.time() > start_s + load.seconds:
             break
     return samples
 
@@ -165,33 +171,37 @@ def connect_duckdb(folder: Path, cells: int, threads: int) -> duckdb.DuckDBPyCon
     return db
 
 
-def measure(
-    pool: Executor, ask: Callable[[str, int], Any], query: str, clients: int, seconds: float
-) -> Samples:
-    return [
-        s
-        for samples in pool.map(partial(client, ask, query, time.time() + 1, seconds), range(clients))
-        for s in samples
-    ]
+def measure(pool: Executor, ask: Ask, load: Load, system: str | None = None) -> Samples:
+    """Run the clients. Print a line if the system is named."""
+    samples = list(chain(*pool.map(partial(client, ask, load, time.time() + 1), range(load.clients))))
+    if system:
+        p50, p99 = np.percentile([seconds * 1000 for _, seconds, _ in samples], [50, 99])
+        times = f"p50 {p50:9.1f} ms  p99 {p99:9.1f} ms  load average {os.getloadavg()[0]:.0f}"
+        print(
+            f"{load.query:7}{system:9}{load.clients:3} clients {len(samples):7,} answers  {times}", flush=True
+        )
+    return samples
 
 
-def report(system: str, query: str, clients: int, samples: Samples) -> None:
-    p50, p99 = np.percentile([seconds * 1000 for _, seconds, _ in samples], [50, 99])
-    times = f"p50 {p50:9.1f} ms  p99 {p99:9.1f} ms  load {os.getloadavg()[0]:.0f}"
-    print(f"{query:7}{system:9}{clients:3} clients {len(samples):7,} answers  {times}", flush=True)
+def check(query: str, found: Samples, expected: Samples) -> None:
+    answers = {address: answer for address, _, answer in expected}
+    common = [(answer, answers[address]) for address, _, answer in found if address in answers]
+    if not common or any(ours != theirs for ours, theirs in common):
+        raise SystemExit(f"{query}: the answers differ")
 
 
 def time_hunt(pool: Executor, store: Path, nodes: int, clients: int) -> None:
-    """Nodes remember costly answers, so they are restarted first."""
-    for count in sorted({1, clients}):
-        if nodes:
+    """Nodes remember costly answers, so they are restarted first, and the last run is the warm one."""
+    ask = partial(ask_hypersum, store)
+    runs = [("cold", 1), ("cold", clients), ("warm", 1)] if nodes else [("folder", 1)]
+    for state, count in runs:
+        if state == "cold":
             local.down(store.parent)
             local.up(store.parent)
-            measure(pool, partial(ask_hypersum, store), "host", clients, 2)  # Opens connections again.
-        found = measure(pool, partial(ask_hypersum, store), "hunt", count, 0)
-        report("hypersum", "hunt", count, found)
-        if any(answer != [("scan", str(day.SCANNER), [day.SCAN_HOUR])] for *_, answer in found):
-            raise SystemExit("hunt didn't find just the scanner")
+            measure(pool, ask, Load("host", clients, 2))  # Opens connections again.
+        for *_, answer in measure(pool, ask, Load("hunt", count, 0), state):
+            if answer != [("scan", str(day.SCANNER), [day.SCAN_HOUR])]:
+                raise SystemExit("hunt didn't find just the scanner")
 
 
 def main() -> None:
@@ -201,6 +211,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--clients", type=int, default=30)
     parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--pause", type=float, default=0, help="mean seconds between a client's queries")
     parser.add_argument("--queries", nargs="*", default=[*QUERIES, "hunt"], choices=[*QUERIES, "hunt"])
     parser.add_argument(
         "--scan-clients", type=int, default=1, help="for DuckDB's top and stats, which read all"
@@ -221,28 +232,16 @@ def main() -> None:
             ThreadPoolExecutor(options.clients) as threads,
         ):
             for _ in range(2):  # Starts the processes, and opens their connections.
-                measure(processes, ours, "top", options.clients, 1)
+                measure(processes, ours, Load("top", options.clients, 1))
             for query in options.queries:
                 if query == "hunt":
-                    time_hunt(processes, store, options.nodes, options.clients if options.nodes else 1)
+                    time_hunt(processes, store, options.nodes, options.clients)
                     continue
-                report(
-                    "hypersum",
-                    query,
-                    options.clients,
-                    found := measure(processes, ours, query, options.clients, options.seconds),
-                )
-                clients = options.clients if query in BY_ADDRESS else options.scan_clients
-                report(
-                    "DuckDB",
-                    query,
-                    clients,
-                    expected := measure(threads, theirs, query, clients, options.seconds),
-                )
-                answers = {address: answer for address, _, answer in expected}
-                common = [(answer, answers[address]) for address, _, answer in found if address in answers]
-                if not common or any(a != b for a, b in common):
-                    raise SystemExit(f"{query}: the answers differ")
+                load = Load(query, options.clients, options.seconds, options.pause)
+                found = measure(processes, ours, load, "hypersum")
+                if query not in BY_ADDRESS:
+                    load = load._replace(clients=options.scan_clients)
+                check(query, found, measure(threads, theirs, load, "DuckDB"))
     finally:
         if options.nodes:
             local.down(options.dir / "cluster")

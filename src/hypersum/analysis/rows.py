@@ -47,6 +47,8 @@ def rows_of(cells: Cells) -> Rows:
 
 def prefixes_of(rows: Rows, bits: int) -> Rows:
     """Add rows up by prefix. The degrees then count cells, not distinct peers."""
+    if bits == (32 if rows.addresses.shape[1] == 1 else 128):
+        return rows
     return _add_runs(Rows(rows.addresses & _mask(rows.addresses.shape[1], bits), rows.packets, rows.degree))
 
 
