@@ -21,6 +21,7 @@ from hypersum.cluster.transport import as_error
 from hypersum.errors import Busy, HypersumError, NotFound
 from hypersum.plan import records
 from hypersum.plan.day import Day
+from hypersum.store.blobs import epoch_of
 from hypersum.store.catalog import HEAD
 
 RECOVERY_WAIT_S = 3.0
@@ -33,6 +34,7 @@ class Admin:
         self._state, self._heartbeat, self._rounds, self._janitor = state, heartbeat, rounds, janitor
         self._recoveries: asyncio.Queue[Mapping[str, bytes]] = asyncio.Queue()
         self._recovering, self._recovery_failure = False, ""
+        self._drained_at: dict[str, tuple[int, bool]] = {}
         self._first_digest = token_digest(admin_token)
         if not state.grants:
             state.put_grant(
@@ -119,12 +121,19 @@ class Admin:
                 )
             state.put_member(replace(member, state="draining", heirs=state.layout.heirs(member, state.down)))
             await self._heartbeat.fresh()
-            state.disturbances += 1  # Only an audit from after every node has heard will do.
-        report = state.reports.get(member.id)
-        idle = member.id in state.down or not (report and report.uploads)
+            self._drained_at.pop(member.id, None)
+        # Uploads and rounds from before every node had heard may yet leave a copy on it, so only
+        # an audit from after they have ended will do.
+        heard_at, ended = self._drained_at.get(member.id, (state.commits.head.commit, False))
+        if not ended:
+            await self._heartbeat.fresh()
+            ended = all(epoch_of(owner) > heard_at for owner in state.open_ids())
+            self._drained_at[member.id] = heard_at, ended
+            state.disturbances += ended
+            return False
         # What is written from now on goes elsewhere, so a day may have changed since its audit.
         usage = map(self._janitor.usage, state.books.days.values())
-        return idle and all(day.audited and not day.missing_copies for day in usage)
+        return all(day.audited and not day.missing_copies for day in usage)
 
     async def delete(self, call: api.Delete) -> api.Deletion:
         books = self._state.books

@@ -58,7 +58,7 @@ class _Arrival(io.RawIOBase):
     """The request's body as the counting thread reads it, written to a draft on the way."""
 
     def __init__(self, read: Callable[[], Awaitable[bytes]], draft: Draft, storage: Storage) -> None:
-        self.draft, self.ended = draft, False
+        self.draft, self.ended, self.last_byte_s = draft, False, 0.0
         self._read, self._storage = read, storage
         self._loop = asyncio.get_running_loop()
         self._rest = memoryview(b"")
@@ -84,7 +84,7 @@ class _Arrival(io.RawIOBase):
             if self.draft.size // ROOM_CHECK_BYTES != (self.draft.size + len(data)) // ROOM_CHECK_BYTES:
                 self._storage.require_room()
             self.draft.write(data)
-            self._rest, self.ended = memoryview(data), not data
+            self._rest, self.ended, self.last_byte_s = memoryview(data), not data, time.monotonic()
             self._loop.call_soon_threadsafe(self._grown.set)
         size = min(len(buffer), len(self._rest))
         memoryview(buffer)[:size], self._rest = self._rest[:size], self._rest[size:]
@@ -142,10 +142,15 @@ class Ingest:
     async def upload(self, tap: str, name: str, read: Callable[[], Awaitable[bytes]]) -> Ack:
         """Take in a capture. `read` returns its next bytes, b"" at its end, and raises if it is cut."""
         self.storage.require_room()
+        me = self.follower.layout.members.get(self.follower.me.id)
+        if me is None or me.state != "in":
+            raise Unavailable(f"node {self.follower.me.id} is not in service: ask /v1/reserve for another")
         started_s = time.monotonic()
         async with self._slot(tap) as (owner, packer):
             with self.storage.blobs.draft(CACHED_BYTES) as draft:
-                census, stored = await self._store(_Arrival(read, draft, self.storage), owner, packer)
+                census, stored = await self._store(
+                    arrival := _Arrival(read, draft, self.storage), owner, packer
+                )
             stored_s = time.monotonic()
             if stored is None:
                 receipt = Receipt(tap, name, time.time(), census, ())
@@ -156,7 +161,8 @@ class Ingest:
                 ack = await admit(capture, await capture.complete(packer, census))
         self.acknowledged_packets += ack.new_packets
         seconds = {
-            "store_s": round(stored_s - started_s, 3),
+            "receive_s": round(arrival.last_byte_s - started_s, 3),
+            "store_s": round(stored_s - arrival.last_byte_s, 3),
             "commit_s": round(time.monotonic() - stored_s, 3),
         }
         log.info(

@@ -104,9 +104,7 @@ class Janitor:
         if monotonic() - self._floor[0] > ABORT_AFTER_S:
             floor, self._floor = self._floor[1], (monotonic(), state.commits.head.commit)
             await self._heartbeat.fresh()
-            live = (report for node, report in state.reports.items() if node not in state.down)
-            running = [*state.running, *(upload.id for report in live for upload in report.uploads)]
-            state.put_horizon(state.horizon.raised(floor, running))
+            state.put_horizon(state.horizon.raised(floor, state.open_ids()))
         if not self._rotation:
             # Refused uploads and deleted days leave folders that the catalog doesn't know.
             folders = await ask_each(state.follower, dict.fromkeys(state.members, ListFolders()))
@@ -129,8 +127,7 @@ class Janitor:
     async def _tend(self, name: str) -> bool:
         state, settings = self._state, self._state.settings
         day = state.books.day(name)
-        # Without its captures, an older version is all that is left if the newest is lost.
-        if day.snapshots and (not day.expired or self.is_redundant(day)):
+        if day.snapshots:
             keep = {
                 "keep_versions_s": settings.keep_versions_s,
                 "keep_snapshots_s": settings.keep_snapshots_s,

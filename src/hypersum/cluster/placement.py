@@ -119,32 +119,46 @@ class Layout:
             return list(holders)
         return list(dict.fromkeys((*holders, *islice(self.members, COPIES))))[:COPIES]
 
-    def _resolve(self, holders: Sequence[str], blob: str) -> list[str | None]:
-        """Return who stands for each holder now, all different, or None where nobody can."""
-        taken = {h for h in holders if h in self.members and self.members[h].state == "in"}
-        resolved: list[str | None] = [holder if holder in taken else None for holder in holders]
-        for index, holder in enumerate(holders):
-            if resolved[index] is None:
-                line = (m.id for m in self._succession(holder, blob) if m.state == "in" and m.id not in taken)
-                if heir := next(line, None):
-                    resolved[index] = heir
-                    taken.add(heir)
-        return resolved
+    def _resolve(self, holders: Sequence[str], blob: str, *, striped: bool) -> list[str | None]:
+        """Return who stands for each holder now, all different, or None where nobody safely can."""
+        members = self.members
+        nodes = [h if h in members and members[h].state == "in" else None for h in holders]
+        for index in [index for index, node in enumerate(nodes) if node is None]:
+            heirs = [
+                m.id for m in self._succession(holders[index], blob) if m.state == "in" and m.id not in nodes
+            ]
+            safe = (
+                h for h in heirs if self._survives_a_zone([*nodes[:index], h, *nodes[index + 1 :]], striped)
+            )
+            nodes[index] = next(safe, heirs[0] if heirs and not striped else None)
+        return nodes
+
+    def _survives_a_zone(self, nodes: Sequence[str | None], striped: bool) -> bool:
+        first, *others = zones = [node and self.members[node].zone for node in nodes]
+        if not self.zoned:
+            return True
+        return first is None or others.count(first) <= 1 if striped else len(set(zones) - {None}) > 1
 
     def homes(self, ref: Ref) -> list[str]:
         """Return the nodes that should hold a blob now."""
-        return [node for node in self._resolve(self._padded(ref.holders), ref.blob) if node]
+        return [node for node in self._resolve(self._padded(ref.holders), ref.blob, striped=False) if node]
 
     def capture_homes(self, stored: Stored) -> list[tuple[str, str]]:
         """Return the (blob, node) pairs that keep a capture at full redundancy now."""
-        whole = stored.whole.blob
+        whole, holders = stored.whole.blob, (*stored.whole.holders, *stored.stripe_holders)
         if not stored.stripe_holders:
             return [(whole, node) for node in self.homes(stored.whole)]
-        nodes = self._resolve((*stored.whole.holders, *stored.stripe_holders), whole)
-        present = [node for node in nodes if node]
-        if len(present) < len(nodes):  # Too few machines are left for stripes.
-            return [(whole, node) for node in present[:COPIES]]
-        return [(whole, present[0]), *((stripe_name(whole, i), node) for i, node in enumerate(present[1:]))]
+        first, *stripes = self._resolve(holders, whole, striped=True)
+        if first and None not in stripes:
+            return [
+                (whole, first),
+                *((stripe_name(whole, i), node) for i, node in enumerate(stripes) if node),
+            ]
+        # Too few machines are left for stripes, so whole copies take over, in as many zones as there are.
+        present = [node for node in self._resolve(holders, whole, striped=False) if node]
+        zones = [self.members[node].zone for node in present]
+        order = sorted(range(len(present)), key=lambda index: zones[:index].count(zones[index]))
+        return [(whole, present[index]) for index in order[:COPIES]]
 
     def candidates(self, ref: Ref, down: Iterable[str]) -> list[Member]:
         """Return every node that may have a blob, the likeliest first."""

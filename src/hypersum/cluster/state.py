@@ -92,6 +92,11 @@ class State:
             self._view = View(name, tuple(self.members.values()), tuple(self.grants.values()), self.lineage)
         return self._view
 
+    def open_ids(self) -> list[str]:
+        """Return the ids of the rounds and uploads under way, as of the last heartbeat."""
+        live = (report for node, report in self.reports.items() if node not in self.down)
+        return [*self.running, *(upload.id for report in live for upload in report.uploads)]
+
     @contextmanager
     def owner(self) -> Iterator[str]:
         """Yield an id whose blobs are spared until the block ends."""

@@ -131,9 +131,12 @@ class Day(Struct, frozen=True, omit_defaults=True):
 
     def pruned(self, now_s: float, *, keep_versions_s: float, keep_snapshots_s: float) -> "Day":
         """Forget the snapshots that were replaced longer ago than their grace period."""
+        # Without its captures, a version is all that is left until a later one is seen to be redundant.
+        replaceable = self.secured_before(math.inf) if self.expired else math.inf
         kept = [
             snapshot
             for snapshot, successor in zip(self.snapshots, self.snapshots[1:], strict=False)
-            if now_s - successor.committed_s < (keep_versions_s if snapshot.version else keep_snapshots_s)
+            if successor.cutoff > replaceable
+            or now_s - successor.committed_s < (keep_versions_s if snapshot.version else keep_snapshots_s)
         ]
         return replace(self, snapshots=(*kept, *self.snapshots[-1:]))
