@@ -1,6 +1,6 @@
 """Time `count_capture` for each format, link type, address family and compression.
 
-    python bench/formats.py [--packets 2e6] [--runs 5] [--threads 8] [--only WORD]
+    python bench/formats.py [--packets 2e6] [--runs 3] [--threads 8] [--only WORD]
 
 Every case holds the same skewed traffic as plain_captures.py, and its cells are checked against
 NumPy's count of the keys that were written. Runs alternate between the cases. On one thread the
@@ -149,7 +149,7 @@ def tiny_file_us():
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--packets", type=float, default=2e6)
-    parser.add_argument("--runs", type=int, default=5)
+    parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--threads", type=int, default=8)
     parser.add_argument("--only", nargs="*", default=[""], help="the cases whose names hold one of these")
     options = parser.parse_args()

@@ -3,7 +3,9 @@
 import io
 import threading
 from collections import Counter
+from concurrent.futures import Future
 from itertools import count as forever
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -12,6 +14,7 @@ from hypothesis import strategies as st
 
 from hypersum.capture import cutting, leaves
 from hypersum.capture.count import count_capture
+from hypersum.capture.threads import in_order
 from hypersum.errors import Refused
 from tests.capture import forms
 from tests.capture.counting import Trickle, count
@@ -147,3 +150,12 @@ def test_errors_of_the_stream_and_callbacks_pass_through_and_leave_no_thread(com
             count_capture(stream, sample_stride=1, threads=threads, **options)
         assert caught.value is error
     assert set(threading.enumerate()) <= before
+
+
+def test_work_is_handed_out_ahead_even_when_results_are_ready():
+    taken = []
+    pool = SimpleNamespace(submit=lambda work, item: (future := Future()).set_result(work(item)) or future)
+    results = in_order(pool, 3, str, (taken.append(n) or n for n in range(6)))
+    assert [(result, len(taken)) for result in results] == list(
+        zip("012345", [3, 4, 5, 6, 6, 6], strict=True)
+    )

@@ -15,7 +15,7 @@ def in_order(pool: Executor, depth: int, work: Callable[[T], U], items: Iterable
     pending: deque[Future[U]] = deque()
     for item in items:
         pending.append(pool.submit(work, item))
-        while pending and (len(pending) >= depth or pending[0].done()):
+        if len(pending) >= depth:  # Yielding finished results sooner would leave the pool idle meanwhile.
             yield pending.popleft().result()
     while pending:
         yield pending.popleft().result()
