@@ -164,6 +164,12 @@ class Recovery:
                     for other in books.days.keys() & receipt.days[1:]:
                         books.expire_copy(other, receipt.census.digest)
 
+    def _packs(self, day: str, receipt: Receipt) -> tuple[Ref, ...] | None:
+        """Return where a day's copy of a receipt has its leaves, which a re-send may have changed since."""
+        ledger = self._state.books.ledgers[day]
+        number = ledger.number(receipt.census.digest)
+        return ledger.receipts[number - 1].packs if number else None
+
     async def _readmit(self) -> None:
         state = self._state
         shares: dict[str, list[str]] = defaultdict(list)
@@ -173,7 +179,7 @@ class Recovery:
             known = {
                 pack.blob
                 for receipt in ledger.receipts
-                if all(state.books.ledgers[day].number(receipt.census.digest) for day in receipt.days)
+                if all(self._packs(day, receipt) == receipt.packs for day in receipt.days)
                 for pack in receipt.packs
             }
             for ref in self._newest_first(name, "noted"):
