@@ -73,6 +73,7 @@ class NodeReport(Struct, frozen=True):
     certificate_expires_s: float
     memory_bytes: int  # Its peak resident size.
     cpu_s: float
+    chore_s: float = 0  # How long a fixed small computation has lately taken there.
 
 
 class Roster(Struct, frozen=True):

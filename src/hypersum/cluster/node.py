@@ -7,7 +7,10 @@ import os
 import random
 import resource
 import signal
+import statistics
 import time
+import zlib
+from collections import deque
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -42,6 +45,13 @@ CHORE_S = 5.0
 KEEP_QUARANTINE_S = 86400
 
 
+def _time_a_chore() -> float:
+    """Time some milliseconds of work, which tells a slow machine from a fast one."""
+    data, started_s = random.Random(0).randbytes(2**17).hex().encode(), time.monotonic()
+    zlib.compress(data, 1)
+    return time.monotonic() - started_s
+
+
 class Node:
     def __init__(self, config: ClusterConfig, config_dir: Path, folder: Path, me: api.Member) -> None:
         self.config, self.me = config, me
@@ -51,6 +61,7 @@ class Node:
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise HypersumError(f"{folder} is in use by another node: stop that one first") from None
+        self._chores_s = deque([_time_a_chore()], maxlen=9)
         self._boot = os.urandom(8).hex()
         self.handlers: dict[type[api.Call[Any]], Callable[[Any], Awaitable[Any]]] = {}
         self.peers = Peers(me.address, config.secret, self.identity.peer_context, self.handlers)
@@ -99,6 +110,7 @@ class Node:
             certificate_expires_s=self.identity.expires_s,
             memory_bytes=used.ru_maxrss * 1024,
             cpu_s=used.ru_utime + used.ru_stime,
+            chore_s=statistics.median(self._chores_s),
         )
 
     async def _on_lead(self, call: messages.Lead) -> BandResult:
@@ -134,6 +146,8 @@ class Node:
     async def _chores(self) -> None:
         while True:
             await asyncio.sleep(CHORE_S)
+            if not self.ingest.under_way():
+                self._chores_s.append(await self.storage.compute(_time_a_chore))
             try:
                 self.identity.renew_if_due()
                 await asyncio.to_thread(self.blobs.empty_quarantine, time.time() - KEEP_QUARANTINE_S)

@@ -3,6 +3,8 @@
 from collections import defaultdict, deque
 from collections.abc import Iterator
 from itertools import chain
+from math import inf
+from statistics import median
 from time import monotonic
 from typing import NamedTuple
 
@@ -13,6 +15,7 @@ from hypersum.errors import Busy, DiskFull
 
 RESERVATION_S = 1.5  # By then the node reports the upload itself, or the sender has gone elsewhere.
 MAX_LOAD = 2  # As many uploads may wait at a node as it has slots.
+SLOW_FACTOR = 1.1
 CHOICES = 24  # Looking at every node would cost nodes times uploads.
 
 
@@ -23,6 +26,7 @@ class _Rank(NamedTuple):
     full: bool
     busy: bool
     crowded: bool
+    slow: bool
     far: bool
     load: float
 
@@ -32,6 +36,7 @@ class Slots:
         self._state = state
         self._reserved: dict[str, deque[float]] = defaultdict(deque)
         self._finished: dict[str, deque[str]] = defaultdict(lambda: deque(maxlen=256))
+        self._slow_s, self._timed_s = inf, -inf
         self._layout: Layout | None = None
         self._turns: deque[Member] = deque()
         self._by_host: dict[str, list[Member]] = {}
@@ -62,6 +67,10 @@ class Slots:
     def reserve(self, sender_ip: str, avoid: tuple[str, ...]) -> str:
         if (layout := self._state.layout) is not self._layout:
             self._arrange(layout)
+        if len(layout.ring) > CHOICES and monotonic() - self._timed_s > RESERVATION_S:
+            # One core takes the whole of a last file, so the slowest that gets one sets the close time.
+            chores_s = [report.chore_s for report in self._state.reports.values()]
+            self._slow_s, self._timed_s = SLOW_FACTOR * median(chores_s or [inf]), monotonic()
         # A node alone on the sender's own machine saves the capture a trip over the network.
         own = self._by_host.get(sender_ip, [])
         own = own if len(own) == 1 else []
@@ -70,14 +79,15 @@ class Slots:
             """An idle node or group is worth that trip, and a merely less busy one isn't."""
             load = self._uploads(member) / (UPLOADS_PER_CORE * member.cores)
             crowded = sum(map(self._uploads, layout.group(member))) > (member in own)
+            slow = self._state.reports[member.id].chore_s > self._slow_s
             return _Rank(
-                member.address in avoid, load >= MAX_LOAD, load > 0, crowded, member not in own, load
+                member.address in avoid, load >= MAX_LOAD, load > 0, crowded, slow, member not in own, load
             )
 
         choices: dict[Member, _Rank] = {}
         for member in filter(self._usable, chain(own, self._take_turns())):
             choices[member] = best = rank(member)
-            if len(choices) == CHOICES or not (best.avoided or best.busy or best.crowded):
+            if len(choices) == CHOICES or not (best.avoided or best.busy or best.crowded or best.slow):
                 break
         if not choices:
             if any(report.full for report in self._state.reports.values()):

@@ -23,7 +23,7 @@ class Level(Struct, frozen=True):
 
 
 class BandResult(Struct, frozen=True):
-    pages: dict[int, Page] = {}  # noqa: RUF012
+    pages: dict[int, Page] = {}
     levels: tuple[Level, ...] = ()
     attempts: int = 0
     lost: Ref | None = None  # Instead of all that: a leaf or an old tile that didn't answer.
