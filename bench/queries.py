@@ -1,11 +1,11 @@
 """Time the analysts' queries with many clients at once, beside DuckDB on sorted Parquet.
 
-    python -m bench.queries DIR [--cells 2e8] [--nodes 8] [--clients 30] [--seconds 10]
+    python -m bench.queries DIR [--cells 2e8] [--nodes 16] [--clients 30] [--seconds 10]
 
 DIR keeps the day between runs. With `--nodes 0` it is a `build` folder. Each client is a process that
-asks one query after another, by default without a pause, and opens the day afresh for each. DuckDB's clients are
-threads of one process, which is how it shares its cores and its cache of footers. Answers to the same
-question must be equal.
+asks one query after another, by default without a pause, and opens the day afresh for each.
+DuckDB's clients are threads of one process, which is how it shares its cores and its cache of footers.
+Answers to the same question must be equal.
 """
 
 import argparse
@@ -208,7 +208,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("dir", type=Path)
     parser.add_argument("--cells", type=lambda text: int(float(text)), default=200_000_000)
-    parser.add_argument("--nodes", type=int, default=8)
+    parser.add_argument("--nodes", type=int, default=16)
     parser.add_argument("--clients", type=int, default=30)
     parser.add_argument("--seconds", type=float, default=10)
     parser.add_argument("--pause", type=float, default=0, help="mean seconds between a client's queries")

@@ -42,6 +42,10 @@ REMEMBER_BYTES = 16 << 20
 REMEMBER_CPU_S = 0.01
 _ENTRY_BYTES = 250
 
+# Threads overlap their waits for slices, but compute in turn: passing the interpreter's lock around
+# made four of them a quarter slower than one. So a process also holds one scan's cells at a time.
+_computing = threading.Lock()
+
 
 class Scan(Struct, frozen=True, tag=True):
     """Add each layer's tiles over the spans, select as `Selection` describes, and reduce."""
@@ -152,16 +156,23 @@ def evaluate(scan: Scan, slicer: Slicer) -> Answer[Any]:
         if held > SCAN_CELLS:
             return Answer(cuts=_cuts(blocks, expected_cells=held * count // read))
 
+    with _computing:
+        return _reduce(scan, slices, bits if rolls else None)
+
+
+def _reduce(scan: Scan, slices: dict[tuple[Ref, Span], bytes], bits: int | None) -> Answer[Any]:
+    section, reduction = scan.section, scan.reduction
+
     def total(refs: Sequence[Ref]) -> Cells:
         sums = (sum_tiles([slices[ref, span] for ref in refs], *span) for span in scan.spans)
         cells = concatenate(
             [filtered(chunk, scan.filter) for chunk in chain(*sums)] or [Cells.allocate(section, 0)]
         )
-        return rolled_up(cells, bits) if rolls else cells
+        return cells if bits is None else rolled_up(cells, bits)
 
     layers = [total(refs) for refs in scan.layers]
     head = tail = None
-    if rolls:
+    if bits is not None:
         head, layers = _take_edge(layers, first=True)
         tail, layers = _take_edge(layers, first=False)
     if scan.min_packets > 1:
@@ -215,7 +226,8 @@ def _check(entry: TileEntry, slicer: Slicer) -> Summary:
         raise Corrupt(f"{name} holds keys outside its range")
     if (cell_count := sum(block.cells for block in blocks)) != entry.cells:
         raise Corrupt(f"{name} holds {cell_count} cells, and its page says {entry.cells}")
-    return summarize(decode(tile))  # Decoding checks each block's keys against the index.
+    with _computing:
+        return summarize(decode(tile))  # Decoding checks each block's keys against the index.
 
 
 _REQUESTS: msgspec.msgpack.Decoder[Scan | Check] = msgspec.msgpack.Decoder(Scan | Check)

@@ -84,7 +84,9 @@ def by_holder(layers: Layers, key: bytes) -> list[list[int]]:
     }
     groups = []
     while counts := Counter(node for nodes in holders.values() for node in nodes):
-        best = max(sorted(counts), key=counts.__getitem__)
+        # Always taking the node with the most would send every reader to the same one.
+        good = [node for node, count in counts.items() if 3 * count >= max(counts.values())]
+        best = min(good, key=lambda node: hash((key, node)))
         groups.append([n for n, nodes in holders.items() if best in nodes])
         holders = {n: nodes for n, nodes in holders.items() if best not in nodes}
     groups.append(list(holders))
