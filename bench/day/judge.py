@@ -105,12 +105,12 @@ def _readers(run: Run) -> Row:
     latencies = sorted(latency for reader in readers for latency in reader.latencies_ms)
     if not readers:
         return {}
-    answers = {found.version: found.answers for found in run.published}
+    answers = {found.version: reports.in_brief(found.answers) for found in run.published}
     for reader in readers:
         run.problems += [f"a reader failed: {error}" for error in sorted(set(reader.errors))]
         for version, seen in reader.seen.items():
-            run.expect(f"a reader of version {version}", seen, [answers.setdefault(version, seen[0])])
-    totals = [answers[version].packets for version in sorted(answers)]
+            run.expect(f"a reader of version {version}", seen, {answers.setdefault(version, min(seen))})
+    totals = [answers[version][0] for version in sorted(answers)]
     run.expect("totals by version", totals, sorted(totals))
     shares = {"median_ms": 0.5, "p99_ms": 0.99, "worst_ms": 1}
     spread = {name: latencies[int(at * (len(latencies) - 1))] for name, at in shares.items() if latencies}

@@ -1,5 +1,6 @@
 """What machines write down, one JSON line at a time. Times are seconds since 1970."""
 
+import zlib
 from pathlib import Path
 
 import msgspec
@@ -53,8 +54,8 @@ class Faulted(Struct, tag=True):
 
 class Queried(Struct, tag=True):
     latencies_ms: list[int]  # Each is for a whole set of `Answers`.
-    errors: list[str]
-    seen: dict[int, list[Answers]]  # The different answers that each version gave.
+    errors: list[str]  # The first few.
+    seen: dict[int, set[tuple[int, int]]]  # The different answers that each version gave, `in_brief`.
 
 
 class Load(Struct, tag=True):
@@ -68,7 +69,7 @@ class Load(Struct, tag=True):
     median_cpu_s: float
     most_cpu_s: float
     most_used_bytes: int
-    each: dict[str, tuple[int, int]] = {}  # Peak MiB and CPU seconds. Only `verify` lists them.
+    each: list[tuple[int, int]] = []  # Peak MiB and CPU seconds, in order of id. Only `verify` lists them.
 
 
 class Verified(Struct, tag=True):
@@ -87,6 +88,11 @@ class Failed(Struct, tag=True):
 
 
 Report = Prepared | Sent | Published | Faulted | Queried | Load | Verified | Failed
+
+
+def in_brief(answers: Answers) -> tuple[int, int]:
+    """Return the total and a checksum of the rest, which keeps a reader's report small."""
+    return answers.packets, zlib.crc32(msgspec.json.encode(answers))
 
 
 def write(machine: Machine, report: Report) -> None:

@@ -31,6 +31,7 @@ JUDGE_POLL_S = 0.05
 SENDER_POLL_S = 0.25  # Forty ask, all on the same tick, so that they start together.
 LOOK_AHEAD_S = 3.0  # Before a close, when machines ask who coordinates and how many receipts there are.
 READER_PAUSE_S = 0.25
+READER_ERRORS = 5  # One is enough to fail the run.
 
 
 @dataclass(frozen=True)
@@ -176,7 +177,7 @@ def _publish(
 def _record_load(machine: Machine, cluster: Cluster, step: str) -> None:
     status = cluster.call(api.GetStatus())
     nodes, cores = status.reports, {member.id: member.cores for member in status.roster.members}
-    each = {name: (node.memory_bytes >> 20, round(node.cpu_s)) for name, node in nodes.items()}
+    each = [(node.memory_bytes >> 20, round(node.cpu_s)) for _, node in sorted(nodes.items())]
     load = reports.Load(
         at_s=time.time(),
         step=step,
@@ -186,7 +187,7 @@ def _record_load(machine: Machine, cluster: Cluster, step: str) -> None:
         median_cpu_s=statistics.median(node.cpu_s for node in nodes.values()),
         most_cpu_s=max(node.cpu_s for node in nodes.values()),
         most_used_bytes=max(node.used_bytes for node in nodes.values()),
-        each=each if step == "verify" else {},
+        each=each if step == "verify" else [],
     )
     reports.write(machine, load)
 
@@ -274,11 +275,11 @@ def _keep_reading(machine: Machine, at_s: float, stop: threading.Event) -> None:
             try:
                 view, answers = _ask(machine, cluster)
             except HypersumError as error:
-                report.errors.append(str(error))
+                report.errors = [*report.errors, str(error)][:READER_ERRORS]
                 continue
             report.latencies_ms.append(round((time.time() - started_s) * 1000))
-            seen = report.seen.setdefault(view.manifests[machine.job.traffic.day].version, [])
-            seen += [answers] * (answers not in seen)
+            version = view.manifests[machine.job.traffic.day].version
+            report.seen.setdefault(version, set()).add(reports.in_brief(answers))
     reports.write(machine, report)
 
 
