@@ -2,6 +2,8 @@
 
 import io
 import json
+import os
+import signal
 from collections import Counter
 
 import pytest
@@ -176,3 +178,19 @@ def test_a_capture_whose_copies_go_after_its_receipt_was_listed(source, monkeypa
     list_stale_once()
     evidence = write_packets(view, io.BytesIO())
     assert evidence.expected - evidence.packets == (0 if later is first else first.packets)
+
+
+def test_answers_stay_exact_when_a_holder_is_killed(start_cluster, tmp_path):
+    nodes = start_cluster(4, tile_cells=TILE_CELLS)
+    traffic = {period: cells for period, cells in TRAFFIC.items() if period[0] == DAYS[0]}
+    with open_source(nodes.client_file) as cluster:
+        for path in write_captures(tmp_path, traffic).glob("tap/*"):
+            cluster.upload("tap", path.name, path)
+        cluster.publish(DAYS[0])
+        options = {"days": DAYS[0], "hour": "0-10", "rollup": "25,65"}
+        view = View.open(cluster, Selection.parse(**options))
+        victim = nodes.nodes[-1]
+        assert any(victim.id in tile.ref.holders for page in view.pages() for tile in page.tiles)
+        os.kill(victim.pid, signal.SIGKILL)
+        assert oracle.listed(view) == list(oracle.select(traffic, **options).items())
+        assert verify(view, DAYS[0]).ok
