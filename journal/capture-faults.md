@@ -56,3 +56,10 @@ The reader's own buffers are larger than any small file, so a sanitizer would ne
 calls the native loop 100 times on buffers of the exact size, half of them with a damaged frame at the very end. The mutations are blind,
 with a dictionary of lengths and EtherTypes. They are not guided by coverage.
 
+| Run | CPU | Rounds | Found |
+| --- | --- | ---: | --- |
+| First, seeds 11 to 13 | Two runs of 20 minutes, and one that stopped at its finding | Over 140,000 | The split gzip header, which a written test found too |
+| After the fixes above, the same seeds | 60 minutes | 167,837, so 17 million native calls | Nothing |
+
+Neither sanitizer ever reported. The faults that could have given wrong counts were all found by tests that knew the right answer, which
+this fuzzer doesn't.
