@@ -62,17 +62,23 @@ class Books:
         verdict = judge(receipt, compared, [self.ledgers[day] for day in receipt.days])
         if verdict.ack:
             self._record(receipt)
-            await self.commits.flush()
+        # Even to name a relative: if that were never committed, both files would skip what they share.
+        await self.commits.flush()
         return verdict
 
     def _record(self, receipt: Receipt) -> None:
         puts: dict[str, object] = {}
+        # A day that was deleted needs the capture again, and only its first day's receipt can keep it.
+        needed = not all(self.ledgers[day].number(receipt.census.digest) for day in receipt.days)
         for day in receipt.days:
             ledger, own = self.ledgers[day], receipt.within(day)
             if number := ledger.number(own.census.digest):
                 first = ledger.receipts[number - 1]
                 if first.stored is None and first.path is None:
-                    continue  # It has expired, and only its identity is kept.
+                    if not needed:
+                        continue  # It has expired, and only its identity is kept.
+                    record = replace(self.days[day], expired=self.days[day].expired - 1)
+                    self.days[day] = puts[layout.day_key(day)] = record
                 # The copies just made replace the first ones, which restores any that are missing.
                 own = replace(first, leaves=own.leaves, packs=own.packs, stored=own.stored, path=own.path)
                 ledger.receipts[number - 1] = own
