@@ -161,11 +161,12 @@ class Admin:
         )
         if call.dry_run:
             return deletion
-        if not await archive(self._state, call.day, expire=lambda day: day.published):
-            raise Busy(f"{call.day} has just received a capture")
+        # The checks above may be out of date by the time that the archive is written.
+        await archive(self._state, call.day, expire=lambda day: 0 if day.awaited else day.published)
+        receipts, day = (await books.ledger(call.day)).receipts, books.day(call.day)
+        if day.published < day.receipts or any(r.stored and r.days[0] == call.day for r in receipts):
+            raise Busy(f"{call.day} has just received a capture, or is being rebuilt")
         if not call.captures_only:
-            if (day := books.day(call.day)).published < day.receipts:
-                raise Busy(f"{call.day} has just received a capture")
             self._rounds.forget(call.day)
             books.rewrite(Day(call.day, last_version=day.last_version))
         self._janitor.hurry(call.day)

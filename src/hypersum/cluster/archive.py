@@ -26,16 +26,19 @@ async def archive(state: State, name: str, *, expire: Callable[[Day], int] | Non
     await books.load(days)
     before = list(books.ledgers[name].receipts)
 
-    def is_needed(receipt: Receipt, other: str) -> bool:
+    def is_needed_by(other: str, receipt: Receipt) -> bool:
         day, ledger = books.day(other), books.ledgers.get(other)
         number = ledger.number(receipt.census.digest) or 0 if ledger else day.receipts + 1
         return number > day.secured_before(float("inf")) or day.rebuild > day.last_version
 
+    def is_needed(receipt: Receipt) -> bool:
+        # Only its relatives' receipts name the days of the packets that it skipped.
+        family = books.ledgers[name].relatives(receipt) if receipt.census.skipped else []
+        return any(is_needed_by(day, r) for r in (receipt, *family) if r.stored for day in r.days[1:])
+
     def going() -> list[Receipt]:
         done = before[: expire(books.day(name))] if expire else []
-        return [
-            r for r in done if r.stored and r.days[0] == name and not any(is_needed(r, d) for d in r.days[1:])
-        ]
+        return [r for r in done if r.stored and r.days[0] == name and not is_needed(r)]
 
     gone = going()
     if expire and not gone:
