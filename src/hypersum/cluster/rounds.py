@@ -62,9 +62,13 @@ class Trouble:
 @dataclass
 class _Running:
     task: asyncio.Task[None]
-    cutoff: int
+    day: Day  # As it was at the start.
     awaited: bool
     rebuild: bool
+
+    @property
+    def cutoff(self) -> int:
+        return self.day.receipts
 
 
 class Rounds:
@@ -76,6 +80,7 @@ class Rounds:
         self._running: dict[str, _Running] = {}
         self._behind_since_s: dict[str, float] = {}
         self._rest_until_s = 0.0
+        self._turn = asyncio.Lock()
         self._contents: dict[str, tuple[Part, Contents]] = {}
 
     @property
@@ -134,7 +139,7 @@ class Rounds:
             return
         self._behind_since_s.pop(name, None)
         task = group.create_task(self._attempt(name))
-        self._running[name] = _Running(task, day.receipts, day.awaited, rebuild)
+        self._running[name] = _Running(task, day, day.awaited, rebuild)
 
     async def _attempt(self, name: str) -> None:
         running, started_s = self._running[name], monotonic()
@@ -184,13 +189,14 @@ class Rounds:
                 raise CapturesMissing(owners) from error
             self.troubles[name].afresh = not afresh
             raise
+        sent_since = {receipt.tap for receipt in (await state.books.ledger(name)).receipts[running.cutoff :]}
         day = state.books.day(name)
         # Once a day is published, every later snapshot is a new version.
         publishes = running.awaited or day.publication or 0 < day.requested <= running.cutoff
         pointer, contents = await round_.write(
             contents,
             version=day.last_version + 1 if publishes else 0,
-            unsigned_taps=[tap for tap in state.listed_taps if tap not in day.signed_off],
+            unsigned_taps=day.unsigned(state.listed_taps, at_cutoff=running.day, sent_since=sent_since),
         )
         if state.halted:
             raise Unavailable(state.halted)
@@ -267,6 +273,10 @@ class Rounds:
 
     async def _lead(self, band: Band) -> BandResult:
         state = self._state
+        # One band to a turn of the loop: encoding a full day's all at once would hold up the commits
+        # for so long that another coordinator would take over.
+        async with self._turn:
+            await asyncio.sleep(0)
         leads = (
             state.members[worker.id].address
             for worker in band.team[:LEAD_TRIES]

@@ -1,7 +1,7 @@
 """A day's record in the catalog, and its transitions. Time is passed in."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -107,6 +107,13 @@ class Day(Struct, frozen=True, omit_defaults=True):
         first_s = self.first_received_s
         ends_s = min(max(start_s(self.day) + DAY_S, first_s), first_s + 2 * DAY_S)
         return now_s >= ends_s + publish_after_s
+
+    def unsigned(
+        self, listed_taps: Iterable[str], *, at_cutoff: "Day", sent_since: Collection[str]
+    ) -> list[str]:
+        """Return the taps that a snapshot can't call complete. A sign-off vouches only for earlier files."""
+        signed = {*at_cutoff.signed_off, *(tap for tap in self.signed_off if tap not in sent_since)}
+        return [tap for tap in listed_taps if tap not in signed]
 
     def pointed_at(self, snapshot: Snapshot) -> "Day":
         """Swap the pointer. Coverage only grows, and a published day stays published."""
