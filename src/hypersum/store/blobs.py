@@ -4,10 +4,10 @@ A name is `<day>/<owner>.<part>` and is never reused, so a blob that is there is
 Every method blocks, and may be called from any thread.
 """
 
+import errno
 import io
 import os
 import re
-import shutil
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -25,6 +25,7 @@ MAGIC = b"hsblob01"
 TRAILER_BYTES = 16 + len(MAGIC)
 CHUNK_BYTES = 2**18
 SYNC_BYTES = 2**24
+DRAFT_SUFFIX = ".hypersum-draft"  # The root may be a folder of the user's, with drafts of their own.
 _NAME = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}/[0-9]{1,19}-[0-9a-f]{16}\.[a-z0-9-]{1,40}")
 
 
@@ -50,7 +51,7 @@ class Draft:
 
     def __init__(self, blobs: "Blobs", cached_bytes: int) -> None:
         self._blobs, self._cached_bytes = blobs, cached_bytes
-        self.path = blobs.root / "drafts" / os.urandom(8).hex()
+        self.path = blobs.root / "drafts" / (os.urandom(8).hex() + DRAFT_SUFFIX)
         self._hash = xxhash.xxh3_128()
         self.size = 0
         self._opened: BinaryIO | None = None
@@ -149,7 +150,8 @@ class Blobs:
 
     def prepare(self) -> None:
         """Take inventory before the first write. Only one process may write to a root."""
-        shutil.rmtree(self.root / "drafts", ignore_errors=True)
+        for path in self.root.glob(f"drafts/*{DRAFT_SUFFIX}"):
+            path.unlink()
         durable.make_folder(self.root / "drafts")
         durable.make_folder(self.root / "blobs")
         self.used_bytes = sum(sum(self.inventory(day).values()) for day in self.days())
@@ -203,11 +205,16 @@ class Blobs:
                 raise Corrupt(f"{ref.blob}: {error}") from error
 
     def is_sound(self, name: str) -> bool:
-        with self.open(name) as payload:
-            digest = xxhash.xxh3_128()
-            while chunk := payload.read(4 * CHUNK_BYTES):
-                digest.update(chunk)
-            return payload.size >= 0 and payload.recorded_trailer() == trailer(digest.digest())
+        try:
+            with self.open(name) as payload:
+                digest = xxhash.xxh3_128()
+                while chunk := payload.read(4 * CHUNK_BYTES):
+                    digest.update(chunk)
+                return payload.size >= 0 and payload.recorded_trailer() == trailer(digest.digest())
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            return False  # A bad sector. Left in the inventory, it would pass for a copy.
 
     def verify(self, name: str) -> None:
         """Raise Corrupt for a damaged blob, and set it aside so that the next audit restores it."""
@@ -228,7 +235,7 @@ class Blobs:
             self.account(-size)
 
     def empty_quarantine(self, before_s: float) -> None:
-        for path in self.root.glob("quarantine/*"):
+        for path in self.root.glob("quarantine/????-??-??_*-*.*"):
             if path.stat().st_ctime < before_s:
                 path.unlink()
 
