@@ -25,7 +25,7 @@ from hypersum.plan.ledger import Verdict
 from hypersum.plan.manifest import DayInfo
 from hypersum.plan.receipt import Ack, Receipt
 from hypersum.store import durable, layout
-from hypersum.store.blobs import new_owner
+from hypersum.store.blobs import DRAFT_SUFFIX, Blobs, new_owner
 from hypersum.store.books import Books
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits
@@ -67,14 +67,22 @@ def build(
     if not captures:
         first = "".join(f" ({names.text_of(path)} is skipped: {reason})" for path, reason in skipped[:1])
         raise NotFound(f"no captures found in {', '.join(map(names.text_of, paths))}{first}")
+    if _is_a_clusters(out):
+        raise HypersumError(f"{out} belongs to a cluster: use `hypersum send`, or another --out")
     durable.make_folder(out)
-    with (out / "lock").open("w") as lock:
+    with (out / "lock").open("a") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         processes = 0 if _is_small(captures, out) else jobs or len(os.sched_getaffinity(0))
         with closing(Crew(out, processes)) as crew:
             crew.blobs.prepare()
             builder = _Builder(crew, max(1, processes), shape, BuildResult(skipped=skipped))
             return asyncio.run(builder.run(captures, tap, skip_refused, on_file))
+
+
+def _is_a_clusters(out: Path) -> bool:
+    """A node's blobs would be swept away as garbage, and a cluster's catalog would name ours."""
+    # A cluster keeps the two apart. `build` makes the blobs' folder, then the catalog, then blobs.
+    return not (out / "blobs").is_dir() if (out / CATALOG_FILE).exists() else bool(Blobs(out).days())
 
 
 def _is_stored_in(path: Path, out: Path) -> bool:
@@ -128,7 +136,7 @@ class _File:
                     return digest(size)
             except Refused:
                 pass
-            raise NotFound(f"{receipt.path} has changed since `build` read it")
+            raise NotFound(f"{receipt.origin} has changed since `build` read it")
 
         return await asyncio.to_thread(of_unchanged_file)
 
@@ -180,7 +188,7 @@ class _Builder:
             if path != STDIN and path.is_file():
                 return await count_file(path, tap or names.tap_of(path), names.name_of(path))
             # Settling a capture's identity may take a second reading, which a pipe can't give.
-            with NamedTemporaryFile(dir=self.out / "drafts") as spool:
+            with NamedTemporaryFile(dir=self.out / "drafts", suffix=DRAFT_SUFFIX) as spool:
                 await asyncio.to_thread(_copy, path, spool)
                 return await count_file(Path(spool.name), tap or "stdin", names.name_of(path))
 

@@ -90,7 +90,7 @@ def _copy(
     try:
         # A tap may have reused the name of a file that `build` read, or gone on writing to it.
         if receipt.path is not None and not _is_unchanged(view, receipt):
-            raise NotFound(f"{receipt.path} has changed since `build` read it")
+            raise NotFound(f"{receipt.origin} has changed since `build` read it")
         stream = listed.use(receipt, view.source.capture)
     except NotFound as error:
         evidence.missing.append(str(error))

@@ -130,6 +130,6 @@ def _recount(source: Source, day: str, receipt: Receipt) -> None:
             start.seek(0)
             census = count(start)
     if census.digest != known.digest:
-        raise Corrupt(f"{receipt.path} has changed since it was counted")
+        raise Corrupt(f"{receipt.origin} has changed since it was counted")
     if tuple(hour for hour in census.hours if day_of(hour.epoch_hour) == day) != known.hours:
         raise Corrupt("counted again, it doesn't match its receipt")

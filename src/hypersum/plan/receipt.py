@@ -40,13 +40,18 @@ class Receipt(Struct, frozen=True):
     census: Census
     leaves: tuple[LeafEntry, ...]  # Empty once the capture has expired.
     stored: Stored | None = None  # None in a `build` folder, and once the capture has expired.
-    path: str | None = None  # Where `build` read it.
+    path: bytes | None = None  # Where `build` read it. A path needn't be UTF-8.
     packs: tuple[Ref, ...] = ()  # The blobs that hold its leaves, of all days.
     days: tuple[str, ...] = ()  # First the day of its first packet, whose folder holds its blobs.
 
     @property
     def id(self) -> str:
         return self.census.digest.hex()
+
+    @property
+    def origin(self) -> str:
+        """Where it came from, for messages."""
+        return self.path.decode(errors="replace") if self.path else f"{self.tap}/{self.name}"
 
     @property
     def packets(self) -> int:

@@ -1,5 +1,6 @@
 """A folder made by `build`, for reading: a SQLite catalog beside one disk of blobs."""
 
+import os
 from pathlib import Path
 from typing import BinaryIO
 
@@ -18,9 +19,9 @@ CATALOG_FILE = "catalog.sqlite"
 
 def open_original(receipt: Receipt) -> BinaryIO:
     """Open the file that `build` read. It keeps no copy of its own."""
-    if receipt.path is None or not Path(receipt.path).is_file():
-        raise NotFound(f"{receipt.path or receipt.name} is no longer where `build` read it")
-    return Path(receipt.path).open("rb")
+    if receipt.path is None or not (path := Path(os.fsdecode(receipt.path))).is_file():
+        raise NotFound(f"{receipt.origin} is no longer where `build` read it")
+    return path.open("rb")
 
 
 class Folder:

@@ -21,7 +21,6 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import TypeVar
 
-from hypersum.capture.names import text_of
 from hypersum.errors import HypersumError
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
@@ -144,9 +143,7 @@ def _count(job: Counting, skip: int) -> Receipt:
         packer = Packer(new_owner(0), partial(_own.site.save, durable=True), job.sample_stride)
         with job.path.open("rb") as file:
             census = await asyncio.to_thread(packer.count, file, skip=skip, threads=job.threads)
-        return await packer.finish(
-            Receipt(job.tap, job.name, time.time(), census, (), path=text_of(job.path))
-        )
+        return await packer.finish(Receipt(job.tap, job.name, time.time(), census, (), path=bytes(job.path)))
 
     return asyncio.run(count())
 

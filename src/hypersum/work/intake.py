@@ -84,20 +84,25 @@ class Intake(Protocol):
 
 async def admit(intake: Intake, receipt: Receipt) -> Ack:
     """Commit a receipt for just the packets that no earlier version of the file has added."""
-    compared: list[bytes] = []
-    while not (verdict := await intake.offer(receipt, compared)).ack:
+    compared: list[Receipt] = []
+    while not (verdict := await intake.offer(receipt, [other.census.digest for other in compared])).ack:
         skip = verdict.skip
         if skip is None:
-            skip = await _shared_packets(intake, receipt, verdict.relatives)
-            compared += [relative.census.digest for relative in verdict.relatives]
+            skip = await _shared_packets(intake, receipt, verdict.relatives, known=receipt.census.skipped)
+            compared += verdict.relatives
         if skip != receipt.census.skipped:
-            receipt = await intake.recount(skip)
+            before, receipt = receipt, await intake.recount(skip)
+            # `build` reads a file where it lies, and its tap may have gone on writing or begun again.
+            if receipt.id != before.id and await _shared_packets(intake, receipt, compared, known=0) != skip:
+                raise Refused("it changed while it was read: try again")
     return verdict.ack
 
 
-async def _shared_packets(intake: Intake, receipt: Receipt, relatives: Sequence[Receipt]) -> int:
-    """Return how many of the file's leading packets are in one of its relatives too."""
-    own, shared, unchecked = receipt.census, receipt.census.skipped, None
+async def _shared_packets(
+    intake: Intake, receipt: Receipt, relatives: Sequence[Receipt], *, known: int
+) -> int:
+    """Return how many of the file's leading packets, at least `known`, are in one of its relatives too."""
+    own, shared, unchecked = receipt.census, known, None
     for relative in sorted(relatives, key=lambda relative: -relative.census.size):
         other = relative.census
         if min(own.packets, other.packets) <= shared:
