@@ -61,7 +61,7 @@ class Captures:
         try:
             return await self._fetch(stack, whole.blob, sources)
         except (NotFound, Unavailable):
-            if not stored.stripe_holders:
+            if len(stored.stripe_holders) < 2:
                 raise
         parts: list[Draft | None] = []
         draft = stack.enter_context(self._blobs.draft())
@@ -164,8 +164,9 @@ def _join_stripes(parts: list[Draft | None], size: int, whole: Draft) -> None:
     row = 0
     while any(sizes := stripes.unit_sizes(size, len(parts) - 1, row)):
         units = [part.read(row * stripes.UNIT_BYTES, stripes.UNIT_BYTES) if part else b"" for part in parts]
+        # The parity too, or a reader who claims a huge size could have the disk filled with zeros.
+        if any(part and len(unit) != size for part, unit, size in zip(parts, units, sizes, strict=True)):
+            raise Corrupt("a stripe is not as long as its capture's receipt says")
         for part, unit, unit_size in zip(parts[:-1], units, sizes, strict=False):
-            if len(unit) != unit_size and part:
-                raise Corrupt("a stripe is not as long as its capture's receipt says")
             whole.write(unit if part else stripes.parity(units, unit_size))
         row += 1

@@ -49,6 +49,7 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tr
 
     def __post_init__(self) -> None:
         least = {"data_stripes": 1, "tile_cells": 1, "fan_in": 2}
+        least |= {"repair_bytes_per_s": 1, "scrub_bytes_per_s": 1}
         for name, value in msgspec.structs.asdict(self).items():
             if not least.get(name, 0) <= value < math.inf:
                 raise ValueError(f"{name} is {value}, but must be finite and at least {least.get(name, 0)}")

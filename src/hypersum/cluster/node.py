@@ -56,7 +56,7 @@ class Node:
     def __init__(self, config: ClusterConfig, config_dir: Path, folder: Path, me: api.Member) -> None:
         self.config, self.me = config, me
         self.identity = Identity(config, config_dir, folder, host_of(me.address))
-        self._lock = (folder / "lock").open("w")
+        self._lock = (folder / "lock").open("a")
         try:
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:

@@ -10,6 +10,7 @@ import ssl
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
+from functools import cached_property
 from time import monotonic
 from typing import Any, TypeVar
 
@@ -66,11 +67,17 @@ class Peers:
     def __init__(self, address: str, secret: str, context: ssl.SSLContext, handlers: Handlers) -> None:
         self.down: frozenset[str] = frozenset()  # Addresses.
         self.calls = 0
-        self._address, self._handlers = address, handlers
+        self._address, self._secret, self._context, self._handlers = address, secret, context, handlers
         self._lines: set[Line] = set()
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=300, ttl_dns_cache=300),
-            headers={"Authorization": f"Bearer {secret}", PROTOCOL_HEADER: str(PROTOCOL)},
+
+    @cached_property
+    def _session(self) -> aiohttp.ClientSession:
+        """Made at the first call, so that a node which can't start has nothing to close."""
+        return aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(
+                ssl=self._context, limit=0, keepalive_timeout=300, ttl_dns_cache=300
+            ),
+            headers={"Authorization": f"Bearer {self._secret}", PROTOCOL_HEADER: str(PROTOCOL)},
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
             cookie_jar=aiohttp.DummyCookieJar(),
             timeout=aiohttp.ClientTimeout(),
