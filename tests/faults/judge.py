@@ -313,10 +313,7 @@ class Judge:
             self.backed(event, included, snapshots)
 
     def captures(self):
-        """A capture comes back as it was sent, and expires only once all that it adds is published.
-
-        Every packet is added by one receipt, so every unpublished packet is in a capture that is kept.
-        """
+        """A capture comes back as it was sent, and expires only once all its days include it."""
         for event in self.history.answered("capture"):
             if event["reply"] not in {e["sha1"] for e in self.history.of("send") if e["id"] == event["id"]}:
                 self.report("P1", event, "the stored capture is not what was sent")
@@ -327,7 +324,7 @@ class Judge:
                 event = next((e for e in later if "reply" in e or e["status"] == 404), None)
                 if event and event["end"] < self.deleted.get(name, math.inf):
                     cutoff = event["reply"]["cutoff"] if "reply" in event else 0
-                    if cutoff < self.days[name].adds_at(receipt):
+                    if cutoff < (self.days[name].needs(self.files[receipt]) or 0):
                         self.report("P1", event, f"capture {receipt} expired before its publication")
 
     def deletions(self):

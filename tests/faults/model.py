@@ -98,11 +98,6 @@ class Day:
         numbers = [self._number.get((file.stream, index)) for index in wanted]
         return None if None in numbers else max(numbers, default=0)
 
-    def adds_at(self, receipt):
-        """Return a receipt's number, or 0 if it adds nothing to this day."""
-        number = self.order.index(receipt) + 1 if receipt in self.order else 0
-        return number if number and self.added[number - 1] else 0
-
     def packets(self, cutoff):
         return sum(cells.total() for hours in self.added[:cutoff] for cells in hours.values())
 
