@@ -1,16 +1,37 @@
-"""Sizes, settings and folders that a node mustn't trust."""
+"""Names, sizes, settings and folders that a node mustn't trust."""
 
 import shutil
+from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.cluster import local
 from hypersum.cluster.captures import _join_stripes
 from hypersum.cluster.config import Settings
 from hypersum.cluster.stripes import UNIT_BYTES
-from hypersum.errors import Corrupt, HypersumError
+from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.store.blobs import Blobs
-from tests.client.commands import run
+from tests.client.commands import Traffic, run
+from tests.ops.days import connect
+
+
+def test_names_are_only_text_and_captures_are_private(cluster):
+    names = ["{tap}", "a{1}.pcap", "..", "%2F%25%", "a?b#c;d e+\\", "é" * 255]
+    with connect(cluster) as client:
+        for seed, name in enumerate(names):
+            client.upload(name, name, Traffic("2027-01-04", seed=seed).pcap())
+        assert [(r.tap, r.name) for r in client.receipts("2027-01-04")] == [(name, name) for name in names]
+    assert {path.stat().st_mode & 0o077 for path in Path(cluster.nodes[0].dir).glob("blobs/*")} == {0}
+
+
+@pytest.mark.parametrize("offset", [-5, 2**70])
+def test_a_slice_outside_any_file_is_not_found(cluster, offset):
+    with connect(cluster) as client:
+        client.upload("tap", "00.pcap", Traffic("2027-01-03").pcap())
+        [pack] = client.receipts("2027-01-03")[0].packs
+        with pytest.raises(NotFound, match="no such stretch"):
+            client.slice(replace(pack, offset=offset), b"", b"\xff")
 
 
 def test_a_capture_is_not_padded_out_to_a_claimed_size(tmp_path):

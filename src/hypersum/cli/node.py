@@ -45,6 +45,7 @@ def node(
         gc.freeze()
         await node.run(Routes(node, RememberingScanner()).application(), listen or host)
 
+    os.umask(0o077)  # Captures are private, and the machine's other users have no token.
     logs.configure()
     reuse_memory()
     # A coordinator has a connection from every sender, which passes the usual soft limit.

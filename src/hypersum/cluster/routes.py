@@ -65,7 +65,8 @@ class Routes:
         add("POST", api.Reserve.route(), "tap", self._reserve)
         add("POST", api.GetRoster.route(), "tap", self._roster)
         add("POST", api.Recount.route(), "read", self._recount)
-        add("PUT", "/v1/captures/{tap}/{file}", "tap", self._upload)
+        # aiohttp's own pattern for a part of a path leaves out braces.
+        add("PUT", "/v1/captures/{tap:[^/]+}/{file:[^/]+}", "tap", self._upload)
         add("POST", "/v1/captures", "read", self._download)
         add("GET", "/v1/blobs/{day}/{name}", "read", self._read)
         add("POST", "/v1/scan", "read", self._scan)

@@ -28,6 +28,7 @@ T = TypeVar("T")
 SLOW_READ_S = 0.7
 WRITE_BYTES = 2**20
 MAX_READ_BYTES = 2**28
+MAX_OFFSET = 2**61
 # Uploads stop this far short of full, which leaves room for the rounds that publish them.
 RESERVE_SHARE, MAX_RESERVE_BYTES = 0.15, 2**32
 
@@ -59,9 +60,10 @@ class Storage:
     def read_local(self, call: Read) -> bytes:
         if call.verified:
             self.blobs.verify(call.ref.blob)
+        most_bytes = MAX_READ_BYTES if call.keys is None else MAX_OFFSET
+        if not 0 <= call.ref.size <= most_bytes or not 0 <= call.ref.offset <= MAX_OFFSET:
+            raise NotFound(f"{call.ref.blob} has no such stretch")
         if call.keys is None:
-            if not 0 <= call.ref.size <= MAX_READ_BYTES or not 0 <= call.ref.offset < 2**62:
-                raise NotFound(f"{call.ref.blob} has no such stretch")
             return self.blobs.read(call.ref)
         try:
             return self.blobs.slice(call.ref, *call.keys)
