@@ -50,7 +50,8 @@ def token_digest(secret: str) -> bytes:
 def _read_disk(path: Path, cluster: str) -> Disk:
     try:
         disk = msgspec.json.decode(path.read_bytes(), type=Disk)
-    except (FileNotFoundError, ValueError):  # New, or damaged: its blobs are checked one by one.
+    except (FileNotFoundError, ValueError, msgspec.DecodeError):
+        # New, or damaged: its blobs are checked one by one.
         return Disk(cluster, os.urandom(8).hex())
     if disk.format > DISK_FORMAT:
         raise HypersumError(
