@@ -1,0 +1,45 @@
+"""Imports point one way, so a package can be understood from those below it alone."""
+
+import ast
+from pathlib import Path
+
+import pytest
+
+import hypersum
+
+ROOT = Path(hypersum.__file__).parent
+LAYERS = [
+    *("errors", "periods", "native", "matrix", "capture", "plan", "store", "work", "cluster", "client"),
+    *("analysis", "build", "generate", "console", "__init__", "cli", "__main__"),
+]
+IO_MODULES = {"aiohttp", "asyncio", "os", "pathlib", "random", "socket", "sqlite3", "subprocess", "time"}
+
+
+def layer_of(path):
+    return path.relative_to(ROOT).parts[0].removesuffix(".py")
+
+
+def imports(path):
+    """Yield every name that a file imports, even inside a function, split at its dots."""
+    for node in ast.walk(ast.parse(path.read_bytes())):
+        if isinstance(node, ast.Import):
+            yield from (alias.name.split(".") for alias in node.names)
+        elif isinstance(node, ast.ImportFrom):
+            assert not node.level, f"{path} has a relative import"
+            yield from ([*node.module.split("."), alias.name] for alias in node.names)
+
+
+@pytest.mark.parametrize("layer", sorted({layer_of(path) for path in ROOT.rglob("*.py")}))
+def test_a_layer_imports_none_above_it(layer):
+    above = LAYERS[LAYERS.index(layer) + 1 :]
+    assert not [
+        f"{path.relative_to(ROOT)} imports {'.'.join(name)}"
+        for path in ROOT.rglob("*.py")
+        if layer_of(path) == layer
+        for name in imports(path)
+        if name[0] == "hypersum" and set(name[1:2]) & set(above)
+    ]
+
+
+def test_plans_are_made_without_clocks_disks_or_sockets():
+    assert not {name[0] for path in ROOT.glob("plan/*.py") for name in imports(path)} & IO_MODULES
