@@ -17,7 +17,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 
 from hypersum.analysis import export, export_arrow, export_parquet, export_text
-from hypersum.analysis.export_workers import batches, in_order
+from hypersum.analysis.export_workers import batches, on_all_cores
 from hypersum.analysis.selection import Rollup, Selection
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
@@ -63,7 +63,7 @@ def one_writer(tables, **options):
 
 def joined(tables):
     sink = io.BytesIO()
-    export_parquet.join(in_order(export_parquet.encode_group, tables), export_arrow.SCHEMA, sink)
+    export_parquet.join(on_all_cores(export_parquet.encode_group, tables), export_arrow.SCHEMA, sink)
     return sink.tell()
 
 

@@ -4,6 +4,7 @@ from datetime import UTC, date, datetime, timedelta
 
 from hypersum.errors import HypersumError
 
+DAY_S = 86400
 HOURS = range(24)
 WHOLE_DAY = 24  # The period that follows hours 0 to 23.
 _EPOCH = date(1970, 1, 1)
@@ -15,7 +16,7 @@ def day_of(epoch_hour: int) -> str:
 
 def start_s(day: str) -> int:
     """Return the day's first second since 1970."""
-    return (date.fromisoformat(day) - _EPOCH).days * 86400
+    return (date.fromisoformat(day) - _EPOCH).days * DAY_S
 
 
 def parse_day(text: str) -> str:

@@ -11,7 +11,7 @@ import pytest
 
 from hypersum.client.cluster import Cluster
 from hypersum.cluster import api
-from hypersum.console.filling import Follower
+from hypersum.console.filling import FollowedCluster
 from hypersum.console.panels import PANELS
 from hypersum.console.server import Recent
 from hypersum.periods import start_s
@@ -145,7 +145,7 @@ def test_one_computation_serves_everyone_and_a_failure_is_not_kept():
 
 def test_the_follower_sees_new_receipts_and_a_day_begun_anew(cluster):
     day = "2020-02-02"
-    with Follower(cluster.client_file) as follower:
+    with FollowedCluster(cluster.client_file) as follower:
         for names in ("ab", "c", "def"):
             for name in names:
                 follower.upload("tap", name, pcap([(start_s(day) + ord(name), "10.0.0.1", "10.0.0.2", 1)]))

@@ -15,7 +15,7 @@ import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
-from hypersum.analysis.export_workers import batches, in_order
+from hypersum.analysis.export_workers import batches, on_all_cores
 from hypersum.analysis.rows import row_of, run_starts
 from hypersum.analysis.selection import Rollup
 from hypersum.errors import HypersumError
@@ -55,7 +55,7 @@ def anonymized(chunks: Iterable[Cells], key: bytes, rollup: Rollup) -> Iterator[
     runs: list[tuple[int, int]] = []
     samples: list[bytes] = []
     with tempfile.TemporaryFile() as spill:
-        renamed = in_order(_Renamer(key, rollup), batches(chunks, BATCH_WORDS))
+        renamed = on_all_cores(_Renamer(key, rollup), batches(chunks, BATCH_WORDS))
         for _, group in groupby(enumerate(renamed), lambda item: (item[0] // RUN_BATCHES, item[1].section)):
             run = add([cells for _, cells in group])
             samples += sample_keys([run], SAMPLE_STRIDE, offset=0)
@@ -71,7 +71,7 @@ def anonymized(chunks: Iterable[Cells], key: bytes, rollup: Rollup) -> Iterator[
             return [add(parts)] if parts else []
 
         cuts = sorted(samples)[:: RANGE_CELLS // SAMPLE_STRIDE] + [section.prefix for section in Section]
-        for merged in in_order(merge, pairwise([FIRST, *sorted(cuts), LAST])):
+        for merged in on_all_cores(merge, pairwise([FIRST, *sorted(cuts), LAST])):
             yield from merged
 
 

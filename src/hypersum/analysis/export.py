@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from hypersum.analysis import export_text as text
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.export_grb import write_grb
-from hypersum.analysis.export_workers import batches, in_order
+from hypersum.analysis.export_workers import batches, on_all_cores
 from hypersum.analysis.rows import column_of, row_of
 from hypersum.analysis.selection import Rollup
 from hypersum.analysis.view import View
@@ -61,7 +61,9 @@ def _write_parquet(chunks: Iterable[Cells], rollup: Rollup, file: BinaryIO) -> N
     from hypersum.analysis.export_parquet import encode_group, join
 
     join(
-        in_order(lambda cells: encode_group(table(cells, rollup)), batches(chunks, GROUP_WORDS)), SCHEMA, file
+        on_all_cores(lambda cells: encode_group(table(cells, rollup)), batches(chunks, GROUP_WORDS)),
+        SCHEMA,
+        file,
     )
 
 
@@ -126,7 +128,7 @@ def _triples(cells: Cells, rollup: Rollup, *, fixed_width: bool = False) -> NDAr
 
 
 def _write_text(chunks: Iterable[Cells], spell: Callable[[Cells], NDArray[np.uint8]], file: BinaryIO) -> None:
-    for lines in in_order(spell, batches(chunks, TEXT_WORDS)):
+    for lines in on_all_cores(spell, batches(chunks, TEXT_WORDS)):
         file.write(lines.data)
 
 

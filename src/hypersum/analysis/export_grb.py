@@ -16,7 +16,7 @@ from typing import IO, BinaryIO
 import numpy as np
 import zstandard
 
-from hypersum.analysis.export_workers import in_order
+from hypersum.analysis.export_workers import on_all_cores
 from hypersum.analysis.rows import column_of, row_of
 from hypersum.matrix.cells import Cells
 
@@ -45,7 +45,9 @@ def write_grb(chunks: Iterable[Cells], out: BinaryIO) -> None:
         starts.write(cell_count.to_bytes(8, "little"))
 
         lengths = [array.tell() for array in arrays]
-        sizes = [[packed.write(block) for block in in_order(_compress, _blocks(array))] for array in arrays]
+        sizes = [
+            [packed.write(block) for block in on_all_cores(_compress, _blocks(array))] for array in arrays
+        ]
         ends = np.array([end for blocks in sizes for end in accumulate(blocks)], "<i8")
         row_count = lengths[1] // 8
         out.write(

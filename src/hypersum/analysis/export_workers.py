@@ -15,8 +15,8 @@ R = TypeVar("R")
 MAX_THREADS = 8  # Each holds one batch and its text, about 50 MB.
 
 
-def in_order(function: Callable[[T], R], items: Iterable[T]) -> Iterator[R]:
-    """Like `map`, on all cores."""
+def on_all_cores(function: Callable[[T], R], items: Iterable[T]) -> Iterator[R]:
+    """Like `map`, in order."""
     count = min(len(os.sched_getaffinity(0)), MAX_THREADS)
     with ThreadPoolExecutor(count) as pool:
         yield from threads.in_order(pool, count + 2, function, items)

@@ -9,6 +9,7 @@ from msgspec import Struct
 from hypersum.client.cluster import Cluster
 from hypersum.cluster import api
 from hypersum.errors import HypersumError
+from hypersum.periods import DAY_S
 
 SILENT_TAP_S = 2 * 3600  # Two of the longest usual rotations.
 FILLING_SHARE = 0.85
@@ -94,7 +95,7 @@ def _disks(status: api.ClusterStatus) -> Iterator[Reason]:
 
 
 def _certificates(status: api.ClusterStatus, now_s: float) -> Iterator[Reason]:
-    left = {node: (r.certificate_expires_s - now_s) / 86400 for node, r in _live_reports(status).items()}
+    left = {node: (r.certificate_expires_s - now_s) / DAY_S for node, r in _live_reports(status).items()}
     if expiring := [node for node, days in left.items() if days < CERTIFICATE_WARNING_DAYS]:
         days = min(left.values())
         level = Level.CRITICAL if days < CERTIFICATE_CRITICAL_DAYS else Level.WARNING

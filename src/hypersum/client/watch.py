@@ -13,12 +13,12 @@ from typing import Literal
 
 from hypersum.capture.files import find_captures
 from hypersum.client import tapfiles
-from hypersum.client.ledger import Ledger
 from hypersum.client.sending import Sender, Vanished
+from hypersum.client.sent_log import SentLog
 from hypersum.client.tapfiles import Stamp
 from hypersum.client.transport import Untrusted
 from hypersum.errors import HypersumError, NotFound, Refused, Unavailable
-from hypersum.periods import day_of, start_s
+from hypersum.periods import DAY_S, day_of, start_s
 
 SCAN_S = 0.5
 SETTLE_S = 1.0  # A closed file must stay unchanged this long, in which `tcpdump -z` starts on it.
@@ -53,14 +53,14 @@ class Watcher:
             if not folder.is_dir():
                 raise HypersumError(f"{folder}: --watch needs a folder")
         self._sender, self._folders, self._remove_sent, self._clock = sender, folders, remove_sent, clock
-        self._ledger = Ledger(sender.cluster.config.ca_certificate, sender.tap, folders, sender.on_note)
+        self._log = SentLog(sender.cluster.config.ca_certificate, sender.tap, folders, sender.on_note)
         self._files: dict[Path, _File] = {}
         self._skipped: set[Path] = set()
         self._changed_s = clock()
         self._finished: set[tuple[str, str]] = set()
 
     def run(self) -> None:
-        with closing(self._ledger):
+        with closing(self._log):
             while True:
                 started_s = time.process_time()
                 if failure := self.step():
@@ -94,7 +94,7 @@ class Watcher:
                 known = before.get(path)
                 self._files[path] = known if known and known.stamp == stamp else self._meet(path, stamp)
         if before.keys() - self._files.keys():
-            self._ledger.keep_only(self._files)
+            self._log.keep_only(self._files)
         newest: dict[Path, int] = {}
         for path, file in self._files.items():
             newest[path.parent] = max(newest.get(path.parent, 0), file.stamp.modified_ns)
@@ -104,8 +104,8 @@ class Watcher:
 
     def _meet(self, path: Path, stamp: Stamp) -> _File:
         self._changed_s = self._clock()
-        # Nothing is removed on the ledger's word alone: the cluster acknowledges it again first.
-        sent = not self._remove_sent and self._ledger.was_sent(path, stamp)
+        # Nothing is removed on the log's word alone: the cluster acknowledges it again first.
+        sent = not self._remove_sent and self._log.was_sent(path, stamp)
         return _File(stamp, self._clock(), "acknowledged" if sent else "new")
 
     def _send(self) -> None:
@@ -129,7 +129,7 @@ class Watcher:
             elif isinstance(outcome.result, HypersumError):
                 file.retry_s = self._clock() + RETRY_S
             elif outcome.stamp:
-                self._ledger.record(outcome.path, outcome.stamp, outcome.tap, outcome.result.days)
+                self._log.record(outcome.path, outcome.stamp, outcome.tap, outcome.result.days)
                 if outcome.stamp == file.stamp:
                     file.state = "acknowledged"
                     self._remove(outcome.path, file)
@@ -149,15 +149,15 @@ class Watcher:
 
     def _sign_off(self) -> None:
         today = _day_at(self._clock())
-        finished = {pair for pair in self._ledger.unsigned(before=today) if self._is_finished(*pair, today)}
+        finished = {pair for pair in self._log.unsigned(before=today) if self._is_finished(*pair, today)}
         # Two scans must agree, since one can miss a file that gzip replaces just then.
         agreed, self._finished = finished & self._finished, finished
         for tap, day in sorted(agreed):
             self._sender.sign_off(tap, day)
-            self._ledger.sign(tap, day)
+            self._log.sign(tap, day)
 
     def _is_finished(self, tap: str, day: str, today: str) -> bool:
-        seen_days = self._ledger.days(tap)
+        seen_days = self._log.days(tap)
         for path, file in self._files.items():
             if (file.state == "acknowledged" and file.closed) or self._sender.tap_of(path) != tap:
                 continue
@@ -170,7 +170,7 @@ class Watcher:
         # A day that hasn't come yet is a wrong clock's, and proves nothing.
         if any(day < seen <= today for seen in seen_days):
             return True
-        return self._clock() - max(self._changed_s, start_s(day) + 86400) >= IDLE_S
+        return self._clock() - max(self._changed_s, start_s(day) + DAY_S) >= IDLE_S
 
 
 def _is_closed(path: Path, *, is_newest: bool) -> bool:

@@ -38,7 +38,7 @@ MAX_NODES = 4096
 STALLED_S = 120.0  # Without one more node coming up.
 
 
-class Node(Struct, frozen=True):
+class LocalNode(Struct, frozen=True):
     """An entry of `cluster.json`."""
 
     id: str
@@ -56,7 +56,7 @@ class Node(Struct, frozen=True):
 class LocalCluster(Struct, frozen=True):
     directory: Path
     config: ClusterConfig
-    nodes: tuple[Node, ...]
+    nodes: tuple[LocalNode, ...]
     status: api.ClusterStatus
 
     @property
@@ -115,10 +115,10 @@ def down(directory: Path) -> int:
     return len(set(running.values()))
 
 
-def read_nodes(directory: Path) -> list[Node]:
+def read_nodes(directory: Path) -> list[LocalNode]:
     path = directory / NODES_FILE
     try:
-        return msgspec.json.decode(path.read_bytes(), type=list[Node])
+        return msgspec.json.decode(path.read_bytes(), type=list[LocalNode])
     except FileNotFoundError:
         return []
     except msgspec.DecodeError as error:
@@ -130,7 +130,7 @@ def read_settings(directory: Path) -> Settings:
     return load(path, ClusterConfig).settings if path.exists() else Settings()
 
 
-def _write_nodes(directory: Path, nodes: Sequence[Node]) -> None:
+def _write_nodes(directory: Path, nodes: Sequence[LocalNode]) -> None:
     save_secret(directory / NODES_FILE, msgspec.json.format(msgspec.json.encode(nodes)) + b"\n")
 
 
@@ -182,7 +182,7 @@ def _configure(
     return config
 
 
-def _describe(directory: Path, index: int, addresses: Sequence[str]) -> Node:
+def _describe(directory: Path, index: int, addresses: Sequence[str]) -> LocalNode:
     data = str(directory / "nodes" / str(index))
     cores = max(1, len(os.sched_getaffinity(0)) // len(addresses))
     command = (
@@ -190,10 +190,10 @@ def _describe(directory: Path, index: int, addresses: Sequence[str]) -> Node:
         *("--dir", data, "--address", addresses[index], "--id", str(index)),
         *("--zone", ZONES[index % len(ZONES)], "--cores", str(cores)),
     )
-    return Node(str(index), 0, addresses[index], data, index < MAX_CONTROL, command)
+    return LocalNode(str(index), 0, addresses[index], data, index < MAX_CONTROL, command)
 
 
-def _wait_until_up(directory: Path, config: ClusterConfig, nodes: Sequence[Node]) -> api.ClusterStatus:
+def _wait_until_up(directory: Path, config: ClusterConfig, nodes: Sequence[LocalNode]) -> api.ClusterStatus:
     context = ssl.create_default_context(cafile=directory / config.ca_certificate)
     fewest, deadline = len(nodes) + 1, 0.0
     while True:
@@ -220,7 +220,7 @@ def _wait_until_up(directory: Path, config: ClusterConfig, nodes: Sequence[Node]
         time.sleep(POLL_S * (1 + len(nodes) / 32))
 
 
-def _last_words(node: Node) -> str:
+def _last_words(node: LocalNode) -> str:
     """Return the last line that isn't a log record: the command's own message, or a traceback's end."""
     lines = node.log.read_text(errors="replace").splitlines()[-5:]
     return next((line for line in reversed(lines) if not line.startswith("{")), "killed").removeprefix(

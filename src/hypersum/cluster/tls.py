@@ -14,9 +14,9 @@ from msgspec import Struct
 
 from hypersum.cluster.config import ClusterConfig, save_secret
 from hypersum.errors import HypersumError
+from hypersum.periods import DAY_S
 from hypersum.store import durable
 
-DAY_S = 86400
 LIFETIME_S = 90 * DAY_S
 RENEW_AFTER_S = 30 * DAY_S
 CIPHERS = "ECDHE+AESGCM"  # For TLS 1.2, the newest that etcd 3.4 speaks.

@@ -66,7 +66,6 @@ class Line:
 class Peers:
     def __init__(self, address: str, secret: str, context: ssl.SSLContext, handlers: Handlers) -> None:
         self.down: frozenset[str] = frozenset()  # Addresses.
-        self.calls = 0
         self._address, self._secret, self._context, self._handlers = address, secret, context, handlers
         self._lines: set[Line] = set()
 
@@ -101,7 +100,6 @@ class Peers:
 
     @asynccontextmanager
     async def line(self, address: str) -> AsyncIterator[Line]:
-        self.calls += 1
         try:
             async with asyncio.timeout(None) as deadline:
                 self._lines.add(line := Line(address, deadline, monotonic()))

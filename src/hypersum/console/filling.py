@@ -15,7 +15,7 @@ from hypersum.store.source import Source
 FILES_SHOWN = 50
 
 
-class Follower(Cluster):
+class FollowedCluster(Cluster):
     """Asks only for new receipts, since listing a full day at every reload would slow the coordinator."""
 
     _known: tuple[str, tuple[Receipt, ...]] = ("", ())

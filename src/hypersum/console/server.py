@@ -22,7 +22,7 @@ from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.console.access import Access
-from hypersum.console.filling import Follower, days, filling
+from hypersum.console.filling import FollowedCluster, days, filling
 from hypersum.console.panels import PANELS, Query
 from hypersum.errors import HypersumError, NotFound
 from hypersum.periods import parse_day
@@ -73,7 +73,7 @@ class Recent(Generic[T]):
 class Console:
     def __init__(self, store: Path) -> None:
         self.access = Access(store)
-        self._followed = open_source(store) if store.is_dir() else Follower(store)
+        self._followed = open_source(store) if store.is_dir() else FollowedCluster(store)
         self._fillings: Recent[bytes] = Recent(KEPT_FILLINGS)
         self._answers: Recent[bytes] = Recent(KEPT_ANSWERS)
         self._snapshots: Recent[View] = Recent(KEPT_SNAPSHOTS)

@@ -7,10 +7,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.errors import InvariantError, NotFound
-from hypersum.periods import start_s
+from hypersum.periods import DAY_S, start_s
 from hypersum.plan.manifest import DayInfo, Part
 
-DAY_S = 86400
 MAX_SECURED = 16
 
 

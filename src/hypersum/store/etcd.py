@@ -25,8 +25,8 @@ RETRY_S = 0.05  # After a quick refusal, as during an election.
 DEADLINE_S = 4.0
 # A large request gets more time before it is repeated, or the repeats would be what slows it.
 SLOWEST_BYTES_PER_S = 2e6
-PAGE_KEYS = 1000
-PAGE_BYTES = 1500 * PAGE_KEYS  # A full page of receipts.
+BATCH_KEYS = 1000
+BATCH_BYTES = 1500 * BATCH_KEYS  # A full batch of receipts.
 
 Json = dict[str, Any]
 
@@ -95,25 +95,25 @@ def parse(data: bytes, kind: type[T]) -> T:
         raise Unavailable(f"etcd's reply can't be read: {error}") from error
 
 
-class Page(Struct):
+class Batch(Struct):
     records: dict[str, bytes]
     more: bool
     revision: int = 0
     succeeded: bool = False
 
 
-def _range_page(found: Range) -> Page:
-    return Page(dict(unseal(pair.key[len(NAMESPACE) :], pair.value) for pair in found.kvs), found.more)
+def _range_batch(found: Range) -> Batch:
+    return Batch(dict(unseal(pair.key[len(NAMESPACE) :], pair.value) for pair in found.kvs), found.more)
 
 
-def _parse_range(data: bytes) -> Page:
-    return _range_page(parse(data, Range))
+def _parse_range(data: bytes) -> Batch:
+    return _range_batch(parse(data, Range))
 
 
-def _parse_txn(data: bytes) -> Page:
+def _parse_txn(data: bytes) -> Batch:
     txn = parse(data, Txn)
-    page = _range_page(txn.responses[0].response_range)
-    return Page(page.records, page.more, txn.header.revision, txn.succeeded)
+    batch = _range_batch(txn.responses[0].response_range)
+    return Batch(batch.records, batch.more, txn.header.revision, txn.succeeded)
 
 
 def _span(prefix: str) -> Json:
@@ -127,16 +127,16 @@ class EtcdCatalog:
         self._gateway = Gateway(ssl_context)
 
     async def read(self, prefix: str) -> dict[str, bytes]:
-        span = _span(prefix) | {"limit": PAGE_KEYS}
+        span = _span(prefix) | {"limit": BATCH_KEYS}
         # A plain read can be stale after a pause, before etcd 3.5.28. The put is never reached,
         # but it sends the read through the log.
         first = {"success": [{"request_range": span}], "failure": [{"request_put": {"key": b"unused"}}]}
-        page, _ = await self._hedged("kv/txn", first, _parse_txn)
-        records, span["revision"] = page.records, page.revision
-        while page.more:
+        batch, _ = await self._hedged("kv/txn", first, _parse_txn)
+        records, span["revision"] = batch.records, batch.revision
+        while batch.more:
             span["key"] = NAMESPACE + next(reversed(records)).encode() + b"\0"
-            page, _ = await self._hedged("kv/range", span, _parse_range, PAGE_BYTES)
-            records |= page.records
+            batch, _ = await self._hedged("kv/range", span, _parse_range, BATCH_BYTES)
+            records |= batch.records
         return records
 
     async def commit(
@@ -157,8 +157,8 @@ class EtcdCatalog:
             ],
             "failure": [{"request_range": head}],
         }
-        page, attempts = await self._hedged("kv/txn", request, _parse_txn)
-        if page.succeeded or page.records == {HEAD: new_head}:
+        batch, attempts = await self._hedged("kv/txn", request, _parse_txn)
+        if batch.succeeded or batch.records == {HEAD: new_head}:
             return True
         if attempts > 1:
             raise Unavailable("the catalog has moved on, and an earlier attempt may have been committed")
@@ -168,18 +168,18 @@ class EtcdCatalog:
         await self._gateway.close()
 
     async def _hedged(
-        self, path: str, request: Json, to_page: Callable[[bytes], Page], reply_bytes: int = 0
-    ) -> tuple[Page, int]:
+        self, path: str, request: Json, to_batch: Callable[[bytes], Batch], reply_bytes: int = 0
+    ) -> tuple[Batch, int]:
         """Return the first good answer, and how many attempts were started."""
         body = msgspec.json.encode(request)
         transfer_s = (len(body) + reply_bytes) / SLOWEST_BYTES_PER_S
         loop = asyncio.get_running_loop()
         deadline = loop.time() + DEADLINE_S + 3 * transfer_s
-        pending: set[asyncio.Task[tuple[str, Page]]] = set()
+        pending: set[asyncio.Task[tuple[str, Batch]]] = set()
         cause: HypersumError = Unavailable("no answer")
 
-        async def attempt(address: str) -> tuple[str, Page]:
-            return address, to_page(await self._gateway.post(address, path, body))
+        async def attempt(address: str) -> tuple[str, Batch]:
+            return address, to_batch(await self._gateway.post(address, path, body))
 
         try:
             for attempts, address in enumerate(itertools.cycle(tuple(self._addresses)), 1):
@@ -190,12 +190,12 @@ class EtcdCatalog:
                 for task in done:
                     pending.remove(task)
                     try:
-                        winner, page = task.result()
+                        winner, batch = task.result()
                     except (Unavailable, Corrupt) as error:
                         cause = error
                     else:
                         self._addresses.sort(key=winner.__ne__)
-                        return page, attempts
+                        return batch, attempts
                 no_other_copy = isinstance(cause, Corrupt) and len(self._addresses) == 1
                 if no_other_copy or loop.time() > deadline:
                     break

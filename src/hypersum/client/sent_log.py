@@ -20,7 +20,7 @@ CREATE TABLE IF NOT EXISTS days (tap TEXT, day TEXT, signed INTEGER, PRIMARY KEY
 """
 
 
-class Ledger:
+class SentLog:
     def __init__(
         self, cluster_id: str, tap: str | None, folders: Sequence[Path], on_note: Callable[[str], None]
     ) -> None:
