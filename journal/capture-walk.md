@@ -71,6 +71,6 @@ three, where IPv4 takes 14 ns:
 | Presort on the leading bits that differ | 82 | 86 | 85 |
 | The same, by column and then stably by row | 79 | 73 | 80 |
 
-The last is kept, since it doesn't depend on how addresses share their prefixes. The whole count of pure IPv6 then took 3.0 and 3.9 times
-that of IPv4 in two runs, down from 4.6, so the target is not reliably met. Cache misses in the hash step are the largest cost left. Numbering the addresses, so as to sort
+The last is kept, since it doesn't depend on how addresses share their prefixes. The whole count of pure IPv6 then took 3.0, 3.9 and 4.9 times
+that of IPv4 in three runs, so the target is missed. Cache misses in the hash step are the largest cost left. Numbering the addresses, so as to sort
 one-word keys, was not built: the numbers would have to follow the addresses' order, which takes a wide sort of the addresses first.
