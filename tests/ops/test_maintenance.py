@@ -10,6 +10,7 @@ import pytest
 
 from hypersum.client.cluster import Cluster
 from hypersum.cluster import api, local, tls
+from hypersum.cluster.local_processes import spawn
 from hypersum.errors import Denied
 from tests.client.commands import run, wait_for
 from tests.ops.days import Day, connect, end, wait_for_all_copies
@@ -125,6 +126,32 @@ def test_a_lost_catalog_comes_back_with_no_backup(start_cluster):
     with connect(cluster) as client:
         client.publish(day.day)
         day.check(client)
+
+
+def test_a_restore_waits_for_the_nodes_unless_they_are_given_up(start_cluster):
+    def start_only_the_control_nodes():
+        local.down(cluster.directory)
+        (cluster.directory / "catalog.sqlite").unlink()
+        for node in cluster.nodes[:3]:
+            spawn(node.command, node.log)
+        with connect(cluster) as client:
+            wait_for(lambda: len(client.call(api.GetStatus()).reports) == 3, "they join")
+
+    cluster, day = start_cluster(6), Day("2027-01-01")
+    restore = "cluster", "restore", "--store", cluster.client_file
+    with connect(cluster) as client:
+        day.send(client, 12)
+    start_only_the_control_nodes()
+    assert "3 of the cluster's 6 nodes are absent" in run(*restore, code=1).err
+    local.up(cluster.directory)
+    run(*restore)
+    with connect(cluster) as client:
+        client.publish(day.day)
+        day.check(client)
+        client.call(api.Delete(day.day))
+    start_only_the_control_nodes()
+    run(*restore, "--without", 2, code=1)
+    assert "Restored" in run(*restore, "--without", 3).err
 
 
 def test_a_restore_leaves_the_first_admin_token_revoked(start_cluster, tmp_path):

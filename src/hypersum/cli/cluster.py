@@ -152,6 +152,9 @@ def restore(
     source: Annotated[
         Path | None, typer.Argument(metavar="[FILE]", help="The newest backup, if any.")
     ] = None,
+    without: Annotated[
+        int, typer.Option(min=0, help="Give up this many absent nodes, and whatever only they hold.")
+    ] = 0,
     as_json: Json = False,
 ) -> None:
     """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
@@ -164,7 +167,7 @@ def restore(
         while not (status := cluster.call(api.GetStatus())).halted and time.monotonic() < deadline:
             time.sleep(POLL_S)
         if status.halted:
-            days = cluster.call(api.Restore(records), busy_s=RESTORE_PATIENCE_S)
+            days = cluster.call(api.Restore(records, without), busy_s=RESTORE_PATIENCE_S)
             note("Restored. Check `token list` and `tap list`: the nodes' disks hold neither.")
         else:
             days = list(status.days)

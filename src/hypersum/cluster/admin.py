@@ -32,7 +32,7 @@ class Admin:
         self, state: State, heartbeat: Heartbeat, rounds: Rounds, janitor: Janitor, admin_token: str
     ) -> None:
         self._state, self._heartbeat, self._rounds, self._janitor = state, heartbeat, rounds, janitor
-        self._recoveries: asyncio.Queue[Mapping[str, bytes]] = asyncio.Queue()
+        self._recoveries: asyncio.Queue[api.Restore] = asyncio.Queue()
         self._recovering, self._recovery_failure = False, ""
         self._drained_at: dict[str, tuple[int, bool]] = {}
         self._first_digest = token_digest(admin_token)
@@ -44,10 +44,10 @@ class Admin:
     async def run(self) -> None:
         """A recovery outlasts the calls that ask for it."""
         while True:
-            backup = await self._recoveries.get()
+            call = await self._recoveries.get()
             try:
-                await Recovery(self._state, self._heartbeat).run(backup)
-                await self._revoke_first_token_again(backup)
+                await Recovery(self._state, self._heartbeat).run(call.backup, call.without)
+                await self._revoke_first_token_again(call.backup)
             except Exception as error:
                 self._recovery_failure = str(as_error(error))
             self._recovering = False
@@ -61,13 +61,13 @@ class Admin:
             self._state.put_grant("admin", saved.get("admin"))
             await self._heartbeat.fresh()
 
-    async def recover(self, backup: Mapping[str, bytes]) -> None:
+    async def recover(self, call: api.Restore) -> None:
         await self._heartbeat.reach(1)
         if not self._recovering and not self._recovery_failure:
             if not self._state.halted:
                 return
             self._recovering = True
-            self._recoveries.put_nowait(backup)
+            self._recoveries.put_nowait(call)
         with suppress(TimeoutError):
             await asyncio.wait_for(self._recoveries.join(), RECOVERY_WAIT_S)
         if self._recovering:

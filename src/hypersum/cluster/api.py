@@ -265,3 +265,4 @@ class Restore(Call[list[DayStatus]], frozen=True):
     """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
 
     backup: dict[str, bytes] = {}
+    without: Annotated[int, Meta(ge=0)] = 0  # How many nodes may be given up, if that is more than two.

@@ -174,5 +174,5 @@ class Coordinator:
         )
 
     async def restore(self, call: api.Restore) -> list[api.DayStatus]:
-        await self.admin.recover(call.backup)
+        await self.admin.recover(call)
         return list(map(self._status, self._days()))

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from hypersum.cluster import api
 from hypersum.cluster.config import ClusterConfig
-from hypersum.cluster.messages import Echo, GetView, Join, Pulse, PulseTeam, View
+from hypersum.cluster.messages import CountInService, Echo, GetView, Join, Pulse, PulseTeam, View
 from hypersum.cluster.placement import Layout
 from hypersum.cluster.transport import Peers, first_answer
 from hypersum.cluster.witness import Witness
@@ -40,6 +40,7 @@ class Disk(Struct, frozen=True):
     cluster: str
     incarnation: str
     witness: Witness = Witness("", 0)
+    in_service: int = 0  # How many nodes then were, which tells a restore how many to wait for.
     format: int = DISK_FORMAT
 
 
@@ -113,11 +114,14 @@ class Follower:
         if not ahead and (pulse.witness.reign != seen.reign or pulse.witness.commit > seen.commit):
             self.disk = replace(self.disk, witness=pulse.witness)
         if not ahead or pulse.halted:
-            self._follow(pulse, view)
+            self._follow(pulse, view, ahead=ahead)
         return Echo(self._report(), ahead=seen.commit if ahead else 0)
 
-    def _follow(self, pulse: Pulse, view: View) -> None:
+    def _follow(self, pulse: Pulse, view: View, *, ahead: bool) -> None:
         if view is not self.view:
+            if not ahead:
+                in_service = sum(member.state == "in" for member in view.members)
+                self.disk = replace(self.disk, in_service=in_service)
             self.view, self.layout = view, Layout(view.members)
             self._grants = {grant.digest: grant.token for grant in view.grants}
         members = self.layout.members
@@ -144,6 +148,9 @@ class Follower:
         if self._fetched is None:
             raise Unavailable(f"node {self.me.id} has no view yet")
         return self._fetched
+
+    async def on_count_in_service(self, _: CountInService) -> int:
+        return self.disk.in_service
 
     async def remember(self, witness: Witness) -> None:
         """Make a commit that is about to be acknowledged part of this disk's memory."""

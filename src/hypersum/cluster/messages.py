@@ -119,6 +119,10 @@ class CountAgain(Call[list[tuple[LeafEntry, ...] | None]], frozen=True):
     receipts: tuple[Receipt, ...]
 
 
+class CountInService(Call[int], frozen=True):
+    """Return how many nodes were in service when this one last followed a coordinator."""
+
+
 class ListFolders(Call[list[str]], frozen=True):
     """Return the days of which a node has blobs."""
 

@@ -16,7 +16,8 @@ from msgspec.structs import replace
 from hypersum.cluster import api
 from hypersum.cluster.heartbeat import Heartbeat
 from hypersum.cluster.horizon import Horizon
-from hypersum.cluster.messages import Grant, Inventory, ListFolders, Read, Readmit
+from hypersum.cluster.messages import CountInService, Grant, Inventory, ListFolders, Read, Readmit
+from hypersum.cluster.placement import COPIES
 from hypersum.cluster.relay import ask_each
 from hypersum.cluster.state import MEMBERS, TAPS, TOKENS, State
 from hypersum.cluster.witness import Lineage
@@ -40,11 +41,11 @@ class Recovery:
         self._state, self._heartbeat = state, heartbeat
         self._blobs: dict[str, dict[str, Ref]] = {}  # By day and name, with the nodes that have each now.
 
-    async def run(self, backup: Mapping[str, bytes]) -> None:
+    async def run(self, backup: Mapping[str, bytes], without: int) -> None:
         state = self._state
         self._adopt_settings(backup)
         await self._heartbeat.fresh()
-        await self._take_inventory()
+        await self._take_inventory(may_be_absent=max(without, COPIES - 1))
         newest = max(
             [epoch_of(owner_of(blob)) for blobs in self._blobs.values() for blob in blobs], default=0
         )
@@ -85,13 +86,22 @@ class Recovery:
                 state.put_member(member)
                 state.down.add(member.id)
 
-    async def _take_inventory(self) -> None:
+    async def _take_inventory(self, *, may_be_absent: int) -> None:
+        """What isn't seen now is garbage from then on, so too many absent nodes would lose data."""
         state = self._state
+        counts = await ask_each(state.follower, dict.fromkeys(state.members, CountInService()))
+        expected = max(counts.values(), default=0)
 
         async def ask_all(call: api.Call[api.R]) -> dict[str, api.R]:
             replies = await ask_each(state.follower, dict.fromkeys(state.members, call))
             if silent := state.members.keys() - replies.keys() - state.down:
                 raise Busy(f"node {min(silent)} didn't answer: run the restore again")
+            serving = sum(state.members[node].state != "draining" for node in replies)
+            if (absent := expected - serving) > may_be_absent:
+                raise Busy(
+                    f"{absent} of the cluster's {expected} nodes are absent: start them, "
+                    f"or give up for good whatever only they hold with --without {absent}"
+                )
             return replies
 
         for day in {day for days in (await ask_all(ListFolders())).values() for day in days}:
