@@ -12,7 +12,7 @@ from hypersum.cluster.config import Settings
 from hypersum.cluster.stripes import UNIT_BYTES
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.store.blobs import Blobs
-from tests.client.commands import Traffic, run
+from tests.client.commands import Traffic, run, write
 from tests.ops.days import connect
 
 
@@ -47,6 +47,12 @@ def test_a_capture_is_not_padded_out_to_a_claimed_size(tmp_path):
 def test_a_rate_of_zero_is_refused(name):
     with pytest.raises(HypersumError, match="at least 1"):
         Settings().changed([f"{name}=0"])
+
+
+def test_a_builds_folder_is_refused(cluster, tmp_path):
+    run("build", write(tmp_path / "00.pcap", Traffic("2027-01-04").pcap()), "--out", tmp_path / "store")
+    options = "--config", cluster.directory / "cluster.toml", "--address", cluster.nodes[0].address
+    assert "made by `build`" in run("node", *options, "--dir", tmp_path / "store", code=1).err
 
 
 def test_another_clusters_disk_is_refused_in_one_line(start_cluster):

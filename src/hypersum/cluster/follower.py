@@ -23,6 +23,8 @@ from hypersum.cluster.transport import Peers, first_answer
 from hypersum.cluster.witness import Witness
 from hypersum.errors import Busy, Denied, HypersumError, Unavailable
 from hypersum.store import durable
+from hypersum.store.blobs import Blobs
+from hypersum.store.folder import CATALOG_FILE
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -52,6 +54,11 @@ def _read_disk(path: Path, cluster: str) -> Disk:
     try:
         disk = msgspec.json.decode(path.read_bytes(), type=Disk)
     except (FileNotFoundError, ValueError, msgspec.DecodeError):
+        if path.with_name(CATALOG_FILE).exists() and Blobs(path.parent).days():
+            raise HypersumError(
+                f"{path.parent} was made by `build`, and a node would delete its matrices: "
+                "give this node another folder"
+            ) from None
         # New, or damaged: its blobs are checked one by one.
         return Disk(cluster, os.urandom(8).hex())
     if disk.format > DISK_FORMAT:
