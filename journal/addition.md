@@ -65,10 +65,10 @@ IPv4 takes 14 ns on the second measure, so IPv6 is still five times as dear. One
 
 ## The whole task
 
-The aim for decoding, adding, summarizing and encoding together was 10 to 15 ns a cell. It takes about 23 to 28 for IPv4 on this machine
-(`python -m bench.matrix`): 9 to encode, 6.5 to decode, 4.5 to summarize and about 2 to add. So rewriting 4 million cells takes about 0.1 s. The first
-version took 37, and [tile-codec.md](tile-codec.md) has what was tried on the largest part.
+The aim for decoding, adding, summarizing and encoding together was 10 to 15 ns a cell. It takes 23 to 28 for IPv4 on this machine,
+and 38 in the worst run under load (`python -m bench.matrix`): about 9 to encode, 6.5 to decode, 4.5 to summarize and about 2 to add. So rewriting 4 million cells takes about 0.1 s. The first
+version took 37 on a nearly idle machine, and [tile-codec.md](tile-codec.md) has what was tried on the largest part.
 
 - A block that overlaps no other input's blocks is copied into the result, and decoded only to be checked and summarized.
-- `np.partition` took 1.3 ms to find the threshold of a top list among 65,536 counts that are mostly 1. `np.sort` takes 0.05 ms. That was paid once for each tile, and was a fifth of a small task.
+- `np.partition` took 1.3 ms to find the threshold of a top list among 65,536 counts that are mostly 1. `np.sort` takes 0.05 ms. That was paid once for each tile.
 - Merging 150 summaries takes 5 ms, and decoding them 7 ms. Their top lists come in key order, so one stable sort by value settles the ties too.

@@ -29,7 +29,7 @@ The second codec lost for three reasons:
 | Try | Result |
 | --- | --- |
 | The tagged codec as one loop | Smaller, but still 13 ns to encode: about 85 instructions a cell, in one long chain. Three passes over 256 cells let the compiler vectorize the middle one. |
-| A byte for each count | zstd spent more time matching runs of 1 than on all the keys. Two 4-bit widths to a byte halved its input. |
+| A byte for each count | zstd's match finder took three to four times as long, on the runs of 1. Two 4-bit widths to a byte halve that input. |
 | Moving every IPv6 value in two steps, to save a branch that can't be predicted | No gain that the noise didn't hide |
 
 The loops are compiled for three levels of x86-64, and the loader picks one, so the module needs no `-march=native`. The figures above are with AVX-512.
@@ -43,7 +43,7 @@ Parquet's pages look much further back than a block can, and zstd sees the zero 
 | The second half of an address reuses the first half's distance | 0.08 fewer |
 | A Huffman table for each of the four words' tags | 0.59 fewer |
 
-Together they would only draw level, with five zstd frames a block where there are now two. We kept the simpler format, since IPv4 is 13 to 23% smaller than
+Together they would only draw level, with five zstd frames a block where there are now two. We kept the simpler format, since IPv4 is 14 to 23% smaller than
 Parquet on the skewed shapes, and most cells are IPv4.
 
 ## Hostile bytes
