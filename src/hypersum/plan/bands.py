@@ -15,6 +15,8 @@ from hypersum.plan.cuts import overlapping, split, weight
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import LeafEntry
 
+MAX_SAMPLES = 50_000  # Hundreds for each band. Sorting all of a full day's would take seconds.
+
 
 class Shape(Struct, frozen=True):
     """The bounds of the reduction tree."""
@@ -60,8 +62,11 @@ def plan_bands(
         return []
     touched = {leaf.epoch_hour % 24 for leaf in leaves} | {WHOLE_DAY}
     tiles = {period: old[period].tiles if period in old else () for period in touched}
-    # A new cell is added twice: into its hour and into the day.
-    marks = [(key, 2 * shape.sample_stride) for leaf in leaves for key in leaf.samples]
+    # A new cell is added twice: into its hour and into the day. The first sample taken differs from
+    # leaf to leaf, or leaves of one size would all offer the same few quantiles.
+    step = 1 + sum(len(leaf.samples) for leaf in leaves) // MAX_SAMPLES
+    stride = 2 * shape.sample_stride * step
+    marks = [(key, stride) for at, leaf in enumerate(leaves) for key in leaf.samples[at % step :: step]]
     marks += [(tile.lo, tile.cells) for run in tiles.values() for tile in run]
     marks.sort()
     cells = weight(marks)
