@@ -136,10 +136,11 @@ class Heartbeat:
         # With most of the cluster silent, the fault is more likely here, and the rest have no room.
         if state.halted or 2 * len(state.down) > len(state.members):
             return
+        layout = state.layout  # Each change would otherwise have the whole ring sorted again.
         for node in state.down:
             member = state.members[node]
             if member.state == "in" and self._silence_s(node) > state.settings.give_up_node_s:
-                state.put_member(replace(member, state="out", heirs=state.layout.heirs(member, state.down)))
+                state.put_member(replace(member, state="out", heirs=layout.heirs(member, state.down)))
 
     def join(self, call: Join) -> None:
         member, before = call.member, self._state.members.get(call.member.id)

@@ -57,6 +57,10 @@ class Layout:
         return len({member.zone for member in self._promised}) > 1
 
     @cached_property
+    def _zone_count(self) -> int:
+        return len({member.zone for member in self.ring})
+
+    @cached_property
     def _positions(self) -> dict[str, int]:
         return {member.id: index for index, member in enumerate(self.ring)}
 
@@ -75,12 +79,11 @@ class Layout:
         if node.id not in self._partners:
             ring, (start, at, end) = self.ring, self._place(node)
             group = sorted(ring[at:end] + ring[start:at], key=lambda member: member.zone == node.zone)
-            others = [member for member in group + ring[end:] + ring[:start] if member.id != node.id]
+            others = (member for member in group + ring[end:] + ring[:start] if member.id != node.id)
             # Nobody tries more than a few, but they must not all be in one zone that is down.
             zones: Counter[str] = Counter()
-            self._partners[node.id] = [
-                member for member in others if zones.update([member.zone]) or zones[member.zone] <= 4 * GROUP
-            ]
+            few = (m for m in others if zones.update([m.zone]) or zones[m.zone] <= 4 * GROUP)
+            self._partners[node.id] = list(islice(few, 4 * GROUP * self._zone_count))
         return self._partners[node.id]
 
     def allowance(self, node: Member, count: int) -> Counter[str]:
