@@ -232,7 +232,7 @@ class Recovery:
             pointer = Snapshot(root, manifest.version, manifest.cutoff, packets, time.time())
             covered = set(digests)
             ordered = included + [receipt for digest, receipt in receipts.items() if digest not in covered]
-            await self._rewrite(replace(day, snapshots=(pointer,), requested=len(ordered)), ordered)
+            await self._rewrite(replace(day, snapshots=(pointer,)).request(time.time()), ordered)
             return
         # The archive then has every receipt, so a later recovery can't mix them with older ones
         # that split a growing file's packets another way.
