@@ -51,6 +51,6 @@ every larger one was too.
 | Subnet stops at 20:00 | 1,000 to 100,000 | 3,000 | 1,000 |
 | Subnet is new, all day | 1,000 to 100,000 | Never | 1,000 |
 
-Quiet days gave no finding. Planted days gave one other finding each, the `change` above. The subnets of the ten heavy flooding sources also fire, and are not counted, since they did change.
+Quiet days gave no finding. Planted days with earlier days gave one other finding each, the `change` above. The subnets of the ten heavy flooding sources also fire, and are not counted, since they did change.
 
 The generator's hosts keep steady rates all day. Real hosts have office hours and nightly jobs, so expect more findings on real traffic, which we have not tried.

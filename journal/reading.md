@@ -47,7 +47,7 @@ So a node's scans use one core, however many it has. Worker processes on nodes, 
 
 ## Requests cost more than cells
 
-A request cost over a millisecond of CPU at each end, and a narrow slice 0.3 ms. The first run on a cluster, 33 million cells on 8 nodes, was slower than DuckDB.
+A request cost over a millisecond of CPU at each end, and a narrow slice 0.3 ms. The first run on a cluster, 33 million cells on 8 nodes, only matched DuckDB on rows and columns, and took twice as long on `host`.
 
 | Gap | Cause | Change | Result |
 | --- | --- | --- | --- |
@@ -55,7 +55,7 @@ A request cost over a millisecond of CPU at each end, and a narrow slice 0.3 ms.
 | `host` took 209 ms of CPU | 25 pages, and one node fetching most of 50 slices from its peers | Kept pages; decode a page's top lists only on demand; one scan for each group of hours that one node holds; skip a direction with no traffic | 39 ms, or 90 for a host that both sends and receives, on 16 nodes |
 | Then one node did 40% of `host`'s work | The greedy grouping always began with the node that held most | Any node with a third as many, by hash | 24%, of 8 nodes |
 | `hunt` took 93 CPU-seconds, of which 22 compute | A scan for every edge of any period's tile, on a random holder | Scans of up to 2.8 million cells, beside their largest tile | 787 scans became 414, and 71 CPU-seconds |
-| 30 hunts at once took 39 s | Each did all the work | Nodes remember costly, small answers, and a repeated request waits for the first | 12 to 19 s, with the change above |
+| 30 hunts at once took 39 s | Each did all the work | Nodes remember costly, small answers, and a repeated request waits for the first | 12 to 30 s, with the change above, depending on the load |
 
 More reader threads on a node, to overlap the waits for peers, gave no difference that the noise would let us see.
 
