@@ -184,7 +184,8 @@ class Follower:
         restarted = True
         try:
             while True:
-                if restarted or monotonic() - self._pulsed_s > REJOIN_S:
+                # A change of coordinator mustn't bring a large cluster's every node to the control nodes.
+                if restarted or monotonic() - self._pulsed_s > REJOIN_S + len(self.layout.members) / 100:
                     calls = (
                         partial(self.peers.call, c.address, Join(self.me, restarted))
                         for c in self._config.control
