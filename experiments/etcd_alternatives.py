@@ -16,7 +16,7 @@ class PlainMember(EtcdMember):
     """Start at once on whatever disk there is, as a service manager would."""
 
     async def _pass_gate(self):
-        return Start(founding=False)
+        return Start()
 
 
 class LearnerMember(EtcdMember):

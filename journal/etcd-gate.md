@@ -53,6 +53,19 @@ These runs had no partitions and no real power loss.
 - **etcd's own corruption check at start missed a changed key.** It logged a pass in under a millisecond, evidently without asking a peer. I dropped it.
   The supervisor compares its member's revision and key count with the others', and reads every checksum, at each start and every ten minutes.
 
+## Folders from different foundings
+
+The fault checks found this after several restores. Every founding used the cluster's name as etcd's token, so etcd took all their folders for
+one cluster. Two members with logs from different foundings started together, served for 12 s, and never had a leader again.
+It was worse than it looked. Terms begin again at each founding, so a single disk from before a restore can have the best tail. In
+`test_a_folder_from_an_earlier_founding_is_not_taken_for_this_one` such a disk won the election, and acknowledged writes were gone.
+
+A founding's token is now the nonces of the two members that start it. etcd derives its cluster id from that and writes it at the head of
+every log segment, so no file of ours can get out of step with the log. Adverts carry the id, and a log that no other member shares counts as empty.
+Its folder is renamed to `etcd.discarded` once the other two have committed without it. Two foundings that no two disks share mean two bad disks.
+I didn't rank them by time, since no other decision here trusts a clock. Nor does the gate wait, since `cluster restore` needs a running etcd, and the
+remedy would be the same. It founds an empty catalog, and the nodes' witnesses halt the cluster until it is restored.
+
 ## The price
 
 Once two members have stopped, the catalog waits for all three, where plain Raft would go on with two. Two good disks look

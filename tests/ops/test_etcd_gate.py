@@ -27,13 +27,35 @@ def test_exactly_two_start_and_one_has_the_best_log():
             continue
         first, second = started
         assert max(tails[first], tails[second]) == max(tails)
-        assert started[first] == Start(founding=not ever_led, invites=adverts[second].nonce)
+        founding = started[second].founding
+        assert bool(founding) != ever_led
+        assert started[first] == Start(founding, invites=adverts[second].nonce)
         # Once one has started, its partner follows and the third stays out.
-        adverts[first] = Advert("running", invites=started[first].invites, founding=not ever_led)
-        assert isinstance(cold_start(second, adverts), Start)
+        adverts[first] = Advert("running", invites=started[first].invites, founding=founding)
+        assert cold_start(second, adverts) == Start(founding)
         assert isinstance(cold_start(3 - first - second, adverts), Wait)
         adverts[second] = replace(adverts[second], nonce="after a restart")
         assert isinstance(cold_start(second, adverts), Wait)
+
+
+def of_foundings(cluster_ids, tails):
+    return [replace(a, cluster_id=id_) for a, id_ in zip(waiting(tails), cluster_ids, strict=True)]
+
+
+def test_a_longer_log_from_another_founding_counts_as_empty():
+    for stranger in range(3):
+        ids = [1 if i == stranger else 2 for i in range(3)]
+        started = starters(of_foundings(ids, [(6, 687) if id_ == 1 else (3, 946) for id_ in ids]))
+        assert set(started) == {0, 1, 2} - {stranger}
+        assert not any(start.founding for start in started.values())
+
+
+def test_rival_foundings_give_way_to_a_new_one():
+    for third in (EMPTY, (1, 3), (2, 5)):
+        first, second = starters(of_foundings([1, 2, 3], [(6, 687), (3, 946), third])).values()
+        assert first.founding == second.founding != ""
+    # A founding that never had a leader is no rival, so the one catalog isn't given up.
+    assert not starters(of_foundings([1, 2, 3], [(6, 687), (1, 3), (1, 3)]))
 
 
 def test_nobody_starts_without_all_three():

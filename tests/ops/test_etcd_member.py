@@ -131,6 +131,40 @@ def test_two_lost_disks_wait_until_the_third_is_given_up(tmp_path):
     under_writes(tmp_path, scenario)
 
 
+def test_a_folder_from_an_earlier_founding_is_not_taken_for_this_one(tmp_path):
+    async def scenario(rig, writer):
+        # Elections give the first founding's log a term that the second's won't have reached.
+        for member in (0, 1, 2, 0):
+            rig.kill(member)
+            rig.start(member)
+            await writer.check(rig)
+        rig.copy_disk(0)
+        await writer.aclose()
+        rig.kill(0, 1, 2)
+        for member in range(3):
+            rig.spoil(member, "empty")
+        rig.start(0, 1, 2)
+        async with contextlib.aclosing(Writer(rig.catalog())) as writer:
+            await writer.check(rig)
+            for stopped in ((0, 1, 2), (0,)):  # A cold start, and then one behind the other two.
+                rig.kill(*stopped)
+                rig.spoil(0, "old")
+                assert len(stopped) == 1 or read_tail(rig.disk(0)) > read_tail(rig.disk(1))
+                rig.start(*stopped)
+                await writer.check(rig)
+
+        # No two folders are of one founding, so a third begins, with an empty catalog.
+        rig.kill(0, 1, 2)
+        rig.spoil(0, "old")
+        rig.spoil(1, "empty")
+        last_tail = read_tail(rig.disk(2))
+        rig.start(0, 1, 2)
+        assert [await rig.read(member) for member in range(3)] == [{}, {}, {}]
+        assert read_tail(rig.disk(2).with_suffix(".discarded")) == last_tail
+
+    under_writes(tmp_path, scenario)
+
+
 def test_a_member_with_a_damaged_record_is_replaced(tmp_path):
     async def scenario(rig, writer):
         await asyncio.sleep(0.5)  # etcd writes its database a little after its log.

@@ -3,6 +3,8 @@
 A disk can't show that it is old, so every disk is doubted at every start. It assumes that at most
 one is old, empty or damaged. Each acknowledged write is on two disks, so the best of all three logs
 holds it. Only the best two members start: both must vote, so the best log wins the election.
+
+Logs can be compared only within one founding of etcd, so a folder from another counts as empty.
 """
 
 from collections.abc import Sequence
@@ -28,11 +30,12 @@ class Advert(Struct, frozen=True):
     failed: bool = False  # etcd couldn't run on this disk.
     # A member that has started names its partner's nonce, since the partner can no longer see it wait.
     invites: str = ""
-    founding: bool = False
+    founding: str = ""
+    cluster_id: int = 0  # Of the founding that wrote the log.
 
 
 class Start(Struct, frozen=True):
-    founding: bool  # No leader has ever existed, so an empty disk starts a new cluster.
+    founding: str = ""  # The token of a new etcd cluster, if there is none to continue.
     invites: str = ""
 
 
@@ -49,20 +52,26 @@ def cold_start(me: int, adverts: Sequence[Advert | None]) -> Start | Wait:
     waiting = [advert for advert in adverts if advert and advert.state == "waiting"]
     if len(waiting) < len(adverts):
         return Wait("it needs the other two control nodes, either with a leader or both waiting")
-    founding = all(advert.tail[0] <= FOUNDING_TERM for advert in waiting)
-    empty = sum(advert.tail == EMPTY for advert in waiting)
-    if empty > 1 and not founding:
+    logs = [advert.cluster_id for advert in waiting if advert.tail != EMPTY]
+    shared = [advert.tail != EMPTY and logs.count(advert.cluster_id) > 1 for advert in waiting]
+    led = [advert.tail[0] > FOUNDING_TERM for advert in waiting]
+    if not any(shared) and sum(led) == 1:
         return Wait(
             "two of the three control nodes have lost their etcd folders, and the third may be behind;"
             " bring one back, or delete the third's too and run `hypersum cluster restore`"
         )
     # A failure may have another cause than the disk, so it counts only as the one bad disk.
-    one_bad = sum(advert.failed or advert.tail == EMPTY for advert in waiting) == 1
-    best_two = sorted(
-        range(len(waiting)), key=lambda i: (not (one_bad and waiting[i].failed), waiting[i].tail)
-    )[1:]
+    members = range(len(waiting))
+    one_bad = sum(waiting[i].failed or not shared[i] for i in members) == 1
+    _, *best_two = sorted(
+        members, key=lambda i: (not (one_bad and waiting[i].failed), shared[i], waiting[i].tail)
+    )
     if me not in best_two:
         return Wait("the other two control nodes start first")
+    # With rival foundings and no two alike, nothing says which is the newest. The nodes' witnesses
+    # halt the cluster when they see the new, empty catalog.
+    continues = any(shared[i] and led[i] for i in members)
+    founding = "" if continues else "".join(waiting[i].nonce for i in best_two)
     best_two.remove(me)
     return Start(founding, invites=waiting[best_two[0]].nonce)
 

@@ -1,4 +1,4 @@
-"""How far a stopped etcd member's write-ahead log reaches.
+"""How far a stopped etcd member's write-ahead log reaches, and which etcd cluster it belongs to.
 
 The log decides, not the revision, because a committed write may be logged and not yet applied.
 Reading stops at the first record that is torn or fails its checksum, so a tail is never overstated.
@@ -12,7 +12,18 @@ import google_crc32c
 Tail = tuple[int, int]  # The term and index of the last entry. Raft orders logs as these tuples.
 EMPTY: Tail = (0, 0)
 
-ENTRY, STATE, CRC, SNAPSHOT = 2, 3, 4, 5
+METADATA, ENTRY, STATE, CRC, SNAPSHOT = 1, 2, 3, 4, 5
+HEAD_BYTES = 4096  # Every segment opens with a checksum and the metadata.
+
+
+def read_cluster_id(data_dir: Path) -> int:
+    """Return the number that etcd derived from its founding's token, or 0 if no log states it."""
+    for segment in data_dir.glob("member/wal/*.wal"):
+        with segment.open("rb") as file:
+            for kind, data in _records(file.read(HEAD_BYTES)):
+                if kind == METADATA:
+                    return _fields(data)[0][2]
+    return 0
 
 
 def read_tail(data_dir: Path) -> Tail:

@@ -20,7 +20,7 @@ from msgspec import Struct
 from hypersum.cluster import etcd_process
 from hypersum.cluster.config import ClusterConfig
 from hypersum.cluster.etcd_gate import Advert, Start, cold_start, should_stop
-from hypersum.cluster.etcd_log import Tail, read_tail
+from hypersum.cluster.etcd_log import Tail, read_cluster_id, read_tail
 from hypersum.cluster.tls import Identity
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.store.catalog import Catalog
@@ -112,12 +112,14 @@ class EtcdMember:
         await self._gateway.close()
 
     async def _run_once(self, lock: int) -> None:
-        cold = await self._pass_gate() if self._others else Start(founding=True)
-        start = cold or Start(founding=False)
+        cold = await self._pass_gate() if self._others else Start(founding=self._config.name)
+        start = cold or Start()
         self._advert = Advert("running", invites=start.invites, founding=start.founding)
         if self._failed and not cold:
             log.warning("etcd failed on %s; it gets a new copy from the other two members", self._folder)
             await asyncio.to_thread(self._discard_folder)
+        elif start.founding and self._others:
+            await self._discard_other_founding(keep=0)
         log.info("starting etcd, %s", "cold" if cold else "behind the other two members")
         flags = etcd_process.flags(
             self._config, self._me, self._folder, self._identity, founding=start.founding
@@ -128,12 +130,18 @@ class EtcdMember:
         if failure:
             log.error("etcd %s", failure)
 
+    async def _discard_other_founding(self, *, keep: int) -> None:
+        # A log that can't be read shows no founding, and is left for etcd to judge.
+        if await asyncio.to_thread(read_cluster_id, self._folder) not in (0, keep):
+            log.warning("%s is from another founding of etcd, and is set aside", self._folder)
+            await asyncio.to_thread(self._discard_folder)
+
     def _discard_folder(self) -> None:
-        # The rename makes it all or nothing.
+        # The rename makes it all or nothing. The last folder stays, for an operator to look into.
         discarded = self._folder.with_suffix(".discarded")
         shutil.rmtree(discarded, ignore_errors=True)
         with contextlib.suppress(FileNotFoundError):
-            shutil.rmtree(self._folder.rename(discarded))
+            self._folder.rename(discarded)
 
     async def _pass_gate(self) -> Start | None:
         """Return how to start cold, or None to start behind the other two."""
@@ -158,7 +166,9 @@ class EtcdMember:
                     report_at = time.monotonic() + REPORT_EVERY_S
             else:
                 tail = tail or await asyncio.to_thread(read_tail, self._folder)
-                self._advert = Advert("waiting", secrets.token_hex(8), tail, self._failed)
+                cluster_id = await asyncio.to_thread(read_cluster_id, self._folder)
+                nonce = secrets.token_hex(8)
+                self._advert = Advert("waiting", nonce, tail, self._failed, cluster_id=cluster_id)
             await asyncio.sleep(GATE_POLL_S)
 
     async def _pass_warm(self) -> bool:
@@ -190,7 +200,10 @@ class EtcdMember:
         except Unavailable as error:
             log.info("etcd's other members can't commit yet: %s", error)
             return False
-        return after.header.raft_term > before.header.raft_term
+        if after.header.raft_term <= before.header.raft_term:
+            return False
+        await self._discard_other_founding(keep=after.header.cluster_id)
+        return True
 
     async def _claim(self, leader: str, member: Listed) -> None:
         """Take our place among the members, if this machine replaces one that had another address."""

@@ -55,7 +55,7 @@ def peer_url(member: Control) -> str:
     return f"https://{host_of(member.address)}:{member.etcd_peer_port}"
 
 
-def flags(config: ClusterConfig, me: int, folder: Path, identity: Identity, *, founding: bool) -> list[str]:
+def flags(config: ClusterConfig, me: int, folder: Path, identity: Identity, *, founding: str) -> list[str]:
     members = config.etcd_members
     peer_urls = [peer_url(member) for member in members]
     # etcd binds only to addresses, and a machine's own name often resolves to loopback.
@@ -72,7 +72,7 @@ def flags(config: ClusterConfig, me: int, folder: Path, identity: Identity, *, f
         "advertise-client-urls": f"https://{client_address(members[me])}",
         "initial-advertise-peer-urls": peer_urls[me],
         "initial-cluster": ",".join(f"m{i}={url}" for i, url in enumerate(peer_urls)),
-        "initial-cluster-token": config.name,
+        "initial-cluster-token": founding or config.name,  # Only a founding reads it.
         "initial-cluster-state": "new" if founding else "existing",
         "heartbeat-interval": HEARTBEAT_MS,
         "election-timeout": ELECTION_MS,

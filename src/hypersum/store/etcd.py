@@ -63,6 +63,7 @@ class Gateway:
 
 
 class Header(Struct):
+    cluster_id: int = 0
     member_id: int = 0
     revision: int = 0
     raft_term: int = 0
