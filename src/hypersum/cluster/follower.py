@@ -22,6 +22,7 @@ from hypersum.cluster.placement import Layout
 from hypersum.cluster.transport import Peers, first_answer
 from hypersum.cluster.witness import Witness
 from hypersum.errors import Busy, Denied, HypersumError, Unavailable
+from hypersum.plan.records import Versioned
 from hypersum.store import durable
 from hypersum.store.blobs import Blobs
 from hypersum.store.folder import CATALOG_FILE
@@ -52,7 +53,11 @@ def token_digest(secret: str) -> bytes:
 
 def _read_disk(path: Path, cluster: str) -> Disk:
     try:
-        disk = msgspec.json.decode(path.read_bytes(), type=Disk)
+        # The format is read first, since a newer label may have other fields and would pass for damaged.
+        label = path.read_bytes()
+        if (found := msgspec.json.decode(label, type=Versioned).format) > DISK_FORMAT:
+            raise HypersumError(f"{path.parent} has format {found}, from a newer hypersum: upgrade this one")
+        disk = msgspec.json.decode(label, type=Disk)
     except (FileNotFoundError, ValueError, msgspec.DecodeError):
         if path.with_name(CATALOG_FILE).exists() and Blobs(path.parent).days():
             raise HypersumError(
@@ -61,10 +66,6 @@ def _read_disk(path: Path, cluster: str) -> Disk:
             ) from None
         # New, or damaged: its blobs are checked one by one.
         return Disk(cluster, os.urandom(8).hex())
-    if disk.format > DISK_FORMAT:
-        raise HypersumError(
-            f"{path.parent} has format {disk.format}, from a newer hypersum: upgrade this one"
-        )
     if disk.cluster != cluster:
         raise HypersumError(f"{path.parent} belongs to cluster {disk.cluster}: give this node another folder")
     return disk

@@ -17,12 +17,12 @@ def decode(data: bytes, kind: type[T]) -> T:
     return msgspec.msgpack.decode(data, type=kind)
 
 
-class _Versioned(msgspec.Struct):
+class Versioned(msgspec.Struct):
     format: int
 
 
 def decode_manifest(data: bytes) -> Manifest:
-    if (found := decode(data, _Versioned).format) > FORMAT_VERSION:
+    if (found := decode(data, Versioned).format) > FORMAT_VERSION:
         raise HypersumError(f"the manifest has format {found}, from a newer hypersum: upgrade this one")
     return decode(data, Manifest)
 

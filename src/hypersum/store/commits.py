@@ -35,10 +35,9 @@ class Head(Struct, frozen=True):
 
 
 def decode_head(data: bytes) -> Head:
-    head = records.decode(data, Head)
-    if head.format > CATALOG_FORMAT:
-        raise HypersumError(f"the catalog has format {head.format}, from a newer hypersum: upgrade this one")
-    return head
+    if (found := records.decode(data, records.Versioned).format) > CATALOG_FORMAT:
+        raise HypersumError(f"the catalog has format {found}, from a newer hypersum: upgrade this one")
+    return records.decode(data, Head)
 
 
 class Commits:
