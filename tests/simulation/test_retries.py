@@ -1,0 +1,73 @@
+"""However many attempts a task gets, and whichever wins, the tiles are the same byte for byte."""
+
+import asyncio
+import random
+
+import pytest
+
+from hypersum.periods import WHOLE_DAY
+from hypersum.plan import schedule
+from hypersum.plan.bands import Shape, Worker
+from hypersum.work.adding import perform
+from hypersum.work.band import drive
+from hypersum.work.round import Contents, Round
+from tests.simulation.captures import file_of
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.rounds import Site, Upload, World
+
+
+class PausingSite(Site):
+    """Stops between adding and saving, until long after another attempt has been started."""
+
+    async def compute(self, function):
+        result = function()
+        if random.random() < 0.3:
+            await asyncio.sleep(random.uniform(2, 6))
+        return result
+
+
+async def add_twice(kind):
+    """Return the tiles after two rounds, and how many attempts there were beyond one for each task."""
+    world, contents, extra = World(), Contents(), 0
+    sites = {name: kind(world, name) for name in "abc"}
+    files = [file_of(stream, start_s=3600 - 5 * stream, packets=20) for stream in range(10)]
+    receipts = [await Upload(world, file).recount(0) for file in files]
+
+    def lead(band):
+        return drive(band, lambda worker, order: perform(sites[worker], order), frozenset)
+
+    for cutoff in 6, 10:
+        shape = Shape(tile_cells=64, fan_in=3)
+        round_ = Round(Site(world, "x"), day=DAY, round_id="1", receipts=receipts[:cutoff], shape=shape)
+        leaves = [leaf for receipt in receipts[contents.cutoff : cutoff] for leaf in receipt.leaves]
+        contents = await round_.add(contents, leaves, [Worker(name, 8) for name in sites], lead)
+        extra += sum(band.attempts - sum(level.tasks for level in band.levels) for band in round_.bands)
+    tiles = {
+        period: (page.summary, [(tile.lo, tile.hi, world.blobs[tile.ref.blob]) for tile in page.tiles])
+        for period, page in contents.pages.items()
+    }
+    return tiles, extra
+
+
+@pytest.fixture(scope="module")
+def undisturbed():
+    tiles, extra = simulate(add_twice(Site), 0)
+    assert len(tiles[WHOLE_DAY][1]) > 3 and not extra
+    return tiles
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_workers_paused_in_mid_merge(undisturbed, seed):
+    tiles, extra = simulate(add_twice(PausingSite), seed)
+    assert extra > 5 and tiles == undisturbed
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_every_attempt_duplicated_on_purpose(undisturbed, seed, monkeypatch):
+    def all_running(self, _):
+        alone = (attempts[0].task for attempts in self._running.values() if len(attempts) < 3)
+        return [task for task in alone if task.id not in self.results]
+
+    monkeypatch.setattr(schedule.Schedule, "_slow", all_running)
+    tiles, extra = simulate(add_twice(Site), seed)
+    assert extra > 30 and tiles == undisturbed

@@ -1,0 +1,58 @@
+"""P1 to P5 under seeded faults. Each case is a process of its own, which fixes the order of its sets."""
+
+import json
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+ROUNDS, NODES = 250, 20  # Seeds in a case.
+
+
+def run(*arguments):
+    command = [sys.executable, "-m", "tests.simulation", *map(str, arguments)]
+    done = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True, check=False)
+    assert done.stdout.endswith("}\n"), done.stdout + done.stderr
+    *broken, summary = done.stdout.splitlines()
+    return "\n".join(broken), json.loads(summary)
+
+
+@pytest.mark.parametrize("first", range(0, 2000, ROUNDS))
+def test_rounds_keep_the_promises(first):
+    broken, summary = run("rounds", first, first + ROUNDS)
+    assert not broken
+    met = {"publications", "second attempts", "reads of lost partials", "rounds of several bands"}
+    assert met | {"trees of three or more levels", "writer pause"} <= summary["tally"].keys()
+
+
+@pytest.mark.parametrize("first", range(0, 200, NODES))
+def test_whole_nodes_keep_the_promises(first):
+    broken, summary = run("nodes", first, first + NODES)
+    assert not broken
+    met = {"publications", "snapshots", "deletions", "crash", "pause", "cut_off", "spoil_disk", "doubled"}
+    assert met <= summary["tally"].keys()
+
+
+@pytest.mark.parametrize(("tier", "seed"), [("rounds", 30), ("nodes", 3)])
+def test_a_seed_replays_exactly_whatever_ran_before_it(tier, seed):
+    """The trace is a digest of every write and commit, with its time."""
+    before, alone, after_others = (run(tier, *seeds)[1] for seeds in ([seed - 1], [seed], [0, seed + 1]))
+    assert before["last trace"] != alone["last trace"] == after_others["last trace"]
+
+
+@pytest.mark.parametrize(
+    ("tier", "plant", "complaint"),
+    [
+        ("rounds", "double-count", "P2"),
+        ("rounds", "both-attempts-count", "P[25]"),
+        ("rounds", "growing-file-counted-again", "P2"),
+        ("rounds", "acknowledgement-before-commit", "P1"),
+        ("nodes", "deletion-without-abort", "P[13] .* is deleted"),
+        ("nodes", "one-zone-holds-all", "P1 .* wouldn't survive"),
+        ("nodes", "false-progress", "P5"),
+    ],
+)
+def test_a_planted_bug_is_caught(tier, plant, complaint):
+    assert re.match(rf"seed \d+ breaks {complaint}", run(tier, 0, 200, "--plant", plant)[0])

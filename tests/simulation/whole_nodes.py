@@ -1,0 +1,229 @@
+"""A schedule of a whole cluster: taps send and operators publish while faults strike, then all heals."""
+
+import asyncio
+import random
+from contextlib import suppress
+
+from hypersum.cluster import api
+from hypersum.cluster.config import ClusterConfig, Control, Settings
+from hypersum.cluster.messages import ReserveFrom
+from hypersum.errors import HypersumError, InvariantError, Refused, Unavailable
+from tests.simulation.captures import draw_files
+from tests.simulation.disks import Disk
+from tests.simulation.judge import Judge
+from tests.simulation.loop import Process
+from tests.simulation.machines import Running, in_memory
+from tests.simulation.network import CATALOG, Network, Records
+
+STORM_S = 30
+CALL_S = 25
+RECOVERY_S = 300  # To publish everything, and to restore every copy, once the faults have ended.
+TOLERATED_DISKS = 2
+
+
+class Cluster:
+    def __init__(self):
+        self.network, self.stored = Network(), Records(Process(CATALOG))
+        self.files = draw_files(random.randint(3, 8), midnight=True)
+        self.judge = Judge(self.stored, self.files)
+        zones = random.choice(["a", "abc"])
+        self.members = [
+            api.Member(str(n), f"n{n}:1", zones[n % len(zones)], 1, control=n < 3)
+            for n in range(random.choice([3, 4, 6, 7]))
+        ]
+        # Past the tolerated losses only the taps' files can heal a day, so none may have expired.
+        self.beyond = random.random() < 0.2
+        settings = Settings(
+            keep_captures_s=10**6 if self.beyond else random.choice([0, 10**6]),
+            keep_versions_s=random.choice([0, 5]),
+            keep_snapshots_s=0,
+            give_up_node_s=random.choice([4, 300]),
+            audit_every_s=2,
+            data_stripes=random.choice([1, 2, 4]),
+            tile_cells=random.choice([16, 32, 64]),
+            fan_in=random.randint(2, 4),
+        )
+        control = tuple(Control(m.id, m.address) for m in self.members if m.control)
+        self.config = ClusterConfig("simulated", "secret", "token", control, "sqlite", settings=settings)
+        self.disks = {member: Disk(member.id, self.judge) for member in self.members}
+        self.spoiled = set()
+
+    def start(self, member):
+        skew_s = random.choice([0, 0, 0, -7200, 7200])
+        self.network.hosts[member.address] = Running(self.config, member, self.disks[member], skew_s)
+
+    def host(self, member):
+        return self.network.hosts[member.address]
+
+    async def on(self, host, work):
+        """Have a node do something for a client, who gives up in time."""
+        task = host.process.spawn(work)
+        give_up_s = asyncio.get_running_loop().time() + CALL_S
+        while not task.done() and not host.process.dead and asyncio.get_running_loop().time() < give_up_s:
+            await asyncio.wait([task], timeout=1)
+        if not task.done() or self.network.happens("lost"):
+            task.cancel()
+            raise Unavailable("no answer")
+        with suppress(TimeoutError):
+            return task.result()
+        raise Unavailable("timed out")
+
+    async def ask(self, call):
+        while True:
+            host = self.host(random.choice(self.members))
+            with suppress(Unavailable):
+                if not host.process.dead and not host.process.paused:
+                    return await self.on(host, host.node.follower.ask(call, patience_s=2))
+            await asyncio.sleep(0.5)
+
+    async def send(self, file, after_s=0):
+        await asyncio.sleep(after_s)
+        while True:
+            host, chunks = self.network.hosts[await self.ask(ReserveFrom("", ()))], [b"", file.data]
+
+            async def read(chunks=chunks):
+                return chunks.pop() if chunks else b""
+
+            try:
+                await self.on(host, host.node.ingest.upload(file.tap, "name", read))
+            except Unavailable:
+                await asyncio.sleep(1)
+            except Refused as error:  # A prefix of a longer file, which has been published and let go.
+                return self.judge.require("no longer kept" in str(error), "P1", error)
+            else:
+                return self.judge.on_ack(file, {member.id: member.zone for member in self.members})
+
+    async def publish(self, kind, day, after_s=0):
+        await asyncio.sleep(after_s)
+        acknowledged = list(self.judge.acknowledged)
+        try:
+            goal = await self.ask(kind(day))
+        except HypersumError as error:
+            excused = "no captures to publish" in str(error) and not any(day in f.days for f in acknowledged)
+            return self.judge.require(excused or "can't be rebuilt" in str(error), "P2", error)
+        while not goal.is_reached(status := await self.ask(api.GetDay(day, goal))):
+            self.judge.on_status(status)
+            self.judge.tally["waits that name a capture"] += "no copy can be reached" in status.waiting_for
+        self.judge.on_status(status)
+        self.judge.on_published(day, acknowledged)
+
+    async def strike(self, after_s):
+        await asyncio.sleep(after_s)
+        hosts = {member: self.host(member) for member in self.members}
+        leaders = [m for m, host in hosts.items() if host.node.election and host.node.election.coordinator]
+        member = random.choice(leaders if leaders and random.random() < 0.4 else self.members)
+        common = [self.crash, self.pause, self.cut_off, self.spoil_disk]
+        kind = random.choice([*common * 3, self.blackout, self.stall_catalog])
+        if not hosts[member].process.dead and not hosts[member].process.paused:
+            self.judge.tally[kind.__name__] += 1
+            await kind(member, random.choice([0.1, 1, 3, 6, 12]))
+
+    async def crash(self, member, lasting_s, change_disk=lambda: None):
+        self.host(member).kill(silent=(powerless := random.random() < 0.5))
+        if powerless:
+            self.disks[member].lose_power()
+        await asyncio.sleep(lasting_s)
+        change_disk()
+        self.start(member)
+
+    async def blackout(self, _, lasting_s):
+        live = [member for member in self.members if not self.host(member).process.dead]
+        await asyncio.gather(*(self.crash(member, lasting_s + random.random()) for member in live))
+
+    async def pause(self, member, lasting_s):
+        (process := self.host(member).process).paused = True
+        await asyncio.sleep(lasting_s)
+        process.resume()
+
+    async def stall_catalog(self, _, lasting_s):
+        self.stored.process.paused = True
+        await asyncio.sleep(lasting_s)
+        self.stored.process.resume()
+
+    async def cut_off(self, member, lasting_s):
+        others = [CATALOG, *(other.address for other in self.members if other != member)]
+        outward = {(member.address, other) for other in random.sample(others, random.randint(1, len(others)))}
+        inward = {(other, own) for own, other in outward}
+        self.network.cut |= (links := random.choice([outward, inward, outward | inward]))
+        await asyncio.sleep(lasting_s)
+        self.network.cut -= links
+
+    async def spoil_disk(self, member, lasting_s):
+        """The node comes back with an empty disk, an old one, or flipped bits."""
+        if len(self.spoiled | {member}) > TOLERATED_DISKS:
+            return
+        self.spoiled.add(member)
+        disk = self.disks[member]
+        old = dict(disk.blobs), disk.label
+
+        def change():
+            flipped = {
+                name: (bytes([data[0] ^ 1]) + data[1:], end)
+                for name, (data, end) in disk.blobs.items()
+                if data
+            }
+            disk.blobs, disk.label = random.choice([({}, None), old, (flipped, disk.label)])
+
+        await asyncio.sleep(random.uniform(0, 5))
+        if not self.host(member).process.dead:
+            await self.crash(member, lasting_s, change)
+
+    async def lose_too_much(self):
+        await asyncio.sleep(random.uniform(0, STORM_S))
+        for member in random.sample(self.members, max(3, len(self.members) - random.randrange(3))):
+            self.disks[member].blobs = {}
+        self.judge.tally["losses past the tolerated"] += 1
+
+    async def storm(self):
+        for member in self.members:
+            self.start(member)
+        while len((await self.ask(api.GetStatus())).reports) < len(self.members):
+            await asyncio.sleep(0.5)
+        await asyncio.sleep(1)
+        network, days = self.network, sorted({day for file in self.files for day in file.days})
+        network.late, network.lost, network.doubled = (random.choice([0, 0.005, 0.03]) for _ in range(3))
+
+        def sometime():
+            return random.uniform(0, STORM_S)
+
+        clients = [self.send(file, sometime()) for file in self.files + random.choices(self.files, k=3)]
+        for kind in random.choices([api.Publish, api.Rebuild], (4, 1), k=random.randrange(5)):
+            clients.append(self.publish(kind, random.choice(days), sometime()))
+        working = asyncio.gather(*clients)
+        faults = [self.strike(sometime()) for _ in range(random.randint(2, 12))]
+        await asyncio.gather(*faults, *([self.lose_too_much()] if self.beyond else []))
+        network.late = network.lost = network.doubled = 0
+
+        async with asyncio.timeout(RECOVERY_S):
+            if self.beyond:
+                await asyncio.sleep(5)
+                await asyncio.gather(*map(self.send, self.files))
+            await working
+            for day in days:
+                await self.publish(random.choice([api.Publish, api.Rebuild]), day)
+                await self.publish(api.Publish, day)
+            await self.all_copies_are_back()
+
+    async def all_copies_are_back(self):
+        while not all(
+            usage.audited and not usage.missing_copies and not usage.lost
+            for usage in (await self.ask(api.GetStatus())).usage
+        ):
+            await asyncio.sleep(1)
+
+
+async def run():
+    cluster = Cluster()
+    asyncio.get_running_loop().patches.enter_context(in_memory(cluster.network, cluster.stored))
+    try:
+        await cluster.storm()
+    except TimeoutError:
+        status = await cluster.ask(api.GetStatus())
+        cluster.judge.require(False, "progress", f"stuck: {status.halted} {status.days} {status.usage}")
+    except InvariantError as error:
+        cluster.judge.require(False, "invariant", error)
+    for host in cluster.network.hosts.values():
+        for duty in host.duties:
+            cluster.judge.require(not duty.done(), "progress", f"a node's duty ended: {duty}")
+    cluster.judge.tally += cluster.network.tally
+    return cluster.judge
