@@ -52,6 +52,8 @@ def naive(inputs: list[list[bytes]], parts: int, by_row: bool) -> tuple[int, int
 def measure(name: str, traffic: Traffic, machines: int, jobs: int) -> list[list[object]]:
     site, files = Memory(), plan_files(traffic)
     early = sum(file.stretches[-1].end_us <= LATE[0] * 60_000_000 for file in files)
+    if not early:
+        sys.exit("every file of so small a day is a late one: use 1e8 packets or more")
     receipts = ingest(site, traffic, files, jobs)
     before, _ = run_round(site, Contents(), receipts[:early], machines=machines, jobs=jobs)
     after, done = run_round(site, before, receipts, machines=machines, jobs=jobs)

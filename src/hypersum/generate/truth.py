@@ -97,7 +97,8 @@ class Tally:
     def __init__(self, traffic: Traffic) -> None:
         sides = sampled_hosts(traffic)
         self.truth = Truth(traffic)
-        self.truth.rows, self.truth.columns = ({host: {} for host in hosts} for hosts in sides)
+        for side, hosts in enumerate(sides):
+            self._lines(side).update({host: {} for host in hosts})
         # An address's last 32 bits pick out the few flows that deserve a closer look.
         self._endings = [np.array([int(ip_address(h)) % 2**32 for h in hosts], np.uint32) for hosts in sides]
 
