@@ -1,0 +1,94 @@
+"""Every release's stores still open, hold exactly their cells, and take more captures."""
+
+import json
+import shutil
+import tarfile
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.store import open_source
+from hypersum.analysis.view import View
+from hypersum.client.cluster import Cluster
+from hypersum.cluster import api, backups, local
+from hypersum.periods import HOURS, start_s
+from tests.capture.counting import pairs
+from tests.client.commands import json_lines, run
+from tests.releases.stores import DAY, NEXT_DAY, make_blank_cluster
+
+# Listed, not searched for, so that an archive can't go missing unnoticed.
+RELEASES = ["0.1.0"]
+FIRST = ["north/first.pcap", "south/second.pcapng.gz"]
+SECOND = [*FIRST, "north/third.erf"]
+UNPUBLISHED, GROWN = "south/fourth.pcap", "north/grown.pcap"
+
+
+@pytest.fixture(autouse=True, params=RELEASES)
+def unpacked(request, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Since Python 3.11.4.
+        archive.extractall()
+
+
+@pytest.fixture
+def node(unpacked, tmp_path):
+    """The released node's folder, with its disk and catalog, and not yet started."""
+    make_blank_cluster(directory := tmp_path / "running")
+    shutil.copytree("cluster", directory, dirs_exist_ok=True)
+    yield directory
+    local.down(directory)
+
+
+def check(store, version, captures, day=DAY):
+    """The version holds these captures: each cell of each period, both ways, and by its own checks."""
+    cells, source = json.loads(Path("cells.json").read_text()), open_source(Path(store))
+    for hour in None, *HOURS:
+        expected = Counter()
+        for epoch_hour, *pair, packets in (cell for name in captures for cell in cells[name]):
+            if hour in (None, epoch_hour - start_s(day) // 3600):
+                expected[tuple(pair)] += packets
+        selection = Selection.parse(day, hour=None if hour is None else str(hour), version=version)
+        view = View.open(source, selection)
+        assert {pair: n for chunk in view.cells() for pair, n in pairs(chunk)} == expected
+        columns = (chunk for chunk in view.cells(by_destination=True) if chunk.section.by_destination)
+        addressed = {pair: n for pair, n in expected.items() if pair[0] != "unaddressed"}
+        assert {pair[::-1]: n for chunk in columns for pair, n in pairs(chunk)} == addressed
+    (report,) = json_lines(run("verify", day, "--deep", "--version", version, "--json", "--store", store))
+    assert (report["ok"], report["recounted"]) == (True, len(captures))
+    return report
+
+
+def test_a_released_build_folder_opens_and_grows():
+    check("build", 1, FIRST)
+    assert check("build", 2, SECOND)["tiles"] > 2 * 4, "its four periods have several tiles each"
+    # Three are in it already, and one begins with the packets of another.
+    run("build", "captures", "--out", "build")
+    check("build", 3, [*SECOND, GROWN])
+    check("build", 1, [UNPUBLISHED], NEXT_DAY)
+
+
+def test_a_released_node_starts_and_grows(node):
+    store = local.up(node).client_file
+    check(store, 1, FIRST)
+    check(store, 2, SECOND)
+    run("publish", NEXT_DAY, "--store", store)
+    check(store, 1, [UNPUBLISHED], NEXT_DAY)
+    run("send", "captures", "--store", store)
+    run("publish", DAY, "--store", store)
+    check(store, 3, [*SECOND, GROWN])
+
+
+def test_a_released_backup_and_disk_restore_a_lost_catalog(node):
+    (node / "catalog.sqlite").unlink()
+    store = local.up(node).client_file
+    # The command would refuse a backup made under another key, and the archive must hold none.
+    backup = backups.read(Path("catalog.backup"), Path("backup-ca.pem").read_text())
+    with Cluster(store) as client:
+        client.call(api.Restore(backup))
+        assert [tap.name for tap in client.call(api.ListTaps()) if tap.listed] == ["north", "south"]
+        check(store, 2, SECOND)
+        client.publish(NEXT_DAY)
+    check(store, 1, [UNPUBLISHED], NEXT_DAY)
