@@ -22,34 +22,19 @@ TOLERATED_DISKS = 2
 
 
 class Cluster:
-    def __init__(self):
+    def __init__(self, files, zones, settings):
+        """There is a node for each letter of `zones`."""
         self.network, self.stored = Network(), Records(Process(CATALOG))
-        self.files = draw_files(random.randint(3, 8), midnight=True)
-        self.judge = Judge(self.stored, self.files)
-        zones = random.choice(["a", "abc"])
-        self.members = [
-            api.Member(str(n), f"n{n}:1", zones[n % len(zones)], 1, control=n < 3)
-            for n in range(random.choice([3, 4, 6, 7]))
-        ]
-        # Past the tolerated losses only the taps' files can heal a day, so none may have expired.
-        self.beyond = random.random() < 0.2
-        settings = Settings(
-            keep_captures_s=10**6 if self.beyond else random.choice([0, 10**6]),
-            keep_versions_s=random.choice([0, 5]),
-            keep_snapshots_s=0,
-            give_up_node_s=random.choice([4, 300]),
-            audit_every_s=2,
-            data_stripes=random.choice([1, 2, 4]),
-            tile_cells=random.choice([16, 32, 64]),
-            fan_in=random.randint(2, 4),
-        )
+        self.files, self.judge = files, Judge(self.stored, files)
+        self.members = [api.Member(str(n), f"n{n}:1", zone, 1, control=n < 3) for n, zone in enumerate(zones)]
+        asyncio.get_running_loop().patches.enter_context(in_memory(self.network, self.stored))
         control = tuple(Control(m.id, m.address) for m in self.members if m.control)
         self.config = ClusterConfig("simulated", "secret", "token", control, "sqlite", settings=settings)
         self.disks = {member: Disk(member.id, self.judge) for member in self.members}
-        self.spoiled = set()
+        self.spoiled, self.skews_s = set(), [0]
 
     def start(self, member):
-        skew_s = random.choice([0, 0, 0, -7200, 7200])
+        skew_s = random.choice(self.skews_s)
         self.network.hosts[member.address] = Running(self.config, member, self.disks[member], skew_s)
 
     def host(self, member):
@@ -174,12 +159,16 @@ class Cluster:
             self.disks[member].blobs = {}
         self.judge.tally["losses past the tolerated"] += 1
 
-    async def storm(self):
+    async def start_all(self):
         for member in self.members:
             self.start(member)
         while len((await self.ask(api.GetStatus())).reports) < len(self.members):
             await asyncio.sleep(0.5)
         await asyncio.sleep(1)
+
+    async def storm(self, *, beyond):
+        self.skews_s = [0, 0, 0, -7200, 7200]
+        await self.start_all()
         network, days = self.network, sorted({day for file in self.files for day in file.days})
         network.late, network.lost, network.doubled = (random.choice([0, 0.005, 0.03]) for _ in range(3))
 
@@ -191,11 +180,11 @@ class Cluster:
             clients.append(self.publish(kind, random.choice(days), sometime()))
         working = asyncio.gather(*clients)
         faults = [self.strike(sometime()) for _ in range(random.randint(2, 12))]
-        await asyncio.gather(*faults, *([self.lose_too_much()] if self.beyond else []))
+        await asyncio.gather(*faults, *([self.lose_too_much()] if beyond else []))
         network.late = network.lost = network.doubled = 0
 
         async with asyncio.timeout(RECOVERY_S):
-            if self.beyond:
+            if beyond:
                 await asyncio.sleep(5)
                 await asyncio.gather(*map(self.send, self.files))
             await working
@@ -213,10 +202,23 @@ class Cluster:
 
 
 async def run():
-    cluster = Cluster()
-    asyncio.get_running_loop().patches.enter_context(in_memory(cluster.network, cluster.stored))
+    files = draw_files(random.randint(3, 8), midnight=True)
+    zones = (random.choice(["a", "abc"]) * 7)[: random.choice([3, 4, 6, 7])]
+    # Past the tolerated losses only the taps' files can heal a day, so none may have expired.
+    beyond = random.random() < 0.2
+    settings = Settings(
+        keep_captures_s=10**6 if beyond else random.choice([0, 10**6]),
+        keep_versions_s=random.choice([0, 5]),
+        keep_snapshots_s=0,
+        give_up_node_s=random.choice([4, 300]),
+        audit_every_s=2,
+        data_stripes=random.choice([1, 2, 4]),
+        tile_cells=random.choice([16, 32, 64]),
+        fan_in=random.randint(2, 4),
+    )
+    cluster = Cluster(files, zones, settings)
     try:
-        await cluster.storm()
+        await cluster.storm(beyond=beyond)
     except TimeoutError:
         status = await cluster.ask(api.GetStatus())
         cluster.judge.require(False, "progress", f"stuck: {status.halted} {status.days} {status.usage}")

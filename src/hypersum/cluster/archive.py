@@ -57,6 +57,7 @@ async def archive(state: State, name: str, *, expire: Callable[[Day], int] | Non
     after = [receipt.expired() if receipt.census.digest in digests else receipt for receipt in before]
     with state.owner() as owner:
         [part] = await save_parts(state.storage, f"{name}/{owner}.archive", [records.encode(after)])
+        state.require_all_copies([part.ref])
         await books.load(days)
         unchanged = books.ledgers[name].receipts[: len(before)] == before
         if state.halted or not unchanged or not digests <= {receipt.census.digest for receipt in going()}:

@@ -23,6 +23,7 @@ from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import LeafEntry, Receipt
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
+from hypersum.store.blobs import owner_of
 from hypersum.work.round import Contents, Round, read_contents
 
 log = logging.getLogger(__name__)
@@ -200,6 +201,9 @@ class Rounds:
         )
         if state.halted:
             raise Unavailable(state.halted)
+        if state.books.day(name).expired:
+            refs = pointer.manifest.ref, *contents.refs()
+            state.require_all_copies(ref for ref in refs if owner_of(ref.blob) == round_id)
         state.books.put(state.books.day(name).pointed_at(pointer))
         self._contents.pop(name, None)
         self._contents[name] = pointer.manifest, contents

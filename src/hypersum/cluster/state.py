@@ -1,7 +1,7 @@
 """What a coordinator holds in memory for one term: the catalog's contents, and who is alive."""
 
 import logging
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from itertools import count
 from typing import TypeVar
@@ -13,8 +13,10 @@ from hypersum.cluster.messages import Grant, View
 from hypersum.cluster.placement import Layout
 from hypersum.cluster.storage import Storage
 from hypersum.cluster.witness import Lineage, Witness
+from hypersum.errors import Unavailable
 from hypersum.plan import records
 from hypersum.plan.bands import Shape
+from hypersum.plan.receipt import Ref
 from hypersum.store import layout
 from hypersum.store.blobs import new_owner
 from hypersum.store.books import Books
@@ -91,6 +93,11 @@ class State:
             name = f"{self.commits.head.reign}-{next(self._view_numbers)}"
             self._view = View(name, tuple(self.members.values()), tuple(self.grants.values()), self.lineage)
         return self._view
+
+    def require_all_copies(self, refs: Iterable[Ref]) -> None:
+        """With few nodes up, a blob gets fewer copies. That won't do for one that can't be made again."""
+        if any(len(ref.holders) < self.layout.copies for ref in refs):
+            raise Unavailable(f"too few nodes are up for {self.layout.copies} copies: see `hypersum health`")
 
     def open_ids(self) -> list[str]:
         """Return the ids of the rounds and uploads under way, as of the last heartbeat."""
