@@ -217,7 +217,9 @@ class Janitor:
         )
         self._audits[name] = _Audited(usage, key, settled)
         now = self._state.books.day(name)
-        if self._audits[name].clean and day.publication in now.snapshots:
+        # An older version that is lost mustn't hold this up, since it is pruned only afterwards.
+        redundant = day.newest and day.newest.manifest in self._refs[name] and not found.missing and not lost
+        if redundant and day.publication in now.snapshots:
             spacing_s = self._state.settings.keep_captures_s / MILESTONES
             self._state.books.put(now.secured_at(day.published, time.time(), spacing_s))
         if settled:
