@@ -4,7 +4,7 @@ import argparse
 import os
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 from tests.faults import runs
@@ -53,15 +53,19 @@ def isolated_run(options, seed):
     return folder
 
 
+def judge_folder(folder):
+    return judge(History(folder))
+
+
 def verdict(folders):
-    histories, broken = [History(folder) for folder in folders], 0
-    for history in histories:
-        violations = judge(history)
-        broken += len(violations)
-        print(f"{history.folder}: {len(violations)} violations")
+    with ProcessPoolExecutor(min(len(folders), os.cpu_count())) as pool:
+        verdicts = list(pool.map(judge_folder, folders))
+    broken = sum(map(len, verdicts))
+    for folder, violations in zip(folders, verdicts, strict=True):
+        print(f"{folder}: {len(violations)} violations")
         for violation in violations[:SHOWN]:
             print(f"  {violation.promise} at {violation.at_s:.1f} s: {violation.text[:900]}")
-    print(summary(histories))
+    print(summary(map(History, folders)))
     print(f"FAILED: {broken} violations" if broken else "PASSED: no promise was broken")
     return bool(broken)
 
@@ -88,4 +92,5 @@ def main():
     return verdict(options.folders)
 
 
-sys.exit(main())
+if __name__ == "__main__":
+    sys.exit(main())

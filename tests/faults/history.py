@@ -72,6 +72,7 @@ class History:
         self.folder = folder
         self.extra = {}
         self.restored = False
+        self._found = {}
         with (folder / "history.jsonl").open() as file:
             self.events = [json.loads(line) for line in file]
 
@@ -85,7 +86,7 @@ class History:
         losses = [event["start"] for event in self.of("fault") if event["fault"] == "lose_catalog"]
         for begin, end, loss in zip(begins, ends, [*losses, math.inf], strict=False):
             era = copy.copy(self)
-            era.restored = begin > 0
+            era.restored, era._found = begin > 0, {}
             era.events = [
                 event
                 for event in self.events
@@ -96,7 +97,9 @@ class History:
             yield era, end == math.inf
 
     def of(self, *kinds):
-        return [event for event in self.events if event["kind"] in kinds]
+        if kinds not in self._found:
+            self._found[kinds] = [event for event in self.events if event["kind"] in kinds]
+        return self._found[kinds]
 
     def answered(self, *kinds):
         return [event for event in self.of(*kinds) if "reply" in event]
