@@ -7,6 +7,9 @@ import sys
 
 import hypersum
 
+if len(sys.argv) < 2:
+    sys.exit(__doc__)
+
 store = hypersum.open(sys.argv[1])
 day = store.day(sys.argv[2] if len(sys.argv) > 2 else store.days()[-1].day)
 print(f"{day.manifest.day}, version {day.version}: {day.sum():,} packets")

@@ -51,3 +51,8 @@ def test_each_trouble_has_its_level(cluster, expected):
 def test_only_a_listed_tap_can_be_silent():
     (reason,) = judge(status(), TAPS, NOW_S + 2 * 3600)
     assert reason.kind == "silent-tap" and "east" in reason.message and "retired" not in reason.message
+
+
+def test_a_new_tap_is_not_said_to_have_been_silent_for_hours():
+    (reason,) = judge(status(), [*TAPS, api.Tap("new", True, 0)], NOW_S)
+    assert reason.kind == "silent-tap" and reason.message.startswith("no upload yet from new:")

@@ -8,6 +8,7 @@ import pytest
 import typer
 
 from hypersum.cli.main import COMMANDS, make_app
+from hypersum.cli.status import usage_row
 from hypersum.client.cluster import Cluster
 from hypersum.client.windows import progress
 from hypersum.cluster import api
@@ -80,6 +81,12 @@ def test_delete_refuses_an_unpublished_day(client, day):
     assert client.receipts(day)[0].stored is None and client.manifest(day).version == 1
     run("delete", day)
     assert day not in [info.day for info in client.days()]
+
+
+def test_usage_gives_no_size_before_a_day_is_audited(day):
+    assert usage_row(api.DayUsage(day, 0, 0, 0, (), audited=False)) == (day, "not audited yet", None, None)
+    # When another audit is owed, the last one's sizes still stand.
+    assert usage_row(api.DayUsage(day, 7, 5, 1, (), audited=False)) == (day, "7 B", "5 B", 1)
 
 
 def test_health_follows_a_cluster_down(start_cluster, monkeypatch):

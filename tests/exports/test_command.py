@@ -59,6 +59,7 @@ def test_a_pipe_is_written_to_and_a_link_is_followed(store, tmp_path):
     [
         (["--out", "missing/x.csv"], "doesn't exist"),
         (["--out", "."], "directory"),
+        (["--out", "x.csv.gz"], "no format has that ending"),
         (["--out", "/dev/full"], "No space"),
         (["--out", "x.csv", "--anonymize", "missing"], "missing"),
         (["--out", "key", "--anonymize", "key"], "is the key"),

@@ -27,7 +27,7 @@ def export(
     view: "View",
     out: Annotated[str, typer.Option(metavar="FILE|-", help="Where to write. - is standard output.")] = "-",
     kind: Annotated[
-        Format | None, typer.Option("--format", help="By default FILE's ending, or else csv.")
+        Format | None, typer.Option("--format", help="By default FILE's ending, or csv if it has none.")
     ] = None,
     anonymize: Annotated[
         Path | None, typer.Option(metavar="KEYFILE", help="Apply Crypto-PAn with this 32-byte key.")
@@ -40,7 +40,10 @@ def export(
     path = None if out in ("-", "/dev/stdout") else Path(out)
     if path and not path.parent.is_dir():
         raise HypersumError(f"{out}: the folder {path.parent} doesn't exist: make it first")
-    kind = kind or Format.__members__.get(Path(out).suffix[1:].lower(), Format.csv)
+    ending = Path(out).suffix[1:].lower() or Format.csv
+    if not (kind := kind or Format.__members__.get(ending)):
+        # Plain CSV under a name such as day.csv.gz or day.json would fail only when it is read.
+        raise HypersumError(f"{out}: no format has that ending: use .{', .'.join(Format)}, or give --format")
     key = None
     if anonymize is not None:
         from hypersum.analysis.anonymize import read_key

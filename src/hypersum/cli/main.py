@@ -51,7 +51,11 @@ def _options(
 def make_app(command: str | None = None) -> typer.Typer:
     """Return an app that knows `command`, or every command if that isn't one."""
     app = typer.Typer(
-        add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False, rich_markup_mode=None
+        add_completion=False,
+        no_args_is_help=True,
+        pretty_exceptions_enable=False,
+        rich_markup_mode=None,
+        context_settings={"max_content_width": 120},  # At 80, half of the commands' summaries are cut off.
     )
     app.callback()(_options)
     owners = [module for module, commands in COMMANDS.items() if command in commands.split()]

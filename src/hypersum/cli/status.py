@@ -11,7 +11,7 @@ from hypersum.periods import parse_day
 
 if TYPE_CHECKING:
     from hypersum.client.windows import Progress
-    from hypersum.cluster.api import ClusterStatus, DayStatus
+    from hypersum.cluster.api import ClusterStatus, DayStatus, DayUsage
 
 NODES_SHOWN = 40  # Of a larger cluster, only those that need attention are listed.
 HEALTH_PATIENCE_S = 8.0  # Monitoring systems commonly give a check ten seconds.
@@ -157,14 +157,14 @@ def usage(store: Store, as_json: Json = False) -> None:
     used, free = sum(report.used_bytes for report in live), sum(report.free_bytes for report in live)
     if as_json:
         return print_json({"days": cluster.usage, "used_bytes": used, "free_bytes": free})
-    print_table(
-        ["day", "captures", "matrices", "missing copies"],
-        [
-            (u.day, size_text(u.capture_bytes), size_text(u.matrix_bytes), u.missing_copies)
-            for u in cluster.usage
-        ],
-    )
+    print_table(["day", "captures", "matrices", "missing copies"], map(usage_row, cluster.usage))
     print(f"\n{size_text(used)} used and {size_text(free)} free on {len(live)} nodes")
+
+
+def usage_row(usage: "DayUsage") -> tuple[object, ...]:
+    if not (usage.audited or usage.capture_bytes or usage.matrix_bytes):
+        return usage.day, "not audited yet", None, None
+    return usage.day, size_text(usage.capture_bytes), size_text(usage.matrix_bytes), usage.missing_copies
 
 
 def register(app: typer.Typer) -> None:

@@ -43,9 +43,11 @@ def check(connect: Callable[[], Cluster]) -> list[Reason]:
 
 def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> list[Reason]:
     reasons = [*_days(status), *_nodes(status), *_disks(status), *_certificates(status, now_s)]
-    if silent := [tap.name for tap in taps if tap.listed and now_s - tap.last_heard_s > SILENT_TAP_S]:
-        message = f"no upload for {SILENT_TAP_S // 3600} hours from {_some(silent)}: check, or `tap retire`"
-        reasons.append(Reason(Level.WARNING, "silent-tap", message))
+    silent = [tap for tap in taps if tap.listed and now_s - tap.last_heard_s > SILENT_TAP_S]
+    for heard, span in (True, f"for {SILENT_TAP_S // 3600} hours"), (False, "yet"):
+        if names := [tap.name for tap in silent if bool(tap.last_heard_s) == heard]:
+            message = f"no upload {span} from {_some(names)}: check, or `tap retire`"
+            reasons.append(Reason(Level.WARNING, "silent-tap", message))
     return sorted(reasons, key=lambda reason: -reason.level)
 
 
