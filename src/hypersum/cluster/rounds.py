@@ -104,8 +104,10 @@ class Rounds:
                 if not self._state.halted:
                     for day in list(self._state.books.days.values()):
                         self._consider(day, group)
+                # Python 3.11's `wait_for` loses a cancellation that comes together with the event.
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(self.wake.wait(), TICK_S)
+                    async with asyncio.timeout(TICK_S):
+                        await self.wake.wait()
 
     def _consider(self, day: Day, group: asyncio.TaskGroup) -> None:
         state, name, now_s = self._state, day.day, monotonic()
