@@ -75,7 +75,11 @@ def audit(
             hoped = {blob for blob, node in absent if node in silent} | (holders.keys() & {whole, *stripes})
             if not _can_rebuild(whole, stripes, hoped):
                 found.lost_captures.append(receipt)
-        found.lost_leaves.update(pack.blob for pack in receipt.packs if not require(pack))
+        for pack in receipt.packs:
+            if not require(pack):
+                # No copy will ever come back, and none is needed: the capture is counted again.
+                found.missing -= len(layout.homes(pack))
+                found.lost_leaves.add(pack.blob)
 
     refs = {ref.blob: ref for ref in needed}
     found.lost_blobs = {blob for blob, ref in refs.items() if not require(ref)}
