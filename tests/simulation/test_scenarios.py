@@ -6,6 +6,7 @@ from hypersum.cluster import api, janitor
 from hypersum.cluster.config import Settings
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
+from tests.simulation.network import CATALOG
 from tests.simulation.whole_nodes import Cluster
 
 FILES = [file_of(stream, start_s=0, packets=5) for stream in range(2)]
@@ -68,5 +69,61 @@ def test_receipts_leave_the_catalog_only_for_a_full_set_of_copies(monkeypatch):
             await cluster.send(file)
         await cluster.publish(api.Publish, DAY)
         await lose_the_survivors_disk(cluster, 20)
+
+    simulate(scenario(), 0)
+
+
+def test_a_coordinator_deposed_while_a_round_waits_for_the_catalog_steps_down():
+    async def scenario():
+        cluster = Cluster(FILES, "aaa", Settings())
+        await cluster.start_all()
+        await cluster.send(FILES[0])
+        member = cluster.members[int((await cluster.ask(api.GetStatus())).coordinator)]
+        election = cluster.host(member).node.election
+        cluster.network.cut.add((member.address, CATALOG))
+        election.coordinator.books.ledgers.clear()
+        await asyncio.sleep(15)
+        assert election.coordinator is None
+
+    simulate(scenario(), 0)
+
+
+def test_lost_leaves_do_not_keep_their_capture_for_ever():
+    async def scenario():
+        cluster = Cluster(FILES, "aaa", Settings(keep_captures_s=0, audit_every_s=1))
+        await cluster.start_all()
+        await cluster.send(FILES[0])
+        for disk in cluster.disks.values():
+            del disk.blobs[cluster.judge.receipts(DAY)[0].packs[0].blob]
+        async with asyncio.timeout(60):
+            await cluster.publish(api.Publish, DAY)
+            while not cluster.judge.day(DAY).expired:
+                await asyncio.sleep(1)
+        assert not cluster.judge.broken
+
+    simulate(scenario(), 0)
+
+
+def test_an_upload_that_loses_its_copies_before_a_recount_is_sent_again():
+    async def scenario():
+        longer = file_of(0, start_s=0, packets=9)
+        cluster = Cluster([FILES[0], longer], "aaa", Settings())
+        await cluster.start_all()
+        await cluster.send(FILES[0])
+        await cluster.send(longer)  # Its re-send must be counted again, without the first packets.
+        kept = {disk: dict(disk.blobs) for disk in cluster.disks.values()}
+        cluster.stored.process.paused = True
+        for host in cluster.network.hosts.values():
+            if coordinator := host.node.election.coordinator:
+                coordinator.books.ledgers.clear()  # So that the offer waits for the catalog.
+        sending = asyncio.ensure_future(cluster.send(longer))
+        await asyncio.sleep(1.9)
+        for disk, blobs in kept.items():
+            assert disk.blobs != blobs
+            disk.blobs = blobs
+        cluster.stored.process.resume()
+        await sending
+        await cluster.publish(api.Publish, DAY)
+        assert not cluster.judge.broken and cluster.judge.covered(DAY) == [FILES[0], longer]
 
     simulate(scenario(), 0)

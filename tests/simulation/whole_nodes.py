@@ -227,5 +227,9 @@ async def run():
     for host in cluster.network.hosts.values():
         for duty in host.duties:
             cluster.judge.require(not duty.done(), "progress", f"a node's duty ended: {duty}")
+    await asyncio.sleep(10)
+    elections = [host.node.election for host in cluster.network.hosts.values() if host.node.election]
+    reigning = sum(bool(election.coordinator) for election in elections)
+    cluster.judge.require(reigning <= 1, "progress", "a deposed coordinator never steps down")
     cluster.judge.tally += cluster.network.tally
     return cluster.judge

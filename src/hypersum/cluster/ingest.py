@@ -158,7 +158,10 @@ class Ingest:
                 assert ack  # With no packets it has no relatives.
             else:
                 capture = _Capture(self, owner, Note(tap, name, time.time(), stored), recovering=False)
-                ack = await admit(capture, await capture.complete(packer, census))
+                try:
+                    ack = await admit(capture, await capture.complete(packer, census))
+                except NotFound as error:
+                    raise Unavailable(f"the upload has lost its copies, so send it again: {error}") from error
         self.acknowledged_packets += ack.new_packets
         seconds = {
             "receive_s": round(arrival.last_byte_s - started_s, 3),
