@@ -10,6 +10,7 @@ from collections import Counter
 from ipaddress import ip_address
 from itertools import pairwise
 
+import msgspec
 import numpy as np
 import pytest
 import zstandard
@@ -18,7 +19,6 @@ from hypothesis import strategies as st
 
 from hypersum.errors import HypersumError
 from hypersum.generate.flows import SCANNER, SERVER, VICTIM, Network
-from hypersum.generate.folder import read_truth
 from hypersum.generate.records import Compression, stream
 from hypersum.generate.traffic import Kind, Stretch, Traffic, late_files, parse_minutes, plan_files, totals
 from hypersum.generate.truth import ARP, Truth, checksum, every_cell, truth_of
@@ -87,7 +87,10 @@ def test_parts_make_the_same_files_and_truth_as_the_whole(tmp_path):
         for folder in (tmp_path / "whole", tmp_path / "parts")
     )
     assert whole == parts and len(whole) > 4
-    assert read_truth(list(tmp_path.glob("parts/*.json"))) == read_truth([tmp_path / "whole/truth.json"])
+    paths = *tmp_path.glob("parts/*.json"), tmp_path / "whole/truth.json"
+    added, second, of_whole = (msgspec.json.decode(path.read_bytes(), type=Truth) for path in paths)
+    added.add(second)
+    assert added == of_whole
     with (tmp_path / "whole/truth.csv").open() as table:
         listed = {(int(r["hour"]), r["src"], r["dst"]): int(r["packets"]) for r in csv.DictReader(table)}
     assert listed == count(zstandard.open(io.BytesIO(data)).read() for data in whole.values())

@@ -61,14 +61,6 @@ def write_truth(truth: Truth, path: Path) -> None:
     path.write_bytes(msgspec.json.format(msgspec.json.encode(truth)) + b"\n")
 
 
-def read_truth(paths: Sequence[Path]) -> Truth:
-    """Add up the truths of a day's parts."""
-    truth, *others = (msgspec.json.decode(path.read_bytes(), type=Truth) for path in paths)
-    for other in others:
-        truth.add(other)
-    return truth
-
-
 def write_cells(truth: Truth, files: Sequence[File], path: Path) -> None:
     """Write every cell of every hour as CSV."""
     with path.open("w") as output:

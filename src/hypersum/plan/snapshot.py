@@ -17,8 +17,6 @@ class Level(Struct, frozen=True):
     """What one level of a band's tree did."""
 
     tasks: int
-    input_cells: int
-    largest_input_cells: int
     ended_s: float  # Since the band started.
 
 

@@ -41,8 +41,7 @@ async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[st
                         schedule.on_failure(attempt, error, clock())
                     else:
                         schedule.on_result(attempt, result, clock())
-            cells = [schedule.results[task.id].input_cells for task in tasks]
-            done_levels.append(Level(len(tasks), sum(cells), max(cells), clock() - started_s))
+            done_levels.append(Level(len(tasks), clock() - started_s))
     except InputLost as error:
         return BandResult(lost=error.ref)
     finally:
