@@ -154,6 +154,24 @@ def test_a_view_stays_on_its_version(tmp_path):
     assert [c["src"] for c in read(store, f"diff {DAY} --against {DAY} --against-version 1")] == ["10.0.0.9"]
 
 
+def test_diff_without_a_second_day_stays_on_the_first(tmp_path):
+    store = publish(tmp_path, SMALL)
+    publish(tmp_path, {(DAY, 2): {("10.0.0.1", "10.0.0.4"): 5}})
+    for options, expected in {
+        "--hour 1 --against-hour 2": [3, -4, -5],
+        "--hour 1 --against-hour 2 --version 1": [3, -4],
+        "--against-version 1": [5],
+    }.items():
+        assert [link["change"] for link in read(store, f"diff {DAY} {options}")] == expected
+    assert run(store, f"diff {DAY}").exit_code == 2
+
+
+def test_hunt_names_an_earlier_day_that_is_too_small_to_compare_with(tmp_path):
+    link = ("10.0.0.1", "10.0.0.2")
+    store = publish(tmp_path, {(DAYS[0], 1): {link: 2}, (DAY, 1): {link: 9}})
+    assert f"{DAYS[0]} had under 1/4 of its traffic" in run(store, f"hunt {DAY}").stderr
+
+
 def test_verify_names_a_damaged_tile(tmp_path):
     store = publish(tmp_path, SMALL)
     ref = View.open(open_source(store), Selection.parse(DAY, hour="2")).pages()[0].tiles[0].ref

@@ -79,6 +79,10 @@ def _hunt_day(
     volume = usual_hour * len(full_hours)
     comparable = [old for old in reversed(volumes) if volumes[old] * FULL_SHARE >= max(volume, 1)]
     on_note(f"{day}: compared hour with hour, and with {', '.join(sorted(comparable)) or 'no earlier day'}")
+    if small := sorted(volumes.keys() - set(comparable)):
+        on_note(
+            f"{day}: {', '.join(small)} had under 1/{FULL_SHARE} of its traffic, too little for a baseline"
+        )
     options = ["--so-far"] if view.selection.so_far else []
     if view.selection.version is not None:
         options = ["--version", str(view.selection.version)]

@@ -47,7 +47,9 @@ def host(
 @selects()
 def diff(
     view: "View",
-    against: Annotated[str, typer.Option(metavar="DAY", help="The day or days to compare with.")],
+    against: Annotated[
+        str | None, typer.Option(metavar="DAY", help="The days to compare with, if not the same.")
+    ] = None,
     against_hour: Annotated[
         str | None, typer.Option(metavar="H[-H]", help="Its hours, if not those of --hour.")
     ] = None,
@@ -63,9 +65,12 @@ def diff(
     from hypersum.analysis.selection import parse_days, parse_hours
     from hypersum.analysis.view import View
 
-    days = parse_days(against)
+    if against is None and against_hour is None and against_version is None:
+        raise typer.BadParameter("give --against, --against-hour or --against-version")
+    days = view.selection.days if against is None else parse_days(against)
     hours = view.selection.hours if against_hour is None else parse_hours(against_hour)
-    if against_version is None and set(days) <= view.manifests.keys() and view.selection.version is None:
+    opened = against is None or (set(days) <= view.manifests.keys() and view.selection.version is None)
+    if opened and against_version is None:
         other = view.where(days=days, hours=hours)
     else:
         chosen = replace(view.selection, days=days, hours=hours, so_far=False, version=against_version)
@@ -122,11 +127,8 @@ def hunt(
         return
     for rank, found in enumerate(findings, 1):
         again = ", as on earlier days" if found.recurring else ""
-        print(
-            printable(
-                f"{rank}. {found.kind} {found.address}, {found.day} hours {hours_text(found.hours)}{again}"
-            )
-        )
+        hours = f"{'hour' if len(found.hours) == 1 else 'hours'} {hours_text(found.hours)}"
+        print(printable(f"{rank}. {found.kind} {found.address}, {found.day} {hours}{again}"))
         print("  ", printable(found.why))
         print("  ", printable(found.command))
     if not findings:
