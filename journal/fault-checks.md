@@ -1,0 +1,78 @@
+# Checking the promises while nodes fail
+
+Totals can be right while a matrix is wrong, and a test that shares the product's code shares its mistakes. So `tests/faults/`
+was written apart from the product, mostly before it ran, from the design alone. `tests/faults/promises.md` maps each promise to its check.
+
+## Method
+
+- **Load.** 40 taps send about 5 files a second in all with their own pcap writer: new, re-sent, recompressed, growing, late, crossing
+  midnight, corrupt and cut in transit. Readers export, query, verify and read progress. An operator publishes, rebuilds and deletes.
+  A day lasts about 12 s, tiles hold 3,000 cells, and everything expires within seconds, so a minute sees every step many times.
+- **History.** Each request is recorded with its start, its end and its whole answer.
+- **Checker.** It takes only the order of each day's receipts from the cluster, and works out every cell from the packets that were
+  written. A read must equal one snapshot, no older than the last publication that had returned. Six planted errors must each be
+  caught under the right promise: a double count, one moved packet, a lost capture, a mixed read, false progress and an incomplete publication.
+- **Faults.** Nine nodes in three zones, on etcd. Each cluster has its own network, mount and process namespaces. A node's group id
+  lets one firewall cut it off in either direction although all use loopback. Its disk is a tmpfs that can be shrunk. `strace` delays or
+  fails its fsyncs, or kills it on entering one. The product has no hooks: faults are timed by files appearing and disappearing.
+- **Recovery.** After each episode the cluster must report full redundancy by itself. Then the disks are read, and each kept capture and
+  newest tile must survive the loss of any two machines and of any zone. At the end every day is deleted, and no blob may remain.
+
+A seed fixes the sequence of faults, not their timing. A zone, or all nodes at once, counts as one fault.
+
+    python -m tests.faults local --out DIR --clusters 8 --parallel 8 --count 125   # as root, with nft, strace, libfaketime
+    python -m tests.faults local --out DIR --scenario rounds --count 300
+    python -m tests.faults local --out DIR --scenario beyond --count 4 --clusters 2
+    python -m tests.faults local --out DIR --scenario catalog --count 5 --clusters 3
+    python -m tests.faults clients --store client.toml --seconds 300 --out DIR     # while something else breaks the cluster
+
+Eight clusters take about 20 minutes on a busy 32-core machine. Fourteen at once, on 32 busy cores, injected fewer faults a minute than eight.
+
+## Runs
+
+| Run | Faults | Outcome |
+| --- | --- | --- |
+| First, 4 clusters | 49 | All four stuck: bug 1 |
+| 4 clusters | 243 | Bug 5 |
+| 5 clusters | 501 | Bug 7 |
+| 9 clusters | 1,109 | 51 cases of bug 9, and nothing else |
+| Every worker's disk wiped, then re-sending | 10 | Passed |
+| Whole catalog lost, then restored | 42 | Bugs 2, 8, 9, 10 and 11. Then the seed that had found 8 and 10 passed |
+| One day, over 300 versions | none | Bugs 3, 4 and 6. Then blobs stayed between 7 and 12 MB over 328 versions |
+
+No run gave a wrong cell, a mixed read or a false progress report. The 1,109 faults came with 50,203 acknowledged uploads, 23,396 reads
+checked cell for cell and 3,042 versions. They were 225 kills, 213 pauses, 234 partitions (93 one-way), 100 empty, 56 old, 39 full, 44 slow,
+19 failing and 57 bit-flipped disks, 64 kills inside a system call, 43 wrong clocks and 15 orderly stops. 499 hit a control node, 349 came
+during a recovery, 75 took a zone, 25 took every node, and 23 lasted over 40 s. Full redundancy was back, and confirmed on the disks,
+after a median of 7.4 s and at worst 51 s, on an overloaded machine. In the one run where it was followed, etcd's files levelled off at 16 MB for three members after about six minutes.
+
+## Bugs that the checks found
+
+| | What happened | Why |
+| --- | --- | --- |
+| 1 | Rebuilding a day waited for ever if one of its captures began the day before | Recounted leaves were saved under one day's folder and named under the other's |
+| 2 | After a restore, an expired capture was "kept" in its second day, with no copy | Only the catalog had recorded the expiry for that day |
+| 3 | `verify --deep` called a healthy capture lost | A re-send replaced its copies while the command held the old receipt |
+| 4 | A day that kept getting late files never let a capture go | Age was counted from the newest version |
+| 5 | **After a drain, losing one zone would have lost an acknowledged capture**, while status showed no missing copy | Heirs were chosen without the zone rule |
+| 6 | The fix for 4 stopped old versions from expiring: 88 MB of blobs and 134 MB of etcd in 280 s | Pruning waited for an audit of a day that never stood still |
+| 7 | `drain` returned while a capture had only two other copies | A draining node still took uploads sent straight to it |
+| 8 | After a restore, a day waited for ever for a capture that was on the disks | Its second day's archive named copies that a re-send had replaced |
+| 9 | A file that added nothing expired before its second day was published | It had no receipt in that day. Its packets were safe in the longer file |
+| 10 | etcd never elected a leader again | Old folders from before and after a restore were taken for one cluster |
+| 11 | A restored day's round was timed from 1970 | Its request had no time. Seen in a log, not by a check |
+
+Four of them (1, 2, 8 and 9) needed a capture that crosses midnight. Bugs 5 and 7 were invisible in every answer and in the
+cluster's own status, and only reading the disks showed them.
+
+## Where the checker was wrong, or blind
+
+- It assumed that the earlier-numbered receipt of a growing file adds the shared packets. A restore doesn't keep that order, and nothing
+  promises it. After a restore it now demands that each packet is added by exactly one receipt. A separate review accepted the change.
+- It was then loosened to allow bug 9, since no packet was at risk. The review rejected that: the design says "every day that it touches".
+  The check was put back and the product fixed. The 1,109 faults had passed the looser check, and their histories fail the right one.
+- Reading the code found three bugs that no run had hit: a growing file compared with a receipt that a failover then dropped, a restore
+  with most nodes absent, and a manifest that called a tap signed off without its last file. The first has a window of milliseconds,
+  the second is in no scenario, and the third has no check here.
+- A kill keeps the page cache and the disks are in memory, so nothing here tests fsync. That needs `clients` and real power loss.
+- Reads that overlap the loss and restore of the whole catalog aren't judged.
