@@ -9,7 +9,7 @@ import zstandard
 
 from bench.matrix import SHAPES, least_ns, packets
 from experiments.core import load
-from hypersum.matrix.block import BLOCK_CELLS, decode_block, encode_block
+from hypersum.matrix.block import BLOCK_CELLS, decode_runs, encode_blocks
 from hypersum.matrix.cells import Cells, add, count_keys, reuse_memory
 
 native = load("field_lengths.c")
@@ -20,11 +20,11 @@ compress, decompress = zstandard.ZstdCompressor(level=1).compress, zstandard.Zst
 
 class Package:
     def encode(self, cells: Cells) -> list[bytes]:
-        self.entry, data = encode_block(cells)
+        [(self.entry, data)] = encode_blocks([cells])
         return [data]
 
     def decode(self, parts: list[bytes], out: Cells) -> None:
-        decode_block(self.entry, memoryview(parts[0]), out)
+        decode_runs([([(self.entry, memoryview(parts[0]))], out)])
 
 
 class FieldLengths:

@@ -63,7 +63,7 @@ def damage_block(rng, entry, data):
     cells = Cells.allocate(Section(entry[0][0]), entry[2])
     exact = [np.frombuffer(stream, np.uint8).copy() for stream in (tags, widths, bits + bytes(8))]
     try:
-        if _loops.unpack(cells.section.words, cells.keys, cells.counts, *exact):
+        if _loops.unpack((cells.section.words, cells.keys, cells.counts, *exact)) == [1]:
             entry[:2] = cells.key(0), cells.key(-1)
     except TypeError:
         pass  # The streams' sizes are wrong, and the reader must notice that too.

@@ -10,12 +10,11 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
-import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from hypersum.capture.census import LEAF_WINDOWS, Leaf
 from hypersum.capture.window import SECTIONS, HourKeys
-from hypersum.matrix.cells import Cells, Words, add, count_keys, sample_keys, transpose
+from hypersum.matrix.cells import Cells, Words, add, count_parts, sample_keys, transpose
 from hypersum.matrix.keys import Section
 from hypersum.matrix.tile import encode
 
@@ -57,7 +56,7 @@ def count_batch(batch: Group[Words]) -> Group[Cells]:
     counted = Group[Cells](batch.epoch_hour, batch.windows)
     while batch.parts:
         section = next(iter(batch.parts))
-        cells = count_keys(section, np.concatenate(batch.parts.pop(section)))
+        cells = count_parts(section, batch.parts.pop(section))
         # The result is a view, which would keep room for every packet while it waits.
         cells = Cells(section, cells.keys.copy(), cells.counts.copy())
         counted.put(section, cells, cells.keys.nbytes + cells.counts.nbytes)

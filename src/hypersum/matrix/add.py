@@ -11,12 +11,12 @@ from operator import itemgetter
 
 from msgspec import Struct
 
-from hypersum.matrix.block import BLOCK_CELLS, Block
-from hypersum.matrix.cells import Cells, add, concatenate
-from hypersum.matrix.keys import FIRST
+from hypersum.matrix.block import BLOCK_CELLS, Block, StoredBlock, decode_runs
+from hypersum.matrix.cells import Cells, add
+from hypersum.matrix.keys import FIRST, Section
 from hypersum.matrix.summarize import extend
 from hypersum.matrix.summary import Summary
-from hypersum.matrix.tile import CHUNK_BLOCKS, StoredBlock, TileWriter, decode_blocks, encode, stored_blocks
+from hypersum.matrix.tile import CHUNK_BLOCKS, TileWriter, decode_blocks, encode, stored_blocks
 
 # Inputs added at once. A step decodes about 3 blocks of each: 64 x 3 x 8,192 cells of 40 bytes is
 # 63 MB of IPv6, and as much again while they are added.
@@ -97,17 +97,32 @@ def _kinds(blocks: Sequence[Block], lo: bytes, hi: bytes) -> Iterator[tuple[int,
 def _add_blocks(blocks: Sequence[tuple[int, StoredBlock]], lo: bytes, hi: bytes) -> Iterator[Cells]:
     """`blocks` are of one section and sorted by first key, and each comes with the number of its input."""
     step = max(CHUNK_BLOCKS, STEP_BLOCKS_PER_INPUT * len({source for source, _ in blocks}))
+    section = Section(blocks[0][1][0].first[0])
     held: dict[int, Cells] = {}  # Each input's cells that are decoded but not yet added.
     for start in range(0, len(blocks), step):
         due: dict[int, list[StoredBlock]] = {}
         for source, stored in blocks[start : start + step]:
             due.setdefault(source, []).append(stored)
+        runs = []
         for source, run in due.items():
-            cells = decode_blocks(run)
-            held[source] = concatenate([held[source], cells]) if held.get(source) else cells
+            kept, size = held.get(source), sum(block.cells for block, _ in run)
+            held[source] = cells = _with_room(kept, size) if kept else Cells.allocate(section, size)
+            runs.append((run, cells[-size:]))
+        decode_runs(runs)
         # No block still to come has a key below the next one's first, so cells below that are final.
         bound = blocks[start + step][1][0].first if start + step < len(blocks) else hi
-        parts = [cells.between(lo, bound) for cells in held.values()]
-        held = {source: rest for source, cells in held.items() if (rest := cells[cells.position(bound) :])}
+        parts = []
+        for source, cells in list(held.items()):
+            end = cells.position(bound)
+            parts.append(cells[cells.position(lo) : end])
+            held[source] = cells[end:]
         if total := add(parts):
             yield total
+
+
+def _with_room(cells: Cells, more: int) -> Cells:
+    """A copy with room for more cells after it."""
+    out = Cells.allocate(cells.section, len(cells) + more)
+    for old, new in (cells.keys, out.keys), (cells.counts, out.counts):
+        new.data.cast("B")[: old.nbytes] = old.data.cast("B")  # NumPy would give up the GIL for it.
+    return out

@@ -2,25 +2,28 @@
 
 Decoding trusts nothing. Bytes that match their checksum still either raise `Corrupt` or give
 strictly rising keys, between the two that the index names, with counts of at least 1.
+
+Blocks are coded several to a native call. One block takes about as long as handing the GIL to
+another thread, so threads that coded them singly would mostly wait for each other.
 """
 
 import struct
 import threading
+from collections.abc import Sequence
 from typing import Annotated
 
+import numpy as np
 import xxhash
 import zstandard
 from msgspec import Meta, Struct
 
 from hypersum.errors import Corrupt
 from hypersum.matrix.cells import Cells
-from hypersum.matrix.keys import Section
 from hypersum.native import _loops
 
 BLOCK_CELLS = 8192
 
 _SIZES = struct.Struct("<II")  # Of the bits, and of the tags' frame. The widths' frame takes the rest.
-_MAX_WORDS = max(section.words for section in Section)
 _READ_AHEAD = 8  # The native loops move bits a word at a time.
 
 
@@ -38,51 +41,69 @@ class Block(Struct, frozen=True, array_like=True, gc=False):
             raise Corrupt(f"the tile's block at key {self.first.hex()} fails its checksum")
 
 
+StoredBlock = tuple[Block, memoryview]
+
+
 class _Scratch(threading.local):
     def __init__(self) -> None:
         # Symbols seldom repeat in long runs, so the match finder is all but turned off.
         settings = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=6, window_log=16)
         self.compress = zstandard.ZstdCompressor(compression_params=settings).compress
         self.decompress = zstandard.ZstdDecompressor().decompress
-        self.tags = memoryview(bytearray(_MAX_WORDS * BLOCK_CELLS))
-        self.widths = memoryview(bytearray(BLOCK_CELLS // 2))
-        self.bits = memoryview(bytearray(8 * (_MAX_WORDS + 2) * BLOCK_CELLS))
 
 
 _scratch = _Scratch()
 
 
-def encode_block(cells: Cells) -> tuple[Block, bytes]:
-    """Encode 1 to BLOCK_CELLS cells."""
-    tag_count, width_count = _symbol_counts(cells)
-    tags, widths, bits = _scratch.tags[:tag_count], _scratch.widths[:width_count], _scratch.bits
-    bit_bytes = _loops.pack(cells.section.words, cells.keys, cells.counts, tags, widths, bits)
-    tag_frame, width_frame = _scratch.compress(tags), _scratch.compress(widths)
-    data = b"".join((_SIZES.pack(bit_bytes, len(tag_frame)), bits[:bit_bytes], tag_frame, width_frame))
-    return Block(cells.key(0), cells.key(-1), len(cells), len(data), xxhash.xxh3_64_intdigest(data)), data
+def encode_blocks(parts: Sequence[Cells]) -> list[tuple[Block, bytes]]:
+    """Encode one or more parts of one section, each of 1 to BLOCK_CELLS cells."""
+    words, jobs = parts[0].section.words, []
+    for cells in parts:
+        tag_count, width_count = _symbol_counts(words, len(cells))
+        room = np.empty(tag_count + width_count + 8 * (words + 2) * len(cells) + 24, np.uint8).data
+        tags, rest = room[:tag_count], room[tag_count:]
+        jobs.append((words, cells.keys, cells.counts, tags, rest[:width_count], rest[width_count:]))
+    blocks = []
+    for cells, (*_, tags, widths, bits), bit_bytes in zip(parts, jobs, _loops.pack(*jobs), strict=True):
+        tag_frame, width_frame = _scratch.compress(tags), _scratch.compress(widths)
+        data = b"".join((_SIZES.pack(bit_bytes, len(tag_frame)), bits[:bit_bytes], tag_frame, width_frame))
+        checksum = xxhash.xxh3_64_intdigest(data)
+        blocks.append((Block(cells.key(0), cells.key(-1), len(cells), len(data), checksum), data))
+    return blocks
 
 
-def decode_block(block: Block, data: memoryview, out: Cells) -> None:
-    """Fill `out`, which has the block's section and size."""
+def decode_runs(runs: Sequence[tuple[Sequence[StoredBlock], Cells]]) -> None:
+    """Fill the cells of each run from its blocks, which have their section and, together, their size."""
+    places, jobs = [], []
+    for blocks, out in runs:
+        words, start = out.section.words, 0
+        for block, data in blocks:
+            cells = out[start : start + block.cells]
+            places.append((block, cells))
+            jobs.append((words, cells.keys, cells.counts, *_streams(block, data, words)))
+            start += block.cells
+    for (block, cells), sound in zip(places, _loops.unpack(*jobs), strict=True):
+        if not (sound and cells.key(0) == block.first and cells.key(-1) == block.last):
+            raise _malformed(block)
+
+
+def _streams(block: Block, data: memoryview, words: int) -> tuple[bytes, bytes, memoryview]:
+    """The block's tags, widths and bits, each of the right size."""
     block.verify(data)
     bit_bytes, tag_bytes = _SIZES.unpack_from(data)
     body = data[_SIZES.size :]
-    tag_count, width_count = _symbol_counts(out)
+    tag_count, width_count = _symbol_counts(words, block.cells)
     tags = _expand(body[bit_bytes : bit_bytes + tag_bytes], tag_count)
     widths = _expand(body[bit_bytes + tag_bytes :], width_count)
     bits = body[: bit_bytes + _READ_AHEAD]  # Two frames follow, so those bytes exist.
-    if not (
-        (len(tags), len(widths), len(bits)) == (tag_count, width_count, bit_bytes + _READ_AHEAD)
-        and _loops.unpack(out.section.words, out.keys, out.counts, tags, widths, bits)
-        and (out.key(0), out.key(-1)) == (block.first, block.last)
-    ):
-        raise Corrupt(f"the tile's block at key {block.first.hex()} is malformed")
+    if (len(tags), len(widths), len(bits)) != (tag_count, width_count, bit_bytes + _READ_AHEAD):
+        raise _malformed(block)
+    return tags, widths, bits
 
 
-def _symbol_counts(cells: Cells) -> tuple[int, int]:
+def _symbol_counts(words: int, cells: int) -> tuple[int, int]:
     """A tag for each word after the first key, and a byte of widths for each two counts."""
-    size, words = cells.keys.shape
-    return (size - 1) * words, (size + 1) // 2
+    return (cells - 1) * words, (cells + 1) // 2
 
 
 def _expand(frame: memoryview, size: int) -> bytes:
@@ -92,3 +113,7 @@ def _expand(frame: memoryview, size: int) -> bytes:
         return _scratch.decompress(frame) if zstandard.frame_content_size(frame) == size else b""
     except zstandard.ZstdError:
         return b""
+
+
+def _malformed(block: Block) -> Corrupt:
+    return Corrupt(f"the tile's block at key {block.first.hex()} is malformed")

@@ -4,13 +4,12 @@ Nothing here changes its arguments, and a result may share memory with them. A c
 pass 64 bits raises `InvariantError`.
 """
 
-import heapq
 import struct
 from collections.abc import Sequence
-from dataclasses import dataclass
 
 import numpy as np
 import numpy.typing as npt
+from msgspec import Struct
 
 from hypersum.errors import InvariantError
 from hypersum.matrix.keys import Section
@@ -18,10 +17,10 @@ from hypersum.native import _loops
 
 Words = npt.NDArray[np.uint64]
 _THINNING_SLOTS = 1 << 16  # 512 KiB, which stays in a core's cache.
+_PACK_KEY = [struct.Struct(f">B{section.words}Q").pack for section in Section]
 
 
-@dataclass(frozen=True, slots=True, eq=False)
-class Cells:
+class Cells(Struct, frozen=True, eq=False, gc=False):
     section: Section
     keys: Words  # [n, section.words], contiguous. Most significant word first, so the row leads.
     counts: Words  # [n], contiguous, none of them 0.
@@ -38,8 +37,7 @@ class Cells:
         return Cells(self.section, self.keys[which], self.counts[which])
 
     def key(self, index: int) -> bytes:
-        words = self.keys[index].tolist()
-        return struct.pack(f">B{len(words)}Q", self.section, *words)
+        return _PACK_KEY[self.section](self.section, *self.keys[index].tolist())
 
     def position(self, bound: bytes) -> int:
         """How many keys are below `bound`."""
@@ -60,13 +58,22 @@ def count_keys(section: Section, keys: Words, counts: Words | None = None) -> Ce
     """Build cells from keys in any order, adding repeats. Each key stands for 1, or for its count."""
     keys = keys.reshape(-1, section.words)
     if counts is None and section.words == 1:
-        # NumPy's vector sort is several times faster than any sort that carries a count along.
-        cells = Cells(section, np.sort(keys, axis=0), np.empty(len(keys), np.uint64))
-        return cells[: _loops.count_repeats(1, cells.keys, cells.counts)]
+        return count_parts(section, [keys])
     counts = np.ones(len(keys), np.uint64) if counts is None else np.ascontiguousarray(counts, np.uint64)
     keys, spare = np.ascontiguousarray(keys), Cells.allocate(section, len(keys))
     slots = np.zeros(min(len(keys) + 1, _THINNING_SLOTS), np.uint64)
     return _sorted(_filled(spare, _loops.thin(section.words, keys, counts, spare.keys, spare.counts, slots)))
+
+
+def count_parts(section: Section, parts: Sequence[Words]) -> Cells:
+    """Count packets' keys that come in several arrays."""
+    keys = np.concatenate(parts)
+    if section.words > 1:
+        return count_keys(section, keys)
+    # NumPy's vector sort is several times faster than any sort that carries a count along.
+    keys.sort(axis=0)
+    cells = Cells(section, keys, np.empty(len(keys), np.uint64))
+    return cells[: _loops.count_repeats(1, cells.keys, cells.counts)]
 
 
 def _sorted(spare: Cells, *, columns_in_order: bool = False) -> Cells:
@@ -115,17 +122,12 @@ def add(parts: Sequence[Cells]) -> Cells:
     section = parts[0].section
     if any(part.section != section for part in parts):
         raise InvariantError("cells of different sections can't be added")
-    # The two smallest go first, so one large part among small ones is passed over only once.
-    heap = [(len(part), order, part) for order, part in enumerate(parts) if len(part)]
-    heapq.heapify(heap)
-    while len(heap) > 1:
-        (_, _, b), (_, order, a) = heapq.heappop(heap), heap[0]
-        out = Cells.allocate(section, len(a) + len(b))
-        out = _filled(
-            out, _loops.add(section.words, a.keys, a.counts, b.keys, b.counts, out.keys, out.counts)
-        )
-        heapq.heapreplace(heap, (len(out), order, out))
-    return heap[0][2] if heap else parts[0]
+    filled = sorted(filter(len, parts), key=len)
+    if len(filled) < 2:
+        return (filled or parts)[0]
+    size, words = sum(map(len, filled)), section.words
+    out, spare = Cells.allocate(section, size), Cells.allocate(section, size)
+    return _filled(out, _loops.add(*[(words, run.keys, run.counts) for run in (out, spare, *filled)]))
 
 
 def transpose(cells: Cells) -> Cells:

@@ -5,9 +5,17 @@ from collections.abc import Iterable
 import numpy as np
 
 from hypersum.errors import InvariantError
-from hypersum.matrix.cells import Cells, Words, fingerprint
+from hypersum.matrix.cells import Cells, Words
 from hypersum.matrix.summary import TOP, Ranking, Row, Rows, SectionSummary, Summary, merge
 from hypersum.native import _loops
+
+# What the native loop finds in a chunk. The tops are of cells, of rows by packets and of rows by
+# degree. `first` and `last` are those rows' packets and degree.
+_TOP = np.dtype([("to_beat", "u8"), ("size", "u8"), ("cells", "u8", TOP), ("values", "u8", TOP)])
+OUTLINE = np.dtype(
+    [(name, "u8") for name in ("transposed", "fingerprint", "packets")]
+    + [("first", "u8", 2), ("last", "u8", 2), ("histogram", "u8", 64), ("tops", _TOP, 3)]
+)
 
 
 def summarize(chunks: Iterable[Cells]) -> Summary:
@@ -22,9 +30,7 @@ def fold_rows(cells: Cells) -> tuple[Words, Words, Words]:
     """For each row: the position of its last cell, its packets and its degree."""
     ends, totals = np.empty((2, len(cells) + 1), np.uint64)
     ends[0] = totals[0] = 0
-    rows = _loops.fold_rows(cells.section.words, cells.keys, cells.counts, ends[1:], totals[1:])
-    if rows < 0:
-        raise InvariantError("a matrix's packet total does not fit in 64 bits")
+    rows = _check_total(_loops.fold_rows(cells.section.words, cells.keys, cells.counts, ends[1:], totals[1:]))
     return ends[1 : rows + 1] - 1, totals[1 : rows + 1] - totals[:rows], ends[1 : rows + 1] - ends[:rows]
 
 
@@ -32,54 +38,41 @@ def extend(summary: Summary, cells: Cells) -> Summary:
     """Take in cells whose keys follow all those that `summary` covers."""
     if not cells:
         return summary
-    last_cells, packets, degrees = fold_rows(cells)
-    size = cells.section.address_size
-
-    def row(index: int) -> Row:
-        return Row(cells.key(int(last_cells[index]))[1 : 1 + size], int(packets[index]), int(degrees[index]))
-
-    def rank_inner_rows(values: Words, to_beat: Ranking) -> Ranking:
-        best = _best(values[1:-1], to_beat) + 1
-        return _ranking(cells.keys[last_cells[best]], size, values[best])
-
-    known = summary.sections.get(cells.section)
-    known_rows = known.inner if known else Rows()
-    best_cells = _best(cells.counts, known.top_cells if known else ())
+    section, size = cells.section, cells.section.address_size
+    records = np.zeros(1, OUTLINE)
+    outline = records[0]
+    outline["transposed"] = section.by_destination
+    if known := summary.sections.get(section):
+        rankings = known.top_cells, known.inner.by_packets, known.inner.by_degree
+        outline["tops"]["to_beat"] = [top[-1][1] if len(top) == TOP else 0 for top in rankings]
+    _check_total(_loops.outline(section.words, cells.keys, cells.counts, records))
+    top_cells, by_packets, by_degree = outline["tops"]
+    histogram = outline["histogram"].tolist()
+    while histogram and not histogram[-1]:
+        histogram.pop()
+    last = Row(cells.key(-1)[1 : 1 + size], *outline["last"].tolist())
+    alone = last.degree == len(cells)
     part = SectionSummary(
         cells=len(cells),
-        packets=int(packets.sum()),
-        fingerprint=fingerprint(cells),
-        top_cells=_ranking(cells.keys[best_cells], 2 * size, cells.counts[best_cells]),
-        first=row(0),
-        inner=Rows(
-            rank_inner_rows(packets, known_rows.by_packets),
-            rank_inner_rows(degrees, known_rows.by_degree),
-            _histogram(degrees[1:-1]),
-        ),
-        last=row(-1) if len(packets) > 1 else None,
+        packets=int(outline["packets"]),
+        fingerprint=int(outline["fingerprint"]),
+        top_cells=_ranking(cells, top_cells, 2 * size),
+        first=last if alone else Row(cells.key(0)[1 : 1 + size], *outline["first"].tolist()),
+        inner=Rows(_ranking(cells, by_packets, size), _ranking(cells, by_degree, size), tuple(histogram)),
+        last=None if alone else last,
     )
-    return merge([summary, Summary({cells.section: part})])
+    return merge([summary, Summary({section: part})])
 
 
-def _best(values: Words, to_beat: Ranking) -> np.ndarray[tuple[int, ...], np.dtype[np.intp]]:
-    """Positions of the values that may enter the ranking, best first. Later keys lose ties."""
-    contenders = np.flatnonzero(values > (to_beat[-1][1] if len(to_beat) == TOP else 0))
-    if len(contenders) > 8 * TOP:
-        # A plain sort is the fastest way to the threshold. `np.partition` is slow among so many ties.
-        least = np.sort(values)[-TOP]
-        contenders = np.concatenate([np.flatnonzero(values > least), np.flatnonzero(values == least)[:TOP]])
-    return contenders[np.argsort(~values[contenders], kind="stable")[:TOP]]
+def _ranking(cells: Cells, top: np.void, key_bytes: int) -> Ranking:
+    if not (size := int(top["size"])):
+        return ()
+    data, stride = cells.keys[top["cells"][:size]].astype(">u8").tobytes(), 8 * cells.section.words
+    keys = [data[start : start + key_bytes] for start in range(0, len(data), stride)]
+    return tuple(zip(keys, top["values"][:size].tolist(), strict=True))
 
 
-def _ranking(keys: Words, size: int, values: Words) -> Ranking:
-    data, stride = keys.astype(">u8").tobytes(), 8 * keys.shape[1]
-    return tuple((data[i * stride : i * stride + size], value) for i, value in enumerate(values.tolist()))
-
-
-def _histogram(degrees: Words) -> tuple[int, ...]:
-    histogram: list[int] = []
-    while len(degrees):
-        larger = degrees.compress(degrees >= 2 << len(histogram))
-        histogram.append(len(degrees) - len(larger))
-        degrees = larger
-    return tuple(histogram)
+def _check_total(result: int) -> int:
+    if result < 0:
+        raise InvariantError("a matrix's packet total does not fit in 64 bits")
+    return result

@@ -15,12 +15,13 @@ import msgspec
 import xxhash
 
 from hypersum.errors import Corrupt, InvariantError, Refused
-from hypersum.matrix.block import BLOCK_CELLS, Block, decode_block, encode_block
+from hypersum.matrix.block import BLOCK_CELLS, Block, StoredBlock, decode_runs, encode_blocks
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import FIRST, LAST, Section
 
 FORMAT_VERSION = 1
 CHUNK_BLOCKS = 8  # Decoded together: 1 MiB of IPv4 cells, which stays in a core's cache.
+ENCODED_TOGETHER = 16  # Each block needs up to 430 kB of scratch, and touches about a tenth of it.
 
 _MAGIC = b"HSUM"
 # Magic, version, index size, and the index's checksum, seeded with the version. Every version
@@ -30,7 +31,6 @@ _KEY_SIZES = {section.prefix: 1 + 8 * section.words for section in Section}
 _index_decoder = msgspec.msgpack.Decoder(list[Block])
 
 Read = Callable[[int, int], bytes | memoryview]  # (offset, size)
-StoredBlock = tuple[Block, memoryview]
 
 
 class TileWriter:
@@ -44,8 +44,10 @@ class TileWriter:
     def write(self, cells: Cells) -> None:
         # Equal parts, so that no chunk leaves a tiny block behind.
         count = -(-len(cells) // BLOCK_CELLS)
-        for part in range(count):
-            self.append(*encode_block(cells[len(cells) * part // count : len(cells) * (part + 1) // count]))
+        parts = [cells[len(cells) * i // count : len(cells) * (i + 1) // count] for i in range(count)]
+        for start in range(0, count, ENCODED_TOGETHER):
+            for block, data in encode_blocks(parts[start : start + ENCODED_TOGETHER]):
+                self.append(block, data)
 
     def append(self, block: Block, data: bytes | memoryview) -> None:
         if self._index and block.first <= self._index[-1].last:
@@ -97,10 +99,7 @@ def stored_blocks(tile: bytes, lo: bytes, hi: bytes) -> list[StoredBlock]:
 def decode_blocks(blocks: Sequence[StoredBlock]) -> Cells:
     """Decode one or more neighbouring blocks of one section."""
     cells = Cells.allocate(Section(blocks[0][0].first[0]), sum(block.cells for block, _ in blocks))
-    start = 0
-    for block, data in blocks:
-        decode_block(block, data, cells[start : start + block.cells])
-        start += block.cells
+    decode_runs([(blocks, cells)])
     return cells
 
 

@@ -9,11 +9,11 @@ import numpy.typing as npt
 
 _Words = npt.NDArray[np.uint64]
 _Bytes = bytes | memoryview
+_Run = tuple[int, _Words, _Words]  # Words, keys, counts.
+_Block = tuple[int, _Words, _Words, _Bytes, _Bytes, _Bytes]  # A run, then its tags, widths and bits.
 
-def add(
-    words: int, a: _Words, a_counts: _Words, b: _Words, b_counts: _Words, out: _Words, counts: _Words, /
-) -> int:
-    """Add two sorted runs into `out`, which has room for both. `a` should be the larger."""
+def add(out: _Run, spare: _Run, /, *parts: _Run) -> int:
+    """Add two or more sorted runs, none empty and best given by size. `out` and `spare` have room for all."""
 
 def sort(words: int, keys: _Words, counts: _Words, spare: _Words, spare_counts: _Words, /) -> int:
     """Sort cells in place, and add those with equal keys."""
@@ -36,11 +36,14 @@ def fingerprint_keys(words: int, keys: _Words, /) -> int: ...
 def fold_rows(words: int, keys: _Words, counts: _Words, ends: _Words, totals: _Words, /) -> int:
     """Write the running number of cells and of packets at the end of each row."""
 
-def pack(words: int, keys: _Words, counts: _Words, tags: _Bytes, widths: _Bytes, bits: _Bytes, /) -> int:
-    """Write a block's streams, and return how much of `bits` they take."""
+def outline(words: int, keys: _Words, counts: _Words, out: npt.NDArray[np.void], /) -> int:
+    """Fill in one `matrix.summarize.OUTLINE`, which is zero but for `transposed` and each `to_beat`."""
 
-def unpack(words: int, keys: _Words, counts: _Words, tags: _Bytes, widths: _Bytes, bits: _Bytes, /) -> int:
-    """Read a block from untrusted streams. 8 spare bytes end `bits`. Returns 0 if it is malformed."""
+def pack(*blocks: _Block) -> list[int]:
+    """Write each block's streams, and return how much of its bits they take."""
+
+def unpack(*blocks: _Block) -> list[int]:
+    """Read blocks from untrusted streams. 8 spare bytes end the bits. A malformed block gives 0."""
 
 def keep_freed_memory(largest_bytes: int, kept_bytes: int, /) -> None:
     """Have glibc reuse freed buffers up to the first size, and keep up to the second in all."""

@@ -39,6 +39,8 @@ enum { BLOCK_CELLS = 8192 };
 size_t pack_block(int words, Run cells, Streams out);
 bool unpack_block(int words, Streams in, size_t bit_bytes, Run out);
 
+GENERIC size_t least(size_t a, size_t b) { return a < b ? a : b; }
+
 GENERIC bool less(int words, const u64 *a, const u64 *b) {
     bool below = false;
     for (int i = words - 1; i >= 0; i--) below = (a[i] < b[i]) | ((a[i] == b[i]) & below);
