@@ -16,7 +16,7 @@ At 2,000 nodes and 60,000 receipts:
 The first would have deposed the coordinator, and then each of its successors at the same point.
 For the second, each leaf starts at another sample: taking every sixteenth from leaves of one size would give only the same few quantiles.
 
-I expected heartbeats or a failover's loading to be the trouble. Heartbeats take 6% of the core at 2,000 nodes, and a failover to its first close about 1 s.
+I expected heartbeats or a failover's loading to be the trouble. Heartbeats take 4% of the core at 2,000 nodes, and a failover to its first close about 1 s.
 
 ## Left
 
@@ -29,4 +29,4 @@ I expected heartbeats or a failover's loading to be the trouble. Heartbeats take
 | The day's receipts: each close adds up all of them to check the sum | 0.3 s at 60,000 | Running totals, at the price of a less independent check |
 | The day's blobs: an audit visits each | 1.5 s beside the loop at 60,000 receipts, and 9 s with a zone given up on | Auditing by group |
 
-So 2,000 nodes fit, and 20,000 need the first two before they could be tried.
+So 2,000 nodes fit. At 20,000 the loop still stalls for 3.4 s in a whole day's round and 2.4 s when a zone is given up on, which would depose the coordinator.
