@@ -7,11 +7,15 @@ import numpy as np
 import pytest
 
 from hypersum.errors import InvariantError
+from hypersum.matrix import block
 from hypersum.matrix.cells import Cells, add
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summarize import summarize
 from hypersum.matrix.summary import TOP
+from hypersum.matrix.tile import decode, encode
 from hypersum.native import _loops
+from tests.matrix.fuzz import fuzz
+from tests.matrix.oracle import items
 
 
 def run(size, words=1):
@@ -79,3 +83,12 @@ def test_rows_are_summarized_wherever_they_meet_a_batchs_end(degrees):
 def test_a_total_that_overflows_only_across_batches_is_refused():
     with pytest.raises(InvariantError, match="64 bits"):
         summarize([cells_of(range(3000), [2**63] + [1] * 2998 + [2**63])])
+
+
+def test_frames_coded_one_by_one_give_the_same_tiles_and_refusals(monkeypatch):
+    chunks = [cells_of([7], [1]), *(cells_of(range(at, at + 20_000), [3] * 20_000) for at in (10, 10**9))]
+    together, outcomes = encode(chunks), fuzz(1, lambda number: number < 300)
+    monkeypatch.setattr(block._Zstd, "together", False)
+    assert encode(chunks) == together
+    assert items(decode(together)) == items(chunks)
+    assert fuzz(1, lambda number: number < 300) == outcomes

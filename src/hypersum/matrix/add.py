@@ -16,12 +16,13 @@ from hypersum.matrix.cells import Cells, add
 from hypersum.matrix.keys import FIRST, Section
 from hypersum.matrix.summarize import extend
 from hypersum.matrix.summary import Summary
-from hypersum.matrix.tile import CHUNK_BLOCKS, TileWriter, decode_blocks, encode, stored_blocks
+from hypersum.matrix.tile import TileWriter, decode_blocks, encode, stored_blocks
 
 # Inputs added at once. A step decodes about 3 blocks of each: 64 x 3 x 8,192 cells of 40 bytes is
 # 63 MB of IPv6, and as much again while they are added.
 MAX_INPUTS = 64
 STEP_BLOCKS_PER_INPUT = 2
+MIN_STEP_BLOCKS = 32  # Smaller steps are no faster alone, and make threads queue for the GIL.
 
 
 class Tile(Struct, frozen=True):
@@ -77,8 +78,8 @@ def _sum(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Iterator[tuple[Cells,
     for (_, alone), group in groupby(zip(kinds, blocks, strict=True), key=itemgetter(0)):
         run = [item for _, item in group]
         if alone:
-            for start in range(0, len(run), CHUNK_BLOCKS):
-                unchanged = [stored for _, stored in run[start : start + CHUNK_BLOCKS]]
+            for start in range(0, len(run), MIN_STEP_BLOCKS):
+                unchanged = [stored for _, stored in run[start : start + MIN_STEP_BLOCKS]]
                 yield decode_blocks(unchanged), unchanged
         else:
             yield from ((cells, ()) for cells in _add_blocks(run, lo, hi))
@@ -96,7 +97,7 @@ def _kinds(blocks: Sequence[Block], lo: bytes, hi: bytes) -> Iterator[tuple[int,
 
 def _add_blocks(blocks: Sequence[tuple[int, StoredBlock]], lo: bytes, hi: bytes) -> Iterator[Cells]:
     """`blocks` are of one section and sorted by first key, and each comes with the number of its input."""
-    step = max(CHUNK_BLOCKS, STEP_BLOCKS_PER_INPUT * len({source for source, _ in blocks}))
+    step = max(MIN_STEP_BLOCKS, STEP_BLOCKS_PER_INPUT * len({source for source, _ in blocks}))
     section = Section(blocks[0][1][0].first[0])
     held: dict[int, Cells] = {}  # Each input's cells that are decoded but not yet added.
     for start in range(0, len(blocks), step):

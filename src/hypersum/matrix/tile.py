@@ -21,7 +21,7 @@ from hypersum.matrix.keys import FIRST, LAST, Section
 
 FORMAT_VERSION = 1
 CHUNK_BLOCKS = 8  # Decoded together: 1 MiB of IPv4 cells, which stays in a core's cache.
-ENCODED_TOGETHER = 16  # Each block needs up to 430 kB of scratch, and touches about a tenth of it.
+ENCODED_TOGETHER = 48  # Blocks, each with up to 430 kB of scratch. Only what it fills is touched.
 
 _MAGIC = b"HSUM"
 # Magic, version, index size, and the index's checksum, seeded with the version. Every version
