@@ -72,3 +72,45 @@ version took 37 on a nearly idle machine, and [tile-codec.md](tile-codec.md) has
 - A block that overlaps no other input's blocks is copied into the result, and decoded only to be checked and summarized.
 - `np.partition` took 1.3 ms to find the threshold of a top list among 65,536 counts that are mostly 1. `np.sort` takes 0.05 ms. That was paid once for each tile.
 - Merging 150 summaries takes 5 ms, and decoding them 7 ms. Their top lists come in key order, so one stable sort by value settles the ties too.
+
+## Threads, and fewer calls
+
+A node adds in threads, and four of them took 3 to 5 times as long as four processes. Each block gave up the GIL six times, and each merge and each NumPy
+pass of a summary once more. The threads went to sleep about 220,000 times in one comparison. So a step now makes six calls that give it up, whatever its size: expand the frames,
+unpack, add, pack, compress, summarize.
+
+Wall nanoseconds a cell for each of four workers, at a load of 5 to 13 on 32 cores. The first two rows come from a separate run, each with its own processes beside it.
+`python -m experiments.adding_threads` repeats the last three.
+
+| | Old tile + 4 small: threads | Processes | 32 alike: threads | Processes |
+| --- | --- | --- | --- | --- |
+| A native call for each block and merge | 214 | 43 | 133 | 45 |
+| A native call for each step of 8 blocks or more, but a zstd call for each frame | 125 | 37 | 74 | 40 |
+| The same, with steps of 32 | 86 | 42 | 64 | 41 |
+| One zstd call for a step's frames, with steps of 8 | 86 | 41 | 49 | 41 |
+| **One zstd call, and steps of 32** | **52** | 42 | **47** | 39 |
+
+zstandard's calls for many frames are marked experimental, and are missing where it is built on the system's zstd, as in conda. We first left them out for that
+reason, on timings from an overloaded machine that hid most of their gain. Now they are used where they exist, and a test checks that both ways give the same bytes and refusals.
+
+We expected the larger calls to speed up one thread too. They hardly did: the interpreter was not the cost there. Least CPU time, with both versions taking turns on one core:
+
+| ns a cell, before and after | Plain | Flood | IPv6 |
+| --- | --- | --- | --- |
+| Encode | 9.5, 9.7 | 10.1, 11.4 | 71, 67 |
+| Decode | 6.6, 6.2 | 7.9, 7.7 | 35, 31 |
+| Summarize | 4.0, 3.3 | 6.6, 5.7 | 10.0, 8.6 |
+| Old tile + 4 small | 25.2, 23.5 | 39.5, 33.4 | 135, 114 |
+| 32 alike | 35.3, 30.5 | 54.2, 44.3 | 142, 118 |
+
+So the aim of 10 to 15 ns is still missed. Decoding and encoding alone take 16, over a third of it in zstd, and a small input touches every block of the old tile.
+
+| Try | Result |
+| --- | --- |
+| The tree of merges in C, depth first, in two reused buffers | Kept |
+| Working out how many steps can't reach the end of a run, and not testing at each | Kept: 32 runs went from 11.8 to 9.2 ns a cell |
+| Three or four chains in a merge, in place of two | 2.8 and 3.1 ns a step, against 2.3 to 2.6. It is bound by instructions now, and runs out of registers. |
+| Prefetching the rows and counts that a transpose fetches | Kept: 12.2 to 6.2 ns for that loop, and no change on a flood |
+| A summary's top lists and histogram in one native pass | Kept. Two thirds of what is left is finding the rows' ends. |
+| Finding those ends from a bit mask | 1.1 ns against 1.3 on cached data. Dropped. |
+| Galloping a small input into a large one | Not built: that merge is about 5% of its task |

@@ -65,6 +65,40 @@ The last two are within the noise. Others:
 | Chunks of 2 MiB in place of 512 KiB, to call into Python less | No change beyond the noise |
 | Other builds of zstd (`backports.zstd`, PyArrow's) | The same speed, within the noise |
 
+## A second pass
+
+It looked for work to avoid, and found the profile flat. `python -m bench.build` with `--baseline`, four alternated runs on one core, at a load of about 5.
+The virtual machine's own speed still moved by a third between runs.
+
+| | Median s | Worst s | Beyond decompression |
+| --- | --- | --- | --- |
+| Decompression alone | 3.16 | 4.32 | |
+| `build` | 5.68 | 7.36 | 2.53 |
+| `build` before | 6.19 | 6.66 | 3.04 |
+| GraphBLAS by windows | 12.07 | 13.98 | 8.91 |
+| GraphBLAS, fed by NumPy | 5.99 | 7.54 | 2.83 |
+| Polars | 5.84 | 6.02 | 2.69 |
+
+That is 2.1 times and 0.94, so both targets are still missed. The gain may be smaller than those medians say. Run at the same time on one core, so that both meet the same noise,
+the two versions differed by 0.13 to 0.21 s of CPU, which is 5 to 7% of the time beyond decompression. A flood's build took 8 to 10% less CPU, and IPv6's the same.
+
+What is left, in nanoseconds a packet from one profile: sorting and counting 12, start-up and the parent 11, writing to the page cache 5 to 9, the interpreter in workers 10,
+the codec 9, the walk 5, adding 4, the digest 2, and transposing and summaries about 2 each.
+
+| Attempt | Result |
+| --- | --- |
+| Fewer and larger native calls, a faster merge, summary and transpose | Kept: see [addition.md](addition.md) |
+| Sorting a batch where it was joined, without another copy | Kept |
+| A zstd with the assembly Huffman loop (`backports.zstd`), alternated every 16 MB | 117 ns a packet against 115. The C loop is a fifth of the profile, but no slower. |
+| Chunks from 128 KiB to 1 MiB, and reads up to 1 MiB | 128 to 133 ns a packet to decompress, digest and walk: no choice stands out |
+| Chunks of 2 MiB, for four threads that count in one process | Up to a quarter faster there, but one thread took 159 ns against 137 on zstd, in noisy runs. Left alone. |
+| A sort for 2, 4, 8 or 16 windows, with the faster merge | 45, 42, 42 and 42 ns a packet, and 60, 59, 54 and 56 on a flood. Eight stays. |
+| No garbage collection during imports | No change beyond the noise |
+| Looking for idle time during fsync | Syncs take about 10 ms each, and the schedule already gives a worker its next task meanwhile |
+
+Two ideas were not built. Mapping a capture would save up to 10 ns of copying, but a tap that truncates its file would then kill the worker. And an hour with one
+leaf could name that leaf as its tile, which saves 54 MB of the 140 written here. It would still be decoded to be checked, and an hour of several files gains nothing.
+
 ## Many cores
 
 The first version ran its jobs in threads, since every heavy call releases the GIL. That was a wrong guess. On 32 files and 8 cores it took 25 s, and worker processes took 6.6 s.

@@ -50,3 +50,17 @@ Parquet on the skewed shapes, and most cells are IPv4.
 
 A checksum stops accidents, not a peer that is wrong. So the reader was fuzzed with the checksums and the index made to match the damage. In 30
 CPU-minutes under AddressSanitizer and UBSan, 374,897 tiles gave no finding: 291,135 were refused, 83,756 read as valid matrices, and 6 overflowed a count and said so.
+
+The reader's loops were later rewritten, as below, and fuzzed for 4 more CPU-minutes in their final form: 74,898 tiles, and no finding.
+
+## A second look at the loops
+
+Nanoseconds a cell for the native loops alone, before and after, alternated in one process. The bytes are the same.
+
+| Change | Plain | Flood | IPv6 |
+| --- | --- | --- | --- |
+| Packing: strip leading ones, and pair the counts, in passes that vectorize. Wide keys share the vector pass. | 7.4, 7.2 | 6.2, 6.1 | 57, 52 |
+| Unpacking: masks from the tags' table, and no branch on a wide key's long values | 6.2, 5.7 | 5.1, 4.6 | 30, 27 |
+
+We expected twice the gain. What remains is one hash lookup and one bit field for each word, which don't vectorize. zstd's match finder is still a tenth of encoding.
+A negative level would skip it, but also turns off the Huffman coding that we use zstd for.
