@@ -66,6 +66,18 @@ def test_after_a_drain_any_two_more_nodes_can_be_lost(start_cluster, nodes):
         waiting.check(client)
 
 
+def test_a_drained_coordinator_keeps_no_copy_of_a_new_manifest(start_cluster):
+    cluster, day = start_cluster(4), Day("2027-01-01")
+    with connect(cluster) as client:
+        coordinator = client.call(api.GetStatus()).coordinator
+        run("cluster", "drain", coordinator, "--store", cluster.client_file)
+        day.send(client, 2)
+        client.publish(day.day)
+        holders = client.call(api.FindManifest(day.day)).ref.holders
+        assert len(holders) == 3 and coordinator not in holders
+        day.check(client)
+
+
 def test_a_drain_that_would_leave_too_few_is_refused(cluster):
     assert "too few are left" in run("cluster", "drain", 0, "--store", cluster.client_file, code=1).err
 

@@ -143,7 +143,7 @@ class Admin:
         for other in sorted({call.day, *(day for receipt in kept for day in receipt.days)}):
             if (day := books.day(other)).published < day.receipts or day.awaited:
                 raise HypersumError(
-                    f"{call.day} has captures that {other} is not yet published with: "
+                    f"{call.day} has captures that are not yet published in {other}: "
                     f"run `hypersum publish {other}` first"
                 )
         usage = self._janitor.usage(books.day(call.day))

@@ -3,6 +3,7 @@
 import asyncio
 import random
 import shutil
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -141,14 +142,21 @@ class Storage:
         layout = self.follower.layout
         copies = layout.copies if durable else 1
         derive = Derive(blob, recipe, records.digest(data)) if recipe else None
-        try:
-            own, others = await all_of([put(), self.spread([(blob, chunks)] * (copies - 1), derive)])
-        except OSError:  # This disk is full or failing, which mustn't stop a publication.
-            own, others = [], await self.spread([(blob, chunks)] * copies)
+        own: list[str | None] = []
+        me = self.follower.me
+        # A drained node may still coordinate, but a copy on it would count for nothing.
+        if not durable or layout.members.get(me.id, me).state == "in":
+            with suppress(OSError):  # This disk is full or failing, which mustn't stop a publication.
+                own, others = await all_of([put(), self.spread([(blob, chunks)] * (copies - 1), derive)])
+        if not own:
+            partners = [member for member in layout.partners(me) if member.id not in self.follower.down]
+            zones = {member.zone for member in partners}
+            allowance = Counter(dict.fromkeys(zones, copies - (len(zones) > 1 and copies > 1)))
+            others = await self.sender.spread([(blob, chunks)] * copies, partners, allowance)
         holders = tuple(holder for holder in own + others if holder)
         # These blobs can be computed again, so a tiny cluster needn't wait for a node that is down.
-        live = sum(member.id not in self.follower.down for member in layout.ring)
-        if len(holders) < max(1, min(copies, live - (not own))):
+        live = sum(m.id not in self.follower.down and (bool(own) or m.id != me.id) for m in layout.ring)
+        if len(holders) < max(1, min(copies, live)):
             raise Unavailable(f"only {len(holders)} of {copies} copies of {blob} could be stored")
         return Ref(blob, holders, 0, len(data))
 
