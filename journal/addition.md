@@ -114,3 +114,6 @@ So the aim of 10 to 15 ns is still missed. Decoding and encoding alone take 16, 
 | A summary's top lists and histogram in one native pass | Kept. Two thirds of what is left is finding the rows' ends. |
 | Finding those ends from a bit mask | 1.1 ns against 1.3 on cached data. Dropped. |
 | Galloping a small input into a large one | Not built: that merge is about 5% of its task |
+
+On a cluster of two four-core nodes, `python -m bench.rebuild DIR --files 16 --nodes 2 --peers` went from 5.8 s to 3.8 s: medians of four, one series after the other.
+Counting in threads is now the larger part, and still gives up the GIL several times for each chunk.
