@@ -1,0 +1,45 @@
+# The cluster's bottlenecks, in the order that we met them
+
+All on separate one-core virtual machines with 4 GiB, by `bench/day`, at 60 million packets a machine. Their traffic runs through tunnels on the
+same core, the host took about 20% of that core under load, and the machines differed in speed by up to twofold. Each line is one run.
+
+| Machines | Commit | Day offered | Close right after it | Later closes | Their round |
+| --- | --- | --- | --- | --- | --- |
+| 16 | `fd20fd8` | 146 s | 25.4 s | 18.1, 14.3 s | 3.1, 3.8 s |
+| 16 | `27cb75f` | 122 s | 14.3 s | 11.9, 11.9, 13.0 s | 3.1, 3.6, 4.5 s |
+| 64 | `9ea8fb2` | 122 s | 14.6 s | | |
+| 64 | `fda0f57` | | | 15.7, 17.2 s | 3.9, 3.6 s |
+
+The second line changes 1 to 3 together, and sends two files at a time from each machine where the first sent eight. So it doesn't say what each was worth.
+
+1. **Every upload took an extra trip.** A sender was meant to get the node on its own machine, but the coordinator compared the sender's address
+   with the node's host name. Loopback tests can't show that.
+2. **The page cache.** Writing 1 GiB cost 0.85 to 2.5 s of system time on three machines, 0.26 to 0.41 s when written pages were dropped after each sync,
+   and 0.05 to 0.12 s with `O_DIRECT`. We drop pages. `O_DIRECT` needs aligned buffers and isn't on every file system, for a further 0.25 s in about 20.
+3. **Busy nodes were called down**, eleven times in the first run, for up to 16 s. Our guess was the files that the event loop created while the disk was busy syncing.
+   With that moved to a thread, and with fewer uploads at once, it happened once at 16 machines and twice at 64.
+4. **The slowest machine decides a backlog.** In the second run one node had finished its own files after 65 s, and the last after 108 s. An upload now goes to an idle node
+   in preference to waiting at home. At 64 machines the day still took 122 s, so per-machine throughput held, but we can't show a gain.
+5. **A last file takes one core 4 to 6 s**: it receives 250 MB over TLS, counts it, and sends 310 MB. At 16 and 64 machines every group also receives several
+   files' stripes at once. In the tail of each close a file took 9 s. Uploads now prefer idle groups, and machines that do a fixed chore fast. The first
+   change was in the last line, and can't help when 40 files meet 10 groups. The second has never run on separate machines.
+6. **The round is bound by adding.** At 16 machines it had 188 tasks of up to 1.2 million cells, and each is done three times (tile-copies.md). A small day has far more
+   cells for each packet than a full one: about 89 for each 1,000 packets at half a billion packets, and 35 at 60 billion.
+
+A profile of a node during the backlog had no single culprit: 30% of samples were in decompression, 19% in the event loop's own socket work, 13% in TLS and 12% in file calls.
+
+## What went wrong with the measuring
+
+The 64-machine closes were to start at a fixed time, and copying files to the machines took longer than the allowance. Closes overlapped, and a restart fell among them, so one never got all its
+40 files. The benchmark's truth assumes that every close is whole, and it marked all later answers wrong. Their totals equal 3.84 billion plus 5.2 million for each late receipt, but
+no cell of them was checked. The last line's times are from those closes, on a day that had grown to 5.7 billion packets. Only the first version at 64 machines was checked against the truth.
+
+## What was not run
+
+Requests for 300, 160, 64 and 25 machines were then all refused for lack of capacity. So there is no run at 300 or 1,000, none with faults or gzip files on separate
+machines, and none of the final code on them. control-plane.md has the coordinator's costs at 1,000 to 20,000 simulated nodes.
+
+## What we would try next
+
+- Cut a last file's path: let the sender make the stripes, so that the counting node only receives. That moves 1.5 s from the busiest core to the tap's.
+- Keep a round's additions as a small layer over the old tiles, and merge in the background, so that a close costs what it adds and not what the day holds.

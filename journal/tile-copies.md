@@ -1,0 +1,23 @@
+# Shipping rewritten tiles, or only the round's additions
+
+**Problem.** A close's 40 files touch every tile of the day, so the round rewrites all of them, and each needs two more copies before the pointer may move.
+On 16 separate machines that level took 2.9 s of a 3.1 to 3.8 s round. A 4 MB tile costs about 50 ms of CPU to send and receive, by the rates measured before we began.
+
+| Option | State |
+| --- | --- |
+| Ship each new tile whole | Built: `experiments/whole_tiles.py` |
+| Send the old tile's other holders the additions, and have them make the same bytes. A digest confirms it, and on any doubt the tile is shipped | Built, and chosen |
+| Keep additions as layers, and add them when reading | Not built. Top lists and degrees come from summaries, which aren't exact over layers without adding them, so the close would pay anyway unless summaries change |
+
+Seconds for the level that rewrites the tiles, on 64 separate one-core machines, in one cluster:
+
+| | Runs | Day's packets |
+| --- | --- | --- |
+| Additions | 3.2, 2.7, 3.4 | 5.5 to 5.9 billion |
+| Whole tiles | 3.4, 4.2, 3.7 | 6.1 to 6.5 billion |
+
+That is 17% less time for a day 10% smaller, and the runs weren't alternated. At 16 machines the level took 2.9 s twice with whole tiles, and 2.6, 3.2 and 4.0 s with additions.
+**So no gain in close time is shown.** We expected threefold, from 15 ms to add a tile. Adding really took 23 to 38 ns a cell, about as much as the transfer that it saves.
+
+We kept additions because they move a small fraction of the bytes in every background round, and gain from any later speed-up of addition. Stored tiles are identical either way, so reads are the same.
+The scheduler had to change with it: a task that is stolen loses the benefit, so it now leaves its old tile's holders only when it has been kept waiting.
