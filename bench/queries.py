@@ -35,8 +35,8 @@ from hypersum.analysis.top import top
 from hypersum.analysis.view import View
 from hypersum.build import build
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import local
 from hypersum.cluster.config import Settings
+from hypersum.cluster.deploy import local
 from hypersum.matrix.cells import reuse_memory
 
 BY_ADDRESS = ("row", "column", "host")

@@ -20,7 +20,8 @@ import numpy as np
 
 from hypersum.client.bodies import CHUNK_BYTES, Body
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api, local
+from hypersum.cluster import api
+from hypersum.cluster.deploy import local
 from hypersum.periods import day_of
 from tests.capture.forms import bulk
 

@@ -12,13 +12,14 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hypersum.capture.census import Census, HourCount
-from hypersum.cluster import api, coordinator, messages
+from hypersum.cluster import api, messages
 from hypersum.cluster.config import ClusterConfig, Control
-from hypersum.cluster.election import Election
-from hypersum.cluster.follower import ECHO_S, Follower
+from hypersum.cluster.control import coordinator
+from hypersum.cluster.control.election import Election
+from hypersum.cluster.peer.follower import ECHO_S, Follower
+from hypersum.cluster.peer.storage import Storage
+from hypersum.cluster.peer.transport import peer_route
 from hypersum.cluster.placement import GROUP, stripe_name
-from hypersum.cluster.storage import Storage
-from hypersum.cluster.transport import peer_route
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summary import TOP, Row, Rows, SectionSummary, Summary
 from hypersum.periods import start_s

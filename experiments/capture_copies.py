@@ -14,8 +14,9 @@ from functools import partial
 from pathlib import Path
 
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api, local
+from hypersum.cluster import api
 from hypersum.cluster.config import Settings
+from hypersum.cluster.deploy import local
 
 NODES = 12
 WAYS = {

@@ -5,9 +5,9 @@ import contextlib
 import sys
 from pathlib import Path
 
-from hypersum.cluster.etcd_gate import Start
-from hypersum.cluster.etcd_member import PROBE, WRITE_S, Answer, EtcdMember
-from hypersum.cluster.etcd_process import peer_url
+from hypersum.cluster.etcd.gate import Start
+from hypersum.cluster.etcd.member import PROBE, WRITE_S, Answer, EtcdMember
+from hypersum.cluster.etcd.process import peer_url
 from hypersum.errors import Unavailable
 from tests.ops.etcd_rig import supervise
 

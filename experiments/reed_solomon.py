@@ -13,7 +13,9 @@ from itertools import count
 from pyeclib.ec_iface import ECDriver
 
 from hypersum.cli.main import main
-from hypersum.cluster import captures, ingest, janitor, stripes
+from hypersum.cluster import stripes
+from hypersum.cluster.control import janitor
+from hypersum.cluster.peer import captures, ingest
 from hypersum.cluster.placement import stripe_name
 from hypersum.errors import Unavailable
 from hypersum.plan.receipt import Ref, Stored

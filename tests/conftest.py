@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
-from hypersum.cluster import local
 from hypersum.cluster.config import Settings
+from hypersum.cluster.deploy import local
 
 
 def _clusters(folder):

@@ -15,8 +15,8 @@ from hypersum.cli.generate import parse_count
 from hypersum.client.cluster import Cluster
 from hypersum.client.sending import JOBS
 from hypersum.cluster import api
-from hypersum.cluster import local as local_cluster
 from hypersum.cluster.config import MAX_CONTROL
+from hypersum.cluster.deploy import local as local_cluster
 from hypersum.errors import HypersumError
 from hypersum.generate.traffic import FILE_PACKETS, Traffic, parse_minutes
 from hypersum.periods import parse_day

@@ -12,7 +12,8 @@ from contextlib import ExitStack, contextmanager
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api, local
+from hypersum.cluster import api
+from hypersum.cluster.deploy import local
 from tests.client.commands import COMMAND, Traffic, cells_of, wait_for, write
 
 PACKETS = 2400

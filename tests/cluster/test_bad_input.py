@@ -6,9 +6,9 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from hypersum.cluster import local
-from hypersum.cluster.captures import _join_stripes
 from hypersum.cluster.config import Settings
+from hypersum.cluster.deploy import local
+from hypersum.cluster.peer.captures import _join_stripes
 from hypersum.cluster.stripes import UNIT_BYTES
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.store.blobs import Blobs

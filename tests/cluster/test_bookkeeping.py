@@ -5,8 +5,8 @@ from msgspec import json
 
 from hypersum.cluster.api import Member
 from hypersum.cluster.config import ClusterConfig, Control
-from hypersum.cluster.follower import DISK_FORMAT, Disk, Follower
 from hypersum.cluster.horizon import Horizon
+from hypersum.cluster.peer.follower import DISK_FORMAT, Disk, Follower
 from hypersum.cluster.witness import KEPT_REIGNS, Lineage, Witness
 from hypersum.errors import HypersumError
 from hypersum.plan import records

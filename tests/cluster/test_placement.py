@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from hypersum.cluster import stripes
 from hypersum.cluster.api import Member
-from hypersum.cluster.captures import _cut_stripe, _join_stripes
+from hypersum.cluster.peer.captures import _cut_stripe, _join_stripes
+from hypersum.cluster.peer.sending import Sender
 from hypersum.cluster.placement import GROUP, Layout, stripe_name
-from hypersum.cluster.sending import Sender
 from hypersum.plan.receipt import Ref, Stored
 from hypersum.store.blobs import Blobs
 

@@ -5,8 +5,9 @@ import ssl
 
 import pytest
 
-from hypersum.cluster import api, transport
+from hypersum.cluster import api
 from hypersum.cluster.messages import GetView
+from hypersum.cluster.peer import transport
 from hypersum.errors import Unavailable
 from hypersum.matrix.tile import decode
 from hypersum.periods import WHOLE_DAY

@@ -5,7 +5,7 @@ import signal
 
 from hypersum.client.cluster import Cluster
 from hypersum.cluster import api
-from hypersum.cluster.local_processes import has_ended
+from hypersum.cluster.deploy.local_processes import has_ended
 from hypersum.generate.check import compare_cells
 from hypersum.generate.flows import Network
 from hypersum.generate.records import stream

@@ -11,11 +11,11 @@ from pathlib import Path
 import pytest
 from aiohttp import web
 
-from hypersum.cluster import setup
 from hypersum.cluster.config import ClusterConfig, Control, Settings, load
-from hypersum.cluster.etcd_member import ADVERT_ROUTE, EtcdMember, Status, open_catalog
-from hypersum.cluster.etcd_process import client_address
-from hypersum.cluster.local_processes import HOST, free_ports, spawn
+from hypersum.cluster.deploy import setup
+from hypersum.cluster.deploy.local_processes import HOST, free_ports, spawn
+from hypersum.cluster.etcd.member import ADVERT_ROUTE, EtcdMember, Status, open_catalog
+from hypersum.cluster.etcd.process import client_address
 from hypersum.cluster.tls import Identity
 from hypersum.errors import Unavailable
 from hypersum.store.catalog import HEAD

@@ -12,9 +12,9 @@ import yaml
 from prometheus_client.parser import text_string_to_metric_families
 
 from hypersum.cluster import api
-from hypersum.cluster.node import Node
-from hypersum.cluster.routes import Routes
-from hypersum.cluster.setup import ALERTS
+from hypersum.cluster.deploy.setup import ALERTS
+from hypersum.cluster.server.node import Node
+from hypersum.cluster.server.routes import Routes
 from tests.client.commands import run
 from tests.ops.days import connect
 

@@ -11,11 +11,11 @@ import ssl
 import pytest
 from msgspec.structs import replace
 
-from hypersum.cluster import setup
 from hypersum.cluster.config import Control
-from hypersum.cluster.etcd_log import EMPTY, read_tail
-from hypersum.cluster.etcd_process import client_address
-from hypersum.cluster.local_processes import free_ports
+from hypersum.cluster.deploy import setup
+from hypersum.cluster.deploy.local_processes import free_ports
+from hypersum.cluster.etcd.log import EMPTY, read_tail
+from hypersum.cluster.etcd.process import client_address
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.store.etcd import EtcdCatalog
 from tests.ops.etcd_rig import Rig, Writer, needs_etcd

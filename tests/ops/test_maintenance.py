@@ -9,8 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api, local, tls
-from hypersum.cluster.local_processes import spawn
+from hypersum.cluster import api, tls
+from hypersum.cluster.deploy import local
+from hypersum.cluster.deploy.local_processes import spawn
 from hypersum.errors import Denied
 from tests.client.commands import run, wait_for
 from tests.ops.days import Day, connect, end, wait_for_all_copies

@@ -5,8 +5,9 @@ from contextlib import ExitStack, contextmanager
 from types import SimpleNamespace
 from unittest.mock import patch
 
-from hypersum.cluster import follower, node
-from hypersum.cluster.storage import receive
+from hypersum.cluster.peer import follower
+from hypersum.cluster.peer.storage import receive
+from hypersum.cluster.server import node
 from hypersum.plan import records
 from tests.simulation import disks
 from tests.simulation.loop import Process

@@ -4,7 +4,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from hypersum.cluster import janitor
+from hypersum.cluster.control import janitor
 from hypersum.cluster.horizon import Horizon
 from hypersum.cluster.placement import Layout
 from hypersum.plan import snapshot

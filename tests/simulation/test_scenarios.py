@@ -2,8 +2,9 @@
 
 import asyncio
 
-from hypersum.cluster import api, janitor
+from hypersum.cluster import api
 from hypersum.cluster.config import Settings
+from hypersum.cluster.control import janitor
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.network import CATALOG

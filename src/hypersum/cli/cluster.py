@@ -13,7 +13,7 @@ from hypersum.cli.common import Json, Store, connect, note, print_json, print_ta
 from hypersum.errors import HypersumError
 
 if TYPE_CHECKING:
-    from hypersum.cluster.local import LocalCluster
+    from hypersum.cluster.deploy.local import LocalCluster
 
 POLL_S = 0.5
 NOTICE_S = 4.0
@@ -39,9 +39,9 @@ def up(
     changes: Changes = None,
 ) -> None:
     """Start a cluster on this machine, or the folder's cluster again. Writes DIR/client.toml."""
-    from hypersum.cluster import local
-    from hypersum.cluster.local_processes import find_nodes
-    from hypersum.cluster.setup import CONFIG_FILE
+    from hypersum.cluster.deploy import local
+    from hypersum.cluster.deploy.local_processes import find_nodes
+    from hypersum.cluster.deploy.setup import CONFIG_FILE
 
     for stop_signal in (signal.SIGTERM, signal.SIGHUP):
         if signal.getsignal(stop_signal) is not signal.SIG_IGN:  # As under nohup.
@@ -74,7 +74,7 @@ def _describe(cluster: "LocalCluster") -> None:
 
 def down(directory: Directory) -> None:
     """Stop a cluster that `cluster up` started. Its data stays."""
-    from hypersum.cluster import local
+    from hypersum.cluster.deploy import local
 
     count = local.down(directory)
     note(f"Stopped {count} node{'' if count == 1 else 's'}.")
@@ -94,8 +94,8 @@ def init(
     changes: Changes = None,
 ) -> None:
     """Write the config, certificates, tokens and systemd unit for a cluster of several machines."""
-    from hypersum.cluster import setup
     from hypersum.cluster.config import Settings
+    from hypersum.cluster.deploy import setup
 
     setup.init(
         directory,
@@ -135,7 +135,8 @@ def backup(
     out: Annotated[Path, typer.Argument(metavar="FILE", help="Where to write it.")], store: Store
 ) -> None:
     """Save the catalog: receipts, pointers, nodes, taps and tokens. Matrices and captures aren't in it."""
-    from hypersum.cluster import api, backups
+    from hypersum.cluster import api
+    from hypersum.cluster.deploy import backups
 
     with connect(store) as cluster:
         records = cluster.call(api.Backup())
@@ -158,7 +159,8 @@ def restore(
     as_json: Json = False,
 ) -> None:
     """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
-    from hypersum.cluster import api, backups
+    from hypersum.cluster import api
+    from hypersum.cluster.deploy import backups
 
     with connect(store) as cluster:
         records = backups.read(source, cluster.config.ca_certificate) if source else {}

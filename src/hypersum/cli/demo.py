@@ -36,7 +36,7 @@ def _run(folder: Path, packets: int, nodes: int) -> None:
     from hypersum.analysis.view import View
     from hypersum.client.cluster import Cluster
     from hypersum.client.sending import Sender, send
-    from hypersum.cluster import local
+    from hypersum.cluster.deploy import local
     from hypersum.generate.check import compare_cells
     from hypersum.generate.folder import write_files
     from hypersum.generate.traffic import Traffic, plan_files

@@ -26,11 +26,11 @@ def node(
     import uvloop
 
     from hypersum.analysis.scan import RememberingScanner
-    from hypersum.cluster import logs
     from hypersum.cluster.api import Member
     from hypersum.cluster.config import ClusterConfig, host_of, load
-    from hypersum.cluster.node import Node
-    from hypersum.cluster.routes import Routes
+    from hypersum.cluster.server import logs
+    from hypersum.cluster.server.node import Node
+    from hypersum.cluster.server.routes import Routes
     from hypersum.matrix.cells import reuse_memory
 
     cluster = load(config, ClusterConfig)

@@ -14,8 +14,8 @@ from hypersum.capture.count import digest_prefix
 from hypersum.cluster import stripes
 from hypersum.cluster.api import Member
 from hypersum.cluster.messages import CountAgain, DigestPrefix, Repair
+from hypersum.cluster.peer.storage import Storage, receive
 from hypersum.cluster.placement import stripe_name
-from hypersum.cluster.storage import Storage, receive
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.plan.bands import Shape
 from hypersum.plan.receipt import LeafEntry, Receipt, Ref, Stored

@@ -3,7 +3,7 @@
 import logging
 from collections.abc import Callable
 
-from hypersum.cluster.state import State
+from hypersum.cluster.control.state import State
 from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.receipt import Receipt

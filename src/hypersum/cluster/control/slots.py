@@ -9,8 +9,8 @@ from time import monotonic
 from typing import NamedTuple
 
 from hypersum.cluster.api import Member
+from hypersum.cluster.control.state import State
 from hypersum.cluster.placement import GROUP, UPLOADS_PER_CORE, Layout
-from hypersum.cluster.state import State
 from hypersum.errors import Busy, DiskFull
 
 RESERVATION_S = 1.5  # By then the node reports the upload itself, or the sender has gone elsewhere.

@@ -15,7 +15,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.cluster import api, etcd_process, setup
+from hypersum.cluster import api
 from hypersum.cluster.config import (
     MAX_CONTROL,
     CatalogKind,
@@ -26,8 +26,18 @@ from hypersum.cluster.config import (
     load,
     save_secret,
 )
-from hypersum.cluster.local_processes import HOST, POLL_S, find_nodes, free_ports, has_ended, spawn, stop
-from hypersum.cluster.setup import CLIENT_FILE, CONFIG_FILE
+from hypersum.cluster.deploy import setup
+from hypersum.cluster.deploy.local_processes import (
+    HOST,
+    POLL_S,
+    find_nodes,
+    free_ports,
+    has_ended,
+    spawn,
+    stop,
+)
+from hypersum.cluster.deploy.setup import CLIENT_FILE, CONFIG_FILE
+from hypersum.cluster.etcd import process as etcd_process
 from hypersum.cluster.tls import Identity
 from hypersum.errors import HypersumError, from_status
 from hypersum.store import durable

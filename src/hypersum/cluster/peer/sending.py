@@ -9,7 +9,7 @@ from time import monotonic
 import xxhash
 
 from hypersum.cluster.api import Member
-from hypersum.cluster.transport import Line, Peers
+from hypersum.cluster.peer.transport import Line, Peers
 from hypersum.errors import Unavailable
 from hypersum.store.blobs import trailer
 

@@ -7,9 +7,9 @@ from math import isqrt
 from typing import TypeVar
 
 from hypersum.cluster.api import Call
-from hypersum.cluster.follower import Follower
 from hypersum.cluster.messages import Relay
-from hypersum.cluster.transport import Peers, first_answer, peer_route
+from hypersum.cluster.peer.follower import Follower
+from hypersum.cluster.peer.transport import Peers, first_answer, peer_route
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.plan import records
 

@@ -12,7 +12,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from hypersum.cluster.etcd_log import EMPTY, Tail
+from hypersum.cluster.etcd.log import EMPTY, Tail
 
 # Members write their first entries by themselves, in this term. Every leader's term is higher.
 FOUNDING_TERM = 1

@@ -9,13 +9,13 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from hypersum.cluster import api
-from hypersum.cluster.admin import Admin
-from hypersum.cluster.heartbeat import Heartbeat
-from hypersum.cluster.janitor import Janitor
+from hypersum.cluster.control.admin import Admin
+from hypersum.cluster.control.heartbeat import Heartbeat
+from hypersum.cluster.control.janitor import Janitor
+from hypersum.cluster.control.rounds import Rounds
+from hypersum.cluster.control.slots import Slots
+from hypersum.cluster.control.state import State
 from hypersum.cluster.messages import Join, Offer, Offered, ReserveFrom
-from hypersum.cluster.rounds import Rounds
-from hypersum.cluster.slots import Slots
-from hypersum.cluster.state import State
 from hypersum.errors import Busy, HypersumError
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo, Part

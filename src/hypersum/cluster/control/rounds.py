@@ -12,10 +12,10 @@ from time import monotonic
 
 from msgspec.structs import replace
 
+from hypersum.cluster.control.state import State, shape_of
 from hypersum.cluster.messages import CountAgain, Lead
-from hypersum.cluster.relay import ask_each
-from hypersum.cluster.state import State, shape_of
-from hypersum.cluster.transport import as_error, first_answer
+from hypersum.cluster.peer.relay import ask_each
+from hypersum.cluster.peer.transport import as_error, first_answer
 from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.plan.bands import Band, Worker
 from hypersum.plan.day import Day

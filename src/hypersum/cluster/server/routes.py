@@ -12,12 +12,14 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from hypersum.cluster import api, coordinator, metrics
-from hypersum.cluster.etcd_member import ADVERT_ROUTE
+from hypersum.cluster import api
+from hypersum.cluster.control import coordinator
+from hypersum.cluster.etcd.member import ADVERT_ROUTE
 from hypersum.cluster.messages import PROTOCOL, Read, ReserveFrom
-from hypersum.cluster.node import Node
-from hypersum.cluster.storage import receive
-from hypersum.cluster.transport import PROTOCOL_HEADER, as_error, keep_alive, peer_route, respond
+from hypersum.cluster.peer.storage import receive
+from hypersum.cluster.peer.transport import PROTOCOL_HEADER, as_error, keep_alive, peer_route, respond
+from hypersum.cluster.server import metrics
+from hypersum.cluster.server.node import Node
 from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import day_of, parse_day
 from hypersum.plan import records

@@ -16,14 +16,14 @@ from time import monotonic
 from msgspec.structs import replace
 
 from hypersum.cluster import api
-from hypersum.cluster.archive import archive
-from hypersum.cluster.audit import Findings, audit
-from hypersum.cluster.heartbeat import Heartbeat
+from hypersum.cluster.control.archive import archive
+from hypersum.cluster.control.audit import Findings, audit
+from hypersum.cluster.control.heartbeat import Heartbeat
+from hypersum.cluster.control.rounds import NAMED_CAPTURES, Rounds
+from hypersum.cluster.control.state import State
 from hypersum.cluster.messages import Inventory, ListFolders, Remove, Repair
-from hypersum.cluster.relay import ask_each
-from hypersum.cluster.rounds import NAMED_CAPTURES, Rounds
-from hypersum.cluster.state import State
-from hypersum.cluster.transport import as_error
+from hypersum.cluster.peer.relay import ask_each
+from hypersum.cluster.peer.transport import as_error
 from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Part

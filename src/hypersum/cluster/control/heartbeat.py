@@ -13,11 +13,11 @@ from time import monotonic
 
 from msgspec.structs import replace
 
-from hypersum.cluster.follower import ECHO_S
+from hypersum.cluster.control.state import State
 from hypersum.cluster.messages import Echo, Join, Pulse, PulseTeam
-from hypersum.cluster.relay import RELAY_TRIES, teams_of
-from hypersum.cluster.state import State
-from hypersum.cluster.transport import first_answer
+from hypersum.cluster.peer.follower import ECHO_S
+from hypersum.cluster.peer.relay import RELAY_TRIES, teams_of
+from hypersum.cluster.peer.transport import first_answer
 from hypersum.errors import Unavailable
 
 log = logging.getLogger(__name__)

@@ -10,10 +10,10 @@ from time import monotonic
 from typing import Any, TypeVar
 
 from hypersum.cluster.api import Call
-from hypersum.cluster.coordinator import Coordinator
-from hypersum.cluster.state import LINEAGE, State
-from hypersum.cluster.storage import Storage
-from hypersum.cluster.transport import as_error
+from hypersum.cluster.control.coordinator import Coordinator
+from hypersum.cluster.control.state import LINEAGE, State
+from hypersum.cluster.peer.storage import Storage
+from hypersum.cluster.peer.transport import as_error
 from hypersum.cluster.witness import Lineage, Witness
 from hypersum.errors import Unavailable
 from hypersum.plan import records

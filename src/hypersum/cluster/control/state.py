@@ -10,8 +10,8 @@ from hypersum.cluster import api
 from hypersum.cluster.config import Settings
 from hypersum.cluster.horizon import Horizon
 from hypersum.cluster.messages import Grant, View
+from hypersum.cluster.peer.storage import Storage
 from hypersum.cluster.placement import Layout
-from hypersum.cluster.storage import Storage
 from hypersum.cluster.witness import Lineage, Witness
 from hypersum.errors import Unavailable
 from hypersum.plan import records

@@ -20,12 +20,12 @@ from msgspec import Struct
 
 from hypersum.capture.census import Census
 from hypersum.cluster import api, stripes
-from hypersum.cluster.captures import Captures, as_stream
 from hypersum.cluster.messages import DigestPrefix, Offer, Readmit
+from hypersum.cluster.peer.captures import Captures, as_stream
+from hypersum.cluster.peer.sending import Chunks
+from hypersum.cluster.peer.storage import Storage
+from hypersum.cluster.peer.transport import first_answer
 from hypersum.cluster.placement import COPIES, UPLOADS_PER_CORE, stripe_name
-from hypersum.cluster.sending import Chunks
-from hypersum.cluster.storage import Storage
-from hypersum.cluster.transport import first_answer
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.plan import records
 from hypersum.plan.bands import Shape

@@ -17,10 +17,10 @@ from typing import NoReturn, TypeVar
 import msgspec
 from msgspec import Struct
 
-from hypersum.cluster import etcd_process
 from hypersum.cluster.config import ClusterConfig
-from hypersum.cluster.etcd_gate import Advert, Start, cold_start, should_stop
-from hypersum.cluster.etcd_log import Tail, read_cluster_id, read_tail
+from hypersum.cluster.etcd import process as etcd_process
+from hypersum.cluster.etcd.gate import Advert, Start, cold_start, should_stop
+from hypersum.cluster.etcd.log import Tail, read_cluster_id, read_tail
 from hypersum.cluster.tls import Identity
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.store.catalog import Catalog

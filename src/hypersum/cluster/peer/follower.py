@@ -18,8 +18,8 @@ from msgspec.structs import replace
 from hypersum.cluster import api
 from hypersum.cluster.config import ClusterConfig
 from hypersum.cluster.messages import CountInService, Echo, GetView, Join, Pulse, PulseTeam, View
+from hypersum.cluster.peer.transport import Peers, first_answer
 from hypersum.cluster.placement import Layout
-from hypersum.cluster.transport import Peers, first_answer
 from hypersum.cluster.witness import Witness
 from hypersum.errors import Busy, Denied, HypersumError, Unavailable
 from hypersum.plan.records import Versioned

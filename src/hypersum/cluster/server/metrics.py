@@ -3,7 +3,7 @@
 from contextlib import suppress
 
 from hypersum.cluster import api
-from hypersum.cluster.node import Node
+from hypersum.cluster.server.node import Node
 from hypersum.errors import Unavailable
 
 

@@ -9,15 +9,15 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from hypersum.cluster import api
-from hypersum.cluster.archive import archive
-from hypersum.cluster.follower import token_digest
-from hypersum.cluster.heartbeat import Heartbeat
-from hypersum.cluster.janitor import Janitor
+from hypersum.cluster.control.archive import archive
+from hypersum.cluster.control.heartbeat import Heartbeat
+from hypersum.cluster.control.janitor import Janitor
+from hypersum.cluster.control.recovery import Recovery
+from hypersum.cluster.control.rounds import Rounds
+from hypersum.cluster.control.state import TOKENS, State
 from hypersum.cluster.messages import Grant
-from hypersum.cluster.recovery import Recovery
-from hypersum.cluster.rounds import Rounds
-from hypersum.cluster.state import TOKENS, State
-from hypersum.cluster.transport import as_error
+from hypersum.cluster.peer.follower import token_digest
+from hypersum.cluster.peer.transport import as_error
 from hypersum.errors import Busy, HypersumError, NotFound
 from hypersum.plan import records
 from hypersum.plan.day import Day

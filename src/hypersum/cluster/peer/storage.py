@@ -12,10 +12,10 @@ from typing import TypeVar
 
 from hypersum.cluster.api import Member
 from hypersum.cluster.config import Settings
-from hypersum.cluster.follower import Follower
 from hypersum.cluster.messages import Derive, Read
-from hypersum.cluster.sending import Chunks, Sender
-from hypersum.cluster.transport import first_answer
+from hypersum.cluster.peer.follower import Follower
+from hypersum.cluster.peer.sending import Chunks, Sender
+from hypersum.cluster.peer.transport import first_answer
 from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
 from hypersum.matrix.add import add_tiles
 from hypersum.plan import records

@@ -20,17 +20,19 @@ from typing import Any
 
 from aiohttp import web
 
-from hypersum.cluster import api, coordinator, messages, relay
-from hypersum.cluster.captures import Captures
+from hypersum.cluster import api, messages
 from hypersum.cluster.config import ClusterConfig, host_of
-from hypersum.cluster.election import Election
-from hypersum.cluster.etcd_member import EtcdMember, open_catalog
-from hypersum.cluster.follower import Follower
-from hypersum.cluster.ingest import Ingest
-from hypersum.cluster.state import shape_of
-from hypersum.cluster.storage import Storage
+from hypersum.cluster.control import coordinator
+from hypersum.cluster.control.election import Election
+from hypersum.cluster.control.state import shape_of
+from hypersum.cluster.etcd.member import EtcdMember, open_catalog
+from hypersum.cluster.peer import relay
+from hypersum.cluster.peer.captures import Captures
+from hypersum.cluster.peer.follower import Follower
+from hypersum.cluster.peer.ingest import Ingest
+from hypersum.cluster.peer.storage import Storage
+from hypersum.cluster.peer.transport import BUFFER_BYTES, Peers
 from hypersum.cluster.tls import Identity
-from hypersum.cluster.transport import BUFFER_BYTES, Peers
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.task import Order, Result

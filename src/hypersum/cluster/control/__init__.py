@@ -1,0 +1,1 @@
+"""What the coordinator does, and how one is chosen."""

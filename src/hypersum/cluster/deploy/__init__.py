@@ -1,0 +1,1 @@
+"""Setting a cluster up, on this machine or on several."""

@@ -1,0 +1,1 @@
+"""What every node does: talk to others, keep copies, and take uploads."""
