@@ -180,6 +180,23 @@ def test_a_restore_leaves_the_first_admin_token_revoked(start_cluster, tmp_path)
         client.days()
 
 
+def test_a_restore_revokes_a_token_that_an_old_catalog_still_has(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    admin, ana = ("--store", cluster.client_file), ("--store", tmp_path / "ana.toml")
+    run("token", "create", "ana", "--role", "read", "--out", ana[1], *admin)
+    local.down(cluster.directory)
+    old = (catalog := cluster.directory / "catalog.sqlite").read_bytes()
+    local.up(cluster.directory)
+    run("token", "revoke", "ana", *admin)
+    run("cluster", "backup", tmp_path / "backup", *admin)
+    local.down(cluster.directory)
+    catalog.write_bytes(old)
+    catalog.with_name("catalog.sqlite-journal").unlink(missing_ok=True)
+    local.up(cluster.directory)
+    assert "Restored" in run("cluster", "restore", tmp_path / "backup", *admin).err
+    assert "revoked" in run("days", *ana, code=1).err
+
+
 def test_a_bad_backup_is_refused(cluster, start_cluster, tmp_path):
     good, store = tmp_path / "good", ("--store", cluster.client_file)
     run("cluster", "backup", good, *store)

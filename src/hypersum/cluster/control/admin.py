@@ -3,7 +3,6 @@
 import asyncio
 import math
 import time
-from collections.abc import Mapping
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -14,12 +13,11 @@ from hypersum.cluster.control.heartbeat import Heartbeat
 from hypersum.cluster.control.janitor import Janitor
 from hypersum.cluster.control.recovery import Recovery
 from hypersum.cluster.control.rounds import Rounds
-from hypersum.cluster.control.state import TOKENS, State
+from hypersum.cluster.control.state import State
 from hypersum.cluster.messages import Grant
 from hypersum.cluster.peer.follower import token_digest
 from hypersum.cluster.peer.transport import as_error
 from hypersum.errors import Busy, HypersumError, NotFound
-from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.store.blobs import epoch_of
 from hypersum.store.catalog import HEAD
@@ -35,10 +33,9 @@ class Admin:
         self._recoveries: asyncio.Queue[api.Restore] = asyncio.Queue()
         self._recovering, self._recovery_failure = False, ""
         self._drained_at: dict[str, tuple[int, bool]] = {}
-        self._first_digest = token_digest(admin_token)
         if not state.grants:
             state.put_grant(
-                "admin", Grant(api.Token("admin", "admin", None, time.time()), self._first_digest)
+                "admin", Grant(api.Token("admin", "admin", None, time.time()), token_digest(admin_token))
             )
 
     async def run(self) -> None:
@@ -47,19 +44,10 @@ class Admin:
             call = await self._recoveries.get()
             try:
                 await Recovery(self._state, self._heartbeat).run(call.backup, call.without)
-                await self._revoke_first_token_again(call.backup)
             except Exception as error:
                 self._recovery_failure = str(as_error(error))
             self._recovering = False
             self._recoveries.task_done()
-
-    async def _revoke_first_token_again(self, backup: Mapping[str, bytes]) -> None:
-        """An empty catalog lets the config's admin token in, so that there is one to restore with."""
-        grants = [records.decode(data, Grant) for key, data in backup.items() if key.startswith(TOKENS)]
-        saved, first = {grant.token.name: grant for grant in grants}, self._state.grants.get("admin")
-        if saved and first and first.digest == self._first_digest:
-            self._state.put_grant("admin", saved.get("admin"))
-            await self._heartbeat.fresh()
 
     async def recover(self, call: api.Restore) -> None:
         await self._heartbeat.reach(1)

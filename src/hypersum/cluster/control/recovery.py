@@ -64,20 +64,16 @@ class Recovery:
         # Every id from before is aborted at once, now that all that can be named again has been.
         state.put_horizon(Horizon(floor=forgotten))
         self._heartbeat.ahead.clear()
+        self._adopt_tokens(backup)
         state.put_halted("", Lineage(forgotten=forgotten))
         state.disturbances += 1
         await self._heartbeat.fresh()
 
     def _adopt_settings(self, backup: Mapping[str, bytes]) -> None:
-        """Tokens, listed taps and sign-offs are on no node's disk. What the catalog has wins."""
+        """Listed taps and absent nodes are on no node's disk. What the catalog has wins."""
         state = self._state
         for key, data in sorted(backup.items()):
-            if (
-                key.startswith(TOKENS)
-                and (grant := records.decode(data, Grant)).token.name not in state.grants
-            ):
-                state.put_grant(grant.token.name, grant)
-            elif key.startswith(TAPS) and (tap := records.decode(data, api.Tap)).name not in state.taps:
+            if key.startswith(TAPS) and (tap := records.decode(data, api.Tap)).name not in state.taps:
                 state.put_tap(tap)
             elif (
                 key.startswith(MEMBERS)
@@ -85,6 +81,16 @@ class Recovery:
             ):
                 state.put_member(member)
                 state.down.add(member.id)
+
+    def _adopt_tokens(self, backup: Mapping[str, bytes]) -> None:
+        """Take just the backup's, since an old or empty catalog may have one that was revoked.
+
+        It comes last, because the operator may be restoring with such a token.
+        """
+        grants = [records.decode(data, Grant) for key, data in backup.items() if key.startswith(TOKENS)]
+        if saved := {grant.token.name: grant for grant in grants}:
+            for name in sorted(saved.keys() | self._state.grants.keys()):
+                self._state.put_grant(name, saved.get(name))
 
     async def _take_inventory(self, *, may_be_absent: int) -> None:
         """What isn't seen now is garbage from then on, so too many absent nodes would lose data."""
