@@ -1,0 +1,40 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, what failed, and why we chose as we did.
+Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+
+| File | Subject |
+| --- | --- |
+| [addition](addition.md) | Adding sorted cells |
+| [associative-array](associative-array.md) | An associative array that streams |
+| [baseline](baseline.md) | The baseline |
+| [bottlenecks](bottlenecks.md) | The cluster's bottlenecks, in the order that we met them |
+| [build-speed](build-speed.md) | The speed of `build` |
+| [capture-copies](capture-copies.md) | Keeping a capture: whole copies, stripes, or both |
+| [capture-faults](capture-faults.md) | Telling a cut capture from a damaged one, and what fuzzing found |
+| [capture-threads](capture-threads.md) | Decompression, and one capture on several cores |
+| [capture-walk](capture-walk.md) | Walking records in C, and turning windows into leaves |
+| [catalog](catalog.md) | The catalog's interface: one compare-and-swap |
+| [client-failover](client-failover.md) | How a client gets past a failed node |
+| [console](console.md) | The console: whose token, which version, and at what cost to the cluster |
+| [control-plane](control-plane.md) | The control plane at 2,000 and 20,000 nodes |
+| [etcd-gate](etcd-gate.md) | Starting etcd on a disk that may be old |
+| [export-formats](export-formats.md) | Exports to formats that hold less than we do |
+| [export-speed](export-speed.md) | Exports at 20 million cells a second |
+| [fault-checks](fault-checks.md) | Checking the promises while nodes fail |
+| [finding-copies](finding-copies.md) | Finding copies after nodes have gone |
+| [found-by-reading](found-by-reading.md) | What reading found that the fault runs didn't |
+| [generator](generator.md) | A generator that is fast, calibrated, and checkable at 60 billion packets |
+| [graphblas-and-d4m](graphblas-and-d4m.md) | What we take from GraphBLAS and D4M |
+| [hash-or-range](hash-or-range.md) | Range cuts against hashing the pair |
+| [hunt](hunt.md) | What `hunt` looks at, and when it speaks |
+| [merge-growth](merge-growth.md) | Merge growth: narrowing ranges against one tree |
+| [one-key-space](one-key-space.md) | One key space, one kind of task |
+| [reading](reading.md) | Reading: one kind of scan, run beside the tiles |
+| [rebuild-against-peers](rebuild-against-peers.md) | A cluster's rebuild against Dask and Spark |
+| [simulation](simulation.md) | Simulation: real nodes on virtual time |
+| [skew](skew.md) | Skew: sampled ranges against partitioning by source |
+| [tile-codec](tile-codec.md) | The tile codec |
+| [tile-copies](tile-copies.md) | Shipping rewritten tiles, or only the round's additions |
+| [tls](tls.md) | Who issues a node's certificate |
+| [watching-tcpdump](watching-tcpdump.md) | Knowing when tcpdump has finished with a file |
