@@ -46,6 +46,27 @@ checked cell for cell and 3,042 versions. They were 225 kills, 213 pauses, 234 p
 during a recovery, 75 took a zone, 25 took every node, and 23 lasted over 40 s. Full redundancy was back, and confirmed on the disks,
 after a median of 7.4 s and at worst 51 s, on an overloaded machine. In the one run where it was followed, etcd's files levelled off at 16 MB for three members after about six minutes.
 
+## The last runs
+
+| Commit | Run | Faults | Outcome |
+| --- | --- | --- | --- |
+| e185cab | 8 clusters, seeds 1 to 8 | 1,009 | Passed, with one hang of the harness |
+| e185cab | `beyond`, seeds 1 and 2 | 8 | Passed |
+| e185cab | `catalog`, seed 2 | 6 | Passed |
+| e185cab | `rounds`, 328 versions | none | Passed |
+| adb8a67 | `catalog`, seed 2, started twice in one folder by mistake | - | Both void. One emptied the other's folder, and seven of its own nodes then refused the other's disks |
+| b6128e9 | `catalog`, seed 2 | 6 | **Failed**: bug 13 |
+
+The 1,009 faults came with 40,610 acknowledged uploads, 21,592 reads checked cell for cell and 2,476 versions. 453 hit a control node,
+317 came during a recovery, 66 took a zone and 25 took every node. The 401 recoveries took a median of 5.4 s and at worst 35.8 s.
+
+In seed 8, `strace` hung while detaching from the node that it had just killed: it waited for the main thread without reaping the others.
+That node stayed dead for ten minutes under load, until `strace` was killed by hand. The same run then went on, and was judged whole.
+`Faults._inject` still waits for `strace` without a limit, so this can recur.
+
+Comparing the manual with the code found bug 12. adb8a67 fixes it, and changes only how a restore takes tokens. The other scenarios never
+restore, and were not repeated on it. The `catalog` run on it met bug 13, which is open.
+
 ## Bugs that the checks found
 
 | | What happened | Why |
@@ -61,6 +82,8 @@ after a median of 7.4 s and at worst 51 s, on an overloaded machine. In the one 
 | 9 | A file that added nothing expired before its second day was published | It had no receipt in that day. Its packets were safe in the longer file |
 | 10 | etcd never elected a leader again | Old folders from before and after a restore were taken for one cluster |
 | 11 | A restored day's round was timed from 1970 | Its request had no time. Seen in a log, not by a check |
+| 12 | A token that was revoked before the backup worked again after restoring a rolled-back catalog | The backup's tokens were only added to the old catalog's. Found by reading, then reproduced |
+| 13 | After a restore, a long-lived Python client could never again read one day: "no node holds it" | The tiles were on all three of their holders, and a new process read the day. The client's roster, probably from the new and nearly empty catalog, had none of them. `Race.run` asks for a newer one only after a node has failed, and it had none to try |
 
 Four of them (1, 2, 8 and 9) needed a capture that crosses midnight. Bugs 5 and 7 were invisible in every answer and in the
 cluster's own status, and only reading the disks showed them.
