@@ -36,7 +36,7 @@ no cell of them was checked. The last line's times are from those closes, on a d
 
 ## What was not run
 
-Requests for 300, 160, 64 and 25 machines were then all refused for lack of capacity. So there is no run at 300 or 1,000, none with faults or gzip files on separate
+Requests for 300, 160, 64 and twice for 25 machines were then all refused for lack of capacity. So there is no run at 300 or 1,000, none with faults or gzip files on separate
 machines, and none of the final code on them. control-plane.md has the coordinator's costs at 1,000 to 20,000 simulated nodes.
 
 ## What we would try next
