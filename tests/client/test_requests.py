@@ -6,6 +6,7 @@ import socket
 import pytest
 
 from hypersum.client.cluster import Cluster
+from hypersum.client.race import Race, Suspects
 from hypersum.client.transport import Unreachable, Untrusted
 from hypersum.cluster import api
 from hypersum.cluster.tls_issue import Authority
@@ -149,3 +150,9 @@ def test_a_publication_that_times_out_says_what_it_waits_for(fakes):
     node = fakes.node(publish=answer(api.Goal(3, 1)), get_day=answer(day_status(0, 0, "east/7.pcap is lost")))
     with pytest.raises(Unavailable, match=r"2027-01-04 is not published .*east/7\.pcap is lost"):
         fakes.client(node).publish("2027-01-04", 2)
+
+
+def test_a_roster_that_names_no_holder_is_fetched_again():
+    rosters = iter([[], [], ["holder:1"]])
+    race = Race("tile", lambda address, _: address, Suspects())
+    assert race.run(lambda _: next(rosters), silence_s=1, patience_s=5) == "holder:1"

@@ -76,8 +76,9 @@ class Race(Generic[T]):
         passes = refusals = 0
         while (now := monotonic()) < give_up_s:
             if now >= next_s:
-                if not queue and self._failures:
-                    if passes and self._is_hopeless():
+                # With nobody to ask at all, the roster may be from before the holders joined.
+                if not queue and (self._failures or not self._running):
+                    if passes and self._failures and self._is_hopeless():
                         break
                     passes += 1
                     queue = self._suspects.last(a for a in find(True) if a not in self._running)
