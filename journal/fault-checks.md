@@ -56,6 +56,8 @@ after a median of 7.4 s and at worst 51 s, on an overloaded machine. In the one 
 | e185cab | `rounds`, 328 versions | none | Passed |
 | adb8a67 | `catalog`, seed 2, started twice in one folder by mistake | - | Both void. One emptied the other's folder, and seven of its own nodes then refused the other's disks |
 | b6128e9 | `catalog`, seed 2 | 6 | **Failed**: bug 13 |
+| c18500f | `catalog`, seed 2 | 6 | Passed |
+| c18500f | 6 clusters, seeds 1 to 6, `--count 25` | 156 | Passed |
 
 The 1,009 faults came with 40,610 acknowledged uploads, 21,592 reads checked cell for cell and 2,476 versions. 453 hit a control node,
 317 came during a recovery, 66 took a zone and 25 took every node. The 401 recoveries took a median of 5.4 s and at worst 35.8 s.
@@ -64,8 +66,9 @@ In seed 8, `strace` hung while detaching from the node that it had just killed: 
 That node stayed dead for ten minutes under load, until `strace` was killed by hand. The same run then went on, and was judged whole.
 `Faults._inject` still waits for `strace` without a limit, so this can recur.
 
-Comparing the manual with the code found bug 12. adb8a67 fixes it, and changes only how a restore takes tokens. The other scenarios never
-restore, and were not repeated on it. The `catalog` run on it met bug 13, which is open.
+Comparing the manual with the code found bug 12. adb8a67 fixes it, and changes only how a restore takes tokens. The `catalog` run on it met bug 13,
+which c18500f fixes. That bug depends on timing, so the evidence is a direct test that fails without the fix, more than the run that then passed.
+Only a shorter mixed run was repeated after these two fixes.
 
 ## Bugs that the checks found
 
