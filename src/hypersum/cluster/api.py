@@ -77,7 +77,7 @@ class NodeReport(Struct, frozen=True):
 
 
 class Roster(Struct, frozen=True):
-    """Enough to find any blob: see `placement.candidates`."""
+    """Enough to find any blob: see `placement.Layout.candidates`."""
 
     members: tuple[Member, ...]
     down: frozenset[str]

@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import cached_property
 from itertools import islice
 
-from hypersum.cluster.api import Member, Roster
+from hypersum.cluster.api import Member
 from hypersum.plan.receipt import Ref, Stored
 
 COPIES = 3
@@ -86,6 +86,9 @@ class Layout:
             self._partners[node.id] = list(islice(few, 4 * GROUP * self._zone_count))
         return self._partners[node.id]
 
+    def live_partners(self, node: Member, down: Collection[str]) -> list[Member]:
+        return [member for member in self.partners(node) if member.id not in down]
+
     def allowance(self, node: Member, count: int) -> Counter[str]:
         """Return how many of the `count` copies or stripes that `node` sends each zone may take."""
         allowance = Counter({member.zone: count for member in self.partners(node)})
@@ -95,12 +98,12 @@ class Layout:
         return allowance
 
     def can_place(self, node: Member, count: int, down: Collection[str]) -> bool:
-        live = Counter(member.zone for member in self.partners(node) if member.id not in down)
+        live = Counter(member.zone for member in self.live_partners(node, down))
         return (live & self.allowance(node, count)).total() >= count
 
     def heirs(self, node: Member, down: Collection[str]) -> tuple[str, ...]:
         """Return the node's earlier heirs, which may still have its copies, and then new ones."""
-        live = [member for member in self.partners(node) if member.id not in down]
+        live = self.live_partners(node, down)
         near = sorted(live, key=lambda member: member.zone != node.zone)[:MAX_HEIRS]
         return tuple(dict.fromkeys((*node.heirs, *(member.id for member in near))))
 
@@ -170,7 +173,3 @@ class Layout:
         for holder in holders:
             found.update({member.id: member for member in self._succession(holder, ref.blob)})
         return sorted(found.values(), key=lambda member: member.id in absent)
-
-
-def candidates(ref: Ref, roster: Roster) -> list[Member]:
-    return Layout(roster.members).candidates(ref, roster.down)

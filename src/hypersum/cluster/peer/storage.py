@@ -114,7 +114,7 @@ class Storage:
         self, copies: Sequence[tuple[str, Chunks]], derive: Derive | None = None
     ) -> list[str | None]:
         layout, me = self.follower.layout, self.follower.me
-        partners = [member for member in layout.partners(me) if member.id not in self.follower.down]
+        partners = layout.live_partners(me, self.follower.down)
         able = set.intersection(*(set(ref.holders) for ref in derive.recipe.old)) if derive else set()
         # Only among the old tile's own holders, or tiles would drift out of their groups.
         if not derive or me.id not in able:
@@ -149,7 +149,7 @@ class Storage:
             with suppress(OSError):  # This disk is full or failing, which mustn't stop a publication.
                 own, others = await all_of([put(), self.spread([(blob, chunks)] * (copies - 1), derive)])
         if not own:
-            partners = [member for member in layout.partners(me) if member.id not in self.follower.down]
+            partners = layout.live_partners(me, self.follower.down)
             zones = {member.zone for member in partners}
             allowance = Counter(dict.fromkeys(zones, copies - (len(zones) > 1 and copies > 1)))
             others = await self.sender.spread([(blob, chunks)] * copies, partners, allowance)
