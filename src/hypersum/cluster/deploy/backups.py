@@ -13,13 +13,13 @@ MAGIC = b"hypersum backup "
 VERSION = b"1"
 
 
-class Backup(Struct):
+class BackupFile(Struct):
     authority: str  # The cluster's certificate, which identifies it.
     records: dict[str, bytes]
 
 
 def write(path: Path, records: dict[str, bytes], authority: str) -> None:
-    body = msgspec.msgpack.encode(Backup(authority, records))
+    body = msgspec.msgpack.encode(BackupFile(authority, records))
     save_secret(path, MAGIC + VERSION + b"\n" + zstandard.ZstdCompressor(write_checksum=True).compress(body))
 
 
@@ -31,7 +31,7 @@ def read(path: Path, authority: str) -> dict[str, bytes]:
             raise HypersumError(f"{path}: was written by a newer hypersum; upgrade to read it")
         try:
             body = zstandard.ZstdDecompressor().decompressobj().decompress(file.read())
-            backup = msgspec.msgpack.decode(body, type=Backup)
+            backup = msgspec.msgpack.decode(body, type=BackupFile)
         except (zstandard.ZstdError, msgspec.DecodeError) as error:
             raise HypersumError(f"{path}: is damaged ({error}); use another backup, or none") from error
     if backup.authority.split() != authority.split():
