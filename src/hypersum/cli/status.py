@@ -137,10 +137,10 @@ def _print_progress(report: "Progress", windows: bool) -> None:
 
 def health(store: Store, as_json: Json = False) -> None:
     """Check a cluster. Exits 0 if all is well, 1 on a warning, and 2 if anything is critical."""
-    from hypersum.client.health import Level, check
+    from hypersum.client.health import Severity, check
 
     reasons = check(lambda: connect(store, HEALTH_PATIENCE_S))
-    level = max((reason.level for reason in reasons), default=Level.OK)
+    level = max((reason.level for reason in reasons), default=Severity.OK)
     if as_json:
         print_json({"status": level.name.lower(), "code": level, "reasons": reasons})
     else:

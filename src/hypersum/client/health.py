@@ -18,14 +18,14 @@ CERTIFICATE_CRITICAL_DAYS = 3
 NAMES_SHOWN = 5
 
 
-class Level(IntEnum):
+class Severity(IntEnum):
     OK = 0
     WARNING = 1  # Needs attention, but days are published and nothing is lost.
     CRITICAL = 2
 
 
 class Reason(Struct, frozen=True):
-    level: Level
+    level: Severity
     kind: str
     message: str
 
@@ -38,7 +38,7 @@ def check(connect: Callable[[], Cluster]) -> list[Reason]:
         # A halted cluster answers nothing else.
         return judge(status, [] if status.halted else cluster.call(api.ListTaps()), time.time())
     except HypersumError as error:
-        return [Reason(Level.CRITICAL, "unreachable", str(error))]
+        return [Reason(Severity.CRITICAL, "unreachable", str(error))]
 
 
 def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> list[Reason]:
@@ -47,36 +47,36 @@ def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> l
     for heard, span in (True, f"for {SILENT_TAP_S // 3600} hours"), (False, "yet"):
         if names := [tap.name for tap in silent if bool(tap.last_heard_s) == heard]:
             message = f"no upload {span} from {_some(names)}: check, or `tap retire`"
-            reasons.append(Reason(Level.WARNING, "silent-tap", message))
+            reasons.append(Reason(Severity.WARNING, "silent-tap", message))
     return sorted(reasons, key=lambda reason: -reason.level)
 
 
 def _days(status: api.ClusterStatus) -> Iterator[Reason]:
     if status.halted:
-        yield Reason(Level.CRITICAL, "halted", f"publication and deletion have stopped: {status.halted}")
+        yield Reason(Severity.CRITICAL, "halted", f"publication and deletion have stopped: {status.halted}")
     for day in status.days:
         if day.late:
             cause = day.waiting_for or f"{day.included} of {day.receipts} captures are added up"
-            yield Reason(Level.CRITICAL, "late-publication", f"{day.day} is overdue: {cause}")
+            yield Reason(Severity.CRITICAL, "late-publication", f"{day.day} is overdue: {cause}")
     for usage in status.usage:
         if usage.lost:
             message = f"{usage.day} has too few copies to restore {_some(usage.lost)}: bring their nodes back"
-            yield Reason(Level.CRITICAL, "lost-data", message)
+            yield Reason(Severity.CRITICAL, "lost-data", message)
         if usage.missing_copies:
             message = f"{usage.day} lacks {usage.missing_copies} copies, which are being made again"
-            yield Reason(Level.WARNING, "missing-copies", message)
+            yield Reason(Severity.WARNING, "missing-copies", message)
 
 
 def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
     # A drained node is off on purpose, and the copies of one that is "out" are counted elsewhere.
     lost = [m for m in status.roster.members if m.id in status.roster.down and m.state != "draining"]
     if lost:
-        level = Level.CRITICAL if sum(m.state == "in" for m in lost) >= status.copies else Level.WARNING
+        level = Severity.CRITICAL if sum(m.state == "in" for m in lost) >= status.copies else Severity.WARNING
         message = f"no heartbeat from {_some([m.id for m in lost])}: start again, or `cluster drain` for good"
         yield Reason(level, "lost-node", message)
     if damaged := [node for node, report in _live_reports(status).items() if report.damaged]:
         yield Reason(
-            Level.WARNING, "damage", f"damaged blobs were found on {_some(damaged)}: check the disks"
+            Severity.WARNING, "damage", f"damaged blobs were found on {_some(damaged)}: check the disks"
         )
 
 
@@ -84,7 +84,7 @@ def _disks(status: api.ClusterStatus) -> Iterator[Reason]:
     reports = _live_reports(status)
     remedy = "add nodes, or `delete` old days"
     if full := [node for node, report in reports.items() if report.full]:
-        level = Level.CRITICAL if len(reports) - len(full) < status.copies else Level.WARNING
+        level = Severity.CRITICAL if len(reports) - len(full) < status.copies else Severity.WARNING
         yield Reason(level, "full-disk", f"no room for uploads on {_some(full)}: {remedy}")
     if filling := [
         node
@@ -92,7 +92,7 @@ def _disks(status: api.ClusterStatus) -> Iterator[Reason]:
         if not report.full and report.used_bytes > FILLING_SHARE * (report.used_bytes + report.free_bytes)
     ]:
         yield Reason(
-            Level.WARNING, "filling-disk", f"over {FILLING_SHARE:.0%} used on {_some(filling)}: {remedy}"
+            Severity.WARNING, "filling-disk", f"over {FILLING_SHARE:.0%} used on {_some(filling)}: {remedy}"
         )
 
 
@@ -100,7 +100,7 @@ def _certificates(status: api.ClusterStatus, now_s: float) -> Iterator[Reason]:
     left = {node: (r.certificate_expires_s - now_s) / DAY_S for node, r in _live_reports(status).items()}
     if expiring := [node for node, days in left.items() if days < CERTIFICATE_WARNING_DAYS]:
         days = min(left.values())
-        level = Level.CRITICAL if days < CERTIFICATE_CRITICAL_DAYS else Level.WARNING
+        level = Severity.CRITICAL if days < CERTIFICATE_CRITICAL_DAYS else Severity.WARNING
         yield Reason(level, "certificate", f"as little as {days:.1f} days left on {_some(expiring)}: renew")
 
 
