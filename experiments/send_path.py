@@ -20,7 +20,7 @@ import uvloop
 
 from hypersum.client.bodies import file_body
 from hypersum.client.transport import Transport
-from hypersum.client.upload import Upload
+from hypersum.client.upload import Transfer
 from hypersum.cluster.config import ClientConfig
 from hypersum.cluster.tls_issue import Authority
 
@@ -51,7 +51,7 @@ def main(size, folder):
     multiprocessing.Process(target=sink, args=(listener, pem, size), daemon=True).start()
 
     def ours(file, cork=False):
-        upload = Upload(Transport(ClientConfig((address,), "token", ca)), address, lambda _: False)
+        upload = Transfer(Transport(ClientConfig((address,), "token", ca)), address, lambda _: False)
 
         def on_sent(sent):
             upload._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, sent < size)

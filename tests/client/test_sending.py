@@ -11,7 +11,7 @@ import pytest
 
 from hypersum.client.bodies import Body
 from hypersum.client.cluster import Cluster
-from hypersum.client.upload import Upload
+from hypersum.client.upload import Transfer
 from hypersum.cluster import api
 from hypersum.errors import NotFound, Unavailable
 from tests.client.commands import COMMAND, Traffic, cells_of, json_lines, run, wait_for, write
@@ -49,7 +49,7 @@ def test_only_acknowledged_closed_files_go_and_only_faultless_taps_sign_off(clie
 
 
 def test_a_lost_acknowledgement_counts_once(client, day, monkeypatch):
-    attempts, attempt = [], Upload.run
+    attempts, attempt = [], Transfer.run
 
     def lose_the_first(*arguments):
         attempts.append(attempt(*arguments))
@@ -57,7 +57,7 @@ def test_a_lost_acknowledgement_counts_once(client, day, monkeypatch):
             raise Unavailable("lost")
         return attempts[-1]
 
-    monkeypatch.setattr(Upload, "run", lose_the_first)
+    monkeypatch.setattr(Transfer, "run", lose_the_first)
     assert client.upload("east", "a", Traffic(day).pcap()).duplicate
     assert client.publish(day).packets == 300
 

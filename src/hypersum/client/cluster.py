@@ -24,7 +24,7 @@ from hypersum.client.bodies import Body, file_body
 from hypersum.client.download import Download
 from hypersum.client.race import Ask, Race, Sign, Suspects, pause_s
 from hypersum.client.transport import Failure, Transport, Untrusted
-from hypersum.client.upload import Upload
+from hypersum.client.upload import Transfer
 from hypersum.cluster import api, placement
 from hypersum.cluster.config import ClientConfig, load
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable, from_status
@@ -188,7 +188,9 @@ class Cluster:
         while True:
             address = self._reserve(tuple(failed[-NODE_FAULTS:]), timeout_s)
             try:
-                return _decode(Upload(self._transport, address, self._is_down).run(path, body, advance), Ack)
+                return _decode(
+                    Transfer(self._transport, address, self._is_down).run(path, body, advance), Ack
+                )
             except (Unavailable, Untrusted, Corrupt, InvariantError) as error:
                 faults += not isinstance(error, Unavailable)
                 give_up_s = give_up_s or monotonic() + timeout_s

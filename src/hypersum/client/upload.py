@@ -24,7 +24,7 @@ BUSY_S = 600.0  # For a node that answers probes.
 TICK_S = 0.1
 
 
-class Upload:
+class Transfer:
     def __init__(self, transport: Transport, address: str, is_down: Callable[[str], bool]) -> None:
         self._transport, self._address, self._is_down = transport, address, is_down
         self._connection = transport.take(address, HANDSHAKE_S)
