@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from hypersum.cluster import stripes
 from hypersum.cluster.api import Member
 from hypersum.cluster.peer.captures import _cut_stripe, _join_stripes
-from hypersum.cluster.peer.sending import Sender
+from hypersum.cluster.peer.sending import Copier
 from hypersum.cluster.placement import GROUP, Layout, stripe_name
 from hypersum.plan.receipt import Ref, Stored
 from hypersum.store.blobs import Blobs
@@ -21,7 +21,7 @@ BLOB = "2027-01-04/1-0123456789abcdef.capture"
 ROSTERS = ["aaa", "aab", "abc", "aaaaaa", "ababab", "aaaaaaab", "abcabcabc", "aaaaabbbc", "abc" * 14]
 
 
-class InstantSender(Sender):
+class InstantCopier(Copier):
     async def _put(self, *_):
         pass
 
@@ -32,7 +32,7 @@ def layout_of(zones):
 
 def send(layout, node, data_stripes):
     count = data_stripes + 1 if data_stripes > 1 and layout.can_place(node, data_stripes + 1, ()) else 2
-    copies = InstantSender(None).spread(
+    copies = InstantCopier(None).spread(
         [(BLOB, None)] * count, layout.partners(node), layout.allowance(node, count)
     )
     holders = tuple(asyncio.run(copies))

@@ -30,7 +30,7 @@ class _Attempt:
     replaced: bool = False
 
 
-class Sender:
+class Copier:
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
         self._worst_wait_s = self._worst_at_s = 0.0

@@ -14,7 +14,7 @@ from hypersum.cluster.api import Member
 from hypersum.cluster.config import Settings
 from hypersum.cluster.messages import Derive, Read
 from hypersum.cluster.peer.follower import Follower
-from hypersum.cluster.peer.sending import Chunks, Sender
+from hypersum.cluster.peer.sending import Chunks, Copier
 from hypersum.cluster.peer.transport import first_answer
 from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
 from hypersum.matrix.add import add_tiles
@@ -39,7 +39,7 @@ class Storage:
 
     def __init__(self, blobs: Blobs, follower: Follower, settings: Settings) -> None:
         self.blobs, self.follower, self.settings = blobs, follower, settings
-        self.sender = Sender(follower.peers)
+        self.copier = Copier(follower.peers)
         self._cores = ThreadPoolExecutor(follower.me.cores, "compute")
 
     def room(self) -> tuple[int, bool]:
@@ -118,7 +118,7 @@ class Storage:
         able = set.intersection(*(set(ref.holders) for ref in derive.recipe.old)) if derive else set()
         # Only among the old tile's own holders, or tiles would drift out of their groups.
         if not derive or me.id not in able:
-            return await self.sender.spread(copies, partners, layout.allowance(me, len(copies)))
+            return await self.copier.spread(copies, partners, layout.allowance(me, len(copies)))
 
         async def shortcut(target: Member) -> bool:
             if target.id in able:
@@ -128,7 +128,7 @@ class Storage:
             return False
 
         partners.sort(key=lambda member: member.id not in able)
-        return await self.sender.spread(copies, partners, layout.allowance(me, len(copies)), shortcut)
+        return await self.copier.spread(copies, partners, layout.allowance(me, len(copies)), shortcut)
 
     async def save(self, blob: str, data: bytes, *, durable: bool, recipe: Recipe | None = None) -> Ref:
         async def chunks() -> AsyncIterator[memoryview]:
@@ -152,7 +152,7 @@ class Storage:
             partners = layout.live_partners(me, self.follower.down)
             zones = {member.zone for member in partners}
             allowance = Counter(dict.fromkeys(zones, copies - (len(zones) > 1 and copies > 1)))
-            others = await self.sender.spread([(blob, chunks)] * copies, partners, allowance)
+            others = await self.copier.spread([(blob, chunks)] * copies, partners, allowance)
         holders = tuple(holder for holder in own + others if holder)
         # These blobs can be computed again, so a tiny cluster needn't wait for a node that is down.
         live = sum(m.id not in self.follower.down and (bool(own) or m.id != me.id) for m in layout.ring)
