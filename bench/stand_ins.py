@@ -64,7 +64,9 @@ class _ControlNode(Storage):
         super().__init__(None, follower, fleet.config.settings)
         self.election = Election(MemoryCatalog(fleet.network, me.address, fleet.records), self, "token")
         handlers.update(dict.fromkeys(coordinator.CALLS, self.election.answer))
-        handlers.update({messages.GetView: follower.on_get_view, messages.PulseTeam: follower.on_pulse_team})
+        handlers.update(
+            {messages.GetBulletin: follower.on_get_bulletin, messages.PulseTeam: follower.on_pulse_team}
+        )
         fleet.network.hosts[me.address] = Host(self.process, handlers)
         self.process.spawn(self.election.run())
         self.process.spawn(peers.watch())
@@ -84,7 +86,7 @@ class Fleet:
         self.config = ClusterConfig("bench", "", "", (Control("0", "node0:7000"),), "sqlite")
         self.workers, self.members, self.blobs = [], {}, {}
         self._receipts, self._made, self._dead = receipts, [], set()
-        self._positions, self._disks, self._views, self._view_sizes = {}, defaultdict(dict), {}, {}
+        self._positions, self._disks, self._bulletins, self._bulletin_sizes = {}, defaultdict(dict), {}, {}
         self._free = Process("stand-ins")  # What this one does is charged to nobody.
         for _ in range(nodes):
             self.add_worker()
@@ -176,16 +178,16 @@ class Fleet:
         return made
 
     async def _pulse(self, me: api.Member, call: messages.PulseTeam) -> dict[str, messages.Echo]:
-        """Only the relay really fetches a new view. What its team would fetch is counted."""
-        view, echoes = call.pulse.view, {}
-        if self._views.get(me.id) != view:
+        """Only the relay really fetches a new bulletin. What its team would fetch is counted."""
+        bulletin, echoes = call.pulse.bulletin, {}
+        if self._bulletins.get(me.id) != bulletin:
             peers = MemoryPeers(self.network, me.address, {})
-            self._view_sizes[view] = len(await peers.post(call.pulse.via, "/peer/get-view", b"\x80"))
+            self._bulletin_sizes[bulletin] = len(await peers.post(call.pulse.via, "/peer/get-view", b"\x80"))
         size, echo = len(records.encode(call.pulse)), messages.Echo(REPORT, 0)
         for node, address in call.team.items():
             if node not in self._dead:
-                fetched = self._view_sizes[view] if self._views.get(node) != view else 0
-                self._views[node], echoes[node] = view, echo
+                fetched = self._bulletin_sizes[bulletin] if self._bulletins.get(node) != bulletin else 0
+                self._bulletins[node], echoes[node] = bulletin, echo
                 self.network.note(me.address, address, "pulse", size + fetched)
                 self.network.note(address, me.address, "pulse", len(records.encode(echo)))
         await asyncio.sleep(ECHO_S / 100)

@@ -1,6 +1,6 @@
 """What nodes say to each other, as MessagePack. Only the cluster's secret opens these calls."""
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from hypersum.cluster import api
 from hypersum.cluster.api import Call, Day, Member, NodeReport
@@ -19,7 +19,7 @@ class Grant(Struct, frozen=True):
     digest: bytes  # SHA-256 of its secret.
 
 
-class View(Struct, frozen=True):
+class Bulletin(Struct, frozen=True):
     """The part of the catalog that every node needs. It travels only when it changes."""
 
     id: str
@@ -36,8 +36,8 @@ class Echo(Struct, frozen=True):
 class Pulse(Call[Echo], frozen=True):
     coordinator: str  # Its address.
     witness: Witness
-    view: str
-    via: str  # The address of a node that has that view.
+    bulletin: str = field(name="view")
+    via: str  # The address of a node that has that bulletin.
     down: frozenset[str]
     halted: bool
 
@@ -49,8 +49,10 @@ class PulseTeam(Call[dict[str, Echo]], frozen=True):
     team: dict[str, str]  # Addresses by id.
 
 
-class GetView(Call[View], frozen=True):
-    pass
+class GetBulletin(Call[Bulletin], frozen=True):
+    @classmethod
+    def route(cls) -> str:
+        return "/v1/get-view"  # Its name in protocol 1.
 
 
 class Relay(Call[list[bytes | None]], frozen=True):

@@ -63,13 +63,13 @@ class Heartbeat:
 
     async def _beat(self) -> None:
         state, me = self._state, self._state.follower.me
-        view, halted = state.view(), bool(state.halted)
+        bulletin, halted = state.bulletin(), bool(state.halted)
         await state.commits.flush()
-        state.follower.offer_view(view)
-        pulse = Pulse(me.address, state.witness, view.id, me.address, frozenset(state.down), halted)
+        state.follower.offer_bulletin(bulletin)
+        pulse = Pulse(me.address, state.witness, bulletin.id, me.address, frozenset(state.down), halted)
         self._on_echo(me.id, await state.follower.on_pulse(pulse))
         # A node that has been given up on says so itself when it is back.
-        teams = teams_of([m.id for m in view.members if m.state == "in" or m.id not in state.down])
+        teams = teams_of([m.id for m in bulletin.members if m.state == "in" or m.id not in state.down])
         await asyncio.gather(*(self._pulse_team(pulse, team, direct=len(teams) == 1) for team in teams))
         if self.ahead and not state.halted:
             node, commit = max(self.ahead.items(), key=lambda pair: pair[1])

@@ -9,7 +9,7 @@ from typing import TypeVar
 from hypersum.cluster import api
 from hypersum.cluster.config import Settings
 from hypersum.cluster.horizon import Horizon
-from hypersum.cluster.messages import Grant, View
+from hypersum.cluster.messages import Bulletin, Grant
 from hypersum.cluster.peer.storage import Storage
 from hypersum.cluster.placement import Layout
 from hypersum.cluster.witness import Lineage, Witness
@@ -58,8 +58,8 @@ class State:
         self.running: set[str] = set()  # Ids of this coordinator's own rounds.
         self.disturbances = 0  # Goes up whenever copies may have gone missing.
         self._numbers = {node: number for number, node in enumerate(self.members)}
-        self._view_numbers = count()
-        self._view: View | None = None
+        self._bulletin_numbers = count()
+        self._bulletin: Bulletin | None = None
         self._layout: Layout | None = None
 
     @classmethod
@@ -87,12 +87,14 @@ class State:
         """Whether the cluster as a whole is short of room, and not just a node or two."""
         return 3 * sum(report.full for report in self.reports.values()) > len(self.layout.ring)
 
-    def view(self) -> View:
-        """Return the newest view, which may be told to others only after a flush."""
-        if self._view is None:
-            name = f"{self.commits.head.reign}-{next(self._view_numbers)}"
-            self._view = View(name, tuple(self.members.values()), tuple(self.grants.values()), self.lineage)
-        return self._view
+    def bulletin(self) -> Bulletin:
+        """Return the newest bulletin, which may be told to others only after a flush."""
+        if self._bulletin is None:
+            name = f"{self.commits.head.reign}-{next(self._bulletin_numbers)}"
+            self._bulletin = Bulletin(
+                name, tuple(self.members.values()), tuple(self.grants.values()), self.lineage
+            )
+        return self._bulletin
 
     def require_all_copies(self, refs: Iterable[Ref]) -> None:
         """With few nodes up, a blob gets fewer copies. That won't do for one that can't be made again."""
@@ -118,7 +120,7 @@ class State:
             log.info("node %s is %s", member.id, member.state)
             # The key keeps the order of joining, which placement relies on.
             number = self._numbers.setdefault(member.id, len(self._numbers))
-            self.members[member.id], self._view, self._layout = member, None, None
+            self.members[member.id], self._bulletin, self._layout = member, None, None
             self.disturbances += 1
             self.commits.stage({f"{MEMBERS}{number:06}": member})
 
@@ -130,7 +132,7 @@ class State:
         else:
             del self.grants[name]
             self.commits.stage({}, [key])
-        self._view = None
+        self._bulletin = None
 
     def put_tap(self, tap: api.Tap) -> None:
         self.taps[tap.name] = tap
@@ -141,5 +143,5 @@ class State:
         self.commits.stage({HORIZON: horizon})
 
     def put_halted(self, reason: str, lineage: Lineage) -> None:
-        self.halted, self.lineage, self._view = reason, lineage, None
+        self.halted, self.lineage, self._bulletin = reason, lineage, None
         self.commits.stage({HALTED: reason, LINEAGE: lineage})

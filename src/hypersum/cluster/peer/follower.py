@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from hypersum.cluster import api
 from hypersum.cluster.config import ClusterConfig
-from hypersum.cluster.messages import CountInService, Echo, GetView, Join, Pulse, PulseTeam, View
+from hypersum.cluster.messages import Bulletin, CountInService, Echo, GetBulletin, Join, Pulse, PulseTeam
 from hypersum.cluster.peer.transport import Peers, first_answer
 from hypersum.cluster.placement import Layout
 from hypersum.cluster.witness import Witness
@@ -33,7 +33,7 @@ log = logging.getLogger(__name__)
 DISK_FORMAT = 1
 ECHO_S = 1.0  # How long a relay waits for each node.
 REJOIN_S = 3.0
-TRUST_VIEW_S = 60.0  # A node cut off for longer may have missed a revocation.
+TRUST_BULLETIN_S = 60.0  # A node cut off for longer may have missed a revocation.
 SAVE_WITNESS_S = 5.0
 
 
@@ -84,54 +84,54 @@ class Follower:
         self.control_count = len(config.control)
         self.layout = Layout([me])
         self.down: frozenset[str] = frozenset()
-        self.view: View | None = None
+        self.bulletin: Bulletin | None = None
         self.pulse: Pulse | None = None
         self._config, self._report, self._path = config, report, folder / "disk.json"
         self.disk = self._saved = _read_disk(self._path, config.name)
         self._grants: dict[bytes, api.Token] = {}
-        self._fetched: View | None = None
-        self._pulsed_s = self._saved_s = -TRUST_VIEW_S
+        self._fetched: Bulletin | None = None
+        self._pulsed_s = self._saved_s = -TRUST_BULLETIN_S
         self._saving = asyncio.Lock()
 
-    def require_view(self) -> View:
-        if self.view is None or monotonic() - self._pulsed_s > TRUST_VIEW_S:
+    def require_bulletin(self) -> Bulletin:
+        if self.bulletin is None or monotonic() - self._pulsed_s > TRUST_BULLETIN_S:
             raise Unavailable(f"node {self.me.id} hasn't heard from a coordinator: try another node")
-        return self.view
+        return self.bulletin
 
     def epoch(self) -> int:
         """Return a recent commit's number, for the id of an upload."""
-        self.require_view()
+        self.require_bulletin()
         return self.pulse.witness.commit if self.pulse else 0
 
     def token(self, secret: str) -> api.Token:
-        self.require_view()
+        self.require_bulletin()
         if token := self._grants.get(token_digest(secret)):
             return token
         raise Denied("the token is unknown or revoked: ask an admin for one (`hypersum token create`)")
 
     async def on_pulse(self, pulse: Pulse) -> Echo:
-        view = self._fetched
-        if view is None or view.id != pulse.view:
-            view = self._fetched = await self.peers.call(pulse.via, GetView())
-        if not view.id.startswith(pulse.witness.reign):
+        bulletin = self._fetched
+        if bulletin is None or bulletin.id != pulse.bulletin:
+            bulletin = self._fetched = await self.peers.call(pulse.via, GetBulletin())
+        if not bulletin.id.startswith(pulse.witness.reign):
             raise Unavailable(f"{pulse.via} follows another coordinator")
         seen = self.disk.witness
         # A deposed coordinator looks the same as a catalog that has gone backwards. It finds out
         # which it is when it tries to commit the halt.
-        ahead = not view.lineage.includes(seen, pulse.witness.reign)
+        ahead = not bulletin.lineage.includes(seen, pulse.witness.reign)
         if not ahead and (pulse.witness.reign != seen.reign or pulse.witness.commit > seen.commit):
             self.disk = replace(self.disk, witness=pulse.witness)
         if not ahead or pulse.halted:
-            self._follow(pulse, view, ahead=ahead)
+            self._follow(pulse, bulletin, ahead=ahead)
         return Echo(self._report(), ahead=seen.commit if ahead else 0)
 
-    def _follow(self, pulse: Pulse, view: View, *, ahead: bool) -> None:
-        if view is not self.view:
+    def _follow(self, pulse: Pulse, bulletin: Bulletin, *, ahead: bool) -> None:
+        if bulletin is not self.bulletin:
             if not ahead:
-                in_service = sum(member.state == "in" for member in view.members)
+                in_service = sum(member.state == "in" for member in bulletin.members)
                 self.disk = replace(self.disk, in_service=in_service)
-            self.view, self.layout = view, Layout(view.members)
-            self._grants = {grant.digest: grant.token for grant in view.grants}
+            self.bulletin, self.layout = bulletin, Layout(bulletin.members)
+            self._grants = {grant.digest: grant.token for grant in bulletin.grants}
         members = self.layout.members
         self.pulse, self.down, self._pulsed_s = pulse, pulse.down - {self.me.id}, monotonic()
         self.peers.down = frozenset(members[node].address for node in self.down if node in members)
@@ -148,13 +148,13 @@ class Follower:
         await asyncio.gather(*(pass_on(*pair) for pair in call.team.items() if pair[0] != self.me.id))
         return echoes
 
-    def offer_view(self, view: View) -> None:
-        """Take the view of the coordinator on this node, for others to fetch."""
-        self._fetched = view
+    def offer_bulletin(self, bulletin: Bulletin) -> None:
+        """Take the bulletin of the coordinator on this node, for others to fetch."""
+        self._fetched = bulletin
 
-    async def on_get_view(self, _: GetView) -> View:
+    async def on_get_bulletin(self, _: GetBulletin) -> Bulletin:
         if self._fetched is None:
-            raise Unavailable(f"node {self.me.id} has no view yet")
+            raise Unavailable(f"node {self.me.id} has no bulletin yet")
         return self._fetched
 
     async def on_count_in_service(self, _: CountInService) -> int:

@@ -83,7 +83,7 @@ class Node:
             {
                 messages.Pulse: self.follower.on_pulse,
                 messages.PulseTeam: self.follower.on_pulse_team,
-                messages.GetView: self.follower.on_get_view,
+                messages.GetBulletin: self.follower.on_get_bulletin,
                 messages.CountInService: self.follower.on_count_in_service,
                 messages.Relay: partial(relay.pass_on, self.peers),
                 messages.Lead: self._on_lead,
