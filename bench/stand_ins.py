@@ -16,6 +16,7 @@ from hypersum.cluster import api, messages
 from hypersum.cluster.config import ClusterConfig, Control
 from hypersum.cluster.control import coordinator
 from hypersum.cluster.control.election import Election
+from hypersum.cluster.messages import GetBulletin
 from hypersum.cluster.peer.follower import ECHO_S, Follower
 from hypersum.cluster.peer.storage import Storage
 from hypersum.cluster.peer.transport import peer_route
@@ -64,9 +65,7 @@ class _ControlNode(Storage):
         super().__init__(None, follower, fleet.config.settings)
         self.election = Election(MemoryCatalog(fleet.network, me.address, fleet.records), self, "token")
         handlers.update(dict.fromkeys(coordinator.CALLS, self.election.answer))
-        handlers.update(
-            {messages.GetBulletin: follower.on_get_bulletin, messages.PulseTeam: follower.on_pulse_team}
-        )
+        handlers.update({GetBulletin: follower.on_get_bulletin, messages.PulseTeam: follower.on_pulse_team})
         fleet.network.hosts[me.address] = Host(self.process, handlers)
         self.process.spawn(self.election.run())
         self.process.spawn(peers.watch())
@@ -86,7 +85,7 @@ class Fleet:
         self.config = ClusterConfig("bench", "", "", (Control("0", "node0:7000"),), "sqlite")
         self.workers, self.members, self.blobs = [], {}, {}
         self._receipts, self._made, self._dead = receipts, [], set()
-        self._positions, self._disks, self._bulletins, self._bulletin_sizes = {}, defaultdict(dict), {}, {}
+        self._positions, self._disks, self._known, self._news_sizes = {}, defaultdict(dict), {}, {}
         self._free = Process("stand-ins")  # What this one does is charged to nobody.
         for _ in range(nodes):
             self.add_worker()
@@ -179,16 +178,18 @@ class Fleet:
 
     async def _pulse(self, me: api.Member, call: messages.PulseTeam) -> dict[str, messages.Echo]:
         """Only the relay really fetches a new bulletin. What its team would fetch is counted."""
-        bulletin, echoes = call.pulse.bulletin, {}
-        if self._bulletins.get(me.id) != bulletin:
+        name, echoes = call.pulse.bulletin, {}
+        if (known := self._known.get(me.id, "")) != name:
             peers = MemoryPeers(self.network, me.address, {})
-            self._bulletin_sizes[bulletin] = len(await peers.post(call.pulse.via, "/peer/get-view", b"\x80"))
+            await peers.post(call.pulse.via, peer_route(GetBulletin), records.encode(GetBulletin(known)))
         size, echo = len(records.encode(call.pulse)), messages.Echo(REPORT, 0)
         for node, address in call.team.items():
             if node not in self._dead:
-                fetched = self._bulletin_sizes[bulletin] if self._bulletins.get(node) != bulletin else 0
-                self._bulletins[node], echoes[node] = bulletin, echo
-                self.network.note(me.address, address, "pulse", size + fetched)
+                known, self._known[node], echoes[node] = self._known.get(node, ""), name, echo
+                if (known, name) not in self._news_sizes:
+                    news = await self._free.spawn(self.leader.follower.on_get_bulletin(GetBulletin(known)))
+                    self._news_sizes[known, name] = len(records.encode(news)) if known != name else 0
+                self.network.note(me.address, address, "pulse", size + self._news_sizes[known, name])
                 self.network.note(address, me.address, "pulse", len(records.encode(echo)))
         await asyncio.sleep(ECHO_S / 100)
         return echoes

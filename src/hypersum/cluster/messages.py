@@ -2,9 +2,9 @@
 
 from msgspec import Struct, field
 
-from hypersum.cluster import api
 from hypersum.cluster.api import Call, Day, Member, NodeReport
-from hypersum.cluster.witness import Lineage, Witness
+from hypersum.cluster.bulletin import Bulletin
+from hypersum.cluster.witness import Witness
 from hypersum.plan.bands import Band
 from hypersum.plan.ledger import Verdict
 from hypersum.plan.receipt import LeafEntry, Receipt, Ref, Stored
@@ -12,20 +12,6 @@ from hypersum.plan.snapshot import BandResult
 from hypersum.plan.task import Order, Recipe, Result
 
 PROTOCOL = 1
-
-
-class Grant(Struct, frozen=True):
-    token: api.Token
-    digest: bytes  # SHA-256 of its secret.
-
-
-class Bulletin(Struct, frozen=True):
-    """The part of the catalog that every node needs. It travels only when it changes."""
-
-    id: str
-    members: tuple[Member, ...]
-    grants: tuple[Grant, ...]
-    lineage: Lineage
 
 
 class Echo(Struct, frozen=True):
@@ -50,6 +36,8 @@ class PulseTeam(Call[dict[str, Echo]], frozen=True):
 
 
 class GetBulletin(Call[Bulletin], frozen=True):
+    known: str = ""  # The id of the one that the asker has.
+
     @classmethod
     def route(cls) -> str:
         return "/v1/get-view"  # Its name in protocol 1.

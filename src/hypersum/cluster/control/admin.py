@@ -8,13 +8,13 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from hypersum.cluster import api
+from hypersum.cluster.bulletin import Grant
 from hypersum.cluster.control.archive import archive
 from hypersum.cluster.control.heartbeat import Heartbeat
 from hypersum.cluster.control.janitor import Janitor
 from hypersum.cluster.control.recovery import Recovery
 from hypersum.cluster.control.rounds import Rounds
 from hypersum.cluster.control.state import State
-from hypersum.cluster.messages import Grant
 from hypersum.cluster.peer.follower import token_digest
 from hypersum.cluster.peer.transport import as_error
 from hypersum.errors import Busy, HypersumError, NotFound

@@ -14,10 +14,11 @@ import msgspec
 from msgspec.structs import replace
 
 from hypersum.cluster import api
+from hypersum.cluster.bulletin import Grant
 from hypersum.cluster.control.heartbeat import Heartbeat
 from hypersum.cluster.control.state import MEMBERS, TAPS, TOKENS, State
 from hypersum.cluster.horizon import Horizon
-from hypersum.cluster.messages import CountInService, Grant, Inventory, ListFolders, Read, Readmit
+from hypersum.cluster.messages import CountInService, Inventory, ListFolders, Read, Readmit
 from hypersum.cluster.peer.relay import ask_each
 from hypersum.cluster.placement import COPIES
 from hypersum.cluster.witness import Lineage

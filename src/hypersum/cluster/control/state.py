@@ -3,13 +3,12 @@
 import logging
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
-from itertools import count
 from typing import TypeVar
 
 from hypersum.cluster import api
+from hypersum.cluster.bulletin import Bulletin, Grant
 from hypersum.cluster.config import Settings
 from hypersum.cluster.horizon import Horizon
-from hypersum.cluster.messages import Bulletin, Grant
 from hypersum.cluster.peer.storage import Storage
 from hypersum.cluster.placement import Layout
 from hypersum.cluster.witness import Lineage, Witness
@@ -58,7 +57,8 @@ class State:
         self.running: set[str] = set()  # Ids of this coordinator's own rounds.
         self.disturbances = 0  # Goes up whenever copies may have gone missing.
         self._numbers = {node: number for number, node in enumerate(self.members)}
-        self._bulletin_numbers = count()
+        self._stamps = dict.fromkeys(self.members, 0)
+        self._next_bulletin = 0
         self._bulletin: Bulletin | None = None
         self._layout: Layout | None = None
 
@@ -90,10 +90,14 @@ class State:
     def bulletin(self) -> Bulletin:
         """Return the newest bulletin, which may be told to others only after a flush."""
         if self._bulletin is None:
-            name = f"{self.commits.head.reign}-{next(self._bulletin_numbers)}"
             self._bulletin = Bulletin(
-                name, tuple(self.members.values()), tuple(self.grants.values()), self.lineage
+                f"{self.commits.head.reign}-{self._next_bulletin}",
+                tuple(self.members.values()),
+                tuple(self.grants.values()),
+                self.lineage,
+                tuple(self._stamps.values()),
             )
+            self._next_bulletin += 1
         return self._bulletin
 
     def require_all_copies(self, refs: Iterable[Ref]) -> None:
@@ -121,6 +125,7 @@ class State:
             # The key keeps the order of joining, which placement relies on.
             number = self._numbers.setdefault(member.id, len(self._numbers))
             self.members[member.id], self._bulletin, self._layout = member, None, None
+            self._stamps[member.id] = self._next_bulletin
             self.disturbances += 1
             self.commits.stage({f"{MEMBERS}{number:06}": member})
 

@@ -16,8 +16,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.cluster import api
+from hypersum.cluster.bulletin import Bulletin
 from hypersum.cluster.config import ClusterConfig
-from hypersum.cluster.messages import Bulletin, CountInService, Echo, GetBulletin, Join, Pulse, PulseTeam
+from hypersum.cluster.messages import CountInService, Echo, GetBulletin, Join, Pulse, PulseTeam
 from hypersum.cluster.peer.transport import Peers, first_answer
 from hypersum.cluster.placement import Layout
 from hypersum.cluster.witness import Witness
@@ -110,9 +111,10 @@ class Follower:
         raise Denied("the token is unknown or revoked: ask an admin for one (`hypersum token create`)")
 
     async def on_pulse(self, pulse: Pulse) -> Echo:
-        bulletin = self._fetched
+        bulletin = known = self._fetched
         if bulletin is None or bulletin.id != pulse.bulletin:
-            bulletin = self._fetched = await self.peers.call(pulse.via, GetBulletin())
+            news = await self.peers.call(pulse.via, GetBulletin(known.id if known else ""))
+            bulletin = self._fetched = news.completed(known) if known and news.partial else news
         if not bulletin.id.startswith(pulse.witness.reign):
             raise Unavailable(f"{pulse.via} follows another coordinator")
         seen = self.disk.witness
@@ -152,10 +154,10 @@ class Follower:
         """Take the bulletin of the coordinator on this node, for others to fetch."""
         self._fetched = bulletin
 
-    async def on_get_bulletin(self, _: GetBulletin) -> Bulletin:
+    async def on_get_bulletin(self, call: GetBulletin) -> Bulletin:
         if self._fetched is None:
             raise Unavailable(f"node {self.me.id} has no bulletin yet")
-        return self._fetched
+        return self._fetched.since(call.known)
 
     async def on_count_in_service(self, _: CountInService) -> int:
         return self.disk.in_service
