@@ -35,7 +35,13 @@ def parse():
         mode.add_argument("--count", type=int, default=100, help="faults or rounds, for each cluster")
     clients = modes.add_parser("clients", help="load a cluster while something else breaks and mends it")
     clients.add_argument("--store", type=Path, required=True, help="a client file with an admin token")
-    clients.add_argument("--seconds", type=float, default=120)
+    clients.add_argument("--seconds", type=float, default=120, help="Ctrl-C ends the load sooner")
+    clients.add_argument(
+        "--max-gap-s",
+        type=float,
+        default=60,
+        help="fail after this long with no new capture, version or read",
+    )
     clients.add_argument("--files-per-s", type=float, default=Shape.files_per_s)
     for mode in (local, one, clients):
         mode.add_argument("--out", type=Path, required=True, help="a new folder")
@@ -85,9 +91,8 @@ def main():
             seeds = range(options.seed, options.seed + options.clusters)
             return verdict(list(pool.map(lambda seed: isolated_run(options, seed), seeds)))
     if options.mode == "clients":
-        runs.clients(
-            options.store, options.out, options.seed, options.seconds, Shape(files_per_s=options.files_per_s)
-        )
+        shape = Shape(files_per_s=options.files_per_s)
+        runs.clients(options.store, options.out, options.seed, options.seconds, shape, options.max_gap_s)
         return verdict([options.out])
     return verdict(options.folders)
 

@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 from typing import NamedTuple
 
-from tests.faults import model
+from tests.faults import model, service
 
 WINDOW = 100_000
 READS = ("manifest", "cells", "top", "stats", "verify", "windows")
@@ -41,6 +41,7 @@ def judge(history):
             checker.acknowledgements()
             checker.refusals()
             checker.completeness()
+            checker.gaps()
         violations.update(checker.violations)
     return sorted(violations, key=lambda violation: violation.at_s)
 
@@ -373,6 +374,14 @@ class Judge:
         for event in self.history.of("expect"):
             if not event["met"]:
                 self.report(event["promise"], event, event["text"])
+
+    def gaps(self):
+        """Where the faults are someone else's, no kind of service may stop for longer than was allowed."""
+        for load in self.history.of("load"):
+            for name, times in service.served(self.history, load).items():
+                gap_s, from_s = service.longest_gap(times, load)
+                if not times or gap_s > load["max_gap_s"]:
+                    self.report("service", {"start": from_s}, f"no {name} for {gap_s:.1f} s")
 
     def completeness(self):
         """Every acknowledged packet was read back. So an idle or broken-off run can't pass."""

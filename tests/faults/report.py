@@ -3,6 +3,8 @@
 import statistics
 from collections import Counter
 
+from tests.faults.service import timeline
+
 ANSWERS = ("send", "publish", "rebuild", "manifest", "cells", "top", "stats", "day", "windows", "receipts")
 
 
@@ -13,7 +15,9 @@ def listed(counts):
 def summary(histories):
     faults, answered, failed, recoveries = [], Counter(), Counter(), []
     versions = packets = blobs = 0
+    timelines = []
     for history in histories:
+        timelines += [timeline(history, load) for load in history.of("load")]
         faults += [event for event in history.of("fault") if "nodes" in event]
         for event in history.of(*ANSWERS, "verify", "capture", "delete"):
             (answered if "reply" in event else failed)[event["kind"]] += 1
@@ -24,6 +28,7 @@ def summary(histories):
         versions += sum(status["version"] for status in days.values())
         packets += sum(status["packets"] for status in days.values())
     lines = [
+        *timelines,
         f"{versions} versions published, of days with {packets} packets",
         f"answered: {listed(answered)}",
         f"failed, as faults and bad files allow: {listed(failed)}",

@@ -4,7 +4,7 @@ import shutil
 import statistics
 import threading
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 
 from tests.faults.episodes import Episodes, Unrecovered
@@ -42,14 +42,15 @@ def recording(folder):
         shutil.rmtree(folder / "scratch", ignore_errors=True)
 
 
-def clients(client_file, folder, seed, seconds, shape):
-    """Load a cluster that someone else breaks and mends, then judge it."""
+def clients(client_file, folder, seed, seconds, shape, max_gap_s):
+    """Load a cluster that someone else breaks and mends, then judge it. Ctrl-C ends the load early."""
     with recording(folder) as record:
         record.note("fault", fault="unknown")  # Any request may fail.
         load = Load(client_file, record, folder / "scratch", seed, shape)
         load.list_taps()
         load.start()
-        time.sleep(seconds)
+        with record.request("load", max_gap_s=max_gap_s), suppress(KeyboardInterrupt):
+            time.sleep(seconds)
         load.stop()
         load.read_all_back()
         problem = wait_until_clear(lambda: load.unsettled({}))
