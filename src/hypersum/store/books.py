@@ -15,6 +15,7 @@ from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Receipt
 from hypersum.store import layout
 from hypersum.store.commits import Commits
+from hypersum.store.pacing import paced
 
 PartReader = Callable[[Part], Awaitable[bytes]]
 
@@ -44,8 +45,13 @@ class Books:
                     record = self.day(day)
                     archive = await self._read_part(record.archive) if record.archive else None
                     entries = await self.commits.catalog.read(layout.receipts_prefix(day))
+                    if edits != self.edits[day]:
+                        continue
+                    ledger = Ledger()
+                    async for receipt in paced(layout.each_receipt(record, archive, entries)):
+                        ledger.append(receipt)
                     if edits == self.edits[day]:
-                        self.ledgers[day] = Ledger(layout.receipts(record, archive, entries))
+                        self.ledgers[day] = ledger
         return self.ledgers[day]
 
     async def load(self, days: Collection[str]) -> None:

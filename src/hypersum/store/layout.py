@@ -1,6 +1,8 @@
 """Where days and receipts are in the catalog."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+
+import msgspec
 
 from hypersum.errors import InvariantError
 from hypersum.plan import records
@@ -33,11 +35,14 @@ def days(entries: Mapping[str, bytes]) -> dict[str, Day]:
 
 
 def receipts(day: Day, archive: bytes | None, entries: Mapping[str, bytes]) -> list[Receipt]:
-    """Return the archived receipts, overlaid with those that the catalog has."""
-    found = dict(enumerate(records.decode(archive, list[Receipt]) if archive else [], 1))
-    for key, data in entries.items():
-        found[int(key.rpartition("/")[2])] = records.decode(data, Receipt)
-    try:
-        return [found[number] for number in range(1, day.receipts + 1)]
-    except KeyError as error:
-        raise InvariantError(f"{day.day}: the catalog has lost receipt {error}") from None
+    return list(each_receipt(day, archive, entries))
+
+
+def each_receipt(day: Day, archive: bytes | None, entries: Mapping[str, bytes]) -> Iterator[Receipt]:
+    """Decode the archived receipts one by one, overlaid with those that the catalog has."""
+    archived = records.decode(archive, list[msgspec.Raw]) if archive else []
+    for number in range(1, day.receipts + 1):
+        data = entries.get(receipt_key(day.day, number))
+        if data is None and number > len(archived):
+            raise InvariantError(f"{day.day}: the catalog has lost receipt {number}")
+        yield records.decode(archived[number - 1] if data is None else data, Receipt)

@@ -1,13 +1,16 @@
 """Compare what the catalog says should be on the disks with what is. No I/O."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from hypersum.cluster.horizon import Horizon
 from hypersum.cluster.placement import Layout, stripe_name
 from hypersum.plan.receipt import Receipt, Ref, Stored
 from hypersum.store.blobs import owner_of
+from hypersum.store.pacing import paced
+
+COPIES_A_TURN = 5000
 
 
 @dataclass
@@ -26,7 +29,7 @@ class Findings:
     matrix_bytes: int = 0
 
 
-def audit(
+async def audit(
     *,
     receipts: Sequence[Receipt],
     needed: Iterable[Ref],
@@ -34,16 +37,17 @@ def audit(
     inventories: Mapping[str, Mapping[str, int]],
     layout: Layout,
     horizon: Horizon,
+    rest_s: Callable[[], float],
 ) -> Findings:
     """Audit one day's folder.
 
     `receipts` are those whose blobs are in it. `needed` must be at full redundancy, and `lingering`
     is only kept. All three must have been read after `horizon` was set, and before `inventories`.
+    It rests for `rest_s()` between short stretches of work.
     """
     found, holders = Findings(), defaultdict[str, list[str]](list)
-    for node, inventory in inventories.items():
-        for blob in inventory:
-            holders[blob].append(node)
+    async for node, blob, _ in paced(_copies(inventories), rest_s, COPIES_A_TURN):
+        holders[blob].append(node)
     silent = {node for node, member in layout.members.items() if member.state == "in"} - inventories.keys()
 
     def require(ref: Ref) -> bool:
@@ -57,7 +61,7 @@ def audit(
         return bool(have) or not silent.isdisjoint(homes)
 
     captured: set[str] = set()
-    for receipt in receipts:
+    async for receipt in paced(receipts, rest_s):
         if (stored := receipt.stored) is None:
             continue
         whole = stored.whole.blob
@@ -82,18 +86,21 @@ def audit(
                 found.lost_leaves.add(pack.blob)
 
     refs = {ref.blob: ref for ref in needed}
-    found.lost_blobs = {blob for blob, ref in refs.items() if not require(ref)}
-    for node, inventory in inventories.items():
-        for blob, size in inventory.items():
-            if blob in captured:
-                found.capture_bytes += size
-            elif blob in refs or blob in lingering:
-                found.matrix_bytes += size
-            elif horizon.is_aborted(owner_of(blob)):
-                found.garbage[node].append(blob)
-            else:
-                found.pending += 1
+    found.lost_blobs = {ref.blob async for ref in paced(refs.values(), rest_s) if not require(ref)}
+    async for node, blob, size in paced(_copies(inventories), rest_s, COPIES_A_TURN):
+        if blob in captured:
+            found.capture_bytes += size
+        elif blob in refs or blob in lingering:
+            found.matrix_bytes += size
+        elif horizon.is_aborted(owner_of(blob)):
+            found.garbage[node].append(blob)
+        else:
+            found.pending += 1
     return found
+
+
+def _copies(inventories: Mapping[str, Mapping[str, int]]) -> Iterator[tuple[str, str, int]]:
+    return ((node, blob, size) for node, held in inventories.items() for blob, size in held.items())
 
 
 def _can_rebuild(whole: str, stripes: Sequence[str], present: Collection[str]) -> bool:

@@ -10,7 +10,6 @@ import math
 import time
 from collections import deque
 from dataclasses import dataclass
-from functools import partial
 from time import monotonic
 
 from msgspec.structs import replace
@@ -36,6 +35,7 @@ TICK_S = 0.5
 ABORT_AFTER_S = 3.0  # An upload's id is in its node's reports well within this.
 REST_FACTOR = 10  # Audits take at most a tenth of the coordinator's time, unless copies are missing.
 YIELD_TO_CLOSE_S = 30.0
+REST_IN_CLOSE_S = 0.02  # Between the stretches of an audit that a close has overtaken.
 MILESTONES = 8  # Captures outstay their time by at most an eighth.
 ARCHIVE_RECEIPTS = 2000  # Fewer may stay in the catalog until their captures expire.
 
@@ -148,16 +148,14 @@ class Janitor:
         await state.commits.flush()
         needed, lingering, unread = await self._snapshot_refs(day)
         inventories = await ask_each(state.follower, dict.fromkeys(state.members, Inventory(name)))
-        found = await state.storage.compute(
-            partial(
-                audit,
-                receipts=receipts,
-                needed=needed,
-                lingering=lingering,
-                inventories=inventories,
-                layout=state.layout,
-                horizon=horizon,
-            )
+        found = await audit(
+            receipts=receipts,
+            needed=needed,
+            lingering=lingering,
+            inventories=inventories,
+            layout=state.layout,
+            horizon=horizon,
+            rest_s=self._rest_s,
         )
         if state.halted:
             return False
@@ -174,6 +172,9 @@ class Janitor:
         if repaired := sum((await ask_each(state.follower, repairs)).values()):
             log.info("restored %d of %d missing copies of %s", repaired, found.missing, name)
         return repaired > 0
+
+    def _rest_s(self) -> float:
+        return REST_IN_CLOSE_S if self._rounds.closing else 0
 
     async def _snapshot_refs(self, day: Day) -> tuple[list[Ref], set[str], bool]:
         """Return what must be redundant, what is merely kept, and whether any snapshot is unreadable."""
