@@ -6,7 +6,7 @@ import ssl
 import pytest
 
 from hypersum.cluster import api
-from hypersum.cluster.messages import GetView
+from hypersum.cluster.messages import GetBulletin
 from hypersum.cluster.peer import transport
 from hypersum.errors import Unavailable
 from hypersum.matrix.tile import decode
@@ -58,7 +58,7 @@ def test_a_node_of_a_newer_protocol_is_told_what_to_do(start_cluster, monkeypatc
         context = ssl.create_default_context(cafile=cluster.directory / cluster.config.ca_certificate)
         peers = transport.Peers("", cluster.config.secret, context, {})
         async with peers._session:
-            await peers.call(cluster.nodes[0].address, GetView())
+            await peers.call(cluster.nodes[0].address, GetBulletin())
 
     with pytest.raises(Unavailable, match=r"speaks protocol \d+, not \d+: upgrade the older one"):
         asyncio.run(call())

@@ -1,9 +1,14 @@
-"""Bands stay even when only some of the samples are sorted."""
+"""Bands stay even, and tiles stay with their teams."""
 
 import random
+from itertools import pairwise
 
+from hypersum.matrix.keys import FIRST, LAST
+from hypersum.matrix.summary import merge
+from hypersum.periods import WHOLE_DAY
 from hypersum.plan import bands
 from hypersum.plan.bands import Shape, Worker, plan_bands
+from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import LeafEntry, Ref
 
 
@@ -18,3 +23,42 @@ def test_leaves_of_one_size_do_not_all_offer_the_same_quantiles(monkeypatch):
     shares = [sum(len(leaf.samples) for leaf in band.leaves) for band in planned]
     assert (len(shares), sum(shares)) == (10, 500 * 64)
     assert max(shares) < 1.25 * 500 * 64 / 10
+
+
+def _bands_after(new_cells, made=(9, 11, 10), down=()):
+    """Plan a round on a day whose tiles were made by three teams, with new cells in its first tile."""
+    workers = [Worker(str(number), int(number not in down)) for number in range(96)]
+    makers = [str(32 * team + at) for team, count in enumerate(made) for at in range(count)]
+    cuts = [FIRST, *(bytes([1, at]) for at in range(1, len(makers))), LAST]
+    tiles = tuple(
+        TileEntry(lo, hi, Ref("day/tile", (maker,), 0, 1), 1_000_000)
+        for (lo, hi), maker in zip(pairwise(cuts), makers, strict=True)
+    )
+    samples = tuple(b"\x01\x00" + at.to_bytes(2) for at in range(new_cells // Shape().sample_stride))
+    leaves = [LeafEntry(0, Ref("day/leaf", ("0",), 0, 1), new_cells, samples)]
+    old = {WHOLE_DAY: Page(merge([]), tiles)}
+    return plan_bands(day="day", round_id="1", old=old, leaves=leaves, workers=workers, shape=Shape())
+
+
+def _stay_home(planned):
+    return all(
+        int(tile.ref.holders[0]) // 32 == int(band.team[0].id) // 32
+        for band in planned
+        for tile in band.old[WHOLE_DAY]
+    )
+
+
+def test_tiles_stay_with_their_team_while_the_bands_are_near_even():
+    planned = _bands_after(2_000_000, down=(0, 1, 2, 40))
+    assert _stay_home(planned)
+    assert [len(band.team) for band in planned] == [29, 31, 32]
+
+
+def test_a_band_that_outgrows_its_share_is_cut_again():
+    assert not _stay_home(_bands_after(20_000_000))
+
+
+def test_the_tiles_of_a_team_that_is_down_go_to_the_others():
+    planned = _bands_after(100_000, down=range(32, 64))
+    assert [(band.lo, band.hi) for band in planned] == [(FIRST, planned[0].hi), (planned[0].hi, LAST)]
+    assert [band.team[0].id for band in planned] == ["0", "64"]

@@ -6,11 +6,12 @@ leaves, its copies belong with its heirs, which the roster lists.
 
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Container, Iterable, Iterator, Sequence
 from functools import cached_property
 from itertools import islice
 
 from hypersum.cluster.api import Member
+from hypersum.plan.bands import teams_of
 from hypersum.plan.receipt import Ref, Stored
 
 COPIES = 3
@@ -73,6 +74,17 @@ class Layout:
     def group(self, node: Member) -> list[Member]:
         start, _, end = self._place(node)
         return self.ring[start:end]
+
+    @cached_property
+    def _teams(self) -> list[list[str]]:
+        teams = [list(team) for team in teams_of(list(self._positions))] or [[]]
+        for turn, node in enumerate(node for node in self.members if node not in self._positions):
+            teams[turn % len(teams)].append(node)
+        return teams
+
+    def teams(self, nodes: Container[str]) -> list[list[str]]:
+        """Arrange nodes for relaying. Rounds have the same teams, and so find their connections open."""
+        return [some for team in self._teams if (some := [node for node in team if node in nodes])]
 
     def partners(self, node: Member) -> list[Member]:
         """Return the other nodes in the order that `node` sends them copies: its group first."""

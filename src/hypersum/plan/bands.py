@@ -4,25 +4,32 @@ A band needs nothing from any other, so its lead plans and drives the rest alone
 """
 
 from bisect import bisect_left
+from collections import Counter
 from collections.abc import Mapping, Sequence
+from itertools import accumulate, pairwise
 from math import isqrt
+from typing import TypeVar
 
 from msgspec import Struct
 
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan.cuts import overlapping, split, weight
+from hypersum.plan.cuts import Mark, marks_within, overlapping, split, weight
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import LeafEntry
 
+T = TypeVar("T")
 MAX_SAMPLES = 50_000  # Hundreds for each band. Sorting all of a full day's would take seconds.
+TEAM = 32
+# A tile that changes team crosses the network three times, which costs more than such a lopsided round.
+MAX_KEPT_SHARE = 1.5
 
 
 class Shape(Struct, frozen=True):
     """The bounds of the reduction tree."""
 
     tile_cells: int = 2_000_000
-    fan_in: int = 32
+    fan_in: int = TEAM
 
     @property
     def sample_stride(self) -> int:
@@ -32,7 +39,11 @@ class Shape(Struct, frozen=True):
 
 class Worker(Struct, frozen=True, array_like=True):
     id: str
-    cores: int
+    cores: int  # 0 while it is down. It keeps its place, so that the teams stay the same.
+
+
+Team = Sequence[Worker]
+Share = tuple[bytes, bytes, Team]  # A band's keys, and who adds them.
 
 
 class Band(Struct, frozen=True):
@@ -46,6 +57,12 @@ class Band(Struct, frozen=True):
     shape: Shape
     task_cells: int
     alone: bool  # No other band reads these leaves.
+
+
+def teams_of(nodes: Sequence[T], size: int = TEAM) -> list[Sequence[T]]:
+    """Cut into even runs. The square root keeps both the coordinator's and each lead's peers few."""
+    count = -(-len(nodes) // max(size, isqrt(len(nodes))))
+    return [nodes[len(nodes) * at // count : len(nodes) * (at + 1) // count] for at in range(count)]
 
 
 def plan_bands(
@@ -71,34 +88,53 @@ def plan_bands(
     marks.sort()
     cells = weight(marks)
 
-    # The square root keeps both the coordinator's and each lead's peers few.
-    team_count = -(-len(workers) // max(shape.fan_in, isqrt(len(workers))))
-    edges = [len(workers) * index // team_count for index in range(team_count + 1)]
-    stretches = split(FIRST, LAST, marks, min(team_count, cells // (4 * shape.tile_cells)))
+    teams = [team for team in teams_of(workers, shape.fan_in) if any(worker.cores for worker in team)]
+    count = max(1, min(len(teams), cells // (4 * shape.tile_cells)))
+    shares = _as_before(tiles[WHOLE_DAY], teams, marks, count) or _afresh(teams, marks, count)
     # Tasks are small enough to keep every core busy, and leave their tiles room to grow.
     fair_share = cells // (2 * sum(worker.cores for worker in workers))
     task_cells = max(1, shape.tile_cells // 8, min(fair_share, shape.tile_cells * 6 // 10))
 
     position = {worker.id: index for index, worker in enumerate(workers)}
     leaves = sorted(leaves, key=lambda leaf: (leaf.epoch_hour, position.get(leaf.ref.holders[0], 0)))
-    bands = []
-    for index, (lo, hi, _) in enumerate(stretches):
-        team = index * team_count // len(stretches)
-        bands.append(
-            Band(
-                day=day,
-                round_id=round_id,
-                lo=lo,
-                hi=hi,
-                old={period: tuple(overlapping(run, lo, hi)) for period, run in tiles.items()},
-                leaves=tuple(_sampled_within(leaf, lo, hi) for leaf in leaves),
-                team=tuple(workers[edges[team] : edges[team + 1]]),
-                shape=shape,
-                task_cells=task_cells,
-                alone=len(stretches) == 1,
-            )
+    return [
+        Band(
+            day=day,
+            round_id=round_id,
+            lo=lo,
+            hi=hi,
+            old={period: tuple(overlapping(run, lo, hi)) for period, run in tiles.items()},
+            leaves=tuple(_sampled_within(leaf, lo, hi) for leaf in leaves),
+            team=tuple(worker for worker in team if worker.cores),
+            shape=shape,
+            task_cells=task_cells,
+            alone=len(shares) == 1,
         )
-    return bands
+        for lo, hi, team in shares
+    ]
+
+
+def _afresh(teams: Sequence[Team], marks: Sequence[Mark], count: int) -> list[Share]:
+    stretches = split(FIRST, LAST, marks, count)
+    return [(lo, hi, teams[at * len(teams) // len(stretches)]) for at, (lo, hi, _) in enumerate(stretches)]
+
+
+def _as_before(
+    tiles: Sequence[TileEntry], teams: Sequence[Team], marks: Sequence[Mark], count: int
+) -> list[Share]:
+    """Leave each team the run of the day's tiles that it made, or return nothing if that is too uneven."""
+    team_of = {worker.id: at for at, team in enumerate(teams) for worker in team}
+    # Counting them, rather than following their makers, lets a stray tile shift the cuts by just one.
+    made, maker = Counter[int](), 0
+    for tile in tiles:
+        made[maker := team_of.get(tile.ref.holders[0], maker)] += 1
+    owners = sorted(made.items())
+    edges = pairwise(accumulate((number for _, number in owners), initial=0))
+    shares = [
+        (tiles[a].lo, tiles[b - 1].hi, teams[at]) for (at, _), (a, b) in zip(owners, edges, strict=True)
+    ]
+    most = MAX_KEPT_SHARE * weight(marks) / count
+    return shares if all(weight(marks_within(marks, lo, hi)) <= most for lo, hi, _ in shares) else []
 
 
 def _sampled_within(leaf: LeafEntry, lo: bytes, hi: bytes) -> LeafEntry:

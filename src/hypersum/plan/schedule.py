@@ -43,6 +43,7 @@ class Schedule:
         self.results: dict[int, Result] = {}
         self.tasks: dict[int, Task] = {}
         self._cores = {worker.id: worker.cores for worker in team}
+        self._places = {worker.id: at for at, worker in enumerate(team)}
         self._free = {worker.id: TASKS_PER_CORE * worker.cores for worker in team}
         self._queues: dict[str, deque[Task]] = {worker.id: deque() for worker in team}
         self._blocked: list[Task] = []  # Waiting for a lost partial to be made again.
@@ -146,7 +147,10 @@ class Schedule:
 
     def _steal(self, worker: str, now_s: float, *, far: bool) -> Task | None:
         """Take from the end of another's queue. A task with an old tile leaves it only if kept waiting."""
-        for owner, queue in sorted(self._queues.items(), key=lambda pair: -len(pair[1])):
+        # Neighbours' leaves lie on the same stretch of the cluster, so their tasks bring few new peers.
+        place = self._places
+        for owner in sorted(filter(self._queues.get, place), key=lambda w: abs(place[w] - place[worker])):
+            queue = self._queues[owner]
             stuck = now_s - self._progressed_s.get(owner, 0) > SLOW_S or len(queue) > LONG_QUEUE
             for task in list(reversed(queue)):
                 if worker in task.near or (far and (stuck or owner not in task.near or task.period is None)):

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from hypersum.cluster.control.state import State
 from hypersum.cluster.messages import Echo, Join, Pulse, PulseTeam
 from hypersum.cluster.peer.follower import ECHO_S
-from hypersum.cluster.peer.relay import RELAY_TRIES, teams_of
+from hypersum.cluster.peer.relay import RELAY_TRIES
 from hypersum.cluster.peer.transport import first_answer
 from hypersum.errors import Unavailable
 
@@ -63,13 +63,13 @@ class Heartbeat:
 
     async def _beat(self) -> None:
         state, me = self._state, self._state.follower.me
-        bulletin, halted = state.bulletin(), bool(state.halted)
+        bulletin, layout, halted = state.bulletin(), state.layout, bool(state.halted)
         await state.commits.flush()
         state.follower.offer_bulletin(bulletin)
         pulse = Pulse(me.address, state.witness, bulletin.id, me.address, frozenset(state.down), halted)
         self._on_echo(me.id, await state.follower.on_pulse(pulse))
         # A node that has been given up on says so itself when it is back.
-        teams = teams_of([m.id for m in bulletin.members if m.state == "in" or m.id not in state.down])
+        teams = layout.teams({m.id for m in bulletin.members if m.state == "in" or m.id not in state.down})
         await asyncio.gather(*(self._pulse_team(pulse, team, direct=len(teams) == 1) for team in teams))
         if self.ahead and not state.halted:
             node, commit = max(self.ahead.items(), key=lambda pair: pair[1])

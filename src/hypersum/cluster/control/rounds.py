@@ -181,8 +181,8 @@ class Rounds:
         leaves = await self._leaves(name, round_id, new, trouble, recount=running.rebuild)
         if running.rebuild:
             round_.note("counted")
-        workers = [Worker(m.id, m.cores) for m in state.layout.ring if m.id not in state.down]
-        if not workers:
+        workers = [Worker(m.id, m.cores * (m.id not in state.down)) for m in state.layout.ring]
+        if not any(worker.cores for worker in workers):
             raise Unavailable("no node is up to do the work")
         try:
             contents = await round_.add(base, leaves, workers, self._lead)

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Mapping, Sequence
 from functools import partial
-from math import isqrt
 from typing import TypeVar
 
 from hypersum.cluster.api import Call
@@ -14,13 +13,7 @@ from hypersum.errors import HypersumError, Unavailable
 from hypersum.plan import records
 
 T = TypeVar("T")
-TEAM = 32
 RELAY_TRIES = 3
-
-
-def teams_of(nodes: Sequence[str]) -> list[Sequence[str]]:
-    size = max(TEAM, isqrt(len(nodes)))
-    return [nodes[start : start + size] for start in range(0, len(nodes), size)]
 
 
 async def pass_on(peers: Peers, relay: Relay) -> list[bytes | None]:
@@ -36,7 +29,7 @@ async def pass_on(peers: Peers, relay: Relay) -> list[bytes | None]:
 async def ask_each(follower: Follower, calls: Mapping[str, Call[T]]) -> dict[str, T]:
     """Return the replies of the nodes that gave one, by id."""
     members, replies = follower.layout.members, {}
-    teams = teams_of([node for node in members if node in calls and node not in follower.down])
+    teams = follower.layout.teams(calls.keys() - follower.down)
 
     async def ask(team: Sequence[str]) -> None:
         relay = Relay(
