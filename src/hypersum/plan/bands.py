@@ -39,7 +39,7 @@ class Shape(Struct, frozen=True):
 
 class Worker(Struct, frozen=True, array_like=True):
     id: str
-    cores: int  # 0 while it is down. It keeps its place, so that the teams stay the same.
+    cores: int  # 0 if it takes no work now. It keeps its place, so that the teams stay the same.
 
 
 Team = Sequence[Worker]

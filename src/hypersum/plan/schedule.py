@@ -64,6 +64,8 @@ class Schedule:
         fair = sum(task.stretch.cells for task in tasks) / sum(self._cores.values())
         for task in sorted(tasks, key=lambda task: -task.stretch.cells):
             near = [worker for worker in task.near if worker in load and load[worker] <= fair]
+            if task.period is None and task.near and not near:
+                near = [worker for worker in self._around(task.near[0]) if load[worker] <= fair][:1]
             worker = min(near or load, key=load.__getitem__)
             load[worker] += (task.stretch.cells + 1) / self._cores[worker]
             self.tasks[task.id] = task
@@ -145,11 +147,13 @@ class Schedule:
             return False
         return task.id not in self.results
 
+    def _around(self, worker: str) -> list[str]:
+        """Neighbours read leaves from the same stretch of the cluster, so their tasks bring few new peers."""
+        return sorted(self._places, key=lambda other: abs(self._places[other] - self._places[worker]))
+
     def _steal(self, worker: str, now_s: float, *, far: bool) -> Task | None:
         """Take from the end of another's queue. A task with an old tile leaves it only if kept waiting."""
-        # Neighbours' leaves lie on the same stretch of the cluster, so their tasks bring few new peers.
-        place = self._places
-        for owner in sorted(filter(self._queues.get, place), key=lambda w: abs(place[w] - place[worker])):
+        for owner in filter(self._queues.get, self._around(worker)):
             queue = self._queues[owner]
             stuck = now_s - self._progressed_s.get(owner, 0) > SLOW_S or len(queue) > LONG_QUEUE
             for task in list(reversed(queue)):

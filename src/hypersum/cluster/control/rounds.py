@@ -12,6 +12,7 @@ from time import monotonic
 
 from msgspec.structs import replace
 
+from hypersum.cluster.control.speeds import CRAWLING, slower_than
 from hypersum.cluster.control.state import State, shape_of
 from hypersum.cluster.messages import CountAgain, Lead
 from hypersum.cluster.peer.relay import ask_each
@@ -181,9 +182,10 @@ class Rounds:
         leaves = await self._leaves(name, round_id, new, trouble, recount=running.rebuild)
         if running.rebuild:
             round_.note("counted")
-        workers = [Worker(m.id, m.cores * (m.id not in state.down)) for m in state.layout.ring]
-        if not any(worker.cores for worker in workers):
+        if not (up := {member.id for member in state.layout.ring} - state.down):
             raise Unavailable("no node is up to do the work")
+        able = up - slower_than(CRAWLING, state.reports) or up
+        workers = [Worker(member.id, member.cores * (member.id in able)) for member in state.layout.ring]
         try:
             contents = await round_.add(base, leaves, workers, self._lead)
         except InputLost as error:

@@ -4,18 +4,17 @@ from collections import defaultdict, deque
 from collections.abc import Iterator
 from itertools import chain
 from math import inf
-from statistics import median
 from time import monotonic
 from typing import NamedTuple
 
 from hypersum.cluster.api import Member
+from hypersum.cluster.control.speeds import CRAWLING, SLOW, slower_than
 from hypersum.cluster.control.state import State
 from hypersum.cluster.placement import GROUP, UPLOADS_PER_CORE, Layout
 from hypersum.errors import Busy, DiskFull
 
 RESERVATION_S = 1.5  # By then the node reports the upload itself, or the sender has gone elsewhere.
 MAX_LOAD = 2  # As many uploads may wait at a node as it has slots.
-SLOW_FACTOR = 1.1
 CHOICES = 24  # Looking at every node would cost nodes times uploads.
 
 
@@ -24,6 +23,7 @@ class _Rank(NamedTuple):
 
     avoided: bool
     full: bool
+    crawling: bool
     busy: bool
     crowded: bool
     slow: bool
@@ -36,7 +36,7 @@ class Slots:
         self._state = state
         self._reserved: dict[str, deque[float]] = defaultdict(deque)
         self._finished: dict[str, deque[str]] = defaultdict(lambda: deque(maxlen=256))
-        self._slow_s, self._timed_s = inf, -inf
+        self._slow, self._crawling, self._timed_s = set[str](), set[str](), -inf
         self._layout: Layout | None = None
         self._turns: deque[Member] = deque()
         self._by_host: dict[str, list[Member]] = {}
@@ -67,10 +67,9 @@ class Slots:
     def reserve(self, sender_ip: str, avoid: tuple[str, ...]) -> str:
         if (layout := self._state.layout) is not self._layout:
             self._arrange(layout)
-        if len(layout.ring) > CHOICES and monotonic() - self._timed_s > RESERVATION_S:
-            # One core takes the whole of a last file, so the slowest that gets one sets the close time.
-            chores_s = [report.chore_s for report in self._state.reports.values()]
-            self._slow_s, self._timed_s = SLOW_FACTOR * median(chores_s or [inf]), monotonic()
+        if monotonic() - self._timed_s > RESERVATION_S:
+            self._slow = slower_than(SLOW, self._state.reports) if len(layout.ring) > CHOICES else set()
+            self._crawling, self._timed_s = slower_than(CRAWLING, self._state.reports), monotonic()
         # A node alone on the sender's own machine saves the capture a trip over the network.
         own = self._by_host.get(sender_ip, [])
         own = own if len(own) == 1 else []
@@ -78,10 +77,17 @@ class Slots:
         def rank(member: Member) -> _Rank:
             """An idle node or group is worth that trip, and a merely less busy one isn't."""
             load = self._uploads(member) / (UPLOADS_PER_CORE * member.cores)
-            crowded = sum(map(self._uploads, layout.group(member))) > (member in own)
-            slow = self._state.reports[member.id].chore_s > self._slow_s
+            group = layout.group(member)
+            hindered = any(other.id in self._crawling or other.id in self._state.down for other in group)
             return _Rank(
-                member.address in avoid, load >= MAX_LOAD, load > 0, crowded, slow, member not in own, load
+                avoided=member.address in avoid,
+                full=load >= MAX_LOAD,
+                crawling=member.id in self._crawling,
+                busy=load > 0,
+                crowded=hindered or sum(map(self._uploads, group)) > (member in own),
+                slow=member.id in self._slow,
+                far=member not in own,
+                load=load,
             )
 
         choices: dict[Member, _Rank] = {}

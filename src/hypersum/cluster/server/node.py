@@ -43,7 +43,7 @@ from hypersum.work.band import drive
 log = logging.getLogger(__name__)
 
 DISK_THREADS = 16
-CHORE_S = 5.0
+CHORE_S = 2.0
 KEEP_QUARANTINE_S = 86400
 
 
@@ -63,7 +63,7 @@ class Node:
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise HypersumError(f"{folder} is in use by another node: stop that one first") from None
-        self._chores_s = deque([_time_a_chore()], maxlen=9)
+        self._chores_s = deque([_time_a_chore()], maxlen=5)
         self._boot = os.urandom(8).hex()
         self.handlers: dict[type[api.Call[Any]], Callable[[Any], Awaitable[Any]]] = {}
         self.peers = Peers(me.address, config.secret, self.identity.peer_context, self.handlers)
