@@ -41,7 +41,7 @@ JOB_OPTIONS: dict[str, dict[str, Any]] = {
 }
 CLOSE_OPTIONS: dict[str, dict[str, Any]] = {
     "every": {"type": float, "default": 15, "help": "seconds from one close to the next"},
-    "faults": {"default": "none", "help": "for each close in turn, such as none,kill,pause"},
+    "faults": {"default": "none", "help": "for each close in turn, from none,kill,pause,zone,slow"},
     "fault-after": {"type": float, "default": 0.5, "help": "seconds into the close"},
     "down": {"type": float, "default": 25, "help": "seconds that a failed node stays away, added to --every"},
     "readers": {"type": int, "default": 0},
@@ -93,6 +93,7 @@ def _close(args: argparse.Namespace) -> None:
     for close, fault in zip(range(args.first, args.first + args.times), cycle(args.faults.split(","))):
         if fault not in faults.FAULTS:
             raise HypersumError(f"{fault!r} is not one of {', '.join(faults.FAULTS)}")
+        at_s += faults.SLOW_AHEAD_S * (fault == "slow")
         schedule.append((close, at_s, fault))
         at_s += args.every + args.down * (fault != "none")
     steps.close(

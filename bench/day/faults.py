@@ -1,10 +1,12 @@
-"""Starts, kills and pauses this machine's own node, and nothing else."""
+"""Starts, kills, pauses and slows this machine's own node, and nothing else."""
 
 import os
 import random
 import signal
 import subprocess
+import sys
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -12,7 +14,10 @@ from msgspec import Struct
 
 from bench.day.job import Job
 
-FAULTS = ("none", "kill", "pause")
+FAULTS = ("none", "kill", "pause", "zone", "slow")
+OF_COORDINATOR = ("kill", "pause")
+ZONES = 3  # Machine i must be in zone i modulo this.
+SLOW_MACHINES, SLOW_FACTOR, SLOW_AHEAD_S = 3, 10, 10.0
 
 
 class OwnNode(Struct, frozen=True):
@@ -48,14 +53,31 @@ def start_node(folder: Path, command: tuple[str, ...], log: str) -> None:
     OwnNode(process.pid, command, log).save(folder)
 
 
-def bystanders(job: Job, close: int) -> list[int]:
-    """Return the 1% of machines that fail in a close, besides the coordinator and the holder."""
-    others = [machine for machine in range(job.controls, job.machines) if machine != job.holder(close)]
-    return random.Random(f"{job.traffic.seed} {close}").sample(others, round(job.machines / 100))
+def bystanders(job: Job, close: int, fault: str) -> Sequence[int]:
+    """Return the machines that fail in a close, besides any that coordinates or holds a last file."""
+    if fault == "zone":
+        return range(close % ZONES, job.machines, ZONES)
+    spared, count = {job.holder(close)}, round(job.machines / 100)
+    if fault == "slow":  # A slow sender or judge would slow the clock rather than the cluster.
+        spared = {job.judge, *(job.sender(close, place) for place in range(job.senders))}
+        count = max(count, SLOW_MACHINES)
+    others = [machine for machine in range(job.controls, job.machines) if machine not in spared]
+    return random.Random(f"{job.traffic.seed} {close}").sample(others, min(count, len(others)))
+
+
+def _slow_down(seconds: float) -> None:
+    """Leave the node a tenth of a one-core machine. Each loop has a session, as Linux shares by those."""
+    loop = [sys.executable, "-c", f"import time\nwhile time.time() < {time.time() + seconds}: pass"]
+    for process in [subprocess.Popen(loop, start_new_session=True) for _ in range(SLOW_FACTOR - 1)]:
+        process.wait()
 
 
 def fail(folder: Path, fault: str, down_s: float) -> tuple[float, float]:
-    """Kill or pause the node, and bring it back. Returns when each happened."""
+    """Kill, pause or slow the node, and bring it back. Returns when each happened."""
+    if fault == "slow":
+        failed_s = time.time()
+        _slow_down(SLOW_AHEAD_S + down_s)
+        return failed_s, time.time()
     node = OwnNode.load(folder)
     node.signal(signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
     failed_s = time.time()

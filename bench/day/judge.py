@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from bench.day import reports
+from bench.day import faults, reports
 from bench.day.reports import BACKLOG, Failed, Faulted, Load, Prepared, Published, Queried, Sent, Verified
 from hypersum.cli.common import print_table
 from hypersum.errors import HypersumError, InvariantError
@@ -16,6 +16,7 @@ from hypersum.generate.truth import Truth
 
 T = TypeVar("T")
 Row = dict[str, Any]
+NAMED_FAILURES = 4
 
 
 class Run:
@@ -77,8 +78,11 @@ def _close(run: Run, published: Published) -> Row:
     kind += ", gzip hours" * (number >= run.job.closes) + f", {published.fault}" * (published.fault != "none")
     run.expect(f"senders in close {number}", len(sent), run.job.senders)
     failed = [found for found in run.all(Faulted) if found.close == number]
-    if published.fault != "none":
+    if published.fault in faults.OF_COORDINATOR:
         run.expect(f"coordinators failed in close {number}", sum(f.why == "coordinator" for f in failed), 1)
+    if published.fault != "none":
+        chosen = len(faults.bystanders(run.job, number, published.fault))
+        run.expect(f"others failed in close {number}", sum(f.why == "bystander" for f in failed), chosen)
         if any(found.restored_s < published.answered_s for found in failed):
             run.problems.append(f"close {number} ended only after a failed node had come back")
     row = _timed(run, kind, published, sent, published.answered_s)
@@ -178,7 +182,7 @@ def show(found: Row) -> None:
     for row in found["times"]:
         print(
             f"{row['what']}, version {row['version']}: {_line(row['timeline'])}",
-            *row.get("failed", ()),
+            *row.get("failed", ())[:NAMED_FAILURES],
             sep="; ",
         )
     for verified in found["verified"]:

@@ -221,7 +221,7 @@ def _close_once(
     machine: Machine, close: int, at_s: float, fault: str, last: File | None, how: Closing
 ) -> None:
     job, folder = machine.job, Path(machine.folder)
-    holds = fault != "none" and machine.index == job.holder(close)
+    holds = fault in faults.OF_COORDINATOR and machine.index == job.holder(close)
 
     def break_node(why: str) -> None:
         failed_s, restored_s = faults.fail(folder, fault, how.down_s)
@@ -229,6 +229,7 @@ def _close_once(
         reports.write(machine, reports.Faulted(close, address, why, failed_s, restored_s))
 
     def send_last(file: File) -> None:
+        sleep_until(at_s - LOOK_AHEAD_S)
         if holds:
             cluster: Cluster = _NearbyCluster(machine.client_file, faults.OwnNode.load(folder).address)
         else:
@@ -238,8 +239,9 @@ def _close_once(
             break_node("holder")
 
     def fail_if_chosen() -> None:
-        why = "bystander" if machine.index in faults.bystanders(job, close) else None
-        if machine.index < job.controls:
+        why = "bystander" if machine.index in faults.bystanders(job, close, fault) else None
+        if fault in faults.OF_COORDINATOR and machine.index < job.controls:
+            sleep_until(at_s - LOOK_AHEAD_S)
             with Cluster(machine.client_file) as cluster:
                 status = cluster.call(api.GetStatus())
             addresses = {member.id: member.address for member in status.roster.members}
@@ -249,10 +251,11 @@ def _close_once(
                 else None
             )
         if why:
-            sleep_until(at_s + how.fault_after_s)
+            sleep_until(at_s + (-faults.SLOW_AHEAD_S if fault == "slow" else how.fault_after_s))
             break_node(why)
 
     def judge() -> None:
+        sleep_until(at_s - LOOK_AHEAD_S)
         with Cluster(machine.client_file) as cluster:
             before = cluster.call(api.GetDay(job.traffic.day)).receipts
         _publish(machine, "close", at_s, before + job.senders, how.timeout_s, close, fault)
@@ -262,7 +265,6 @@ def _close_once(
     if roles and time.time() > at_s:
         with recording_failure(machine, f"close {close}"):
             raise HypersumError(f"this machine was {time.time() - at_s:.1f} s late: allow more time")
-    sleep_until(at_s - LOOK_AHEAD_S)
     _together(machine, f"close {close}", roles)
 
 
