@@ -13,7 +13,10 @@ from tests.faults.judge import judge
 from tests.faults.load import Shape
 from tests.faults.report import summary
 
-SCENARIOS = {scenario.__name__: scenario for scenario in (runs.mixed, runs.beyond, runs.catalog, runs.rounds)}
+SCENARIOS = {
+    scenario.__name__: scenario
+    for scenario in (runs.mixed, runs.power, runs.growth, runs.beyond, runs.catalog, runs.rounds)
+}
 # The shell is the namespace's first process: it reaps orphans, and takes them all with it.
 ISOLATE = [
     *("setpriv", "--pdeathsig", "KILL"),

@@ -9,6 +9,7 @@ import time
 from tests.faults.machines import DISK_BYTES, run
 
 MOMENT_S = 3  # How long to wait for a step to happen on the victim.
+DETACH_S = 10
 RENAMES, UNLINKS, SYNCS = "rename,renameat,renameat2", "unlink,unlinkat", "fsync,fdatasync"
 
 
@@ -52,6 +53,21 @@ class Faults:
             if not machine.running:
                 machine.kill()
                 machine.start()
+
+    def power_loss(self, victims):
+        """Die, and lose every write that wasn't synced."""
+        for machine in victims:
+            machine.signal(signal.SIGKILL)
+        for machine in victims:
+            machine.image.cut_power()
+
+        def end():
+            for machine in victims:
+                machine.kill()
+            self.load.record.note("dropped", files=sum(machine.image.restore_power() for machine in victims))
+            self._restart(victims)
+
+        return end
 
     def stop(self, victims):
         """An operator's restart."""
@@ -157,6 +173,12 @@ class Faults:
 
         def detach():
             tracer.terminate()
+            try:
+                tracer.wait(DETACH_S)
+            except subprocess.TimeoutExpired:
+                # It can wait for ever for a process that has died. The kernel then detaches for it.
+                tracer.kill()
+                self.load.record.note("tracer-killed")
             complaint = tracer.communicate()[1].decode()
             self.load.expect("harness", "not permitted" not in complaint, complaint)
 

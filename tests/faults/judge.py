@@ -377,11 +377,8 @@ class Judge:
 
     def gaps(self):
         """Where the faults are someone else's, no kind of service may stop for longer than was allowed."""
-        for load in self.history.of("load"):
-            for name, times in service.served(self.history, load).items():
-                gap_s, from_s = service.longest_gap(times, load)
-                if not times or gap_s > load["max_gap_s"]:
-                    self.report("service", {"start": from_s}, f"no {name} for {gap_s:.1f} s")
+        for from_s, text in service.stoppages(self.history):
+            self.report("service", {"start": from_s}, text)
 
     def completeness(self):
         """Every acknowledged packet was read back. So an idle or broken-off run can't pass."""

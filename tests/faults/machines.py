@@ -3,8 +3,8 @@
 `cluster up` makes the cluster. Its nodes are then started again from here, with the commands in
 `cluster.json`, so that every process that gets a signal is a descendant of this one.
 
-An isolated cluster lives in namespaces of its own. There each node has a tmpfs for its disk, and a
-group id by which the firewall knows its connections, although all of them use loopback.
+An isolated cluster lives in namespaces of its own. There each node has a tmpfs or an ext4 image for
+its disk, and a group id by which the firewall knows its connections, although all of them use loopback.
 """
 
 import contextlib
@@ -16,10 +16,12 @@ import subprocess
 import tomllib
 from pathlib import Path
 
+from tests.faults.images import Image
 from tests.faults.wire import HYPERSUM
 
 DISK_BYTES = 16 << 30
 FIRST_GROUP = 61000
+FIRST_ADDED_PORT = 2000  # Below those that `cluster up` picks.
 
 
 def run(*command, **options):
@@ -47,7 +49,7 @@ class Machine:
         self.log = folder / "logs" / f"{index}.log"
         self.clock = folder / "logs" / f"{index}.clock"
         self.old_disk = folder / "old" / str(index)
-        self.process = None
+        self.process = self.image = None
 
     def start(self, skew_h=0):
         environment = dict(os.environ)
@@ -102,7 +104,7 @@ class Machine:
         total = 0
         for folder, _, names in os.walk(self.disk / part):
             for name in names:
-                with contextlib.suppress(FileNotFoundError):
+                with contextlib.suppress(OSError):  # It is gone, or its disk has no power.
                     total += Path(folder, name).stat().st_size
         return total
 
@@ -132,7 +134,7 @@ class Machine:
 
 
 class Machines:
-    def __init__(self, folder, count, settings, isolated):
+    def __init__(self, folder, count, settings, isolated, images=False):
         self.folder, self.isolated = folder, isolated
         home = folder / "cluster"
         self.client_file = home / "client.toml"
@@ -165,11 +167,37 @@ class Machines:
         ]
         self._cuts = []
         if isolated:
+            if images:
+                (folder / "images").mkdir()
+                run("mount", "-t", "tmpfs", "images", folder / "images")
             for machine in self.all:
-                machine.save_disk()
-                run("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", machine.disk)
-                machine.restore_disk()
+                self._give_disk(machine, images)
             self._write_firewall()
+
+    def _give_disk(self, machine, image):
+        machine.save_disk()
+        if image:
+            machine.image = Image(self.folder / "images" / machine.id, machine.disk)
+        else:
+            run("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", machine.disk)
+        machine.restore_disk()
+        if image:
+            machine.image.sync()  # The node had synced what was copied.
+
+    def add(self):
+        """Return a new worker of an isolated cluster, not yet started."""
+        index = len(self.all)
+        like = self.all[index - 3]  # The zones take turns.
+        entry = {"id": str(index), "address": f"127.0.0.1:{FIRST_ADDED_PORT + index}"}
+        entry["dir"], command = str(like.disk.with_name(str(index))), list(like.command)
+        for option, value in entry.items():
+            command[command.index(f"--{option}") + 1] = value
+        machine = Machine(index, entry | {"control": False, "command": command}, (), self.folder, True)
+        machine.disk.mkdir()
+        self._give_disk(machine, False)
+        self.all.append(machine)
+        self._write_firewall()
+        return machine
 
     def cut(self, senders, receivers, *, calls_only=False):
         """Lose every packet in one direction, or with `calls_only` just on connections opened that way.

@@ -14,13 +14,15 @@ def listed(counts):
 
 def summary(histories):
     faults, answered, failed, recoveries = [], Counter(), Counter(), []
-    versions = packets = blobs = 0
+    versions = packets = blobs = dropped = joined = 0
     timelines = []
     for history in histories:
         timelines += [timeline(history, load) for load in history.of("load")]
         faults += [event for event in history.of("fault") if "nodes" in event]
         for event in history.of(*ANSWERS, "verify", "capture", "delete"):
             (answered if "reply" in event else failed)[event["kind"]] += 1
+        dropped += sum(event["files"] for event in history.of("dropped"))
+        joined += sum(len(event["nodes"]) for event in history.of("joined"))
         calms = history.of("calm")
         recoveries += [event["after_s"] for event in calms[1:-1]]
         blobs += calms[-1]["blobs_checked"] if calms else 0
@@ -43,6 +45,10 @@ def summary(histories):
                 for key in ("control", "recovering", "long")
             ),
         ]
+    if dropped:
+        lines.append(f"{dropped} files vanished or shrank in power losses")
+    if joined:
+        lines.append(f"{joined} nodes joined during faults")
     if recoveries:
         median, worst = statistics.median(recoveries), max(recoveries)
         lines.append(f"{len(recoveries)} recoveries: median {median:.1f} s, worst {worst:.1f} s")

@@ -13,6 +13,7 @@ from tests.faults.history import History, Recorder
 from tests.faults.judge import judge
 from tests.faults.load import GaveUp, Load, Shape, wait_until_clear
 from tests.faults.machines import Machines
+from tests.faults.scenarios import Blackouts, Growth
 
 # Small and short, so that a minute sees splits, deep trees, expiry, repair and scrubbing.
 SETTINGS = {
@@ -59,18 +60,18 @@ def clients(client_file, folder, seed, seconds, shape, max_gap_s):
     return judge(History(folder))
 
 
-def local(folder, seed, script, *, shape, nodes=9, isolated=False, settings=None):
+def local(folder, seed, script, *, shape, nodes=9, isolated=False, settings=None, kind=Episodes):
     """Start a cluster, play `script(episodes)` on it under load, then judge it."""
     settings = SETTINGS | (settings or {})
     folder.mkdir(parents=True, exist_ok=True)
-    machines, violations = Machines(folder, nodes, settings, isolated), ["unjudged"]
+    machines, violations = Machines(folder, nodes, settings, isolated, images=kind is Blackouts), ["unjudged"]
     try:
         with recording(folder) as record:
             record.note("fault", fault="start")
             for machine in machines.all:
                 machine.start()
             load = Load(machines.client_file, record, folder / "scratch", seed, shape)
-            episodes = Episodes(machines, load, seed)
+            episodes = kind(machines, load, seed)
             episodes.recover()
             load.list_taps()
             guards = Guards(load)
@@ -114,7 +115,7 @@ def watching_disks(machines, record):
         thread.join()
 
 
-def mixed(folder, seed, count, isolated):
+def mixed(folder, seed, count, isolated, **cluster):
     """At least `count` tolerated faults."""
 
     def script(episodes):
@@ -123,7 +124,17 @@ def mixed(folder, seed, count, isolated):
 
     # One cluster in four keeps whole copies instead of stripes.
     settings = {"data_stripes": 1 if seed % 4 == 0 else 4}
-    return local(folder, seed, script, shape=Shape(), isolated=isolated, settings=settings)
+    return local(folder, seed, script, shape=Shape(), isolated=isolated, settings=settings, **cluster)
+
+
+def power(folder, seed, count, isolated):
+    """At least `count` faults, most of them power losses that drop unsynced writes."""
+    return mixed(folder, seed, count, isolated, kind=Blackouts)
+
+
+def growth(folder, seed, count, isolated):
+    """At least `count` faults, while nodes join and take the cluster past 32."""
+    return mixed(folder, seed, count, isolated, kind=Growth, nodes=Growth.FIRST)
 
 
 def beyond(folder, seed, count, isolated):

@@ -31,6 +31,15 @@ def longest_gap(times, load):
     return max((after - before, before) for before, after in pairwise([load["start"], *times, load["end"]]))
 
 
+def stoppages(history):
+    """Yield the start and a description of each kind of service that never came, or stopped too long."""
+    for load in history.of("load"):
+        for name, times in served(history, load).items():
+            gap_s, from_s = longest_gap(times, load)
+            if not times or gap_s > load["max_gap_s"]:
+                yield from_s, f"no {name} for {gap_s:.1f} s"
+
+
 def timeline(history, load):
     moments = served(history, load)
     counts = {name: Counter(int(at_s // STEP_S) for at_s in times) for name, times in moments.items()}

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.faults import runs
-from tests.faults.history import History
+from tests.faults import runs, service
+from tests.faults.history import History, Recorder
 from tests.faults.judge import judge
 from tests.faults.load import Shape
 from tests.faults.plants import PLANTS
@@ -60,3 +60,19 @@ def test_faults_break_no_promise_and_planted_errors_are_caught(tmp_path):
 def test_the_checker_imports_nothing_from_the_product():
     code = "import sys, tests.faults.judge, tests.faults.captures; sys.exit('hypersum' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", code], cwd=Path(__file__).parents[2]).returncode == 0
+
+
+@pytest.mark.parametrize(
+    ("moments_s", "violations"),
+    [((30, 60, 90), 0), ((), 3), ((10, 20), 3), ((10, 90), 3), ((70, 90), 3), ((101,), 3)],
+)
+def test_a_load_with_a_long_gap_in_service_fails(tmp_path, moments_s, violations):
+    record = Recorder(tmp_path)
+    record.note("load", start=0, end=100, max_gap_s=60)
+    for at_s in moments_s:
+        record.note("send", end=at_s, reply={"duplicate": False})
+        record.note("publish", end=at_s, day="2020-01-01", reply={"version": at_s})
+        record.note("cells", end=at_s, reply="")
+    record.note("send", end=50, reply={"duplicate": True})
+    record.note("cells", end=50, error="no answer")
+    assert len(list(service.stoppages(History(tmp_path)))) == violations

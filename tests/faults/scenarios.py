@@ -1,0 +1,97 @@
+"""Episodes for clusters of other kinds: one whose machines lose power, and one that grows past 32 nodes."""
+
+import time
+
+from tests.faults.disks import Disks
+from tests.faults.episodes import STEPS, Episodes, Unrecovered
+from tests.faults.history import Failed
+from tests.faults.load import wait_until_clear
+
+
+class Blackouts(Episodes):
+    """Every disk is an `Image`. A power loss harms no disk, so it may hit any number of machines."""
+
+    def __init__(self, machines, load, seed):
+        super().__init__(machines, load, seed)
+        self.kinds = {"power_loss": 10, "kill": 1, "pause": 1, "empty_disk": 2, "partition": 1}
+
+    def draw(self):
+        shapes = {self.one: 1, self.two: 2, self.zone: 2, self.all_off: 4, self.slow_then_off: 3}
+        shapes |= {self.off_at_acknowledgement: 3, self.wiped_then_off: 1}
+        time.sleep(self.rng.uniform(2, 6))  # So that there is something new to lose.
+        self.play(self.rng.choices(list(shapes), list(shapes.values()))[0])
+
+    def all_off(self):
+        """Power fails everywhere, and maybe again while the nodes start or catch up."""
+        self.inject("power_loss", self.everyone(), self.rng.choice(STEPS))()
+        while self.rng.random() < 0.5:
+            time.sleep(self.rng.uniform(0.5, 7))
+            victims = self.rng.choice((self.machines, self.controls, self.rng.sample(self.machines, 3)))
+            self.inject("power_loss", victims, recovering=True)()
+
+    def everyone(self):
+        """The step is awaited on the first."""
+        return self.rng.sample(self.machines, len(self.machines))
+
+    def slow_then_off(self):
+        """Syncs take long, so an answer that didn't wait for them would come well before they end."""
+        victims = self.rng.choice((self.workers, self.controls, self.rng.sample(self.machines, 5)))
+        untrace = self.inject("slow_disk", victims)
+        time.sleep(self.rng.uniform(2, 6))
+        restart = self.inject("power_loss", self.machines)
+        untrace()
+        restart()
+
+    def off_at_acknowledgement(self):
+        """Power fails everywhere just as a client hears that its capture, or its publication, is safe."""
+        name = self.rng.choice(("acknowledged_s", "published_s"))
+        before, give_up_s = getattr(self.load, name), time.monotonic() + 10
+        while getattr(self.load, name) == before and time.monotonic() < give_up_s:
+            time.sleep(0.001)
+        self.inject("power_loss", self.machines)()
+
+    def wiped_then_off(self):
+        """Power fails everywhere while two machines start on empty disks."""
+        self.inject("empty_disk", self.pair())()
+        time.sleep(self.rng.uniform(0.5, 7))
+        self.inject("power_loss", self.machines, recovering=True)()
+
+
+class Growth(Episodes):
+    """The usual episodes, and between them new nodes that join while a fault is in force."""
+
+    FIRST, LAST = 29, 44
+
+    def draw(self):
+        if len(self.machines) < self.LAST:
+            self.play(self.join)
+        super().draw()
+
+    def join(self):
+        victims = self.a_zone() if self.rng.random() < 0.3 else self.pair()
+        count = min(self.rng.randint(1, 5), self.LAST - len(self.machines))
+        newcomers = [self.faults.machines.add() for _ in range(count)]
+        ends = [self.inject(self.kind(), victims, self.rng.choice(STEPS))]
+        self.record.note("joined", nodes=[machine.id for machine in newcomers])
+        for machine in newcomers:
+            machine.start()
+        time.sleep(self.rng.uniform(0.5, 6))
+        if self.rng.random() < 0.5:
+            ends.append(self.inject(self.rng.choice(("kill", "pause", "partition")), newcomers[:1]))
+        time.sleep(self.rng.choice((0, 2, 9)))
+        for end in ends:
+            end()
+        self.workers += newcomers
+        self.load.wire.addresses += [machine.address for machine in newcomers]
+        self.disks = Disks(self.machines, self.load)
+
+        def absent():
+            try:
+                members = {member["id"] for member in self.load.wire.call("get-roster")["members"]}
+            except Failed as error:
+                return str(error)
+            missing = [machine.id for machine in newcomers if machine.id not in members]
+            return f"nodes {missing} haven't joined" if missing else ""
+
+        if text := wait_until_clear(absent):
+            raise Unrecovered(text)
