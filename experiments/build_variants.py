@@ -12,11 +12,13 @@ import tempfile
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from hypersum import build
-from hypersum.capture import leaves
-from hypersum.matrix import add
+from hypersum.capture import leaves, piles
+from hypersum.matrix import add, cells
+from hypersum.matrix.keys import Section
 from hypersum.work import crew
 
 
@@ -28,13 +30,37 @@ def nothing_alone(blocks: list, lo: bytes, hi: bytes) -> list[tuple[int, bool]]:
     return [(block.first[0], False) for block in blocks]
 
 
+class SortedBatches:
+    """A pile with no table. It sorts every packet, some windows at a time, and merges the batches."""
+
+    def __init__(self, windows: int, section: Section) -> None:
+        self.windows, self.section, self.size, self.keys, self.batches = windows, section, 0, [], []
+
+    def put(self, keys: cells.Words) -> None:
+        self.keys.append(keys.copy())
+        if len(self.keys) == self.windows:
+            self.sort()
+
+    def sort(self) -> None:
+        batch, self.keys = cells.count_parts(self.section, self.keys), []
+        self.batches.append(cells.Cells(self.section, batch.keys.copy(), batch.counts.copy()))
+        self.size += batch.keys.nbytes + batch.counts.nbytes
+
+    def cells(self) -> cells.Cells:
+        if self.keys:
+            self.sort()
+        return cells.add(self.batches)
+
+
 VARIANTS = {
     "as it is": [],
     "threads": [(crew, "ProcessPoolExecutor", threads)],
     "glibc's defaults": [(build, "reuse_memory", lambda: None)],
     "every block encoded again": [(add, "_kinds", nothing_alone)],
-    "a sort for each window": [(leaves, "BATCH_WINDOWS", 1)],
-    "a sort for 32 windows": [(leaves, "BATCH_WINDOWS", 32), (leaves, "BATCH_BYTES", 32 << 20)],
+    "a sort for each window": [(leaves, "Pile", partial(SortedBatches, 1))],
+    "a sort for 8 windows": [(leaves, "Pile", partial(SortedBatches, 8))],
+    "a table of 512 KiB": [(piles, "TABLE_BYTES", 1 << 19)],
+    "a table of 8 MiB": [(piles, "TABLE_BYTES", 8 << 20)],
 }
 
 

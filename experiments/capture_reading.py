@@ -68,7 +68,7 @@ def count(way, path, threads):
             return count_capture(file, on_leaf=id, sample_stride=4096, threads=way).packets
         spread = partial(in_order, pool, threads)
         cutter = Cutter(Records(way(pool, file.fileno(), path.stat().st_size)), id, 0)
-        groups = leaves.leaf_groups(spread(leaves.count_batch, leaves.batches(cutter)))
+        groups = leaves.leaf_groups(cutter)
         list(spread(partial(leaves.make_leaf, sample_stride=4096), groups))
         return cutter.packets
 

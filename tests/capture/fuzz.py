@@ -56,6 +56,11 @@ FRAMES = [
 FRAMES += [
     (197, forms.erf_record(forms.NOON, FRAMES[0][1], kind, more)) for kind in (1, 2, 22) for more in (0, 2)
 ]
+_PLAIN_FRAME = forms.ethernet(forms.ip(*forms.V4))
+PLAIN = {
+    0: forms.pcap([(forms.NOON + n // 4, _PLAIN_FRAME) for n in range(6)])[24:],
+    2: b"".join(forms.Ng().packet(forms.NOON * 10**6 + n - 4, _PLAIN_FRAME) for n in range(6)),
+}
 
 
 def seeds():
@@ -86,7 +91,10 @@ def mutate(rng, data):
 def walk_exactly(rng, files):
     """Call the native loop on buffers with no spare byte, so that the sanitizer sees any overrun."""
     link, frame = rng.choice(FRAMES)
-    if rng.random() < 0.5:  # A sound record, whose damaged frame ends where the buffer does.
+    if (draw := rng.random()) < 0.3:  # Records that the loop for plain IPv4 would take, but for the damage.
+        link, big, format = 1, False, rng.choice([0, 2])
+        data = mutate(rng, PLAIN[format])
+    elif draw < 0.65:  # A sound record, whose damaged frame ends where the buffer does.
         format, big, data = 0, False, forms.pcap([(1, mutate(rng, frame))], link)[24:]
     else:
         file = rng.choice(files)
@@ -97,11 +105,14 @@ def walk_exactly(rng, files):
     interfaces = struct.pack(
         "qqQq", link, rng.choice([0, 40]), rng.choice([1, 10**6]), rng.choice([0, -9, 2**63 - 1])
     )
-    filled = np.zeros(5, np.int64)
-    outputs = [np.empty(limit * words, np.uint64) for words in (4, 1, 1, 4)]
-    details = np.empty(rng.choice([0, limit]), DETAIL)
     exact = [np.frombuffer(each, np.uint8).copy() for each in (data, interfaces * rng.choice([1, 2]))]
-    stop, at, _, _ = _loops.walk(format, big, 0, limit, *exact, filled, *outputs, details)
+    results = []
+    for details in np.empty(0, DETAIL), np.empty(limit, DETAIL):  # Asking for them rules out every short cut.
+        filled = np.zeros(5, np.int64)
+        outputs = [np.zeros(limit * words, np.uint64) for words in (4, 1, 1, 4)]
+        stop, at, size, _ = _loops.walk(format, big, 0, limit, *exact, details, filled, *outputs)
+        results.append((stop, at, stop and size, [array.tobytes() for array in (filled, *outputs)]))
+    assert results[0] == results[1], data.hex()
     packets = int(filled[:3].sum())
     assert 0 <= at <= len(data) and packets <= limit and (stop == 0) == (packets == limit)
     for start, frame_at, captured, *_ in details[:packets].tolist():

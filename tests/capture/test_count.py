@@ -12,7 +12,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hypersum.capture import cutting, leaves
+from hypersum.capture import cutting, leaves, piles
 from hypersum.capture.count import count_capture
 from hypersum.capture.threads import in_order
 from hypersum.errors import Refused
@@ -48,7 +48,8 @@ def test_any_windows_skip_and_threads_give_each_packet_once(plan, last_s, size, 
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(cutting, "WINDOW_PACKETS", size)
-        patch.setattr(leaves, "BATCH_BYTES", room)
+        patch.setattr(piles, "MIN_SIFTED", size)
+        patch.setattr(piles, "TABLE_BYTES", 160)
         patch.setattr(leaves, "LEAF_BYTES", 3 * room)
         result = count(data, skip=skip, threads=threads)
         assert result == count(data, skip=skip)

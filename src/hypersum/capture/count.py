@@ -1,6 +1,6 @@
 """Count a capture in one streaming pass, in bounded memory.
 
-    stream -> content -> digest -> records -> windows -> batches -> leaves
+    stream -> content -> digest -> records -> windows -> piles -> leaves
 
 Every step is an iterator. With more threads the same steps overlap, and give the same result.
 Leaves are handed over before the end is known, so a caller must drop them if the file is refused.
@@ -55,9 +55,8 @@ def count_capture(
             content, spread = ParallelContent(stream, pool, threads), partial(in_order, pool, threads)
         records = Records(stack.enter_context(closing(content.digested(digest.update))))
         cutter = Cutter(records, on_start, skip)
-        counted = spread(leaves.count_batch, leaves.batches(map(tally.observe, cutter)))
         make_leaf = partial(leaves.make_leaf, sample_stride=sample_stride)
-        for leaf in spread(make_leaf, leaves.leaf_groups(counted)):
+        for leaf in spread(make_leaf, leaves.leaf_groups(map(tally.observe, cutter))):
             on_leaf(leaf)
 
     return Census(

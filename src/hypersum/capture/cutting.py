@@ -30,7 +30,7 @@ class Cutter:
         self.head = b""
 
     def __iter__(self) -> Iterator[HourKeys]:
-        """The packets that are not skipped, in order of window."""
+        """The packets that are not skipped, in order of window. Keys last until the next are asked for."""
         window, waiting = self._window, []
         self._read_first()
         while not self._records.ended:
@@ -42,7 +42,7 @@ class Cutter:
             for part in window.by_hour(index) if len(window) else ():
                 self._admit(part.epoch_hour)
                 if not to_skip:
-                    waiting.append(part)
+                    waiting.append(part.copy() if self.first_s is None else part)
             if (first_s := self.first_s) is not None:
                 for part in waiting:
                     yield replace(part, first_s=first_s, last_s=first_s) if part.first_s == UNTIMED else part

@@ -34,7 +34,7 @@ DETAIL = np.dtype(
     [(name, np.int64) for name in ("start", "frame", "captured", "wire", "link", "second")]
     + [(name, np.uint64) for name in ("ticks", "ticks_per_s", "section")]
 )
-_NO_DETAILS = np.empty(0, DETAIL)
+_NO_DETAILS = bytearray()
 _INTERFACE = struct.Struct("qqQq")  # Link type, snap length, ticks in a second, offset in seconds.
 
 _LINK_NAMES = {
@@ -123,12 +123,13 @@ class Records:
         """All the bytes of a capture that has ended."""
         return self._data_offset + len(self.data)
 
-    def walk(self, window: Window, limit: int, details: npt.NDArray[np.void] = _NO_DETAILS) -> None:
+    def walk(
+        self, window: Window, limit: int, details: npt.NDArray[np.void] | bytearray = _NO_DETAILS
+    ) -> None:
         """Append from 0 to `limit` packets that lie together in `data`. Call again until `ended`."""
         if not self._gather(self._needed):
             self._end(window.latest_s)
             return
-        reasons, keys4, keys6 = window.buffers
         stop, self.at, size, link = _loops.walk(
             self._format,
             self._big_endian,
@@ -136,12 +137,8 @@ class Records:
             limit,
             self.data,
             self._interfaces,
-            window.filled,
-            window.runs,
-            reasons,
-            keys4,
-            keys6,
             details,
+            *window.views,
         )
         self._needed = size if stop == Stop.SHORT and self.at < len(self.data) else 1
         if stop == Stop.HEADER:

@@ -1,7 +1,7 @@
 """A window: the keys and seconds of consecutive packets, in buffers that the native walk fills."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import numpy.typing as npt
@@ -27,6 +27,9 @@ class HourKeys:
     def epoch_hour(self) -> int:
         return self.first_s // 3600
 
+    def copy(self) -> "HourKeys":
+        return replace(self, keys={section: keys.copy() for section, keys in self.keys.items()})
+
 
 class Window:
     def __init__(self) -> None:
@@ -35,13 +38,15 @@ class Window:
         # A run is consecutive packets of one second: that second, and where it starts in each section.
         self.runs = np.empty((WINDOW_PACKETS, 4), np.int64)
         self.buffers = [np.empty((WINDOW_PACKETS, section.words), np.uint64) for section in SECTIONS]
+        # For the walk, since NumPy takes longer to lend a buffer than the walk to read a hundred packets.
+        self.views = tuple(array.data for array in (self.filled, self.runs, *self.buffers))
 
     def clear(self) -> None:
         """Keep only the latest second, which an untimed packet would take."""
         self.filled[:4] = 0
 
     def __len__(self) -> int:
-        return sum(self.filled[:3].tolist())
+        return sum(self.views[0][:3])
 
     @property
     def latest_s(self) -> int:
@@ -61,12 +66,10 @@ class Window:
         return np.diff(self.runs[: self.filled[3], 1 + section], append=self.filled[section])
 
     def by_hour(self, index: int) -> Iterator[HourKeys]:
-        """Copies of the packets of a window that has some, in order of hour."""
+        """The packets of a window that has some, in order of hour. They may lie in its buffers."""
         first_s, last_s = int(self.seconds.min()), int(self.seconds.max())
         if first_s // 3600 == last_s // 3600:
-            yield HourKeys(
-                index, first_s, last_s, {section: keys.copy() for section, keys in self.keys().items()}
-            )
+            yield HourKeys(index, first_s, last_s, self.keys())
             return
 
         seconds = np.unique(self.seconds)
@@ -81,7 +84,7 @@ class Window:
         spans = zip(seconds[firsts].tolist(), seconds[np.roll(firsts, -1) - 1].tolist(), strict=True)
         for rank, (first_s, last_s) in enumerate(spans):
             parts = {
-                section: keys[bounds[rank] : bounds[rank + 1]].copy()
+                section: keys[bounds[rank] : bounds[rank + 1]]
                 for section, (keys, bounds) in grouped.items()
                 if bounds[rank] < bounds[rank + 1]
             }

@@ -55,15 +55,17 @@ def walk(
     limit: int,
     data: memoryview,
     interfaces: bytearray,
-    filled: npt.NDArray[np.int64],
-    runs: npt.NDArray[np.int64],
-    reasons: _Words,
-    keys4: _Words,
-    keys6: _Words,
-    details: npt.NDArray[np.void],
+    details: npt.NDArray[np.void] | bytearray,
     /,
+    *window: memoryview,
 ) -> tuple[int, int, int, int]:
     """Append up to `limit` packets from `data[at:]`. Returns why and where it stopped, a size and a link."""
+
+def sift(words: int, table: _Words, keys: _Words, out: _Words, /) -> int:
+    """Count each key as a repeat in `table`, which starts as zeros, or copy it to `out`. Returns how many."""
+
+def add_repeats(words: int, table: _Words, keys: _Words, counts: _Words, /) -> int:
+    """Add the table's repeats to the counts of distinct keys. Returns their sum."""
 
 def squeeze(padded: _Words, out: npt.NDArray[np.uint8], ends: npt.NDArray[np.int32], /) -> int:
     """Copy the bytes that aren't NUL, and note where each of the equal rows ends. Returns how many."""

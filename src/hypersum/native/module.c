@@ -2,13 +2,14 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
-extern PyMethodDef matrix_methods[], walk_methods[], text_methods[];
+extern PyMethodDef matrix_methods[], walk_methods[], repeats_methods[], text_methods[];
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_loops", NULL, -1, matrix_methods};
 
 PyMODINIT_FUNC PyInit__loops(void) {
     PyObject *module = PyModule_Create(&definition);
     if (module && PyModule_AddFunctions(module, walk_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, repeats_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, text_methods) < 0) Py_CLEAR(module);
     return module;
 }

@@ -100,11 +100,36 @@ INLINE int read_pcapng(Record *r, Bytes p, int64_t left, int big, const Interfac
     return PACKET;
 }
 
-enum { DATA, INTERFACES, FILLED, RUNS, REASONS, KEYS4, KEYS6, DETAILS, BUFFERS };
+/* A little-endian record's time as it is stored: pcap's second, or the ticks of a pcapng packet block. */
+INLINE uint64_t stamp(int ng, Bytes p) { return ng ? (uint64_t)load32(p + 12, 0) << 32 | load32(p + 16, 0) : load32(p, 0); }
+INLINE int on_first_interface(Bytes p) { return load32(p, 0) == 6 && !load32(p + 8, 0); }
+
+/* Step over records that the general loop would find whole, sound, plain IPv4 on Ethernet, and with one
+ * of the `span` stamps that start at `from`. Most captures hold little else, and this needs few tests. */
+INLINE Bytes walk_plain(int ng, Bytes p, Bytes end, uint64_t from, uint64_t span, uint64_t **keys, int64_t limit) {
+    const int header = ng ? 28 : 16;
+    uint64_t *key = *keys;
+    for (const uint64_t *full = key + limit; key < full && end - p >= header + 34; key++) {
+        __builtin_prefetch(p + 2048), __builtin_prefetch(p + 2048 + 64);
+        int64_t captured = load32(p + header - 8, 0), wire = load32(p + header - 4, 0);
+        int64_t size = ng ? load32(p + 4, 0) : header + captured;
+        if (load32(p + header + 11, 0) >> 8 != 0x450008) break; /* The EtherType, then IP's version and length */
+        if (stamp(ng, p) < from || stamp(ng, p) - from >= span || captured < 34 || size > end - p) break;
+        if (ng ? !on_first_interface(p) || size % 4 || size > MAX_RECORD || header + captured + 4 > size
+                     || load32(p + size - 4, 0) != size
+               : captured > wire || wire > MAX_RECORD - header)
+            break;
+        *key = be64(p + header + 26), p += size;
+    }
+    *keys = key;
+    return p;
+}
+
+enum { DATA, INTERFACES, DETAILS, FILLED, RUNS, REASONS, KEYS4, KEYS6, BUFFERS };
 
 /* Inlined with constants for the usual cases, whose loops then lose most of their tests. */
-INLINE int walk_records(int format, int big, const Interface *interfaces, Detail *detail, const Py_buffer *buffers,
-                        int64_t limit, Py_ssize_t *at, Record *last) {
+INLINE int walk_records(int format, int usual, int big, const Interface *interfaces, Detail *detail,
+                        const Py_buffer *buffers, int64_t limit, Py_ssize_t *at, Record *last) {
     Bytes data = buffers[DATA].buf, p = data + *at, end = data + buffers[DATA].len;
     uint64_t known = buffers[INTERFACES].len / sizeof(Interface);
     Filled filled = *(Filled *)buffers[FILLED].buf;
@@ -131,6 +156,12 @@ INLINE int walk_records(int format, int big, const Interface *interfaces, Detail
         else if (found.outcome == UNADDRESSED) reasons[filled.keys[UNADDRESSED]++] = found.reason;
         else for (int64_t i = 0, n = filled.keys[SRC6]++; i < 4; i++) keys6[4 * n + i] = be64(found.addresses + 8 * i);
         limit--;
+        int ng = format == PCAPNG;
+        if (usual && (!ng || (on_first_interface(p) && interfaces->link == LINK_ETHERNET))) {
+            uint64_t *first = keys4 + filled.keys[SRC4], *key = first, from = stamp(ng, p) - (ng ? r.ticks : 0);
+            r.size = walk_plain(ng, p + r.size, end, from, ng ? r.ticks_per_s : 1, &key, limit) - p;
+            filled.keys[SRC4] += key - first, limit -= key - first;
+        }
         if (detail)
             *detail++ = (Detail){p - data, r.frame - data, r.end - r.frame, r.wire, r.link,
                                  r.second, r.ticks,        r.ticks_per_s,   found.outcome};
@@ -144,14 +175,14 @@ INLINE int walk_records(int format, int big, const Interface *interfaces, Detail
 static int has_room(const Py_buffer *buffers, int64_t limit) {
     const Filled *filled = buffers[FILLED].buf;
     if (buffers[FILLED].len != sizeof(Filled) || limit < 0 || limit > INT32_MAX) return 0;
-    const int64_t used[] = {filled->runs, filled->keys[0], filled->keys[1], filled->keys[2], 0};
-    const int64_t sizes[] = {sizeof(Run), 8, 8, 32, sizeof(Detail)};
-    for (int i = 0; i < (buffers[DETAILS].len ? 5 : 4); i++)
+    const int64_t used[] = {filled->runs, filled->keys[0], filled->keys[1], filled->keys[2]};
+    const int64_t sizes[] = {sizeof(Run), 8, 8, 32};
+    for (int i = 0; i < 4; i++)
         if (used[i] < 0 || used[i] > buffers[RUNS + i].len / sizes[i] - limit) return 0;
-    return 1;
+    return !buffers[DETAILS].len || buffers[DETAILS].len / (int64_t)sizeof(Detail) >= limit;
 }
 
-/* walk(format, big_endian, at, limit, data, interfaces, filled, runs, reasons, keys4, keys6, details)
+/* walk(format, big_endian, at, limit, data, interfaces, details, filled, runs, reasons, keys4, keys6)
  * Appends up to `limit` packets from data[at:], and returns (stop, where, the record's size, its link type).
  * No interface may have a ticks_per_s of 0. `details` is written from its start, unless it is empty. */
 static PyObject *walk(PyObject *self, PyObject *args) {
@@ -173,9 +204,9 @@ static PyObject *walk(PyObject *self, PyObject *args) {
         /* Taking the GIL back costs more than walking the one record that spans two chunks. */
         PyThreadState *released = b[DATA].len - at > 4096 ? PyEval_SaveThread() : NULL;
         if (usual && format == PCAP && interfaces->link == LINK_ETHERNET)
-            stop = walk_records(PCAP, 0, &(Interface){.link = LINK_ETHERNET}, NULL, b, limit, &at, &last);
-        else if (usual && format == PCAPNG) stop = walk_records(PCAPNG, 0, interfaces, NULL, b, limit, &at, &last);
-        else stop = walk_records(format, big, interfaces, details, b, limit, &at, &last);
+            stop = walk_records(PCAP, 1, 0, &(Interface){.link = LINK_ETHERNET}, NULL, b, limit, &at, &last);
+        else if (usual && format == PCAPNG) stop = walk_records(PCAPNG, 1, 0, interfaces, NULL, b, limit, &at, &last);
+        else stop = walk_records(format, 0, big, interfaces, details, b, limit, &at, &last);
         if (released) PyEval_RestoreThread(released);
         result = Py_BuildValue("inLL", stop, at, (long long)last.size, (long long)last.link);
     }

@@ -1,0 +1,56 @@
+"""A pile: the keys of one section's packets on their way to being cells. Each packet is counted once.
+
+Sorting is what turns keys into cells. Most packets repeat an earlier one's key, so a large pile
+counts those in a table and keeps only the others for the sort.
+"""
+
+import numpy as np
+
+from hypersum.errors import InvariantError
+from hypersum.matrix.cells import Cells, Words, count_parts
+from hypersum.matrix.keys import Section
+from hypersum.native import _loops
+
+TABLE_BYTES = 2 << 20
+MIN_SIFTED = 1 << 16  # Fewer packets are sorted in less time than a table takes to clear.
+RESTING_PARTS = 7  # So many go straight to the sort after one that had few repeats, as in a flood.
+_OBJECT_BYTES = 512  # Python's own share of an array, which matters when a window has many hours.
+
+
+class Pile:
+    def __init__(self, section: Section) -> None:
+        self.size = 0  # The bytes that it takes, if every key that it keeps becomes a cell.
+        self._section = section
+        self._parts: list[Words] = []
+        self._table: Words | None = None
+        self._packets = self._repeats = self._resting = 0
+
+    def put(self, keys: Words) -> None:
+        """Add a packet for each key. The caller may then reuse the array."""
+        self._packets += len(keys)
+        if self._resting or self._packets < MIN_SIFTED:
+            self._resting = max(0, self._resting - 1)
+        else:
+            keys = self._sift(keys)
+        self._parts.append(keys.copy())
+        self.size += keys.nbytes + 8 * len(keys) + _OBJECT_BYTES
+
+    def _sift(self, keys: Words) -> Words:
+        if self._table is None:
+            self._table = np.zeros(TABLE_BYTES // 8, np.uint64)
+            self.size += TABLE_BYTES
+        out = np.empty_like(keys)
+        kept = _loops.sift(self._section.words, self._table, keys, out)
+        self._repeats += len(keys) - kept
+        self._resting = RESTING_PARTS if kept > 0.9 * len(keys) else 0
+        return out[:kept]
+
+    def cells(self) -> Cells:
+        """Empties the pile, so that its memory is freed whoever still refers to it."""
+        cells = count_parts(self._section, self._parts)
+        table, self._table, self._parts = self._table, None, []
+        if table is not None:
+            added = _loops.add_repeats(self._section.words, table, cells.keys, cells.counts)
+            if added != self._repeats:
+                raise InvariantError(f"{self._repeats} packets were set aside, and {added} came back")
+        return cells
