@@ -19,16 +19,16 @@ from hypersum.matrix.keys import Section
 from hypersum.matrix.tile import block_index, encode
 
 WORKERS, REPEATS = 4, 5
-VARIANTS = {  # Whether frames are coded together, and the fewest blocks in a step.
-    "as it is": (block._Zstd.together, add.MIN_STEP_BLOCKS),
-    "steps of 8 blocks": (block._Zstd.together, 8),
-    "a zstd call for each frame": (False, add.MIN_STEP_BLOCKS),
+VARIANTS = {  # Whether frames are coded together, and the blocks in a span.
+    "as it is": (block._Zstd.together, add.ENCODED_SPAN_BLOCKS),
+    "spans of 64 blocks": (block._Zstd.together, 64),
+    "a zstd call for each frame": (False, add.ENCODED_SPAN_BLOCKS),
 }
 tasks: dict[str, list[bytes]] = {}
 
 
 def perform(variant: str, task: str) -> int:
-    block._Zstd.together, add.MIN_STEP_BLOCKS = VARIANTS[variant]
+    block._Zstd.together, add.ENCODED_SPAN_BLOCKS = VARIANTS[variant]
     return sum(tile.cells for tile in add_all(tasks[task]))
 
 

@@ -9,8 +9,9 @@ import zstandard
 
 from bench.matrix import SHAPES, least_ns, packets
 from experiments.core import load
-from hypersum.matrix.block import BLOCK_CELLS, decode_runs, encode_blocks
+from hypersum.matrix.block import BLOCK_CELLS, Addends, encode_blocks
 from hypersum.matrix.cells import Cells, add, count_keys, reuse_memory
+from hypersum.matrix.keys import FIRST, LAST
 
 native = load("field_lengths.c")
 settings = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=6, window_log=16)
@@ -20,11 +21,12 @@ compress, decompress = zstandard.ZstdCompressor(level=1).compress, zstandard.Zst
 
 class Package:
     def encode(self, cells: Cells) -> list[bytes]:
-        [(self.entry, data)] = encode_blocks([cells])
-        return [data]
+        [(self.entry, data)] = encode_blocks(cells, [len(cells)])
+        return [bytes(data)]
 
     def decode(self, parts: list[bytes], out: Cells) -> None:
-        decode_runs([([(self.entry, memoryview(parts[0]))], out)])
+        cells = Addends([[(self.entry, memoryview(parts[0]))]]).sum(FIRST, LAST)
+        out.keys[:], out.counts[:] = cells.keys, cells.counts
 
 
 class FieldLengths:

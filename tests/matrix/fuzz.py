@@ -60,11 +60,13 @@ def damage_block(rng, entry, data):
     streams[which] = mutate(rng, streams[which])
     bits, tags, widths = streams
     # The index is made to agree with whatever the streams now say. Each is in a buffer of its exact size.
-    cells = Cells.allocate(Section(entry[0][0]), entry[2])
+    cells, out = (Cells.allocate(Section(entry[0][0]), entry[2]) for _ in range(2))
+    cells.keys[:], words = 0, cells.section.words
     exact = [np.frombuffer(stream, np.uint8).copy() for stream in (tags, widths, bits + bytes(8))]
+    runs = [(words, run.keys, run.counts) for run in (cells, out, out)]
     try:
-        if _loops.unpack((cells.section.words, cells.keys, cells.counts, *exact)) == [1]:
-            entry[:2] = cells.key(0), cells.key(-1)
+        _loops.sum_blocks(*runs, (words, b"", b""), (words, *[bytearray()] * 3), (words, *exact, *entry[:2]))
+        entry[:2] = cells.key(0), cells.key(-1)
     except TypeError:
         pass  # The streams' sizes are wrong, and the reader must notice that too.
     tags, widths = zstandard.compress(tags), zstandard.compress(widths)
@@ -109,6 +111,7 @@ def fuzz(seed, keep_going):
             matrix = random_matrix(rng, rng.choice([1, 3, 10, 40, 300]), rng.sample(list(Section), 2))
             if number % 5000 == 4900:
                 matrix = random_matrix(rng, 20_000, [rng.choice(list(Section))])
+            _loops.use_vectors(number % 400 != 300)
             intact = encode(to_chunks(matrix, rng if number % 300 == 0 else None))
         try:
             read(damage(rng, intact), intact, random_bound(rng, matrix), random_bound(rng, matrix))
@@ -118,6 +121,7 @@ def fuzz(seed, keep_going):
         except InvariantError as error:
             assert "64 bits" in str(error)
             outcomes["overflowed"] += 1
+    _loops.use_vectors(True)
     return outcomes
 
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from hypersum.errors import InvariantError
-from hypersum.matrix.add import MAX_INPUTS, add_tiles
+from hypersum.matrix.add import MAX_INPUTS, add_tiles, sum_tiles
 from hypersum.matrix.cells import concatenate, count_keys
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summarize import summarize
@@ -90,3 +90,25 @@ def test_blocks_that_nothing_touches_are_passed_through(max_cells):
     assert max(tile.cells for tile in tiles) <= max_cells
     if len(tiles) == 1:
         assert len(set(block_index(old)) & set(block_index(tiles[0].data))) >= 15
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_sum_is_the_same_wherever_spans_end(seed, monkeypatch):
+    rng = random.Random(seed)
+    monkeypatch.setattr("hypersum.matrix.add.ENCODED_SPAN_BLOCKS", rng.choice([1, 2, 7]))
+    monkeypatch.setattr("hypersum.matrix.add.DECODED_SPAN_BLOCKS", 1)
+    matrices = [random_matrix(rng, 400) for _ in range(rng.choice([2, 3, 9]))]
+    total = sum(matrices, Counter())
+    lo, hi = sorted([random_bound(rng, total), random_bound(rng, total)]) if seed % 2 else (FIRST, LAST)
+    inputs = [encode(to_chunks(matrix, rng)) for matrix in matrices]
+    (tile,) = add_tiles(inputs, lo, hi, max_cells=10**6, summarize=True)
+    assert items(decode(tile.data)) == items(sum_tiles(inputs, lo, hi)) == in_range(total, lo, hi)
+    assert tile.summary == summarize(to_chunks(dict(in_range(total, lo, hi))))
+
+
+def test_a_sum_goes_on_when_its_room_is_full(monkeypatch):
+    keys = np.random.default_rng(0).integers(0, 2**64, (2, 60_000), np.uint64)
+    inputs = [encode([count_keys(Section.SRC4, part)]) for part in keys]
+    expected = list(add_tiles(inputs, FIRST, LAST, max_cells=10**6, summarize=True))
+    monkeypatch.setattr("hypersum.matrix.block._ROOM_CELLS", 16_384)
+    assert list(add_tiles(inputs, FIRST, LAST, max_cells=10**6, summarize=True)) == expected

@@ -8,8 +8,9 @@ import pytest
 
 from hypersum.errors import InvariantError
 from hypersum.matrix import block
-from hypersum.matrix.cells import Cells, add
-from hypersum.matrix.keys import Section
+from hypersum.matrix.add import add_tiles
+from hypersum.matrix.cells import Cells, Stop, add, count_keys
+from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summarize import summarize
 from hypersum.matrix.summary import TOP
 from hypersum.matrix.tile import decode, encode
@@ -44,12 +45,79 @@ def test_add_refuses_runs_that_do_not_fit(runs):
         _loops.add(*runs)
 
 
-def test_one_misfit_block_stops_a_batch_before_anything_is_written():
-    sound = (*run(2), bytearray(1), bytearray(1), bytearray(100))
+def planned(*sizes):
+    plan = np.zeros(len(sizes), block.PLAN)
+    plan["cells"] = sizes
+    return plan
+
+
+@pytest.mark.parametrize("plan", [planned(), planned(2), planned(block.BLOCK_CELLS + 1, 0)])
+def test_pack_refuses_a_plan_without_an_end_or_with_too_large_a_block(plan):
     with pytest.raises(TypeError):
-        _loops.pack(sound, (*run(2), bytearray(1), bytearray(1), bytearray(10)))
-    assert not any(sound[3])
-    sound[3].append(0)  # A buffer that was still borrowed couldn't grow.
+        _loops.pack(*run(2), plan, bytearray(1000))
+
+
+@pytest.mark.parametrize(("plan", "room"), [(planned(2, 0), 1000), (planned(2, 50, 0), 100)])
+def test_pack_names_the_next_key_when_its_plan_or_room_runs_out(plan, room):
+    assert _loops.pack(*run(52), plan, bytearray(room)) == Stop.MORE
+    assert (plan["size"] > 0).tolist()[:2] == [True, False]
+    assert plan["first"][1].tobytes()[:8] == (2).to_bytes(8)
+
+
+@pytest.mark.parametrize(
+    "misfit",
+    [
+        {0: run(3)},
+        {1: run(3)},
+        {2: run(3)},
+        {2: run(4, words=4)},
+        {4: (1, planned(4), bytearray(1000), bytearray())},
+        {4: (1, bytearray(), bytearray(), bytearray(8))},
+        {6: (1, bytes(1), bytes(2), bytes(16), bytes(9), bytes(9))},
+        {6: (1, bytes(1), bytes(1), bytes(7), bytes(9), bytes(9))},
+        {6: (1, bytes(1), bytes(1), bytes(16), bytes(9), bytes(8))},
+    ],
+)
+def test_sum_blocks_refuses_buffers_that_do_not_fit(misfit):
+    tags = bytearray([1])
+    stored = 1, tags, bytes(1), bytes(16), bytes(9), (1).to_bytes(9)
+    sound = [run(4), run(4), run(4), (1, b"", b"\xff"), (1, *[bytearray()] * 3), stored, stored]
+    assert _loops.sum_blocks(*sound) == 2
+    with pytest.raises(TypeError):
+        _loops.sum_blocks(*(dict(enumerate(sound)) | misfit).values())
+    tags.append(0)  # A buffer that was still borrowed couldn't grow.
+
+
+@pytest.mark.parametrize("section", [Section.SRC4, Section.DST6])
+@pytest.mark.parametrize("seed", range(12))
+def test_vector_and_plain_loops_give_the_same_tiles(section, seed):
+    rng, parts = np.random.default_rng(seed), []
+    for size in rng.choice([5, 17, 300, 9000, 30_000], rng.integers(2, 6)):
+        halves = rng.zipf(1.05 + seed / 20, (size, 2 * section.words)) * (seed % 2 * 0x9E3779B1 + 1)
+        counts = np.minimum(rng.zipf(1.5, size), 2**20) << (rng.random(size) < 0.001) * 30
+        parts.append(count_keys(section, halves.astype(np.uint32).view(np.uint64), counts))
+    results = []
+    for wanted in False, True:
+        _loops.use_vectors(wanted)
+        inputs = [encode([part]) for part in parts]
+        results.append((inputs, list(add_tiles(inputs, FIRST, LAST, max_cells=20_000, summarize=True))))
+    assert results[0] == results[1]
+    expected = sum((Counter(dict(items([part]))) for part in parts), Counter())
+    assert items(cells for tile in results[1][1] for cells in decode(tile.data)) == sorted(expected.items())
+
+
+@pytest.mark.parametrize("at", range(0, 64, 3))
+def test_an_overflow_is_noticed_in_any_lane(at):
+    counts = [2**63 if i == at else 1 for i in range(64)]
+    with pytest.raises(InvariantError, match="64 bits"):
+        add([cells_of(range(1, 65), counts), cells_of(range(65), [1, *counts])])
+    with pytest.raises(InvariantError, match="64 bits"):
+        summarize([cells_of(range(128), counts * 2)])
+
+
+def test_chunks_out_of_order_are_not_summarized():
+    with pytest.raises(InvariantError, match="order"):
+        summarize([cells_of([5], [1]), cells_of([5], [1])])
 
 
 @pytest.mark.parametrize("seed", range(10))

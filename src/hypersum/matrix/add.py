@@ -1,8 +1,8 @@
 """The one kind of task: add tiles over a key range.
 
-It streams. Beyond the compressed inputs and one output tile, it holds a step's cells and one block
-of each input. The output bytes depend only on the blocks that overlap the range, so attempts at
-a task are interchangeable.
+It streams. Beyond the compressed inputs and one output tile, it holds a span's expanded frames and
+a few blocks of cells for each input. The output bytes depend only on the blocks that overlap the
+range, so attempts at a task are interchangeable.
 """
 
 from collections.abc import Iterator, Sequence
@@ -11,18 +11,16 @@ from operator import itemgetter
 
 from msgspec import Struct
 
-from hypersum.matrix.block import BLOCK_CELLS, Block, StoredBlock, decode_runs
-from hypersum.matrix.cells import Cells, add
-from hypersum.matrix.keys import FIRST, Section
-from hypersum.matrix.summarize import extend
+from hypersum.matrix.block import BLOCK_CELLS, MAX_INPUTS, Addends, Block, StoredBlock
+from hypersum.matrix.cells import Cells
+from hypersum.matrix.keys import FIRST
+from hypersum.matrix.summarize import Outlines
 from hypersum.matrix.summary import Summary
-from hypersum.matrix.tile import TileWriter, decode_blocks, encode, stored_blocks
+from hypersum.matrix.tile import TileWriter, encode, stored_blocks
 
-# Inputs added at once. A step decodes about 3 blocks of each: 64 x 3 x 8,192 cells of 40 bytes is
-# 63 MB of IPv6, and as much again while they are added.
-MAX_INPUTS = 64
-STEP_BLOCKS_PER_INPUT = 2
-MIN_STEP_BLOCKS = 32  # Smaller steps are no faster alone, and make threads queue for the GIL.
+# A span is added in one native call. The block of each input that lies across its end is decoded twice.
+ENCODED_SPAN_BLOCKS = 512  # Their expanded frames take 6 MB for IPv4, and 19 MB for IPv6.
+DECODED_SPAN_BLOCKS = 32  # Or 4 for each input: at most 320 x 8,192 cells of 40 bytes, which is 105 MB.
 
 
 class Tile(Struct, frozen=True):
@@ -41,32 +39,48 @@ def add_tiles(
     """Yield the sum as one or more tiles of at most `max_cells`, which together cover [lo, hi)."""
     if max_cells < 1:
         raise ValueError("a tile must have room for a cell")
-    writer, summary, tile_lo = TileWriter(), Summary(), lo
-    for cells, unchanged in _sum(inputs, lo, hi):
-        while cells:
-            if writer.cells == max_cells:
-                data = writer.finish()
-                yield Tile(tile_lo, cells.key(0), data, writer.cells, summary if summarize else None)
-                writer, summary, tile_lo = TileWriter(), Summary(), cells.key(0)
-            fits, cells = cells[: max_cells - writer.cells], cells[max_cells - writer.cells :]
-            if unchanged and not cells:
-                for stored in unchanged:
-                    writer.append(*stored)
-            else:
-                writer.write(fits)
-                unchanged = ()
+    writer, outlines, tile_lo = TileWriter(), Outlines(), lo
+
+    def finish(tile_hi: bytes) -> Tile:
+        return Tile(
+            tile_lo, tile_hi, writer.finish(), writer.cells, outlines.summary() if summarize else None
+        )
+
+    for span in _spans(inputs, lo, hi, ENCODED_SPAN_BLOCKS):
+        addends = Addends(span.inputs)
+        if span.untouched and writer.cells + sum(block.cells for block, _ in span.inputs[0]) <= max_cells:
+            cells = addends.sum(span.lo, span.hi)  # Which checks them.
+            writer.extend(span.inputs[0])
             if summarize:
-                summary = extend(summary, fits)
-    yield Tile(tile_lo, hi, writer.finish(), writer.cells, summary if summarize else None)
+                outlines.take(cells)
+            continue
+        start: bytes | None = span.lo
+        while start is not None:
+            outline = outlines[addends.section] if summarize else None
+            blocks, start = addends.encode_sum(start, span.hi, max_cells - writer.cells, outline)
+            writer.extend(blocks)
+            if start is not None and writer.cells == max_cells:
+                yield finish(start)
+                writer, outlines, tile_lo = TileWriter(), Outlines(), start
+    yield finish(hi)
 
 
 def sum_tiles(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Iterator[Cells]:
     """The sum over [lo, hi), as chunks in key order. No chunk is empty."""
-    return (cells for cells, _ in _sum(inputs, lo, hi))
+    spans = _spans(inputs, lo, hi, max(DECODED_SPAN_BLOCKS, 4 * min(len(inputs), MAX_INPUTS)))
+    return filter(len, (Addends(span.inputs).sum(span.lo, span.hi) for span in spans))
 
 
-def _sum(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Iterator[tuple[Cells, Sequence[StoredBlock]]]:
-    """Chunks of the sum, each with the inputs' blocks that already hold exactly it, if some do."""
+class _Span(Struct, frozen=True):
+    """A key range in one section, and each input's blocks in it."""
+
+    lo: bytes
+    hi: bytes
+    inputs: list[list[StoredBlock]]
+    untouched: bool  # The blocks already hold exactly the sum, and count as one input.
+
+
+def _spans(inputs: Sequence[bytes], lo: bytes, hi: bytes, span_blocks: int) -> Iterator[_Span]:
     while len(inputs) > MAX_INPUTS:
         groups = [inputs[start : start + MAX_INPUTS] for start in range(0, len(inputs), MAX_INPUTS)]
         inputs = [encode(sum_tiles(group, lo, hi)) for group in groups]
@@ -78,11 +92,12 @@ def _sum(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Iterator[tuple[Cells,
     for (_, alone), group in groupby(zip(kinds, blocks, strict=True), key=itemgetter(0)):
         run = [item for _, item in group]
         if alone:
-            for start in range(0, len(run), MIN_STEP_BLOCKS):
-                unchanged = [stored for _, stored in run[start : start + MIN_STEP_BLOCKS]]
-                yield decode_blocks(unchanged), unchanged
+            for start in range(0, len(run), DECODED_SPAN_BLOCKS):
+                yield _Span(
+                    lo, hi, [[stored for _, stored in run[start : start + DECODED_SPAN_BLOCKS]]], True
+                )
         else:
-            yield from ((cells, ()) for cells in _add_blocks(run, lo, hi))
+            yield from _cut(run, lo, hi, span_blocks)
 
 
 def _kinds(blocks: Sequence[Block], lo: bytes, hi: bytes) -> Iterator[tuple[int, bool]]:
@@ -95,35 +110,16 @@ def _kinds(blocks: Sequence[Block], lo: bytes, hi: bytes) -> Iterator[tuple[int,
         reached = max(reached, block.last)
 
 
-def _add_blocks(blocks: Sequence[tuple[int, StoredBlock]], lo: bytes, hi: bytes) -> Iterator[Cells]:
+def _cut(blocks: Sequence[tuple[int, StoredBlock]], lo: bytes, hi: bytes, step: int) -> Iterator[_Span]:
     """`blocks` are of one section and sorted by first key, and each comes with the number of its input."""
-    step = max(MIN_STEP_BLOCKS, STEP_BLOCKS_PER_INPUT * len({source for source, _ in blocks}))
-    section = Section(blocks[0][1][0].first[0])
-    held: dict[int, Cells] = {}  # Each input's cells that are decoded but not yet added.
+    carried: list[tuple[int, StoredBlock]] = []
     for start in range(0, len(blocks), step):
         due: dict[int, list[StoredBlock]] = {}
-        for source, stored in blocks[start : start + step]:
+        for source, stored in [*carried, *blocks[start : start + step]]:
             due.setdefault(source, []).append(stored)
-        runs = []
-        for source, run in due.items():
-            kept, size = held.get(source), sum(block.cells for block, _ in run)
-            held[source] = cells = _with_room(kept, size) if kept else Cells.allocate(section, size)
-            runs.append((run, cells[-size:]))
-        decode_runs(runs)
-        # No block still to come has a key below the next one's first, so cells below that are final.
-        bound = blocks[start + step][1][0].first if start + step < len(blocks) else hi
-        parts = []
-        for source, cells in list(held.items()):
-            end = cells.position(bound)
-            parts.append(cells[cells.position(lo) : end])
-            held[source] = cells[end:]
-        if total := add(parts):
-            yield total
-
-
-def _with_room(cells: Cells, more: int) -> Cells:
-    """A copy with room for more cells after it."""
-    out = Cells.allocate(cells.section, len(cells) + more)
-    for old, new in (cells.keys, out.keys), (cells.counts, out.counts):
-        new.data.cast("B")[: old.nbytes] = old.data.cast("B")  # NumPy would give up the GIL for it.
-    return out
+        # No block still to come has a key below the next one's first.
+        end = max(lo, blocks[start + step][1][0].first) if start + step < len(blocks) else hi
+        yield _Span(
+            lo, end, sorted(due.values(), key=lambda run: sum(block.cells for block, _ in run)), False
+        )
+        carried, lo = [(source, run[-1]) for source, run in due.items() if run[-1][0].last >= end], end

@@ -3,28 +3,37 @@
 Decoding trusts nothing. Bytes that match their checksum still either raise `Corrupt` or give
 strictly rising keys, between the two that the index names, with counts of at least 1.
 
-Blocks are coded several to a native call. One block takes about as long as handing the GIL to
+Many blocks go through each native call. One block takes about as long as handing the GIL to
 another thread, so threads that coded them singly would mostly wait for each other.
 """
 
 import struct
 import threading
 from collections.abc import Sequence
-from typing import Annotated, Any
+from itertools import chain
+from typing import Annotated, Any, NamedTuple
 
 import numpy as np
+import numpy.typing as npt
 import xxhash
 import zstandard
 from msgspec import Meta, Struct
 
 from hypersum.errors import Corrupt
-from hypersum.matrix.cells import Cells
+from hypersum.matrix.cells import Cells, Records, Stop, check_sums
+from hypersum.matrix.keys import Section
 from hypersum.native import _loops
 
 BLOCK_CELLS = 8192
+MAX_INPUTS = 64  # Each has three blocks of scratch: 63 MB for IPv6, of which a third is usually touched.
+PLAN = np.dtype([("cells", "u8"), ("size", "u8"), ("first", "V32"), ("last", "V32")])  # A block to write.
+
+Room = npt.NDArray[np.uint8]
 
 _SIZES = struct.Struct("<II")  # Of the bits, and of the tags' frame. The widths' frame takes the rest.
 _READ_AHEAD = 8  # The native loops move bits a word at a time.
+_ROOM_CELLS = 1 << 20  # 20 MB, which holds about 4 million usual cells. The allocator reuses up to 32.
+_NOTHING: Any = np.empty(0, np.uint8)
 
 
 class Block(Struct, frozen=True, array_like=True, gc=False):
@@ -71,60 +80,129 @@ class _Zstd(threading.local):
 _zstd = _Zstd()
 
 
-def encode_blocks(parts: Sequence[Cells]) -> list[tuple[Block, bytes]]:
-    """Encode one or more parts of one section, each of 1 to BLOCK_CELLS cells."""
-    words, jobs = parts[0].section.words, []
-    for cells in parts:
-        tag_count, width_count = _symbol_counts(words, len(cells))
-        room = np.empty(tag_count + width_count + 8 * (words + 2) * len(cells) + 24, np.uint8).data
-        tags, rest = room[:tag_count], room[tag_count:]
-        jobs.append((words, cells.keys, cells.counts, tags, rest[:width_count], rest[width_count:]))
-    bit_sizes, blocks = _loops.pack(*jobs), []
-    frames = _zstd.compress([symbols for *_, tags, widths, _ in jobs for symbols in (tags, widths)])
-    for index, (cells, (*_, bits), bit_bytes) in enumerate(zip(parts, jobs, bit_sizes, strict=True)):
-        tag_frame, width_frame = frames[2 * index], frames[2 * index + 1]
-        data = b"".join((_SIZES.pack(bit_bytes, len(tag_frame)), bits[:bit_bytes], tag_frame, width_frame))
+class Streams(NamedTuple):
+    """A verified block, with its frames expanded."""
+
+    words: int
+    tags: memoryview
+    widths: memoryview
+    bits: memoryview
+    first: bytes
+    last: bytes
+
+
+def encode_blocks(cells: Cells, sizes: Sequence[int]) -> list[StoredBlock]:
+    """Encode the cells as blocks of these sizes, each of 1 to BLOCK_CELLS."""
+    plan, room = _plan(sizes), _room(cells.section, len(cells), len(sizes))
+    _loops.pack(cells.section.words, cells.keys, cells.counts, plan, room)
+    return _finish(cells.section, plan, room)
+
+
+class Addends:
+    """Blocks of one section from up to MAX_INPUTS tiles, ready to be added over any range.
+
+    Each tile's blocks come in key order, and it is fastest if the smallest tile is first.
+    """
+
+    def __init__(self, inputs: Sequence[Sequence[StoredBlock]]) -> None:
+        stored = list(chain.from_iterable(inputs))
+        self._blocks = [block for block, _ in stored]
+        self.section = Section(self._blocks[0].first[0])
+        self._streams = _expand(stored, self.section.words)
+        sizes = [block.cells for block in self._blocks]
+        self._cells, self._step_cells = sum(sizes), len(inputs) * max(sizes)
+
+    def sum(self, lo: bytes, hi: bytes) -> Cells:
+        out = Cells.allocate(self.section, self._cells)
+        return out[: self._add(lo, hi, out, _NOTHING, _NOTHING, _NOTHING)]
+
+    def encode_sum(
+        self, lo: bytes, hi: bytes, max_cells: int, outline: Records | None
+    ) -> tuple[list[StoredBlock], bytes | None]:
+        """The sum's first blocks, which also go into `outline`, and the next key if there are more."""
+        whole, rest = divmod(cells := min(max_cells, self._cells), BLOCK_CELLS)
+        plan = _plan([BLOCK_CELLS] * whole + [rest])
+        room = _room(self.section, min(cells, _ROOM_CELLS // self.section.words), whole + 1)
+        out = Cells.allocate(self.section, self._step_cells + BLOCK_CELLS)
+        more = self._add(lo, hi, out, plan, room, _NOTHING if outline is None else outline) == Stop.MORE
+        blocks = _finish(self.section, plan, room)
+        return blocks, _key(self.section, plan["first"][len(blocks)].tobytes()) if more else None
+
+    def _add(self, lo: bytes, hi: bytes, out: Cells, plan: Records, room: Room, outline: Records) -> int:
+        section, words = self.section, self.section.words
+        streams = [block for block in self._streams if block.last >= lo]
+        windows, spare = (Cells.allocate(section, self._step_cells) for _ in range(2))
+        result = _loops.sum_blocks(
+            (words, windows.keys, windows.counts),
+            (words, out.keys, out.counts),
+            (words, spare.keys, spare.counts),
+            (words, section.bound(lo), section.bound(hi)),
+            (words, plan, room, outline),
+            *streams,
+        )
+        if result == Stop.MALFORMED:
+            raise _malformed(self._blocks[0])
+        return check_sums(result)
+
+
+def _expand(blocks: Sequence[StoredBlock], words: int) -> list[Streams]:
+    frames: list[memoryview] = []
+    bits = []
+    try:
+        for block, data in blocks:
+            block.verify(data)
+            bit_bytes, tag_bytes = _SIZES.unpack_from(data)
+            tags_at = _SIZES.size + bit_bytes
+            tags, widths = data[tags_at : tags_at + tag_bytes], data[tags_at + tag_bytes :]
+            # The library allocates whatever size a frame claims, and refuses content of another size.
+            claimed = zstandard.frame_content_size(tags), zstandard.frame_content_size(widths)
+            if tags_at + _READ_AHEAD > len(data) or claimed != _symbol_counts(words, block.cells):
+                raise _malformed(block)
+            frames += tags, widths
+            bits.append(data[_SIZES.size : tags_at + _READ_AHEAD])
+        symbols = _zstd.decompress(frames)
+    except zstandard.ZstdError as error:
+        raise _malformed(block) from error
+    return [
+        Streams(words, symbols[2 * i], symbols[2 * i + 1], bits[i], block.first, block.last)
+        for i, (block, _) in enumerate(blocks)
+    ]
+
+
+def _plan(sizes: Sequence[int]) -> Records:
+    plan = np.zeros(len(sizes) + 1, PLAN)
+    plan["cells"][:-1] = sizes
+    return plan
+
+
+def _room(section: Section, cells: int, blocks: int) -> Room:
+    """Enough for the streams of so many cells at their largest. Only what they fill is touched."""
+    return np.empty(cells * (9 * section.words + 10) + 32 * blocks, np.uint8)
+
+
+def _finish(section: Section, plan: Records, room: Room) -> list[StoredBlock]:
+    """Make blocks of the streams that a native loop has written."""
+    entries, words, rest = plan[plan["size"] > 0].tolist(), section.words, room.data
+    symbols: list[memoryview] = []
+    bits = []
+    for cells, size, _, _ in entries:
+        tags, widths = _symbol_counts(words, cells)
+        symbols += rest[:tags], rest[tags : tags + widths]
+        bits.append(rest[tags + widths : size])
+        rest = rest[size:]
+    frames, blocks = _zstd.compress(symbols) if symbols else (), []
+    for i, (cells, _, first, last) in enumerate(entries):
+        tag_frame, width_frame = frames[2 * i], frames[2 * i + 1]
+        data = b"".join((_SIZES.pack(len(bits[i]), len(tag_frame)), bits[i], tag_frame, width_frame))
         checksum = xxhash.xxh3_64_intdigest(data)
-        blocks.append((Block(cells.key(0), cells.key(-1), len(cells), len(data), checksum), data))
+        blocks.append(
+            (Block(_key(section, first), _key(section, last), cells, len(data), checksum), memoryview(data))
+        )
     return blocks
 
 
-def decode_runs(runs: Sequence[tuple[Sequence[StoredBlock], Cells]]) -> None:
-    """Fill the cells of each run from its blocks, which have their section and, together, their size."""
-    words, places = runs[0][1].section.words, []
-    frames: list[memoryview] = []
-    try:
-        for blocks, out in runs:
-            start = 0
-            for block, data in blocks:
-                bits, *symbol_frames = _split(block, data, words)
-                places.append((block, out[start : start + block.cells], bits))
-                frames += symbol_frames
-                start += block.cells
-        symbols = _zstd.decompress(frames)
-    except zstandard.ZstdError as error:
-        raise Corrupt(f"a tile's block near key {block.first.hex()} is malformed") from error
-    jobs = [
-        (words, cells.keys, cells.counts, symbols[2 * index], symbols[2 * index + 1], bits)
-        for index, (_, cells, bits) in enumerate(places)
-    ]
-    for (block, cells, _), sound in zip(places, _loops.unpack(*jobs), strict=True):
-        if not (sound and cells.key(0) == block.first and cells.key(-1) == block.last):
-            raise _malformed(block)
-
-
-def _split(block: Block, data: memoryview, words: int) -> tuple[memoryview, memoryview, memoryview]:
-    """The block's bits, and the frames of its tags and widths."""
-    block.verify(data)
-    bit_bytes, tag_bytes = _SIZES.unpack_from(data)
-    body = data[_SIZES.size :]
-    bits = body[: bit_bytes + _READ_AHEAD]  # Two frames follow, so those bytes exist.
-    tags, widths = body[bit_bytes : bit_bytes + tag_bytes], body[bit_bytes + tag_bytes :]
-    # The library allocates whatever size a frame claims, and refuses one whose content differs from it.
-    claimed = zstandard.frame_content_size(tags), zstandard.frame_content_size(widths)
-    if len(bits) != bit_bytes + _READ_AHEAD or claimed != _symbol_counts(words, block.cells):
-        raise _malformed(block)
-    return bits, tags, widths
+def _key(section: Section, padded: bytes) -> bytes:
+    return section.prefix + padded[: 8 * section.words]
 
 
 def _symbol_counts(words: int, cells: int) -> tuple[int, int]:
@@ -133,4 +211,4 @@ def _symbol_counts(words: int, cells: int) -> tuple[int, int]:
 
 
 def _malformed(block: Block) -> Corrupt:
-    return Corrupt(f"the tile's block at key {block.first.hex()} is malformed")
+    return Corrupt(f"a tile's block near key {block.first.hex()} is malformed")

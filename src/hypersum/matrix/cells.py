@@ -6,6 +6,7 @@ pass 64 bits raises `InvariantError`.
 
 import struct
 from collections.abc import Sequence
+from enum import IntEnum
 
 import numpy as np
 import numpy.typing as npt
@@ -16,8 +17,29 @@ from hypersum.matrix.keys import Section
 from hypersum.native import _loops
 
 Words = npt.NDArray[np.uint64]
+Records = npt.NDArray[np.void]
 _THINNING_SLOTS = 1 << 16  # 512 KiB, which stays in a core's cache.
 _PACK_KEY = [struct.Struct(f">B{section.words}Q").pack for section in Section]
+
+_loops.use_vectors(True)
+
+
+class Stop(IntEnum):
+    """Why a native loop ended early."""
+
+    OVERFLOWED = -1
+    TOTAL_OVERFLOWED = -2
+    MALFORMED = -3
+    MORE = -4
+
+
+def check_sums(result: int) -> int:
+    """Pass a native loop's result on, unless it says that a sum overflowed."""
+    if result == Stop.OVERFLOWED:
+        raise InvariantError("a cell's count does not fit in 64 bits")
+    if result == Stop.TOTAL_OVERFLOWED:
+        raise InvariantError("a matrix's packet total does not fit in 64 bits")
+    return result
 
 
 class Cells(Struct, frozen=True, eq=False, gc=False):
@@ -41,9 +63,7 @@ class Cells(Struct, frozen=True, eq=False, gc=False):
 
     def position(self, bound: bytes) -> int:
         """How many keys are below `bound`."""
-        if bound[:1] != self.section.prefix:
-            return 0 if bound < self.section.prefix else len(self)
-        return _loops.position(self.section.words, bound[1:], self.keys)
+        return _loops.position(self.section.words, self.section.bound(bound), self.keys)
 
     def between(self, lo: bytes, hi: bytes) -> "Cells":
         return self[self.position(lo) : self.position(hi)]
@@ -176,6 +196,4 @@ def _swap_halves(keys: Words) -> Words:
 
 
 def _filled(out: Cells, size: int) -> Cells:
-    if size < 0:
-        raise InvariantError("a cell's count does not fit in 64 bits")
-    return out[:size]
+    return out[: check_sums(size)]

@@ -5,6 +5,7 @@ byte string is a valid bound. Ranges are half-open.
 """
 
 from enum import IntEnum
+from functools import cached_property
 
 FIRST = b""
 LAST = b"\xff"
@@ -19,7 +20,7 @@ class Section(IntEnum):
     DST4 = 3
     DST6 = 4
 
-    @property
+    @cached_property
     def words(self) -> int:
         """64-bit words in a key. The row is the high half, and the column the low half."""
         return (1, 1, 4, 1, 4)[self]
@@ -37,10 +38,16 @@ class Section(IntEnum):
     def transposed(self) -> "Section":
         return Section((0, 3, 4, 1, 2)[self])
 
-    @property
+    @cached_property
     def prefix(self) -> bytes:
         """What each key of the section starts with."""
         return bytes([self])
+
+    def bound(self, bound: bytes) -> bytes:
+        """The same bound on this section's keys without their prefix."""
+        if bound[:1] == self.prefix:
+            return bound[1:]
+        return FIRST if bound < self.prefix else LAST * (8 * self.words + 1)
 
 
 def addressed_sections(by_destination: bool) -> tuple[Section, Section]:

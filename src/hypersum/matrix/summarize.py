@@ -5,74 +5,83 @@ from collections.abc import Iterable
 import numpy as np
 
 from hypersum.errors import InvariantError
-from hypersum.matrix.cells import Cells, Words
-from hypersum.matrix.summary import TOP, Ranking, Row, Rows, SectionSummary, Summary, merge
+from hypersum.matrix.cells import Cells, Records, Words, check_sums
+from hypersum.matrix.keys import Section
+from hypersum.matrix.summary import TOP, Ranking, Row, Rows, SectionSummary, Summary
 from hypersum.native import _loops
 
-# What the native loop finds in a chunk. The tops are of cells, of rows by packets and of rows by
-# degree. `first` and `last` are those rows' packets and degree.
-_TOP = np.dtype([("to_beat", "u8"), ("size", "u8"), ("cells", "u8", TOP), ("values", "u8", TOP)])
+# What the native loops have found in a section so far. `first` is set when that row ends.
+_ROW = np.dtype([("packets", "u8"), ("degree", "u8"), ("key", "u8", 4)])
+_TOP = np.dtype([("to_beat", "u8"), ("size", "u8"), ("entries", [("value", "u8"), ("key", "u8", 4)], TOP)])
 OUTLINE = np.dtype(
-    [(name, "u8") for name in ("transposed", "fingerprint", "packets")]
-    + [("first", "u8", 2), ("last", "u8", 2), ("histogram", "u8", 64), ("tops", _TOP, 3)]
+    [(name, "u8") for name in ("transposed", "cells", "packets", "fingerprint")]
+    + [("histogram", "u8", 64), ("first", _ROW), ("last", _ROW)]
+    + [(name, _TOP) for name in ("by_count", "by_packets", "by_degree")]
 )
+
+
+class Outlines(dict[Section, Records]):
+    """A summary in the making. Each section's cells must come in key order."""
+
+    def __missing__(self, section: Section) -> Records:
+        self[section] = outline = np.zeros(1, OUTLINE)
+        outline["transposed"] = section.by_destination
+        return outline
+
+    def take(self, cells: Cells) -> None:
+        outline, words = self[cells.section], cells.section.words
+        if (
+            cells
+            and outline["cells"][0]
+            and cells.keys[0].tolist() <= outline["last"]["key"][0, :words].tolist()
+        ):
+            raise InvariantError("cells were summarized out of key order")
+        check_sums(_loops.outline(words, cells.keys, cells.counts, outline))
+
+    def summary(self) -> Summary:
+        found = {section: outline[0] for section, outline in sorted(self.items())}
+        return Summary({section: _section(section, it) for section, it in found.items() if it["cells"]})
 
 
 def summarize(chunks: Iterable[Cells]) -> Summary:
     """Summarize chunks in key order."""
-    summary = Summary()
+    outlines = Outlines()
     for cells in chunks:
-        summary = extend(summary, cells)
-    return summary
+        outlines.take(cells)
+    return outlines.summary()
 
 
 def fold_rows(cells: Cells) -> tuple[Words, Words, Words]:
     """For each row: the position of its last cell, its packets and its degree."""
     ends, totals = np.empty((2, len(cells) + 1), np.uint64)
     ends[0] = totals[0] = 0
-    rows = _check_total(_loops.fold_rows(cells.section.words, cells.keys, cells.counts, ends[1:], totals[1:]))
+    rows = check_sums(_loops.fold_rows(cells.section.words, cells.keys, cells.counts, ends[1:], totals[1:]))
     return ends[1 : rows + 1] - 1, totals[1 : rows + 1] - totals[:rows], ends[1 : rows + 1] - ends[:rows]
 
 
-def extend(summary: Summary, cells: Cells) -> Summary:
-    """Take in cells whose keys follow all those that `summary` covers."""
-    if not cells:
-        return summary
-    section, size = cells.section, cells.section.address_size
-    records = np.zeros(1, OUTLINE)
-    outline = records[0]
-    outline["transposed"] = section.by_destination
-    if known := summary.sections.get(section):
-        rankings = known.top_cells, known.inner.by_packets, known.inner.by_degree
-        outline["tops"]["to_beat"] = [top[-1][1] if len(top) == TOP else 0 for top in rankings]
-    _check_total(_loops.outline(section.words, cells.keys, cells.counts, records))
-    top_cells, by_packets, by_degree = outline["tops"]
-    histogram = outline["histogram"].tolist()
+def _section(section: Section, outline: np.void) -> SectionSummary:
+    size, histogram = section.address_size, outline["histogram"].tolist()
     while histogram and not histogram[-1]:
         histogram.pop()
-    last = Row(cells.key(-1)[1 : 1 + size], *outline["last"].tolist())
-    alone = last.degree == len(cells)
-    part = SectionSummary(
-        cells=len(cells),
+    first, last = (
+        Row(row["key"].astype(">u8").tobytes()[:size], int(row["packets"]), int(row["degree"]))
+        for row in (outline["first"], outline["last"])
+    )
+    return SectionSummary(
+        cells=int(outline["cells"]),
         packets=int(outline["packets"]),
         fingerprint=int(outline["fingerprint"]),
-        top_cells=_ranking(cells, top_cells, 2 * size),
-        first=last if alone else Row(cells.key(0)[1 : 1 + size], *outline["first"].tolist()),
-        inner=Rows(_ranking(cells, by_packets, size), _ranking(cells, by_degree, size), tuple(histogram)),
-        last=None if alone else last,
+        top_cells=_ranking(outline["by_count"], 2 * size),
+        first=first if first.degree else last,
+        inner=Rows(
+            _ranking(outline["by_packets"], size), _ranking(outline["by_degree"], size), tuple(histogram)
+        ),
+        last=last if first.degree else None,
     )
-    return merge([summary, Summary({section: part})])
 
 
-def _ranking(cells: Cells, top: np.void, key_bytes: int) -> Ranking:
-    if not (size := int(top["size"])):
-        return ()
-    data, stride = cells.keys[top["cells"][:size]].astype(">u8").tobytes(), 8 * cells.section.words
-    keys = [data[start : start + key_bytes] for start in range(0, len(data), stride)]
-    return tuple(zip(keys, top["values"][:size].tolist(), strict=True))
-
-
-def _check_total(result: int) -> int:
-    if result < 0:
-        raise InvariantError("a matrix's packet total does not fit in 64 bits")
-    return result
+def _ranking(top: np.void, key_bytes: int) -> Ranking:
+    entries = top["entries"][: top["size"]]
+    data = entries["key"].astype(">u8").tobytes()
+    keys = [data[start : start + key_bytes] for start in range(0, len(data), 32)]
+    return tuple(zip(keys, entries["value"].tolist(), strict=True))

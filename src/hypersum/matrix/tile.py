@@ -8,14 +8,14 @@ import struct
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
-from itertools import accumulate, groupby
+from itertools import accumulate, groupby, pairwise
 from operator import attrgetter
 
 import msgspec
 import xxhash
 
 from hypersum.errors import Corrupt, InvariantError, Refused
-from hypersum.matrix.block import BLOCK_CELLS, Block, StoredBlock, decode_runs, encode_blocks
+from hypersum.matrix.block import BLOCK_CELLS, Addends, Block, StoredBlock, encode_blocks
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import FIRST, LAST, Section
 
@@ -44,17 +44,17 @@ class TileWriter:
     def write(self, cells: Cells) -> None:
         # Equal parts, so that no chunk leaves a tiny block behind.
         count = -(-len(cells) // BLOCK_CELLS)
-        parts = [cells[len(cells) * i // count : len(cells) * (i + 1) // count] for i in range(count)]
         for start in range(0, count, ENCODED_TOGETHER):
-            for block, data in encode_blocks(parts[start : start + ENCODED_TOGETHER]):
-                self.append(block, data)
+            cuts = [len(cells) * i // count for i in range(start, min(start + ENCODED_TOGETHER, count) + 1)]
+            self.extend(encode_blocks(cells[cuts[0] : cuts[-1]], [b - a for a, b in pairwise(cuts)]))
 
-    def append(self, block: Block, data: bytes | memoryview) -> None:
-        if self._index and block.first <= self._index[-1].last:
-            raise InvariantError("a tile's cells were written out of key order")
-        self._index.append(block)
-        self._data.append(data)
-        self.cells += block.cells
+    def extend(self, blocks: Iterable[StoredBlock]) -> None:
+        for block, data in blocks:
+            if self._index and block.first <= self._index[-1].last:
+                raise InvariantError("a tile's cells were written out of key order")
+            self._index.append(block)
+            self._data.append(data)
+            self.cells += block.cells
 
     def finish(self) -> bytes:
         return _assemble(self._index, self._data)
@@ -73,7 +73,7 @@ def decode(tile: bytes, lo: bytes = FIRST, hi: bytes = LAST) -> Iterator[Cells]:
     for _, group in groupby(stored_blocks(tile, lo, hi), key=lambda stored: stored[0].first[0]):
         blocks = list(group)
         for start in range(0, len(blocks), CHUNK_BLOCKS):
-            if chunk := decode_blocks(blocks[start : start + CHUNK_BLOCKS]).between(lo, hi):
+            if chunk := Addends([blocks[start : start + CHUNK_BLOCKS]]).sum(lo, hi):
                 yield chunk
 
 
@@ -94,13 +94,6 @@ def stored_blocks(tile: bytes, lo: bytes, hi: bytes) -> list[StoredBlock]:
     """The blocks that overlap [lo, hi), not yet verified."""
     view = memoryview(tile)
     return _read_blocks(lambda offset, size: view[offset : offset + size], len(tile), lo, hi)
-
-
-def decode_blocks(blocks: Sequence[StoredBlock]) -> Cells:
-    """Decode one or more neighbouring blocks of one section."""
-    cells = Cells.allocate(Section(blocks[0][0].first[0]), sum(block.cells for block, _ in blocks))
-    decode_runs([(blocks, cells)])
-    return cells
 
 
 def _assemble(index: Sequence[Block], data: Sequence[bytes | memoryview]) -> bytes:
@@ -146,7 +139,8 @@ def _parse_index(encoded: bytes) -> tuple[Sequence[Block], Sequence[int]]:
     before = FIRST
     for block in index:
         first, last = block.first, block.last
-        if not (before < first <= last and _KEY_SIZES.get(first[:1]) == len(first) and first[0] == last[0]):
+        sized = _KEY_SIZES.get(first[:1]) == len(first) == len(last)
+        if not (sized and before < first <= last and first[0] == last[0]):
             raise Corrupt(f"the tile's index is malformed at key {first[:33].hex()}")
         before = last
     return index, list(accumulate((block.size for block in index), initial=_HEADER.size + len(encoded)))

@@ -1,7 +1,7 @@
 """The native loops. Each checks its buffers' sizes, and a long one runs without the GIL.
 
-`words` is the width of a key: 1 or 4. A loop that returns a number of cells or rows returns -1 if
-a sum passes 64 bits.
+`words` is the width of a key: 1 or 4. A loop that returns a number of cells or rows returns a
+negative `matrix.cells.Stop` if it can't finish.
 """
 
 import numpy as np
@@ -10,7 +10,7 @@ import numpy.typing as npt
 _Words = npt.NDArray[np.uint64]
 _Bytes = bytes | memoryview
 _Run = tuple[int, _Words, _Words]  # Words, keys, counts.
-_Block = tuple[int, _Words, _Words, _Bytes, _Bytes, _Bytes]  # A run, then its tags, widths and bits.
+_Records = npt.NDArray[np.void]
 
 def add(out: _Run, spare: _Run, /, *parts: _Run) -> int:
     """Add two or more sorted runs, none empty and best given by size. `out` and `spare` have room for all."""
@@ -36,14 +36,35 @@ def fingerprint_keys(words: int, keys: _Words, /) -> int: ...
 def fold_rows(words: int, keys: _Words, counts: _Words, ends: _Words, totals: _Words, /) -> int:
     """Write the running number of cells and of packets at the end of each row."""
 
-def outline(words: int, keys: _Words, counts: _Words, out: npt.NDArray[np.void], /) -> int:
-    """Fill in one `matrix.summarize.OUTLINE`, which is zero but for `transposed` and each `to_beat`."""
+def outline(words: int, keys: _Words, counts: _Words, out: _Records, /) -> int:
+    """Take cells into one `matrix.summarize.OUTLINE`, after those that it has."""
 
-def pack(*blocks: _Block) -> list[int]:
-    """Write each block's streams, and return how much of its bits they take."""
+def pack(words: int, keys: _Words, counts: _Words, plan: _Records, room: npt.NDArray[np.uint8], /) -> int:
+    """Write each planned block's tags, widths and bits to `room`, and fill in its `matrix.block.PLAN`.
 
-def unpack(*blocks: _Block) -> list[int]:
-    """Read blocks from untrusted streams. 8 spare bytes end the bits. A malformed block gives 0."""
+    The plan ends with a block of no cells. If it or the room runs out, the result is `Stop.MORE`,
+    and the next entry has the next key.
+    """
+
+def sum_blocks(
+    windows: _Run,
+    out: _Run,
+    spare: _Run,
+    bounds: tuple[int, bytes, bytes],
+    outputs: tuple[int, _Records, npt.NDArray[np.uint8], _Records],
+    /,
+    *blocks: tuple[int, _Bytes, _Bytes, _Bytes, bytes, bytes],
+) -> int:
+    """Add untrusted blocks between the bounds. Each is its tags, widths, bits, first key and last key.
+
+    8 spare bytes end the bits. Blocks in key order form one input, and `windows` and `spare` hold a
+    block of each input. `outputs` are a plan, room and an outline, as for `pack` and `outline`. With an
+    empty plan, the sum is left in `out` and its size returned. Otherwise `out` needs only a block more
+    than `windows`. The outline may be empty too.
+    """
+
+def use_vectors(wanted: bool, /) -> bool:
+    """Use the AVX-512 loops if the processor has them, and return whether it does. Results are the same."""
 
 def keep_freed_memory(largest_bytes: int, kept_bytes: int, /) -> None:
     """Have glibc reuse freed buffers up to the first size, and keep up to the second in all."""

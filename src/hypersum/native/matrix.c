@@ -1,267 +1,16 @@
-/* Loops over sorted cells. _loops.pyi says what each does for its caller.
- *
- * Where the data decides a comparison at random, they select with arithmetic and don't branch. */
+/* The matrix loops as Python functions, which check their buffers. _loops.pyi says what each does. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <malloc.h>
 
 #include "matrix.h"
 
-enum { OVERFLOWED = -1, LOPSIDED = 6, SHORT_BYTES = 1 << 15, TOP = 100, FOLD_CELLS = 1024, AHEAD = 32 };
-
-GENERIC Run slice(int words, Run run, size_t from, size_t to) {
-    return (Run){run.keys + from * words, run.counts + from, to - from};
-}
-
-GENERIC size_t copy(int words, Run from, Run to) {
-    memmove(to.keys, from.keys, from.size * words * 8);
-    memmove(to.counts, from.counts, from.size * 8);
-    return from.size;
-}
-
-/* How many keys are below `key`. */
-GENERIC size_t position(int words, const u64 *keys, size_t size, const u64 *key) {
-    size_t lo = 0;
-    while (lo < size) {
-        size_t middle = (lo + size) / 2;
-        if (less(words, keys + middle * words, key)) lo = middle + 1;
-        else size = middle;
-    }
-    return lo;
-}
-
-/* Move the lower of the cells at `i` and `j` to `n`, or their sum. Returns whether it overflowed. */
-GENERIC bool add_step(int words, Run a, size_t *i, Run b, size_t *j, Run out, size_t n) {
-    const u64 *x = a.keys + *i * words, *y = b.keys + *j * words;
-    u64 from_a = -(u64)!less(words, y, x), from_b = -(u64)!less(words, x, y);
-    for (int k = 0; k < words; k++) out.keys[n * words + k] = (x[k] & from_a) | (y[k] & from_b);
-    bool overflowed = __builtin_add_overflow(a.counts[*i] & from_a, b.counts[*j] & from_b, out.counts + n);
-    *i -= from_a, *j -= from_b;
-    return overflowed;
-}
-
-GENERIC int64_t add_in_order(int words, Run a, Run b, Run out) {
-    size_t i = 0, j = 0, n = 0;
-    bool lopsided = b.size > LOPSIDED * a.size;
-    while (i < a.size && j < b.size) {
-        /* Between two cells of a small run lie so many of a large one that this branch predicts well. */
-        for (; lopsided && j + 1 < b.size && less(words, b.keys + j * words, a.keys + i * words); j++, n++) {
-            memcpy(out.keys + n * words, b.keys + j * words, 8 * words);
-            out.counts[n] = b.counts[j];
-        }
-        if (RARELY(add_step(words, a, &i, b, &j, out, n++))) return OVERFLOWED;
-    }
-    n += copy(words, slice(words, a, i, a.size), slice(words, out, n, out.size));
-    return n + copy(words, slice(words, b, j, b.size), slice(words, out, n, out.size));
-}
-
-/* Each step waits for the one before, so two halves are stepped in turn. `a` is the smaller run. */
-GENERIC int64_t add_in_halves(int words, Run a, Run b, Run out) {
-    size_t a_half = a.size / 2, b_half = position(words, b.keys, b.size, a.keys + a_half * words);
-    size_t i = 0, j = 0, n = 0, k = a_half, l = b_half;
-    Run upper = slice(words, out, a_half + b_half, out.size);
-    /* So many steps can't pass any of the four ends, which saves testing them at each. */
-    for (size_t steps; (steps = least(least(a_half - i, b_half - j), least(a.size - k, b.size - l)));)
-        for (size_t end = n + steps; n < end; n++)
-            if (RARELY(add_step(words, a, &i, b, &j, out, n) || add_step(words, a, &k, b, &l, upper, n)))
-                return OVERFLOWED;
-    int64_t low = add_in_order(words, slice(words, a, i, a_half), slice(words, b, j, b_half), slice(words, out, n, n));
-    int64_t high = add_in_order(words, slice(words, a, k, a.size), slice(words, b, l, b.size), slice(words, upper, n, n));
-    if (low == OVERFLOWED || high == OVERFLOWED) return OVERFLOWED;
-    return n + low + copy(words, slice(words, upper, 0, n + high), slice(words, out, n + low, out.size));
-}
-
-static int64_t add_two(int words, Run a, Run b, Run out) {
-    if (a.size > b.size) return add_two(words, b, a, out);
-    if (words > 1 || !a.size || b.size > LOPSIDED * a.size) return FOR_WIDTH(add_in_order, words, a, b, out);
-    return add_in_halves(1, a, b, out);
-}
-
-/* A tree of merges over two or more parts, cut where it halves their cells, so that a large part is
- * passed over once. Depth first, it keeps reusing the start of `out` and `spare`, which stays cached. */
-static int64_t add_parts(int words, const Run *parts, size_t count, Run out, Run spare) {
-    size_t cut = 1, cells = 0, below = parts[0].size;
-    for (size_t i = 0; i < count; i++) cells += parts[i].size;
-    while (cut + 1 < count && 2 * below + parts[cut].size < cells) below += parts[cut++].size;
-    Run sides[2] = {parts[0], parts[cut]};
-    for (int side = 0; side < 2; side++) {
-        size_t members = side ? count - cut : cut;
-        if (members == 1) continue;
-        int64_t size = add_parts(words, parts + side * cut, members, spare, out);
-        if (size == OVERFLOWED) return OVERFLOWED;
-        sides[side] = slice(words, spare, 0, size), spare = slice(words, spare, size, spare.size);
-    }
-    return add_two(words, sides[0], sides[1], out);
-}
-
-/* Add `b` into the first `a_size` of `cells`, which lie before it. Only their overlap costs much. */
-GENERIC int64_t join_halves(int words, Run cells, size_t a_size, Run b, Run spare) {
-    size_t n = a_size, to = 0;
-    const u64 *last = cells.keys + (a_size - 1) * words;
-    if (!less(words, last, b.keys)) {
-        size_t from = position(words, cells.keys, a_size, b.keys);
-        to = 1 + position(words, b.keys, b.size - 1, last);
-        int64_t added = add_in_order(words, slice(words, cells, from, a_size), slice(words, b, 0, to), spare);
-        if (added == OVERFLOWED) return OVERFLOWED;
-        n = from + copy(words, slice(words, spare, 0, added), slice(words, cells, from, from));
-    }
-    Run rest = slice(words, b, to, b.size), end = slice(words, cells, n, n);
-    return n + (rest.keys == end.keys ? rest.size : copy(words, rest, end));
-}
-
-/* A merge sort that adds repeats as they meet. The result is left in `cells`. */
-static int64_t sort(int words, Run cells, Run spare) {
-    if (cells.size < 2) return cells.size;
-    size_t half = cells.size / 2;
-    int64_t a = sort(words, slice(words, cells, 0, half), spare);
-    int64_t b = sort(words, slice(words, cells, half, cells.size), spare);
-    if (a == OVERFLOWED || b == OVERFLOWED) return OVERFLOWED;
-    return FOR_WIDTH(join_halves, words, cells, a, slice(words, cells, half, half + b), spare);
-}
-
-/* Add most repeats without sorting: each slot remembers where the last key with its hash went. */
-GENERIC int64_t thin(int words, Run cells, Run out, u64 *slots, size_t slot_count) {
-    size_t n = 0;
-    for (size_t i = 0; i < cells.size; i++) {
-        u64 *key = cells.keys + i * words, hash = 0;
-        for (int k = 0; k < words; k++) hash = (hash ^ hash >> 32 ^ key[k]) * GOLDEN;
-        u64 *slot = slots + ((hash >> 32) * slot_count >> 32);
-        if (*slot < n && !memcmp(out.keys + *slot * words, key, 8 * words)) {
-            if (__builtin_add_overflow(out.counts[*slot], cells.counts[i], out.counts + *slot)) return OVERFLOWED;
-        } else {
-            memcpy(out.keys + n * words, key, 8 * words);
-            out.counts[*slot = n++] = cells.counts[i];
-        }
-    }
-    return n;
-}
-
-static size_t count_repeats(Run cells) {
-    size_t n = 0;
-    for (u64 i = 0, count = 0, before = cells.size ? cells.keys[0] : 0; i < cells.size; i++) {
-        u64 key = cells.keys[i], again = key == before;
-        n += !again;
-        cells.keys[n] = before = key;
-        cells.counts[n] = count = (count & -again) + 1;
-    }
-    return cells.size ? n + 1 : 0;
-}
-
-static size_t fetch_rows(Run cells, Run out) {
-    for (size_t i = 0; i < out.size; i++) {
-        uint32_t from = out.keys[i];
-        if (from >= cells.size) return i;
-        uint32_t soon = out.keys[least(i + AHEAD, out.size - 1)];
-        if (soon < cells.size) __builtin_prefetch(cells.keys + soon), __builtin_prefetch(cells.counts + soon);
-        out.keys[i] ^= from ^ cells.keys[from] >> 32;
-        out.counts[i] = cells.counts[from];
-    }
-    return out.size;
-}
-
-/* A bound shorter than a key is padded with zeros. A longer one lies above the key it starts with. */
-static size_t locate(int words, const u64 *keys, size_t size, const void *bound, size_t bound_size) {
-    u64 key[4] = {0};
-    size_t key_size = 8 * words;
-    memcpy(key, bound, bound_size < key_size ? bound_size : key_size);
-    for (int i = 0; i < words; i++) key[i] = __builtin_bswap64(key[i]);
-    size_t at = position(words, keys, size, key);
-    return at + (bound_size > key_size && at < size && !less(words, key, keys + at * words));
-}
-
-/* SplitMix64's step. Stored fingerprints depend on it, so it can never change. */
-GENERIC u64 mix(u64 x) {
-    x += GOLDEN;
-    x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9u;
-    x = (x ^ x >> 27) * 0x94D049BB133111EBu;
-    return x ^ x >> 31;
-}
-
-GENERIC u64 sum_hashes(int words, bool transposed, Run cells) {
-    u64 sum = 0;
-    for (size_t i = 0; i < cells.size; i++) {
-        u64 hash = 0;
-        for (int k = 0; k < words; k++) {
-            u64 word = cells.keys[i * words + (transposed ? (k + words / 2) % words : k)];
-            hash = mix(hash ^ (transposed && words == 1 ? word << 32 | word >> 32 : word));
-        }
-        sum += cells.counts ? hash * cells.counts[i] : hash;
-    }
-    return sum;
-}
-
-CLONED static u64 fingerprint(int words, bool transposed, Run cells) {
-    if (!cells.counts) return FOR_WIDTH(sum_hashes, words, false, cells);
-    return transposed ? FOR_WIDTH(sum_hashes, words, true, cells) : FOR_WIDTH(sum_hashes, words, false, cells);
-}
-
-GENERIC int64_t fold_rows(int words, Run cells, u64 *ends, u64 *totals) {
-    size_t row = 0;
-    u64 total = 0;
-    bool overflowed = false;
-    for (size_t i = 0; i < cells.size; i++) {
-        const u64 *key = cells.keys + i * words, *before = i ? key - words : key;
-        row += (words == 1 ? (key[0] ^ before[0]) >> 32 : (key[0] ^ before[0]) | (key[1] ^ before[1])) != 0;
-        overflowed |= __builtin_add_overflow(total, cells.counts[i], &total);
-        ends[row] = i + 1, totals[row] = total;
-    }
-    return overflowed ? OVERFLOWED : (int64_t)(cells.size ? row + 1 : 0);
-}
-
-/* The largest values above `to_beat`, largest first, and a cell of each. Later cells lose ties. */
-typedef struct {
-    u64 to_beat, size, cells[TOP], values[TOP];
-} Top;
-
-/* matrix.summarize.OUTLINE. The row tops and the histogram leave out the first and the last row. */
-typedef struct {
-    u64 transposed, fingerprint, packets, first[2], last[2], histogram[64];
-    Top cells, by_packets, by_degree;
-} Outline;
-
-static void enter(Top *top, u64 cell, u64 value) {
-    size_t at = top->size < TOP ? top->size++ : TOP - 1;
-    for (; at && top->values[at - 1] < value; at--)
-        top->cells[at] = top->cells[at - 1], top->values[at] = top->values[at - 1];
-    top->cells[at] = cell, top->values[at] = value;
-    if (top->size == TOP) top->to_beat = top->values[TOP - 1];
-}
-
-CLONED static int64_t outline(int words, Run cells, Outline *restrict out) {
-    u64 ends[FOLD_CELLS + 1], totals[FOLD_CELLS + 1], before = 0, row_start = 0, before_row = 0;
-    out->cells.size = out->by_packets.size = out->by_degree.size = 0;
-    for (size_t start = 0; start < cells.size; start += FOLD_CELLS) {
-        /* One cell more shows whether the last row goes on. */
-        size_t end = least(start + FOLD_CELLS, cells.size);
-        int64_t rows = FOR_WIDTH(fold_rows, words, slice(words, cells, start, end + (end < cells.size)), ends, totals);
-        if (rows == OVERFLOWED || __builtin_add_overflow(before, totals[rows - 1], &out->packets)) return OVERFLOWED;
-        for (int64_t row = 0; row + 1 < rows; row++) {
-            u64 packets = before + totals[row] - before_row, degree = start + ends[row] - row_start;
-            if (RARELY(!row_start)) {
-                out->first[0] = packets, out->first[1] = degree;
-            } else {
-                out->histogram[63 - __builtin_clzll(degree | 1)]++;
-                if (RARELY(packets > out->by_packets.to_beat)) enter(&out->by_packets, row_start, packets);
-                if (RARELY(degree > out->by_degree.to_beat)) enter(&out->by_degree, row_start, degree);
-            }
-            before_row = before + totals[row], row_start = start + ends[row];
-        }
-        before = out->packets - (end < cells.size ? cells.counts[end] : 0);
-        u64 largest = 0;
-        for (size_t i = start; i < end; i++) largest = cells.counts[i] > largest ? cells.counts[i] : largest;
-        for (size_t i = start; i < end && largest > out->cells.to_beat; i++)
-            if (cells.counts[i] > out->cells.to_beat) enter(&out->cells, i, cells.counts[i]);
-        out->fingerprint += fingerprint(words, out->transposed, slice(words, cells, start, end));
-    }
-    out->last[0] = before - before_row, out->last[1] = cells.size - row_start;
-    return 0;
-}
+enum { SHORT_BYTES = 1 << 15 };
 
 /* One call's arguments: the words in a key, then buffers. */
 typedef struct {
     int words, held;
     Py_buffer buffers[6];
-    int64_t value;
 } Call;
 
 /* `access` has a letter for each buffer: r to read it, w to write it. */
@@ -295,51 +44,22 @@ static void give_back(Call *calls, size_t count) {
 #define WORDS call->words
 #define DATA(i) call->buffers[i].buf
 #define BYTES(i) (size_t)call->buffers[i].len
+#define VIEW(i) (Bytes){DATA(i), BYTES(i)}
 #define KEYS(i) (BYTES(i) / 8 / WORDS)
 #define RUN(i) (Run){DATA(i), DATA(i + 1), KEYS(i)}
 #define IS_RUN(i) (BYTES(i) == BYTES(i + 1) * WORDS)
 
-typedef struct {
-    const char *access;
-    bool (*fits)(const Call *);
-    int64_t (*run)(const Call *);
-} Loop;
-
-/* Check the buffers of each tuple of arguments in `batch`, run the loop on each, and list the results. */
-static PyObject *run_each(Loop loop, PyObject *batch) {
-    size_t count = PyTuple_Size(batch), ready = 0, bytes = 0;
-    Call *calls = PyMem_Calloc(count, sizeof(Call));
-    if (!calls) return PyErr_NoMemory();
-    for (Call *call = calls; ready < count; ready++, bytes += BYTES(0), call++)
-        if (!borrow(call, PyTuple_GetItem(batch, ready), loop.access) || !(loop.fits(call) || PyErr_BadArgument()))
-            break;
-    PyObject *values = ready == count ? PyList_New(count) : NULL;
-    if (values) UNLOCKED_IF_LONG(bytes, for (size_t i = 0; i < count; i++) calls[i].value = loop.run(calls + i));
-    for (size_t i = 0; values && i < count; i++) {
-        PyObject *value = PyLong_FromLongLong(calls[i].value);
-        if (!value || PyList_SetItem(values, i, value) < 0) Py_CLEAR(values);
-    }
-    give_back(calls, count);
-    return values;
-}
-
-static PyObject *run_once(Loop loop, PyObject *args) {
-    PyObject *batch = PyTuple_Pack(1, args), *values = batch ? run_each(loop, batch) : NULL;
-    PyObject *value = values ? PySequence_GetItem(values, 0) : NULL;
-    Py_XDECREF(batch);
-    Py_XDECREF(values);
-    return value;
-}
-
 /* Defines a Python function that checks the sizes of its buffers, then loops. */
-#define DEFINE(runner, name, access, fits, loop)                      \
-    static bool name##_fits(const Call *call) { return fits; }        \
-    static int64_t name##_run(const Call *call) { return loop; }      \
-    static PyObject *py_##name(PyObject *module, PyObject *args) {    \
-        return runner((Loop){access, name##_fits, name##_run}, args); \
+#define LOOP(name, access, fits, loop)                                              \
+    static PyObject *py_##name(PyObject *module, PyObject *args) {                  \
+        Call *call = PyMem_Calloc(1, sizeof(Call));                                 \
+        if (!call) return PyErr_NoMemory();                                         \
+        int64_t value = 0;                                                          \
+        bool ready = borrow(call, args, access) && ((fits) || PyErr_BadArgument()); \
+        if (ready) UNLOCKED_IF_LONG(BYTES(0), value = (loop));                      \
+        give_back(call, 1);                                                         \
+        return ready ? PyLong_FromLongLong(value) : NULL;                           \
     }
-#define LOOP(...) DEFINE(run_once, __VA_ARGS__)
-#define BATCH_LOOP(...) DEFINE(run_each, __VA_ARGS__)
 
 /* Its arguments are runs: the output, scratch, and the parts. */
 static PyObject *py_add(PyObject *module, PyObject *args) {
@@ -354,30 +74,83 @@ static PyObject *py_add(PyObject *module, PyObject *args) {
     }
     PyObject *result = NULL;
     if (ready == count && ((count >= 4 && runs[0].size >= cells && runs[1].size >= cells) || PyErr_BadArgument())) {
-        UNLOCKED_IF_LONG(8 * cells, calls->value = add_parts(calls->words, runs + 2, count - 2, runs[0], runs[1]));
-        result = PyLong_FromLongLong(calls->value);
+        int64_t size;
+        UNLOCKED_IF_LONG(8 * cells, size = add_parts(calls->words, runs + 2, count - 2, runs[0], runs[1]));
+        result = PyLong_FromLongLong(size);
     }
     give_back(calls, count), PyMem_Free(runs);
     return result;
 }
 
-LOOP(outline, "rrw", IS_RUN(0) && BYTES(2) == sizeof(Outline), outline(WORDS, RUN(0), DATA(2)))
-LOOP(sort, "wwww", IS_RUN(0) && IS_RUN(2) && KEYS(2) >= KEYS(0), sort(WORDS, RUN(0), RUN(2)))
+static bool is_plan(Bytes bytes) {
+    const Planned *plan = (Planned *)bytes.data;
+    size_t count = bytes.size / sizeof *plan, i = 0;
+    while (i < count && plan[i].cells - 1 < BLOCK_CELLS) i++;
+    return i < count && !plan[i].cells;
+}
+
+/* Its arguments are three runs, the bounds, the outputs, and the blocks. */
+static PyObject *py_sum_blocks(PyObject *module, PyObject *args) {
+    static const char *const access[] = {"ww", "ww", "ww", "rr", "www", "rrrrr"};
+    enum { WINDOWS, SUM, SPARE, BOUNDS, OUTPUTS, BLOCKS };
+    size_t count = PyTuple_Size(args), ready = 0, input_count = 0, largest = 0, cells = 0;
+    Call *calls = PyMem_Calloc(count, sizeof(Call)), *call = calls;
+    Stored *blocks = PyMem_Calloc(count, sizeof(Stored)), *block = blocks;
+    if (!calls || !blocks) return PyMem_Free(calls), PyMem_Free(blocks), PyErr_NoMemory();
+    Input inputs[MAX_INPUTS];
+    Run runs[BOUNDS];
+    Summing job;
+    Packing out;
+    for (; ready < count && borrow(call, PyTuple_GetItem(args, ready), access[least(ready, BLOCKS)]); ready++, call++) {
+        bool fits = WORDS == calls->words;
+        if (ready < BOUNDS) {
+            fits &= IS_RUN(0), runs[ready] = RUN(0);
+        } else if (ready == BOUNDS) {
+            job = (Summing){VIEW(0), VIEW(1), runs[SUM], runs[SPARE]};
+        } else if (ready == OUTPUTS) {
+            fits &= (!BYTES(0) || is_plan(VIEW(0))) && (!BYTES(2) || BYTES(2) == sizeof(Outline));
+            out = (Packing){BYTES(0) ? DATA(0) : NULL, VIEW(1)}, job.summary = BYTES(2) ? DATA(2) : NULL;
+        } else {
+            size_t size = BYTES(0) / WORDS + 1, key_bytes = 8 * WORDS;
+            if (size > BLOCK_CELLS || BYTES(1) != (size + 1) / 2 || BYTES(2) < 8) break;
+            if (BYTES(3) != 1 + key_bytes || BYTES(4) != 1 + key_bytes) break;
+            *block = (Stored){{DATA(0), DATA(1), DATA(2)}, size, BYTES(2) - 8, DATA(3) + 1, DATA(4) + 1};
+            if (block == blocks || memcmp(block->first, block[-1].last, key_bytes) <= 0) {
+                if (input_count == MAX_INPUTS) break;
+                inputs[input_count++] = (Input){block};
+            }
+            inputs[input_count - 1].end = ++block, cells += size, largest = size > largest ? size : largest;
+        }
+        if (!fits) break;
+    }
+    size_t step = least(cells, input_count * largest);
+    PyObject *result = NULL;
+    if (ready == count && count > BLOCKS && runs[WINDOWS].size >= input_count * largest &&
+        (input_count == 1 || job.spare.size >= step) && job.sum.size >= (out.plan ? least(cells, step + BLOCK_CELLS) : cells)) {
+        int64_t value, words = calls->words;
+        for (size_t i = 0; i < input_count; i++) inputs[i].window = slice(words, runs[WINDOWS], i * largest, (i + 1) * largest);
+        UNLOCKED_IF_LONG(8 * cells, value = sum_blocks(words, &job, inputs, input_count, out.plan ? &out : NULL));
+        result = PyLong_FromLongLong(value);
+    } else if (!PyErr_Occurred()) {
+        PyErr_BadArgument();
+    }
+    give_back(calls, count), PyMem_Free(blocks);
+    return result;
+}
+
+LOOP(pack, "rrww", IS_RUN(0) && is_plan(VIEW(2)), pack_planned(WORDS, &RUN(0), true, &(Packing){DATA(2), VIEW(3)}, NULL))
+LOOP(outline, "rrw", IS_RUN(0) && BYTES(2) == sizeof(Outline), outline(WORDS, RUN(0), DATA(2)) ? 0 : TOTAL_OVERFLOWED)
+LOOP(sort, "wwww", IS_RUN(0) && IS_RUN(2) && KEYS(2) >= KEYS(0), sort_cells(WORDS, RUN(0), RUN(2)))
 LOOP(thin, "rrwww", IS_RUN(0) && IS_RUN(2) && KEYS(2) >= KEYS(0) && BYTES(4) >= 8,
-     FOR_WIDTH(thin, WORDS, RUN(0), RUN(2), DATA(4), BYTES(4) / 8))
+     thin(WORDS, RUN(0), RUN(2), DATA(4), BYTES(4) / 8))
 LOOP(count_repeats, "ww", WORDS == 1 && IS_RUN(0), count_repeats(RUN(0)))
 LOOP(fetch_rows, "rrww", WORDS == 1 && IS_RUN(0) && IS_RUN(2), fetch_rows(RUN(0), RUN(2)))
-LOOP(position, "rr", true, locate(WORDS, DATA(1), KEYS(1), DATA(0), BYTES(0)))
+LOOP(position, "rr", true, locate(WORDS, DATA(1), KEYS(1), VIEW(0)))
 LOOP(fingerprint, "rr", IS_RUN(0), fingerprint(WORDS, false, RUN(0)))
 LOOP(fingerprint_transposed, "rr", IS_RUN(0), fingerprint(WORDS, true, RUN(0)))
 LOOP(fingerprint_keys, "r", true, fingerprint(WORDS, false, (Run){DATA(0), NULL, KEYS(0)}))
 LOOP(fold_rows, "rrww", IS_RUN(0) && BYTES(2) >= BYTES(1) && BYTES(3) >= BYTES(1),
-     FOR_WIDTH(fold_rows, WORDS, RUN(0), DATA(2), DATA(3)))
-#define STREAMS (Streams){DATA(2), DATA(3), DATA(4)}
-#define IS_BLOCK \
-    (IS_RUN(0) && KEYS(0) - 1 < BLOCK_CELLS && BYTES(2) == WORDS * (KEYS(0) - 1) && BYTES(3) == (KEYS(0) + 1) / 2)
-BATCH_LOOP(pack, "rrwww", IS_BLOCK && BYTES(4) >= BYTES(0) + 9 * KEYS(0) + 24, pack_block(WORDS, RUN(0), STREAMS))
-BATCH_LOOP(unpack, "wwrrr", IS_BLOCK && BYTES(4) >= 8, unpack_block(WORDS, STREAMS, BYTES(4) - 8, RUN(0)))
+     fold_rows(WORDS, RUN(0), DATA(2), DATA(3)))
 
 static PyObject *py_keep_freed_memory(PyObject *module, PyObject *args) {
     int largest_bytes, kept_bytes;
@@ -390,9 +163,17 @@ static PyObject *py_keep_freed_memory(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+bool use_vectors;
+
+static PyObject *py_use_vectors(PyObject *module, PyObject *args) {
+    int wanted;
+    if (!PyArg_ParseTuple(args, "p", &wanted)) return NULL;
+    return PyBool_FromLong(use_vectors = wanted && VECTORS_EXIST);
+}
+
 #define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}
 PyMethodDef matrix_methods[] = {
     METHOD(add), METHOD(sort), METHOD(count_repeats), METHOD(fetch_rows), METHOD(position), METHOD(fingerprint),
-    METHOD(fingerprint_transposed), METHOD(fingerprint_keys), METHOD(fold_rows), METHOD(pack), METHOD(unpack),
-    METHOD(thin), METHOD(outline), METHOD(keep_freed_memory), {NULL},
+    METHOD(fingerprint_transposed), METHOD(fingerprint_keys), METHOD(fold_rows), METHOD(pack), METHOD(sum_blocks),
+    METHOD(thin), METHOD(outline), METHOD(keep_freed_memory), METHOD(use_vectors), {NULL},
 };

@@ -30,19 +30,143 @@ typedef struct {
     size_t size;
 } Run;
 
+/* Two runs being added: the first `i` cells of `a` and `j` of `b` have become the first `n` of `out`. */
+typedef struct {
+    Run a, b, out;
+    size_t i, j, n;
+} Merge;
+
 /* The three streams of a block. `bits` must be followed by 8 bytes that belong to its buffer. */
 typedef struct {
     uint8_t *tags, *widths, *bits;
 } Streams;
 
-enum { BLOCK_CELLS = 8192 };
+/* Fields of up to 63 bits, lowest bit first. A writer holds `fill` bits of the word at `at`. */
+typedef struct {
+    uint8_t *at;
+    u64 held, fill;
+} Writer;
+
+typedef struct {
+    const uint8_t *bits;
+    size_t at, size; /* In bits, and in bytes. */
+} Reader;
+
+typedef struct {
+    uint8_t *data;
+    size_t size;
+} Bytes;
+
+enum { BLOCK_CELLS = 8192, BATCH = 256, TOP = 100, MAX_INPUTS = 64, SLACK = 32 };
+enum { OVERFLOWED = -1, TOTAL_OVERFLOWED = -2, MALFORMED = -3, MORE = -4 }; /* matrix.cells.Stop */
+
+/* The largest values, largest first, with their keys. Later keys lose ties. */
+typedef struct {
+    u64 to_beat, size;
+    struct {
+        u64 value, key[4];
+    } entries[TOP];
+} Top;
+
+typedef struct {
+    u64 packets, degree, key[4];
+} Row;
+
+/* matrix.summarize.OUTLINE. `first` is set when that row ends. The histogram and the rows' tops have neither row. */
+typedef struct {
+    u64 transposed, cells, packets, fingerprint, histogram[64];
+    Row first, last;
+    Top by_count, by_packets, by_degree;
+} Outline;
+
+/* A block to read, and the big-endian keys that its index names. */
+typedef struct {
+    Streams streams;
+    size_t cells, bit_bytes;
+    const uint8_t *first, *last;
+} Stored;
+
+/* Blocks in key order. `left` is what hasn't been added of the one in `window`. */
+typedef struct {
+    const Stored *next, *end;
+    Run window, left;
+} Input;
+
+typedef struct {
+    Bytes lo, hi;
+    Run sum, spare;
+    Outline *summary;
+} Summing;
+
+/* matrix.block.PLAN: a block to write. A plan ends with one of no cells. */
+typedef struct {
+    u64 cells, size;
+    uint8_t first[32], last[32];
+} Planned;
+
+typedef struct {
+    Planned *plan;
+    Bytes room;
+} Packing;
+
+#pragma GCC visibility push(hidden)
+int64_t add_parts(int words, const Run *parts, size_t count, Run out, Run spare);
+int64_t sort_cells(int words, Run cells, Run spare);
+int64_t thin(int words, Run cells, Run out, u64 *slots, size_t slot_count);
+size_t count_repeats(Run cells);
+size_t fetch_rows(Run cells, Run out);
+size_t locate(int words, const u64 *keys, size_t size, Bytes bound);
+u64 fingerprint(int words, bool transposed, Run cells);
+int64_t fold_rows(int words, Run cells, u64 *ends, u64 *totals);
+bool outline(int words, Run cells, Outline *out);
 size_t pack_block(int words, Run cells, Streams out);
 bool unpack_block(int words, Streams in, size_t bit_bytes, Run out);
+int64_t pack_planned(int words, Run *cells, bool last, Packing *out, Outline *summary);
+int64_t sum_blocks(int words, const Summing *job, Input *inputs, size_t count, Packing *out);
+
+/* matrix_vectors.c. Each takes what it can off the front of a plain loop's work, and that loop does the rest. */
+extern bool use_vectors;
+size_t put_vectors(Writer *w, const u64 *values, const u64 *widths, size_t count);
+size_t get_vectors(Reader *r, u64 *values, const uint8_t *widths, size_t count);
+bool add_vectors(Merge *low, Merge *high);
+size_t fold_vectors(Run cells, u64 *ends, u64 *totals, size_t *rows, u64 *total);
+#pragma GCC visibility pop
+#ifdef __x86_64__
+#define HAS(feature) __builtin_cpu_supports("avx512" #feature)
+#define VECTORS_EXIST (HAS(f) && HAS(bw) && HAS(dq) && HAS(vl))
+#define VECTORS(call) (use_vectors ? (call) : 0)
+#else
+#define VECTORS_EXIST false
+#define VECTORS(call) 0
+#endif
+
 
 GENERIC size_t least(size_t a, size_t b) { return a < b ? a : b; }
+GENERIC u64 top_bit(u64 value) { return 63 - __builtin_clzll(value | 1); }
 
 GENERIC bool less(int words, const u64 *a, const u64 *b) {
     bool below = false;
     for (int i = words - 1; i >= 0; i--) below = (a[i] < b[i]) | ((a[i] == b[i]) & below);
     return below;
+}
+
+GENERIC Run slice(int words, Run run, size_t from, size_t to) {
+    return (Run){run.keys + from * words, run.counts + from, to - from};
+}
+
+GENERIC size_t copy(int words, Run from, Run to) {
+    memmove(to.keys, from.keys, from.size * words * 8);
+    memmove(to.counts, from.counts, from.size * 8);
+    return from.size;
+}
+
+/* How many keys are below `key`. */
+GENERIC size_t position(int words, const u64 *keys, size_t size, const u64 *key) {
+    size_t lo = 0;
+    while (lo < size) {
+        size_t middle = (lo + size) / 2;
+        if (less(words, keys + middle * words, key)) lo = middle + 1;
+        else size = middle;
+    }
+    return lo;
 }

@@ -1,0 +1,151 @@
+/* Adding and sorting cells in memory.
+ *
+ * Where the data decides a comparison at random, these loops select with arithmetic and don't branch. */
+#include "matrix.h"
+
+enum { LOPSIDED = 6, AHEAD = 32 };
+
+/* Move the lower of the next two cells, or their sum. Returns whether it overflowed. */
+GENERIC bool add_step(int words, Merge *m) {
+    const u64 *x = m->a.keys + m->i * words, *y = m->b.keys + m->j * words;
+    u64 from_a = -(u64)!less(words, y, x), from_b = -(u64)!less(words, x, y);
+    for (int k = 0; k < words; k++) m->out.keys[m->n * words + k] = (x[k] & from_a) | (y[k] & from_b);
+    bool overflowed = __builtin_add_overflow(m->a.counts[m->i] & from_a, m->b.counts[m->j] & from_b, m->out.counts + m->n);
+    m->i -= from_a, m->j -= from_b, m->n++;
+    return overflowed;
+}
+
+GENERIC bool lopsided(Merge m) { return m.b.size > LOPSIDED * m.a.size; }
+GENERIC size_t safe_steps(Merge m) { return least(m.a.size - m.i, m.b.size - m.j); }
+
+GENERIC int64_t add_in_order(int words, Merge m) {
+    while (safe_steps(m)) {
+        /* Between two cells of a small run lie so many of a large one that this branch predicts well. */
+        for (; lopsided(m) && m.j + 1 < m.b.size && less(words, m.b.keys + m.j * words, m.a.keys + m.i * words); m.j++) {
+            memcpy(m.out.keys + m.n * words, m.b.keys + m.j * words, 8 * words);
+            m.out.counts[m.n++] = m.b.counts[m.j];
+        }
+        if (RARELY(add_step(words, &m))) return OVERFLOWED;
+    }
+    m.n += copy(words, slice(words, m.a, m.i, m.a.size), slice(words, m.out, m.n, m.n));
+    return m.n + copy(words, slice(words, m.b, m.j, m.b.size), slice(words, m.out, m.n, m.n));
+}
+
+/* Each step waits for the one before, so two halves are stepped in turn. `a` is the smaller run. */
+static int64_t add_in_halves(Run a, Run b, Run out) {
+    size_t b_half = b.size / 2, a_half = position(1, a.keys, a.size, b.keys + b_half);
+    Merge halves[] = {
+        {slice(1, a, 0, a_half), slice(1, b, 0, b_half), out},
+        {slice(1, a, a_half, a.size), slice(1, b, b_half, b.size), slice(1, out, a_half + b_half, out.size)},
+    };
+    if (VECTORS(add_vectors(halves, halves + 1))) return OVERFLOWED;
+    Merge low = halves[0], high = halves[1];
+    /* So many steps can't pass any of the four ends, which saves testing them at each. */
+    for (size_t steps; !lopsided(low) && (steps = least(safe_steps(low), safe_steps(high)));)
+        while (steps--)
+            if (RARELY(add_step(1, &low) || add_step(1, &high))) return OVERFLOWED;
+    int64_t below = add_in_order(1, low), above = add_in_order(1, high);
+    if (below == OVERFLOWED || above == OVERFLOWED) return OVERFLOWED;
+    return below + copy(1, slice(1, high.out, 0, above), slice(1, out, below, below));
+}
+
+static int64_t add_two(int words, Run a, Run b, Run out) {
+    if (a.size > b.size) return add_two(words, b, a, out);
+    return words == 1 && a.size ? add_in_halves(a, b, out) : FOR_WIDTH(add_in_order, words, (Merge){a, b, out});
+}
+
+/* A tree of merges over two or more parts, cut where it halves their cells, so that a large part is
+ * passed over once. Depth first, it keeps reusing the start of `out` and `spare`, which stays cached. */
+int64_t add_parts(int words, const Run *parts, size_t count, Run out, Run spare) {
+    size_t cut = 1, cells = 0, below = parts[0].size;
+    for (size_t i = 0; i < count; i++) cells += parts[i].size;
+    while (cut + 1 < count && 2 * below + parts[cut].size < cells) below += parts[cut++].size;
+    Run sides[2] = {parts[0], parts[cut]};
+    for (int side = 0; side < 2; side++) {
+        size_t members = side ? count - cut : cut;
+        if (members == 1) continue;
+        int64_t size = add_parts(words, parts + side * cut, members, spare, out);
+        if (size == OVERFLOWED) return OVERFLOWED;
+        sides[side] = slice(words, spare, 0, size), spare = slice(words, spare, size, spare.size);
+    }
+    return add_two(words, sides[0], sides[1], out);
+}
+
+/* Add `b` into the first `a_size` of `cells`, which lie before it. Only their overlap costs much. */
+GENERIC int64_t join_halves(int words, Run cells, size_t a_size, Run b, Run spare) {
+    size_t n = a_size, to = 0;
+    const u64 *last = cells.keys + (a_size - 1) * words;
+    if (!less(words, last, b.keys)) {
+        size_t from = position(words, cells.keys, a_size, b.keys);
+        to = 1 + position(words, b.keys, b.size - 1, last);
+        int64_t added = add_in_order(words, (Merge){slice(words, cells, from, a_size), slice(words, b, 0, to), spare});
+        if (added == OVERFLOWED) return OVERFLOWED;
+        n = from + copy(words, slice(words, spare, 0, added), slice(words, cells, from, from));
+    }
+    Run rest = slice(words, b, to, b.size), end = slice(words, cells, n, n);
+    return n + (rest.keys == end.keys ? rest.size : copy(words, rest, end));
+}
+
+/* A merge sort that adds repeats as they meet. The result is left in `cells`. */
+int64_t sort_cells(int words, Run cells, Run spare) {
+    if (cells.size < 2) return cells.size;
+    size_t half = cells.size / 2;
+    int64_t a = sort_cells(words, slice(words, cells, 0, half), spare);
+    int64_t b = sort_cells(words, slice(words, cells, half, cells.size), spare);
+    if (a == OVERFLOWED || b == OVERFLOWED) return OVERFLOWED;
+    return FOR_WIDTH(join_halves, words, cells, a, slice(words, cells, half, half + b), spare);
+}
+
+/* Add most repeats without sorting: each slot remembers where the last key with its hash went. */
+GENERIC int64_t thin_by_slots(int words, Run cells, Run out, u64 *slots, size_t slot_count) {
+    size_t n = 0;
+    for (size_t i = 0; i < cells.size; i++) {
+        u64 *key = cells.keys + i * words, hash = 0;
+        for (int k = 0; k < words; k++) hash = (hash ^ hash >> 32 ^ key[k]) * GOLDEN;
+        u64 *slot = slots + ((hash >> 32) * slot_count >> 32);
+        if (*slot < n && !memcmp(out.keys + *slot * words, key, 8 * words)) {
+            if (__builtin_add_overflow(out.counts[*slot], cells.counts[i], out.counts + *slot)) return OVERFLOWED;
+        } else {
+            memcpy(out.keys + n * words, key, 8 * words);
+            out.counts[*slot = n++] = cells.counts[i];
+        }
+    }
+    return n;
+}
+
+int64_t thin(int words, Run cells, Run out, u64 *slots, size_t slot_count) {
+    return FOR_WIDTH(thin_by_slots, words, cells, out, slots, slot_count);
+}
+
+size_t count_repeats(Run cells) {
+    size_t n = 0;
+    for (u64 i = 0, count = 0, before = cells.size ? cells.keys[0] : 0; i < cells.size; i++) {
+        u64 key = cells.keys[i], again = key == before;
+        n += !again;
+        cells.keys[n] = before = key;
+        cells.counts[n] = count = (count & -again) + 1;
+    }
+    return cells.size ? n + 1 : 0;
+}
+
+size_t fetch_rows(Run cells, Run out) {
+    for (size_t i = 0; i < out.size; i++) {
+        uint32_t from = out.keys[i];
+        if (from >= cells.size) return i;
+        uint32_t soon = out.keys[least(i + AHEAD, out.size - 1)];
+        if (soon < cells.size) __builtin_prefetch(cells.keys + soon), __builtin_prefetch(cells.counts + soon);
+        out.keys[i] ^= from ^ cells.keys[from] >> 32;
+        out.counts[i] = cells.counts[from];
+    }
+    return out.size;
+}
+
+/* A bound shorter than a key is padded with zeros. A longer one lies above the key it starts with. */
+size_t locate(int words, const u64 *keys, size_t size, Bytes bound) {
+    u64 key[4] = {0};
+    size_t key_size = 8 * words;
+    memcpy(key, bound.data, least(bound.size, key_size));
+    for (int i = 0; i < words; i++) key[i] = __builtin_bswap64(key[i]);
+    size_t at = position(words, keys, size, key);
+    return at + (bound.size > key_size && at < size && !less(words, key, keys + at * words));
+}
