@@ -15,7 +15,7 @@ from pyeclib.ec_iface import ECDriver
 from hypersum.cli.main import main
 from hypersum.cluster import stripes
 from hypersum.cluster.control import janitor
-from hypersum.cluster.peer import captures, ingest
+from hypersum.cluster.peer import captures, ingest, recounting
 from hypersum.cluster.placement import stripe_name
 from hypersum.errors import Unavailable
 from hypersum.plan.receipt import Ref, Stored
@@ -70,7 +70,7 @@ async def store(self, arrival, owner, packer):
     return census, Stored(Ref(blob, (self.follower.me.id,), 0, draft.size), draft.checksum, holders)
 
 
-async def assemble(self, stack, stored):
+async def assemble(self, stack, stored, from_stripes=False):
     members, holders = self._follower.layout.members, (*stored.whole.holders, *stored.stripe_holders)
     own = stack.enter_context(self._blobs.open(stripe_name(stored.whole.blob, 0)))
     parts = await all_of(
@@ -91,5 +91,6 @@ async def assemble(self, stack, stored):
 if __name__ == "__main__":
     ingest.Ingest._store = store
     captures.Captures._assemble = assemble
+    recounting.ASK_S = 86400  # Only the node with the first fragment can assemble a capture here.
     janitor.Janitor.run = lambda self: asyncio.Event().wait()
     main()

@@ -101,12 +101,24 @@ class DigestPrefix(Call[bytes | None], frozen=True):
     size: int
 
 
-class CountAgain(Call[list[tuple[LeafEntry, ...] | None]], frozen=True):
+Leaves = tuple[LeafEntry, ...]
+
+
+class CountAgain(Call[list[Leaves | None]], frozen=True):
     """Return new leaves for each receipt, which last as long as the round; None if it can't be read."""
 
     day: Day
     round_id: str
     receipts: tuple[Receipt, ...]
+
+
+class HelpCount(Call[Leaves | None], frozen=True):
+    """The same for another node's capture, but only if this one is idle and would be done sooner."""
+
+    day: Day
+    round_id: str
+    receipt: Receipt
+    due_s: float  # How long the other node expects to need.
 
 
 class CountInService(Call[int], frozen=True):

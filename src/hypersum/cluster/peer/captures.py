@@ -1,4 +1,4 @@
-"""Stored captures: read one from wherever it is, count it again, and fetch missing copies."""
+"""Stored captures: read one from wherever it is, and fetch missing copies."""
 
 import asyncio
 import io
@@ -13,24 +13,19 @@ from msgspec.structs import replace
 from hypersum.capture.count import digest_prefix
 from hypersum.cluster import stripes
 from hypersum.cluster.api import Member
-from hypersum.cluster.messages import CountAgain, DigestPrefix, Repair
+from hypersum.cluster.messages import DigestPrefix, Repair
 from hypersum.cluster.peer.storage import Storage, receive
 from hypersum.cluster.placement import stripe_name
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
-from hypersum.plan.bands import Shape
-from hypersum.plan.receipt import LeafEntry, Receipt, Ref, Stored
+from hypersum.plan.receipt import Stored
 from hypersum.store.blobs import Draft, Payload
-from hypersum.work.intake import Packer
 
 REPAIR_TURN_S = 10.0
 
 
 class Captures:
-    def __init__(self, storage: Storage, shape: Shape) -> None:
-        self._storage, self._shape = storage, shape
-        self._blobs, self._follower = storage.blobs, storage.follower
-        # One more than the cores, so that one reads its disk while the others count.
-        self._counting = asyncio.Semaphore(storage.follower.me.cores + 1)
+    def __init__(self, storage: Storage) -> None:
+        self._storage, self._blobs, self._follower = storage, storage.blobs, storage.follower
 
     async def _fetch(self, stack: AsyncExitStack, blob: str, sources: list[Member]) -> Draft:
         """Return a verified draft of a blob, which lasts as long as `stack`."""
@@ -53,16 +48,16 @@ class Captures:
                     return draft
         raise failure
 
-    async def _assemble(self, stack: AsyncExitStack, stored: Stored) -> Draft:
+    async def _assemble(self, stack: AsyncExitStack, stored: Stored, *, from_stripes: bool = False) -> Draft:
         """Return a draft of the whole capture, from a whole copy or else from its stripes."""
         whole, layout, down = stored.whole, self._follower.layout, self._follower.down
         everyone = replace(whole, holders=whole.holders + stored.stripe_holders)
         sources = [member for member in layout.candidates(everyone, down) if member.id not in down]
-        try:
+        if len(stored.stripe_holders) < 2:
             return await self._fetch(stack, whole.blob, sources)
-        except (NotFound, Unavailable):
-            if len(stored.stripe_holders) < 2:
-                raise
+        if not from_stripes:
+            with suppress(NotFound, Unavailable):
+                return await self._fetch(stack, whole.blob, sources)
         parts: list[Draft | None] = []
         draft = stack.enter_context(self._blobs.draft())
         async with AsyncExitStack() as scratch:
@@ -84,45 +79,20 @@ class Captures:
         return draft
 
     @asynccontextmanager
-    async def open(self, stored: Stored) -> AsyncIterator[Payload]:
-        """Yield a verified capture, from this disk or fetched for the occasion."""
+    async def open(self, stored: Stored, *, from_stripes: bool = False) -> AsyncIterator[Payload]:
+        """Yield a verified capture, from this disk or fetched. `from_stripes` spares its busy holder."""
         async with AsyncExitStack() as stack:
             try:
                 await asyncio.to_thread(self._blobs.verify, stored.whole.blob)
                 payload = self._blobs.open(stored.whole.blob)
             except (NotFound, Corrupt):
-                payload = (await self._assemble(stack, stored)).open()
+                payload = (await self._assemble(stack, stored, from_stripes=from_stripes)).open()
             with payload:
                 yield payload
 
     async def on_digest_prefix(self, call: DigestPrefix) -> bytes | None:
         async with self.open(call.stored) as payload:
             return await self._storage.compute(partial(digest_prefix, as_stream(payload), call.size))
-
-    async def recount(self, receipt: Receipt, day: str | None, packer: Packer) -> Receipt:
-        """Count a capture again, and raise Corrupt unless that agrees with a day's receipt."""
-        if receipt.stored is None:
-            raise NotFound(f"{receipt.tap}/{receipt.name} is no longer kept")
-        async with self._counting, self.open(receipt.stored) as payload:
-            count = partial(packer.count, as_stream(payload), skip=receipt.census.skipped)
-            again = await packer.finish(replace(receipt, census=await self._storage.compute(count)))
-        if day and (again := again.within(day)).census.hours != receipt.census.hours:
-            raise Corrupt(f"{receipt.tap}/{receipt.name} no longer counts as its receipt {receipt.id} says")
-        if again.census.digest != receipt.census.digest:
-            raise Corrupt(f"{receipt.tap}/{receipt.name} is not the capture of receipt {receipt.id}")
-        return again
-
-    async def on_count_again(self, call: CountAgain) -> list[tuple[LeafEntry, ...] | None]:
-        async def save(blob: str, data: bytes) -> Ref:
-            return await self._storage.save(call.day + blob[len(call.day) :], data, durable=False)
-
-        async def count(receipt: Receipt) -> tuple[LeafEntry, ...] | None:
-            with suppress(Unavailable, NotFound, Corrupt):
-                packer = Packer(call.round_id, save, self._shape.sample_stride)
-                return (await self.recount(receipt, call.day, packer)).leaves
-            return None
-
-        return await asyncio.gather(*map(count, call.receipts))
 
     async def on_repair(self, call: Repair) -> int:
         members, started_s, repaired, size = self._follower.layout.members, monotonic(), 0, 0

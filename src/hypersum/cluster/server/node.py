@@ -30,6 +30,7 @@ from hypersum.cluster.peer import relay
 from hypersum.cluster.peer.captures import Captures
 from hypersum.cluster.peer.follower import Follower
 from hypersum.cluster.peer.ingest import Ingest
+from hypersum.cluster.peer.recounting import Recounter
 from hypersum.cluster.peer.storage import Storage
 from hypersum.cluster.peer.transport import BUFFER_BYTES, Peers
 from hypersum.cluster.tls import Identity
@@ -71,7 +72,8 @@ class Node:
         self.blobs = Blobs(folder)
         self.blobs.prepare()
         self.storage = Storage(self.blobs, self.follower, config.settings)
-        self.captures = Captures(self.storage, shape_of(config.settings))
+        self.captures = Captures(self.storage)
+        self.recounter = Recounter(self.storage, self.captures, shape_of(config.settings))
         self.ingest = Ingest(self.storage, self.captures, shape_of(config.settings))
         self.etcd = EtcdMember(config, config_dir, folder, me.id, self.identity)
         self.election: Election | None = None
@@ -91,7 +93,8 @@ class Node:
                 messages.Derive: self.storage.on_derive,
                 messages.Read: self.storage.on_read,
                 messages.DigestPrefix: self.captures.on_digest_prefix,
-                messages.CountAgain: self.captures.on_count_again,
+                messages.CountAgain: self.recounter.on_count_again,
+                messages.HelpCount: self.recounter.on_help_count,
                 messages.Repair: self.captures.on_repair,
                 messages.Readmit: self.ingest.on_readmit,
                 messages.ListFolders: lambda _: asyncio.to_thread(self.blobs.days),
@@ -113,6 +116,7 @@ class Node:
             certificate_expires_s=self.identity.expires_s,
             memory_bytes=used.ru_maxrss * 1024,
             cpu_s=used.ru_utime + used.ru_stime,
+            etcd_waiting=self.etcd.waiting,
             chore_s=statistics.median(self._chores_s),
         )
 

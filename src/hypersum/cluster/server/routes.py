@@ -205,7 +205,7 @@ class Routes:
         async def outcome() -> bytes:
             try:
                 day = day_of(receipt.census.hours[0].epoch_hour) if receipt.census.hours else None
-                await self._node.captures.recount(receipt, day, Packer("0", discard, sample_stride=2**30))
+                await self._node.recounter.verify(receipt, day, Packer("0", discard, sample_stride=2**30))
             except Exception as error:
                 return msgspec.json.encode(_error_body(error)[0])
             return b"null"

@@ -1,0 +1,122 @@
+"""Count stored captures again, for a rebuild, for lost leaves or for `verify --deep`.
+
+A node counts the captures that it holds. An idle member of its group takes over those that it
+could fetch and count sooner, so a slow machine doesn't set the time of a rebuild.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from time import monotonic
+
+from msgspec.structs import replace
+
+from hypersum.cluster.api import Member
+from hypersum.cluster.messages import CountAgain, HelpCount, Leaves
+from hypersum.cluster.peer.captures import Captures, as_stream
+from hypersum.cluster.peer.storage import Storage
+from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
+from hypersum.plan.bands import Shape
+from hypersum.plan.receipt import Receipt, Ref, Stored
+from hypersum.store.blobs import Payload
+from hypersum.work.intake import Packer
+
+ASK_S = 1.0  # How often each member of the group is offered a capture.
+FETCH_FACTOR = 3  # Fetching and counting a capture takes about this many times as long as counting it.
+
+
+class Recounter:
+    def __init__(self, storage: Storage, captures: Captures, shape: Shape) -> None:
+        self._storage, self._captures, self._shape = storage, captures, shape
+        self._follower = storage.follower
+        # One more than the cores, so that one waits for the disk or the network while the others count.
+        self._turns = asyncio.Semaphore(self._follower.me.cores + 1)
+        self._jobs = 0
+        self._capture_s = 0.0  # What one capture took a core, in this node's last share.
+
+    async def _check(self, receipt: Receipt, day: str | None, packer: Packer, payload: Payload) -> Receipt:
+        count = partial(packer.count, as_stream(payload), skip=receipt.census.skipped)
+        again = await packer.finish(replace(receipt, census=await self._storage.compute(count)))
+        if day and (again := again.within(day)).census.hours != receipt.census.hours:
+            raise Corrupt(f"{receipt.tap}/{receipt.name} no longer counts as its receipt {receipt.id} says")
+        if again.census.digest != receipt.census.digest:
+            raise Corrupt(f"{receipt.tap}/{receipt.name} is not the capture of receipt {receipt.id}")
+        return again
+
+    async def verify(self, receipt: Receipt, day: str | None, packer: Packer) -> None:
+        """Count a capture again, and raise Corrupt unless that agrees with a day's receipt."""
+        async with self._turns, self._captures.open(_stored(receipt)) as payload:
+            await self._check(receipt, day, packer, payload)
+
+    async def _count(self, day: str, round_id: str, receipt: Receipt, *, helping: bool) -> Leaves | None:
+        async def save(blob: str, data: bytes) -> Ref:
+            return await self._storage.save(day + blob[len(day) :], data, durable=False)
+
+        packer: Callable[[], Packer] = partial(Packer, round_id, save, self._shape.sample_stride)
+        self._jobs += 1
+        try:
+            async with self._turns:
+                # The receipt's digest vouches for the content, so a sound copy needs only one reading.
+                with (
+                    suppress(NotFound, Corrupt, Refused, OSError),
+                    self._storage.blobs.open(_stored(receipt).whole.blob) as payload,
+                ):
+                    return (await self._check(receipt, day, packer(), payload)).leaves
+                async with self._captures.open(_stored(receipt), from_stripes=helping) as payload:
+                    return (await self._check(receipt, day, packer(), payload)).leaves
+        except (Unavailable, NotFound, Corrupt):
+            return None
+        finally:
+            self._jobs -= 1
+
+    async def on_help_count(self, call: HelpCount) -> Leaves | None:
+        if self._jobs or call.due_s < max(2 * ASK_S, FETCH_FACTOR * self._capture_s):
+            return None
+        return await self._count(call.day, call.round_id, call.receipt, helping=True)
+
+    async def on_count_again(self, call: CountAgain) -> list[Leaves | None]:
+        follower, started_s = self._follower, monotonic()
+        own = [
+            asyncio.ensure_future(self._count(call.day, call.round_id, receipt, helping=False))
+            for receipt in call.receipts
+        ]
+        helped: dict[int, Leaves | None] = {}  # None while a helper is at it.
+
+        def pace_s() -> float:
+            counted = sum(task.done() and not task.cancelled() for task in own)
+            return (monotonic() - started_s) / max(1, counted)
+
+        async def seek_help(member: Member) -> None:
+            pause_s = ASK_S
+            while True:
+                await asyncio.sleep(pause_s)
+                pause_s = ASK_S
+                if left := [at for at, task in enumerate(own) if not task.done() and at not in helped]:
+                    helped[last := left[-1]] = None
+                    offer = HelpCount(call.day, call.round_id, call.receipts[last], pace_s() * len(left))
+                    with suppress(HypersumError):
+                        helped[last] = await follower.peers.call(member.address, offer)
+                    if helped[last] is None:
+                        del helped[last]
+                    else:
+                        own[last].cancel()
+                        pause_s = 0
+
+        group = follower.layout.group(follower.me)
+        seeking = [
+            asyncio.ensure_future(seek_help(member)) for member in group if member.id != follower.me.id
+        ]
+        try:
+            await asyncio.wait(own)
+            self._capture_s = pace_s() * min(follower.me.cores, len(own))
+            return [helped[at] if task.cancelled() else task.result() for at, task in enumerate(own)]
+        finally:
+            for task in (*own, *seeking):
+                task.cancel()
+
+
+def _stored(receipt: Receipt) -> Stored:
+    if receipt.stored is None:
+        raise NotFound(f"{receipt.tap}/{receipt.name} is no longer kept")
+    return receipt.stored

@@ -1,0 +1,56 @@
+"""Work goes round a slow machine. Time is virtual, so these can't be upset by a busy one."""
+
+import asyncio
+
+import pytest
+
+from hypersum.cluster import api
+from hypersum.cluster.config import Settings
+from hypersum.cluster.messages import ReserveFrom
+from tests.simulation.captures import file_of
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.whole_nodes import Cluster
+
+FILES = [file_of(stream, start_s=0, packets=5) for stream in range(24)]
+SLOW_S = 100
+
+
+async def started(data_stripes=4):
+    cluster = Cluster(FILES, "abcabc", Settings(data_stripes=data_stripes))
+    await cluster.start_all()
+    return cluster, cluster.host(cluster.members[4]).node
+
+
+@pytest.mark.parametrize("data_stripes", [1, 4])
+def test_a_slow_nodes_group_counts_its_captures_in_a_rebuild(data_stripes):
+    async def scenario():
+        cluster, slow = await started(data_stripes)
+        for file in FILES:
+            await cluster.send(file)
+        await cluster.publish(api.Publish, DAY)
+        assert sum(r.stored.whole.holders[0] == slow.me.id for r in cluster.judge.receipts(DAY)) >= 2
+        compute = slow.storage.compute
+
+        async def crawl(function):
+            await asyncio.sleep(SLOW_S)
+            return await compute(function)
+
+        slow.storage.compute = crawl
+        async with asyncio.timeout(SLOW_S / 2):
+            await cluster.publish(api.Rebuild, DAY)
+        assert not cluster.judge.broken and cluster.judge.day(DAY).publication.version == 2
+
+    simulate(scenario(), 0)
+
+
+def test_a_crawling_node_is_offered_no_uploads():
+    async def scenario():
+        cluster, slow = await started()
+        for member in cluster.members:
+            node = cluster.host(member).node
+            node._chores_s.extend([0.05 if node is slow else 0.005] * 5)
+        await asyncio.sleep(5)
+        offered = {await cluster.ask(ReserveFrom("", ())) for _ in range(12)}
+        assert offered == {member.address for member in cluster.members} - {slow.me.address}
+
+    simulate(scenario(), 0)
