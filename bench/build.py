@@ -17,7 +17,7 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -63,17 +63,20 @@ def check(store: Path, truth: dict[str | None, peers.Cells]) -> None:
                 sys.exit(f"build is wrong in hour {hour or 'all'}")
 
 
-def decompress(files: list[Path], threads: int) -> float:
-    def drain(path: Path) -> None:
-        buffer = bytearray(1 << 19)
-        with zstandard.ZstdDecompressor().stream_reader(path.open("rb"), read_size=1 << 18) as stream:
-            while stream.readinto(buffer):
-                pass
+def drain(path: Path) -> None:
+    buffer = bytearray(1 << 19)
+    with zstandard.ZstdDecompressor().stream_reader(path.open("rb"), read_size=1 << 18) as stream:
+        while stream.readinto(buffer):
+            pass
 
-    started = time.perf_counter()
-    with ThreadPoolExecutor(threads) as pool:
+
+def decompress(files: list[Path], cores: int) -> float:
+    """In processes. Threads would queue for the GIL, and a higher floor flatters everyone."""
+    with ProcessPoolExecutor(cores) as pool:
+        pool.submit(int).result()  # Starts them all.
+        started = time.perf_counter()
         list(pool.map(drain, files))
-    return time.perf_counter() - started
+        return time.perf_counter() - started
 
 
 def output_of(*command: object) -> dict:
