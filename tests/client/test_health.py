@@ -1,6 +1,9 @@
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
+from hypersum.client import health
 from hypersum.client.health import judge
 from hypersum.cluster import api
 
@@ -39,6 +42,7 @@ def status(down="", day=DAY, usage=USAGE, halted="", state="in", **reports):
         (status(a={"used_bytes": 900}), [(1, "filling-disk")]),
         (status(a={"full": True}), [(1, "full-disk")]),
         (status(a={"full": True}, b={"full": True}), [(2, "full-disk")]),
+        (status(a={"etcd_waiting": True}), [(1, "catalog")]),
         (status(a={"damaged": 1}), [(1, "damage")]),
         (status(a={"certificate_expires_s": NOW_S + 10 * 86400}), [(1, "certificate")]),
         (status(a={"certificate_expires_s": NOW_S + 3600}), [(2, "certificate")]),
@@ -56,3 +60,11 @@ def test_only_a_listed_tap_can_be_silent():
 def test_a_new_tap_is_not_said_to_have_been_silent_for_hours():
     (reason,) = judge(status(), [*TAPS, api.Tap("new", True, 0)], NOW_S)
     assert reason.kind == "silent-tap" and reason.message.startswith("no upload yet from new:")
+
+
+def test_a_wait_trusts_neither_an_old_report_nor_a_control_node_without_etcd(monkeypatch):
+    monkeypatch.setattr(health, "POLL_S", 0)
+    restarted = {"boot": "new", "etcd_waiting": True}
+    statuses = [status(), status(), status(down="a"), status(a=restarted), status(a={"boot": "new"})]
+    health.wait_for_nodes(SimpleNamespace(call=lambda *_, **__: statuses.pop(0)), ["a"], timeout_s=600)
+    assert statuses == []

@@ -79,6 +79,37 @@ def test_a_drained_coordinator_keeps_no_copy_of_a_new_manifest(start_cluster):
         day.check(client)
 
 
+def test_a_drained_node_leaves_the_status_when_it_is_switched_off(start_cluster):
+    cluster, day = start_cluster(5), Day("2027-01-01")
+    store = "--store", cluster.client_file
+    with connect(cluster) as client:
+        day.send(client, 6)
+        client.publish(day.day)
+        run("cluster", "drain", 4, *store)
+        assert "drained" in run("status", *store).out
+        end(cluster.nodes[4])
+        wait_for(lambda: "4 of 4 nodes up" in run("status", *store).out, "the node's leaving")
+        assert "4" not in client.call(api.GetStatus()).reports
+        run("cluster", "wait", *store)
+        assert "after 1 s: 4;" in run("cluster", "wait", 4, "--timeout", 1, *store, code=1).err
+        day.check(client)
+        local.up(cluster.directory)
+        run("cluster", "wait", 4, *store)
+        assert "5 of 5 nodes up" in run("status", *store).out
+
+
+@needs_etcd
+def test_a_wait_ends_only_when_the_catalog_can_spare_another_member(start_cluster):
+    cluster = start_cluster(3, "etcd")
+    store = "--store", cluster.client_file
+    run("cluster", "wait", *store)
+    end(cluster.nodes[0], how=signal.SIGTERM)
+    local.up(cluster.directory)
+    run("cluster", "wait", 0, *store)
+    end(cluster.nodes[1])
+    run("tap", "add", "north", *store)
+
+
 def test_a_drain_that_would_leave_too_few_is_refused(cluster):
     assert "too few are left" in run("cluster", "drain", 0, "--store", cluster.client_file, code=1).err
 
@@ -112,6 +143,7 @@ def test_a_lost_catalog_comes_back_from_a_backup_and_the_nodes(start_cluster, tm
 
     lose_catalog(cluster)
     assert "gone backwards" in run("health", *store, code=2).out
+    assert "lost with the catalog" in run("days", "--store", tmp_path / "analyst.toml", code=1).err
     assert "is kept" in run("cluster", "backup", backup, *store, code=1).err
     assert unpublished.day in run("cluster", "restore", backup, *store).out
 

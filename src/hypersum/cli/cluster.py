@@ -111,6 +111,20 @@ def init(
     note(f"or install {setup.UNIT_FILE}. Keep {setup.CLIENT_FILE}: it holds the admin token.")
 
 
+def wait(
+    store: Store,
+    nodes: Annotated[
+        list[str] | None, typer.Argument(metavar="[NODE]...", help="Default: all that aren't draining.")
+    ] = None,
+    timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait.")] = 600,
+) -> None:
+    """Return when nodes are in service, so that the next one can be restarted."""
+    from hypersum.client.health import wait_for_nodes
+
+    with connect(store) as cluster:
+        wait_for_nodes(cluster, nodes or (), timeout)
+
+
 def drain(
     node: Annotated[str, typer.Argument(help="The node's id, as `hypersum status` shows it.")],
     store: Store,
@@ -183,6 +197,6 @@ def restore(
 
 def register(app: typer.Typer) -> None:
     group = typer.Typer(no_args_is_help=True, help="Start, stop, set up and recover a cluster.")
-    for command in (up, down, init, drain, backup, restore):
+    for command in (up, down, init, wait, drain, backup, restore):
         group.command()(command)
     app.add_typer(group, name="cluster")

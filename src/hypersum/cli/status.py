@@ -72,7 +72,10 @@ def _print_nodes(cluster: "ClusterStatus") -> None:
     for member in sorted(members, key=lambda member: (len(member.id), member.id)):
         report = cluster.reports.get(member.id)
         state: str = "down" if member.id in down and member.state == "in" else member.state
-        state = "full" if state == "in" and report and report.full else state
+        if member.drained:
+            state = "drained"
+        elif state == "in" and report:
+            state = "waiting for etcd" if report.etcd_waiting else "full" if report.full else state
         if len(members) <= NODES_SHOWN or state != "in":
             load = (size_text(report.used_bytes), size_text(report.free_bytes)) if report else (None, None)
             rows.append((member.id, member.address, member.zone, state, *load))

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from hypersum.client.cluster import Cluster
 from hypersum.cluster import api
-from hypersum.errors import HypersumError
+from hypersum.errors import HypersumError, Unavailable
 from hypersum.periods import DAY_S
 
 SILENT_TAP_S = 2 * 3600  # Two of the longest usual rotations.
@@ -16,6 +16,7 @@ FILLING_SHARE = 0.85
 CERTIFICATE_WARNING_DAYS = 21
 CERTIFICATE_CRITICAL_DAYS = 3
 NAMES_SHOWN = 5
+POLL_S = 1.0
 
 
 class Severity(IntEnum):
@@ -39,6 +40,23 @@ def check(connect: Callable[[], Cluster]) -> list[Reason]:
         return judge(status, [] if status.halted else cluster.call(api.ListTaps()), time.time())
     except HypersumError as error:
         return [Reason(Severity.CRITICAL, "unreachable", str(error))]
+
+
+def wait_for_nodes(cluster: Cluster, nodes: Sequence[str], timeout_s: float) -> None:
+    """Return once `nodes`, or else all that aren't draining, have said since this call that they serve."""
+    give_up_s, first = time.monotonic() + timeout_s, None
+    while True:
+        status = cluster.call(api.GetStatus(), patience_s=max(give_up_s - time.monotonic(), api.CALL_S))
+        # A node that was stopped a moment ago isn't yet known to be down, and its last report stands.
+        first = status.reports if first is None else first
+        members, reports = status.roster.members, _live_reports(status)
+        fresh = {n for n, report in reports.items() if report != first.get(n) and not report.etcd_waiting}
+        wanted = nodes or [m.id for m in members if m.state != "draining"]
+        if not (late := sorted(set(wanted) - {m.id for m in members if m.state == "in" and m.id in fresh})):
+            return
+        if time.monotonic() > give_up_s and status.reports is not first:
+            raise Unavailable(f"not in service after {timeout_s:g} s: {_some(late)}; see `hypersum status`")
+        time.sleep(POLL_S)
 
 
 def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> list[Reason]:
@@ -74,6 +92,9 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
         level = Severity.CRITICAL if sum(m.state == "in" for m in lost) >= status.copies else Severity.WARNING
         message = f"no heartbeat from {_some([m.id for m in lost])}: start again, or `cluster drain` for good"
         yield Reason(level, "lost-node", message)
+    if waiting := [node for node, report in _live_reports(status).items() if report.etcd_waiting]:
+        message = f"etcd isn't serving on {_some(waiting)}: stop no other control node, and read its log"
+        yield Reason(Severity.WARNING, "catalog", message)
     if damaged := [node for node, report in _live_reports(status).items() if report.damaged]:
         yield Reason(
             Severity.WARNING, "damage", f"damaged blobs were found on {_some(damaged)}: check the disks"

@@ -50,6 +50,7 @@ class Member(Struct, frozen=True):
     # "in" takes new work. The copies of a "draining" or "out" node belong with its heirs.
     state: Literal["in", "draining", "out"] = "in"
     heirs: tuple[str, ...] = ()
+    drained: bool = False  # Its draining has ended, so nothing depends on it.
 
 
 class Upload(Struct, frozen=True):
@@ -74,6 +75,7 @@ class NodeReport(Struct, frozen=True):
     memory_bytes: int  # Its peak resident size.
     cpu_s: float
     chore_s: float = 0  # How long a fixed small computation has lately taken there.
+    etcd_waiting: bool = False  # It has an etcd member, which isn't serving.
 
 
 class Roster(Struct, frozen=True):
@@ -112,7 +114,7 @@ class DayStatus(Struct, frozen=True):
 class ClusterStatus(Struct, frozen=True):
     coordinator: str
     term: int
-    roster: Roster
+    roster: Roster  # Without the nodes that were drained and switched off.
     reports: dict[str, NodeReport]
     copies: int  # How many machines must be lost before data is: 3, or fewer in a tiny cluster.
     days: tuple[DayStatus, ...]

@@ -101,6 +101,8 @@ class Admin:
         state = self._state
         if not (member := state.members.get(call.node)):
             raise NotFound(f"there is no node {call.node!r}: see `hypersum status`")
+        if member.drained:
+            return True
         if member.state != "draining":
             staying = [m for m in state.members.values() if m.state == "in" and m.id != member.id]
             if len(staying) < state.layout.copies:
@@ -121,7 +123,9 @@ class Admin:
             return False
         # What is written from now on goes elsewhere, so a day may have changed since its audit.
         usage = map(self._janitor.usage, state.books.days.values())
-        return all(day.audited and not day.missing_copies for day in usage)
+        if done := all(day.audited and not day.missing_copies for day in usage):
+            state.put_member(replace(member, drained=True))
+        return done
 
     async def delete(self, call: api.Delete) -> api.Deletion:
         books = self._state.books

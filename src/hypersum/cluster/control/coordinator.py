@@ -161,12 +161,12 @@ class Coordinator:
         return [day for _, day in sorted(self.books.days.items()) if day.receipts or day.signed_off]
 
     async def get_status(self, _: api.GetStatus) -> api.ClusterStatus:
-        state = self.state
+        state, roster = self.state, self.state.present()
         return api.ClusterStatus(
             coordinator=state.follower.me.id,
             term=state.commits.head.term,
-            roster=api.Roster(tuple(state.members.values()), frozenset(state.down)),
-            reports=dict(state.reports),
+            roster=roster,
+            reports={m.id: state.reports[m.id] for m in roster.members if m.id in state.reports},
             copies=state.layout.copies,
             days=tuple(map(self._status, self._days())),
             usage=tuple(map(self.janitor.usage, self._days())),

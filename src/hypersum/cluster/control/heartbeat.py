@@ -19,6 +19,7 @@ from hypersum.cluster.peer.follower import ECHO_S
 from hypersum.cluster.peer.relay import RELAY_TRIES
 from hypersum.cluster.peer.transport import first_answer
 from hypersum.errors import Unavailable
+from hypersum.store.pacing import paced
 
 log = logging.getLogger(__name__)
 
@@ -80,7 +81,7 @@ class Heartbeat:
             state.put_halted(reason, state.lineage)
             await state.commits.flush()
             log.error(reason)
-        self._give_up()
+        await self._give_up()
 
     async def _pulse_team(self, pulse: Pulse, team: Sequence[str], *, direct: bool) -> None:
         state = self._state
@@ -131,13 +132,13 @@ class Heartbeat:
             self._state.down.remove(node)
             self._state.disturbances += 1
 
-    def _give_up(self) -> None:
+    async def _give_up(self) -> None:
         state = self._state
         # With most of the cluster silent, the fault is more likely here, and the rest have no room.
         if state.halted or 2 * len(state.down) > len(state.members):
             return
         layout = state.layout  # Each change would otherwise have the whole ring sorted again.
-        for node in state.down:
+        async for node in paced(list(state.down)):
             member = state.members[node]
             if member.state == "in" and self._silence_s(node) > state.settings.give_up_node_s:
                 state.put_member(replace(member, state="out", heirs=layout.heirs(member, state.down)))
@@ -147,7 +148,7 @@ class Heartbeat:
         if before:
             # A drained node goes back into service when it is started again.
             draining = before.state == "draining" and not call.restarted
-            member = replace(member, heirs=before.heirs, state="draining" if draining else "in")
+            member = before if draining else replace(member, heirs=before.heirs, state="in")
         self._state.put_member(member)
         if before is None or call.restarted or before.state != "in":
             self._is_up(member.id)

@@ -100,6 +100,15 @@ class State:
             self._next_bulletin += 1
         return self._bulletin
 
+    def present(self) -> api.Roster:
+        """Leave out the nodes that were drained and switched off. They are members only to name their heirs."""
+        members = {
+            node: member
+            for node, member in self.members.items()
+            if not member.drained or (node in self.reports and node not in self.down)
+        }
+        return api.Roster(tuple(members.values()), frozenset(self.down & members.keys()))
+
     def require_all_copies(self, refs: Iterable[Ref]) -> None:
         """With few nodes up, a blob gets fewer copies. That won't do for one that can't be made again."""
         if any(len(ref.holders) < self.layout.copies for ref in refs):
@@ -121,12 +130,12 @@ class State:
 
     def put_member(self, member: api.Member) -> None:
         if member != self.members.get(member.id):
-            log.info("node %s is %s", member.id, member.state)
+            log.info("node %s is %s", member.id, "drained" if member.drained else member.state)
             # The key keeps the order of joining, which placement relies on.
             number = self._numbers.setdefault(member.id, len(self._numbers))
             self.members[member.id], self._bulletin, self._layout = member, None, None
             self._stamps[member.id] = self._next_bulletin
-            self.disturbances += 1
+            self.disturbances += not member.drained
             self.commits.stage({f"{MEMBERS}{number:06}": member})
 
     def put_grant(self, name: str, grant: Grant | None) -> None:

@@ -25,6 +25,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} nodes don't answer. Start them, or drain those that are gone for good."}
+      - alert: HypersumEtcdWaiting
+        expr: hypersum_etcd_waiting == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} doesn't serve the catalog. Stop no other control node. Its log says why."}
       - alert: HypersumMissingCopies
         expr: hypersum_missing_copies > 0
         for: 30m

@@ -79,6 +79,7 @@ class EtcdMember:
         ids = [member.id for member in config.etcd_members]
         self._idle = node_id not in ids
         self._advert = Advert()
+        self.waiting = not self._idle  # While it is, the catalog can't spare another member.
         if self._idle:
             return
         self._config, self._identity = config, identity
@@ -104,7 +105,7 @@ class EtcdMember:
                 except OSError as error:
                     log.error("etcd can't start: %s", error)
                     self._failed = True
-                self._advert = Advert()
+                self._advert, self.waiting = Advert(), True
                 if self._failed:
                     await asyncio.sleep(ASK_S)
 
@@ -218,9 +219,12 @@ class EtcdMember:
         led_at = excused_at = audit_at = time.monotonic()
         while process.poll() is None:
             await asyncio.sleep(WATCH_POLL_S)
+            status = await self._status(self._me)
+            self.waiting = not (
+                status and status.leader and (not self.waiting or await self._has_caught_up())
+            )
             if not self._others:
                 continue
-            status = await self._status(self._me)
             if status and status.leader:
                 led_at = excused_at = time.monotonic()
                 if led_at >= audit_at:
@@ -242,6 +246,13 @@ class EtcdMember:
                 return "doesn't serve, although the other members do"
         # A kill says nothing against the disk.
         return "" if process.returncode in (-9, -15) else f"exited with status {process.returncode}"
+
+    async def _has_caught_up(self) -> bool:
+        """A member answers a read only once it has applied all that was committed before."""
+        with contextlib.suppress(Unavailable):
+            await self._post(self._addresses[self._me], "kv/range", PROBE, Answer)
+            return True
+        return False
 
     async def _audit(self) -> None:
         """Raise Corrupt if our copy fails a checksum, or differs from two that agree."""

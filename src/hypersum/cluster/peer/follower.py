@@ -108,6 +108,11 @@ class Follower:
         self.require_bulletin()
         if token := self._grants.get(token_digest(secret)):
             return token
+        if self.pulse and self.pulse.halted:
+            raise Denied(
+                "the token is revoked, or was lost with the catalog, which is halted: "
+                "run `hypersum cluster restore` with the cluster's first client.toml"
+            )
         raise Denied("the token is unknown or revoked: ask an admin for one (`hypersum token create`)")
 
     async def on_pulse(self, pulse: Pulse) -> Echo:

@@ -41,6 +41,7 @@ async def render(node: Node) -> bytes:
     )
     counter("damaged_blobs", "Blobs that this node has quarantined.", report.damaged)
     gauge("certificate_expiry_seconds", "When its certificate expires.", report.certificate_expires_s)
+    gauge("etcd_waiting", "1 on a control node whose etcd member isn't serving.", report.etcd_waiting)
     gauge("coordinator", "1 on the coordinator.", bool(status))
     if status and node.election and node.election.coordinator:
         lost = [m for m in status.roster.members if m.id in status.roster.down and m.state != "draining"]
