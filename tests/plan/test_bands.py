@@ -10,6 +10,7 @@ from hypersum.plan import bands
 from hypersum.plan.bands import Shape, Worker, plan_bands
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import LeafEntry, Ref
+from hypersum.plan.tree import levels
 
 
 def test_leaves_of_one_size_do_not_all_offer_the_same_quantiles(monkeypatch):
@@ -62,3 +63,21 @@ def test_the_tiles_of_a_team_that_is_down_go_to_the_others():
     planned = _bands_after(100_000, down=range(32, 64))
     assert [(band.lo, band.hi) for band in planned] == [(FIRST, planned[0].hi), (planned[0].hi, LAST)]
     assert [band.team[0].id for band in planned] == ["0", "64"]
+
+
+def test_a_worker_gathers_the_leaves_of_one_team_only():
+    rng, workers = random.Random(2), [Worker(str(number), 1) for number in range(1024)]
+    leaves = [
+        LeafEntry(
+            hour % 3,
+            Ref(f"day/leaf{hour}", (rng.choice(workers).id,), 0, 1),
+            0,
+            tuple(sorted(b"\x01" + rng.randbytes(8) for _ in range(8))),
+        )
+        for hour in range(1500)
+    ]
+    band = plan_bands(day="day", round_id="1", old={}, leaves=leaves, workers=workers, shape=Shape())[7]
+    tasks = next(levels(band, {}))
+    assert {piece.ref for task in tasks for piece in task.stored} == {leaf.ref for leaf in leaves}
+    for task in tasks:
+        assert {int(piece.ref.holders[0]) // 32 for piece in task.stored} == {int(task.near[0]) % 32}

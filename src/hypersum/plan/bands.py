@@ -57,6 +57,7 @@ class Band(Struct, frozen=True):
     shape: Shape
     task_cells: int
     alone: bool  # No other band reads these leaves.
+    origins: bytes = b""  # For each leaf, how far round the cluster it lies, in 256ths.
 
 
 def teams_of(nodes: Sequence[T], size: int = TEAM) -> list[Sequence[T]]:
@@ -97,6 +98,7 @@ def plan_bands(
 
     position = {worker.id: index for index, worker in enumerate(workers)}
     leaves = sorted(leaves, key=lambda leaf: (leaf.epoch_hour, position.get(leaf.ref.holders[0], 0)))
+    origins = bytes(256 * position.get(leaf.ref.holders[0], 0) // len(workers) for leaf in leaves)
     return [
         Band(
             day=day,
@@ -109,6 +111,7 @@ def plan_bands(
             shape=shape,
             task_cells=task_cells,
             alone=len(shares) == 1,
+            origins=origins,
         )
         for lo, hi, team in shares
     ]

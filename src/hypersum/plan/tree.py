@@ -15,6 +15,8 @@ from hypersum.plan.cuts import Mark, Stretch, overlapping, recut
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.task import OLD, Coverage, Order, Piece, Result
 
+MIN_LEAVES_EACH = 4  # With fewer for each worker, the first level would hardly shrink anything.
+
 
 @dataclass(frozen=True, eq=False)
 class Task:
@@ -66,7 +68,7 @@ def levels(band: Band, results: Mapping[int, Result]) -> Generator[list[Task], N
     for hour, runs in hours.items():
         shared = not band.alone or (len(band.team) > 1 and len(runs) > 2 and bool(band.old[hour]))
         if shared or len(runs) > band.shape.fan_in:
-            hours[hour] = tree.gather(runs)
+            hours[hour] = tree.gather_leaves(runs)
     yield from tree.flush()
     while any(len(runs) > band.shape.fan_in for runs in hours.values()):
         hours = {h: tree.gather(runs) if len(runs) > band.shape.fan_in else runs for h, runs in hours.items()}
@@ -101,10 +103,18 @@ class _Tree:
             tasks, self.planned, self.level = self.planned, [], self.level + 1
             yield tasks
 
-    def gather(self, runs: list[_Run]) -> list[_Run]:
+    def gather_leaves(self, runs: list[_Run]) -> list[_Run]:
+        """Of many leaves, worker i of every team adds those that lie on team i. Then it has few peers."""
+        team, origins = self.team, self.band.origins
+        if len(runs) < MIN_LEAVES_EACH * len(team) or not origins:
+            return self.gather(runs)
+        places = groupby(runs, lambda run: origins[run.covers[0] - 1] * len(team) // 256)
+        return [total for at, own in places for total in self.gather(list(own), team[at : at + 1])]
+
+    def gather(self, runs: list[_Run], team: Sequence[str] = ()) -> list[_Run]:
         """Add the runs in groups of like size. Group i of n goes to the i-th n-th of the team, so
         that a worker reads from one stretch of the cluster and not from all of it."""
-        groups, team = -(-len(runs) // self.band.shape.fan_in), self.team
+        groups, team = -(-len(runs) // self.band.shape.fan_in), team or self.team
         return [
             self.add(
                 runs[len(runs) * index // groups : len(runs) * (index + 1) // groups],
