@@ -1,4 +1,4 @@
-"""`tap`, `token` and `delete`."""
+"""`tap`, `token`, `delete` and `salvage`."""
 
 from datetime import UTC, datetime
 from enum import StrEnum
@@ -6,10 +6,13 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import astuple
 
 from hypersum.cli.common import Day, Json, Store, connect, note, print_json, print_table, size_text
 from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
+
+SALVAGE_PATIENCE_S = 600.0
 
 Taps = Annotated[list[str], typer.Argument(metavar="NAME...")]
 Name = Annotated[str, typer.Argument(metavar="NAME")]
@@ -102,13 +105,16 @@ def delete(
     store: Store,
     captures: Annotated[bool, typer.Option("--captures", help="Delete only the stored captures.")] = False,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only say what would go.")] = False,
+    give_up: Annotated[
+        bool, typer.Option("--give-up", help="Delete a day that lost data keeps from being published.")
+    ] = False,
     as_json: Json = False,
 ) -> None:
     """Delete a published day from a cluster. Refuses while any of it is unpublished."""
     from hypersum.cluster import api
 
     day = parse_day(day)
-    gone = connect(store).call(api.Delete(day, captures_only=captures, dry_run=dry_run), busy_s=120)
+    gone = connect(store).call(api.Delete(day, captures, dry_run, give_up), busy_s=120)
     if as_json:
         return print_json(gone)
     print(
@@ -118,12 +124,35 @@ def delete(
     )
 
 
+def salvage(day: Day, store: Store, as_json: Json = False) -> None:
+    """Add up what is left of a day that has lost captures, for --so-far. It isn't published."""
+    from hypersum.cluster import api
+
+    day = parse_day(day)
+    result = connect(store).call(api.Salvage(day), busy_s=SALVAGE_PATIENCE_S)
+    if as_json:
+        return print_json(result)
+    if result.left_out:
+        print_table(["lost receipt", "tap", "file", "packets"], map(astuple, result.left_out))
+    if result.version:
+        note(f"{day} stays at version {result.version}, which has its first {result.included:,} files.")
+    elif not result.left_out:
+        note(f"No packet of {day} is lost: run `hypersum publish {day}`.")
+    elif result.included:
+        note(
+            f"{day} is incomplete, and is not published. --so-far reads its other {result.included:,} files."
+        )
+    if result.left_out:
+        note(f"Have the taps send these again, or end the wait with `hypersum delete {day} --give-up`.")
+
+
 def _time_text(time_s: float) -> str | None:
     return f"{datetime.fromtimestamp(time_s, UTC):%Y-%m-%d %H:%M:%SZ}" if time_s else None
 
 
 def register(app: typer.Typer) -> None:
     app.command()(delete)
+    app.command()(salvage)
     tap = typer.Typer(help="Say who must sign a day off.", no_args_is_help=True)
     tap.command("add")(add_taps)
     tap.command("list")(list_taps)

@@ -78,7 +78,10 @@ def _days(status: api.ClusterStatus) -> Iterator[Reason]:
             yield Reason(Severity.CRITICAL, "late-publication", f"{day.day} is overdue: {cause}")
     for usage in status.usage:
         if usage.lost:
-            message = f"{usage.day} has too few copies to restore {_some(usage.lost)}: bring their nodes back"
+            message = (
+                f"{usage.day} has too few copies to restore {_some(usage.lost)}: "
+                f"bring their nodes back, send them again, or run `hypersum salvage {usage.day}`"
+            )
             yield Reason(Severity.CRITICAL, "lost-data", message)
         if usage.missing_copies:
             message = f"{usage.day} lacks {usage.missing_copies} copies, which are being made again"

@@ -151,6 +151,19 @@ class Deletion(Struct, frozen=True):
     matrix_bytes: int
 
 
+class LostCapture(Struct, frozen=True):
+    receipt: str
+    tap: str
+    file: str
+    packets: int  # In the day.
+
+
+class Salvaged(Struct, frozen=True):
+    version: int  # The publication that stands, or 0.
+    included: int  # Receipts in the newest snapshot.
+    left_out: tuple[LostCapture, ...]
+
+
 class Reserve(Call[str], frozen=True):
     """Return the address of a node with room for an upload."""
 
@@ -257,6 +270,13 @@ class Delete(Call[Deletion], frozen=True):
     day: Day
     captures_only: bool = False
     dry_run: bool = False
+    give_up: bool = False  # Even its unpublished captures, if a loss stops its publication.
+
+
+class Salvage(Call[Salvaged], frozen=True):
+    """Add up what is left of a day that has lost captures, without publishing it. Busy until then."""
+
+    day: Day
 
 
 class Backup(Call[dict[str, bytes]], frozen=True):

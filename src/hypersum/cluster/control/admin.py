@@ -12,6 +12,7 @@ from hypersum.cluster.bulletin import Grant
 from hypersum.cluster.control.archive import archive
 from hypersum.cluster.control.heartbeat import Heartbeat
 from hypersum.cluster.control.janitor import Janitor
+from hypersum.cluster.control.losses import Losses
 from hypersum.cluster.control.recovery import Recovery
 from hypersum.cluster.control.rounds import Rounds
 from hypersum.cluster.control.state import State
@@ -32,6 +33,7 @@ class Admin:
         self._state, self._heartbeat, self._rounds, self._janitor = state, heartbeat, rounds, janitor
         self._recoveries: asyncio.Queue[api.Restore] = asyncio.Queue()
         self._recovering, self._recovery_failure = False, ""
+        self._losses = Losses(state, rounds, janitor)
         self._drained_at: dict[str, tuple[int, bool]] = {}
         if not state.grants:
             state.put_grant(
@@ -127,16 +129,29 @@ class Admin:
             state.put_member(replace(member, drained=True))
         return done
 
+    async def salvage(self, call: api.Salvage) -> api.Salvaged:
+        self._require_day(call.day)
+        return await self._losses.salvage(call.day)
+
+    def _require_day(self, day: str) -> None:
+        if not self._state.books.day(day).receipts:
+            raise NotFound(f"{day} has no captures and no matrix: see `hypersum days`")
+
     async def delete(self, call: api.Delete) -> api.Deletion:
         books = self._state.books
-        if not books.day(call.day).receipts:
-            raise NotFound(f"{call.day} has no captures and no matrix: see `hypersum days`")
+        self._require_day(call.day)
+        if call.give_up:
+            if call.captures_only:
+                raise HypersumError("a day is given up whole: leave out --captures")
+            deletion = await self._losses.give_up(call.day, dry_run=call.dry_run)
+            self._janitor.hurry(call.day)
+            return deletion
         kept = [r for r in (await books.ledger(call.day)).receipts if r.stored and r.days[0] == call.day]
         for other in sorted({call.day, *(day for receipt in kept for day in receipt.days)}):
             if (day := books.day(other)).published < day.receipts or day.awaited:
                 raise HypersumError(
                     f"{call.day} has captures that are not yet published in {other}: "
-                    f"run `hypersum publish {other}` first"
+                    f"run `hypersum publish {other}` first, or `hypersum salvage {other}` if some are lost"
                 )
         usage = self._janitor.usage(books.day(call.day))
         # Captures are what a matrix is restored from, so they wait until that is seen to be redundant.

@@ -6,10 +6,17 @@ from collections.abc import Callable
 from hypersum.cluster.control.state import State
 from hypersum.plan import records
 from hypersum.plan.day import Day
+from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Receipt
 from hypersum.work.round import save_parts
 
 log = logging.getLogger(__name__)
+
+
+async def save_receipts(state: State, day: str, owner: str, receipts: list[Receipt]) -> Part:
+    [part] = await save_parts(state.storage, f"{day}/{owner}.archive", [records.encode(receipts)])
+    state.require_all_copies([part.ref])
+    return part
 
 
 async def archive(state: State, name: str, *, expire: Callable[[Day], int] | None) -> bool:
@@ -56,8 +63,7 @@ async def archive(state: State, name: str, *, expire: Callable[[Day], int] | Non
     digests = {receipt.census.digest for receipt in gone}
     after = [receipt.expired() if receipt.census.digest in digests else receipt for receipt in before]
     with state.owner() as owner:
-        [part] = await save_parts(state.storage, f"{name}/{owner}.archive", [records.encode(after)])
-        state.require_all_copies([part.ref])
+        part = await save_receipts(state, name, owner, after)
         await books.load(days)
         unchanged = books.ledgers[name].receipts[: len(before)] == before
         if state.halted or not unchanged or not digests <= {receipt.census.digest for receipt in going()}:

@@ -18,6 +18,7 @@ class Findings:
     garbage: dict[str, list[str]] = field(default_factory=lambda: defaultdict(list))  # By node.
     pending: int = 0  # Blobs that nothing names, but whose upload or round may still commit.
     missing: int = 0
+    hopeless: int = 0  # Those of the missing copies that are of lost captures.
     blob_repairs: dict[str, list[tuple[str, tuple[str, ...]]]] = field(
         default_factory=lambda: defaultdict(list)
     )
@@ -79,6 +80,7 @@ async def audit(
             hoped = {blob for blob, node in absent if node in silent} | (holders.keys() & {whole, *stripes})
             if not _can_rebuild(whole, stripes, hoped):
                 found.lost_captures.append(receipt)
+                found.hopeless += len(absent)
         for pack in receipt.packs:
             if not require(pack):
                 # No copy will ever come back, and none is needed: the capture is counted again.

@@ -33,7 +33,7 @@ CALLS: tuple[type[api.Call[Any]], ...] = (
     *ALWAYS,
     *(Offer, ReserveFrom, api.SignOff, api.ListDays, api.GetDay, api.FindManifest, api.ListReceipts),
     *(api.ListTaps, api.Publish, api.Rebuild, api.SetTap, api.CreateToken, api.ListTokens, api.RevokeToken),
-    *(api.Drain, api.Delete),
+    *(api.Drain, api.Delete, api.Salvage),
 )
 
 

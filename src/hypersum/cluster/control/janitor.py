@@ -26,7 +26,7 @@ from hypersum.cluster.peer.transport import as_error
 from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Ref
+from hypersum.plan.receipt import Receipt, Ref
 from hypersum.work.round import read_contents
 
 log = logging.getLogger(__name__)
@@ -41,10 +41,23 @@ ARCHIVE_RECEIPTS = 2000  # Fewer may stay in the catalog until their captures ex
 
 
 @dataclass(frozen=True)
+class Loss:
+    """What a day has too few copies of to restore, on the nodes that are in service."""
+
+    captures: frozenset[str] = frozenset()  # Their receipts' ids.
+    uncountable: frozenset[str] = frozenset()  # Those of them that have lost leaves too.
+    snapshot: bool = False
+    receipts: bool = False
+
+
+@dataclass(frozen=True)
 class _Audited:
     usage: api.DayUsage
     key: tuple[object, ...]  # What the catalog and the roster were at the time.
     settled: bool  # Nothing was left to delete or restore.
+    lost_captures: list[Receipt]
+    lost_blobs: set[str]
+    lost_leaves: set[str]
 
     @property
     def clean(self) -> bool:
@@ -74,6 +87,32 @@ class Janitor:
         """Whether every copy of all that the day now has was seen, with no disturbance since."""
         audited = self._audits.get(day.day)
         return bool(audited and audited.clean and audited.key == self._key(day))
+
+    def loss(self, name: str) -> Loss | None:
+        """Return None while an audit is owed. A day's captures may lie in other days' folders."""
+        books = self._state.books
+        day, own = books.day(name), self._audits.get(name)
+        folders = {name, *(other.day for other in books.days.values() if other.expired < other.receipts)}
+        audits = [a for n in folders if (a := self._audits.get(n)) and a.key[0] == self._state.disturbances]
+        lost = [(r, a) for a in audits for r in a.lost_captures if name in r.days]
+        resent = any(a.key[1] != books.edits[a.usage.day] for _, a in lost)  # Perhaps.
+        if not own or own.key != self._key(day) or len(audits) < len(folders) or resent:
+            self.hurry(name)
+            return None
+        archive = {day.archive.ref.blob} if day.archive else set()
+        return Loss(
+            captures=frozenset(r.id for r, _ in lost),
+            uncountable=frozenset(r.id for r, a in lost if any(p.blob in a.lost_leaves for p in r.packs)),
+            snapshot=bool(own.lost_blobs - archive),
+            receipts=self.has_lost_receipts(name),
+        )
+
+    def has_lost_receipts(self, name: str) -> bool:
+        return self._has_lost_archive(self._state.books.day(name)) and name not in self._state.books.ledgers
+
+    def _has_lost_archive(self, day: Day) -> bool:
+        audited = self._audits.get(day.day)
+        return bool(audited and day.archive and day.archive.ref.blob in audited.lost_blobs)
 
     def hurry(self, day: str) -> None:
         """Audit a day now, for an operator who is waiting."""
@@ -133,15 +172,20 @@ class Janitor:
                 "keep_snapshots_s": settings.keep_snapshots_s,
             }
             state.books.put(day.pruned(time.time(), **keep))
-        if self._may_expire(day):
-            await archive(state, name, expire=self._expirable)
-        elif day.published - day.archived >= ARCHIVE_RECEIPTS and self._is_quiet(day):
-            await archive(state, name, expire=None)
+        try:
+            await self._archive_if_due(day)
+        except (Unavailable, NotFound, Corrupt) as error:
+            log.warning("can't archive %s: %s", name, error)
 
-        day = state.books.day(name)
-        ledger = await state.books.ledger(name) if day.expired < day.receipts else None
+        day, ledger, unlisted = state.books.day(name), None, False
+        try:
+            ledger = await state.books.ledger(name) if day.expired < day.receipts else None
+        except (Unavailable, NotFound, Corrupt) as error:
+            # The audit goes on, to restore the matrix and to report the archive if it is lost.
+            log.warning("can't read the receipts of %s: %s", name, error)
+            unlisted = True
         day, horizon = state.books.day(name), state.horizon
-        if ledger is None and day.expired < day.receipts:
+        if ledger is None and not unlisted and day.expired < day.receipts:
             return True  # A late file has just come.
         key = self._key(day)
         receipts = [receipt for receipt in ledger.receipts if receipt.days[0] == name] if ledger else []
@@ -159,12 +203,12 @@ class Janitor:
         )
         if state.halted:
             return False
-        if not unread:
+        if complete := not unread and not unlisted:
             reign = state.commits.head.reign
             await ask_each(
                 state.follower, {n: Remove(reign, tuple(blobs)) for n, blobs in found.garbage.items()}
             )
-        self._record(day, key, found, complete=not unread)
+        self._record(day, key, found, complete=complete)
         repairs = {
             node: Repair(tuple(found.blob_repairs[node]), tuple(found.capture_repairs[node]))
             for node in found.blob_repairs.keys() | found.capture_repairs.keys()
@@ -172,6 +216,14 @@ class Janitor:
         if repaired := sum((await ask_each(state.follower, repairs)).values()):
             log.info("restored %d of %d missing copies of %s", repaired, found.missing, name)
         return repaired > 0
+
+    async def _archive_if_due(self, day: Day) -> None:
+        # An archive that is lost can be written again while its receipts are in memory.
+        state, lost = self._state, self._has_lost_archive(day)
+        if self._may_expire(day):
+            await archive(state, day.day, expire=self._expirable)
+        elif lost or (day.published - day.archived >= ARCHIVE_RECEIPTS and self._is_quiet(day)):
+            await archive(state, day.day, expire=None)
 
     def _rest_s(self) -> float:
         return REST_IN_CLOSE_S if self._rounds.closing else 0
@@ -212,14 +264,19 @@ class Janitor:
         )
         settled = (
             not found.pending
+            and not found.lost_blobs
             and not found.garbage
             and len(day.snapshots) <= 1
             and day.published == day.receipts
         )
-        self._audits[name] = _Audited(usage, key, settled)
+        self._audits[name] = _Audited(
+            usage, key, settled, found.lost_captures, found.lost_blobs, found.lost_leaves
+        )
         now = self._state.books.day(name)
         # An older version that is lost mustn't hold this up, since it is pruned only afterwards.
-        redundant = day.newest and day.newest.manifest in self._refs[name] and not found.missing and not lost
+        # Nor must a lost capture, or an operator could never delete the others.
+        whole = found.missing == found.hopeless and not found.lost_blobs
+        redundant = day.newest and day.newest.manifest in self._refs[name] and whole
         if redundant and day.publication in now.snapshots:
             spacing_s = self._state.settings.keep_captures_s / MILESTONES
             self._state.books.put(now.secured_at(day.published, time.time(), spacing_s))

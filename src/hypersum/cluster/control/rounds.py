@@ -84,6 +84,7 @@ class Rounds:
         self._rest_until_s = 0.0
         self._turn = asyncio.Lock()
         self._contents: dict[str, tuple[Part, Contents]] = {}
+        self._salvaging: dict[str, int] = {}  # Cutoffs that stop short of lost captures.
 
     @property
     def closing(self) -> bool:
@@ -97,6 +98,14 @@ class Rounds:
             running.task.cancel()
         self.troubles.pop(day, None)
         self._contents.pop(day, None)
+        self._salvaging.pop(day, None)
+
+    def salvage(self, day: str, cutoff: int) -> None:
+        """Have the day's next snapshot end at `cutoff`, though a publication waits for more."""
+        if self._salvaging.get(day) != cutoff:
+            if running := self._running.pop(day, None):
+                running.task.cancel()
+            self._salvaging[day], self.troubles[day].damaged = cutoff, True
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -117,6 +126,8 @@ class Rounds:
             return
         if day.is_due(state.listed_taps, time.time(), state.settings.publish_after_s):
             state.books.put(day := day.request(time.time()))
+        if name in self._salvaging:
+            day = replace(day, receipts=max(self._salvaging[name], day.included), requested=0, rebuild=0)
         rebuild = day.rebuild > day.last_version
         if running := self._running.get(name):
             # A publication doesn't queue behind a round that wouldn't satisfy it.
@@ -151,6 +162,7 @@ class Rounds:
             with self._state.owner() as round_id:
                 await self._round(name, round_id, running)
             self.troubles.pop(name, None)
+            self._salvaging.pop(name, None)
         except Exception as error:
             trouble = self.troubles[name]
             trouble.reason, trouble.retry_s = str(as_error(error)), monotonic() + RETRY_S

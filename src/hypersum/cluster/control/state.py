@@ -101,7 +101,7 @@ class State:
         return self._bulletin
 
     def present(self) -> api.Roster:
-        """Leave out the nodes that were drained and switched off. They are members only to name their heirs."""
+        """Leave out the drained nodes that are off. They are members only to name their heirs."""
         members = {
             node: member
             for node, member in self.members.items()

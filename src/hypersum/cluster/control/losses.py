@@ -1,0 +1,142 @@
+"""An operator's two ways out of a day that waits for data which is gone: read the rest, or give it up.
+
+Neither publishes anything, and both need an audit that found a loss. A lost capture keeps its receipt,
+so the day waits for it and names it until it is sent again or the day is deleted.
+"""
+
+import logging
+import math
+
+from msgspec.structs import replace
+
+from hypersum.cluster import api
+from hypersum.cluster.control.archive import archive, save_receipts
+from hypersum.cluster.control.janitor import Janitor, Loss
+from hypersum.cluster.control.rounds import Rounds
+from hypersum.cluster.control.state import State
+from hypersum.errors import Busy, HypersumError
+from hypersum.plan.day import Day
+from hypersum.plan.receipt import Receipt
+
+log = logging.getLogger(__name__)
+
+
+class Losses:
+    def __init__(self, state: State, rounds: Rounds, janitor: Janitor) -> None:
+        self._state, self._books, self._rounds, self._janitor = state, state.books, rounds, janitor
+
+    def _require_loss(self, name: str) -> Loss:
+        if (loss := self._janitor.loss(name)) is None:
+            raise Busy(f"the copies of {name} have not been counted since a node came or went")
+        if loss == Loss():
+            raise HypersumError(
+                f"nothing of {name} is known to be lost. Start its silent nodes, "
+                "or `hypersum cluster drain` those that are gone for good"
+            )
+        return loss
+
+    async def salvage(self, name: str) -> api.Salvaged:
+        """Make a snapshot, which is no publication, of all but the captures that can't be counted."""
+        books, loss = self._books, self._require_loss(name)
+        if loss.receipts:
+            raise HypersumError(f"the receipts of {name} are lost, so nothing can be added to it")
+        receipts, day = list((await books.ledger(name)).receipts), books.day(name)
+        if loss.captures and day.rebuild > day.last_version:
+            self._rounds.forget(name)
+            books.put(day := replace(day, rebuild=0))
+
+        def is_gone(receipt: Receipt) -> bool:
+            return bool(receipt.census.hours) and (not receipt.stored or receipt.id in loss.uncountable)
+
+        # What a snapshot includes stays in it, unless the snapshot is lost too and can't be made again.
+        afresh = loss.snapshot and any(map(is_gone, receipts[: day.included]))
+        if afresh and day.publication:
+            raise HypersumError(f"the matrix of {name} is lost, with captures that it needs")
+        start = 0 if afresh else day.included
+        left_out = [receipt for receipt in receipts[start:] if is_gone(receipt)]
+        cutoff = len(receipts) - len(left_out)
+        # Every snapshot of a published day is a publication, and without losses the day needs no help.
+        if left_out and not day.publication:
+            # A snapshot covers the first so many receipts, so those that it leaves out must come last.
+            if afresh or receipts[cutoff:] != left_out:
+                kept = [receipt for receipt in receipts[start:] if not is_gone(receipt)]
+                await self._renumber(day, receipts[:start] + kept + left_out, afresh=afresh)
+            if books.day(name).included < cutoff or (loss.snapshot and cutoff):
+                self._rounds.salvage(name, cutoff)
+                raise Busy(f"what is left of {name} is being added up")
+        lost = tuple(api.LostCapture(r.id, r.tap, r.name, r.packets) for r in left_out)
+        return api.Salvaged(day.publication.version if day.publication else 0, books.day(name).included, lost)
+
+    async def _renumber(self, before: Day, receipts: list[Receipt], *, afresh: bool) -> None:
+        books, name = self._books, before.day
+        edits = books.edits[name]
+        with self._state.owner() as owner:
+            part = await save_receipts(self._state, name, owner, receipts)
+            day = books.day(name)
+            if self._state.halted or (edits, before.newest) != (books.edits[name], day.newest):
+                raise Busy(f"{name} has just changed")
+            self._rounds.forget(name)
+            # An earlier request's cutoff might no longer reach a receipt that it was meant to cover.
+            day = replace(
+                day, archive=part, archived=len(receipts), requested=day.requested and len(receipts)
+            )
+            books.rewrite(replace(day, snapshots=()) if afresh else day)
+
+    async def give_up(self, name: str, *, dry_run: bool) -> api.Deletion:
+        """Delete a day that can't be published, with the captures that are left of it."""
+        books, loss, edits = self._books, self._require_loss(name), self._books.edits[name]
+        if loss.receipts:
+            others = {day.day for day in books.days.values() if day.expired < day.receipts}
+            others = {day for day in others if not self._janitor.has_lost_receipts(day)}
+        else:
+            others = {day for r in (await books.ledger(name)).receipts if r.stored for day in r.days}
+        others.discard(name)
+        await books.load(others)
+        self._require_stuck(name)
+        for other, number, _ in self._shared(name, others):
+            # With the captures gone, a lost catalog could get their receipts only from an archive.
+            unarchived = number > books.day(other).archived and not dry_run
+            if unarchived and not await archive(self._state, other, expire=None):
+                raise Busy(f"{other} has just changed")
+        await books.load(others)
+        self._require_stuck(name)
+        if edits != books.edits[name]:
+            raise Busy(f"{name} has just received a capture")
+        shared, day = self._shared(name, others), books.day(name)
+        usage = self._janitor.usage(day)
+        deletion = api.Deletion(day.receipts - day.expired, usage.capture_bytes, usage.matrix_bytes)
+        if not dry_run:
+            for other, _, receipt in shared:
+                books.expire_copy(other, receipt.census.digest)
+            self._rounds.forget(name)
+            books.rewrite(Day(name, last_version=day.last_version))
+            log.warning("gave up %s, with %d acknowledged captures", name, day.receipts)
+        return deletion
+
+    def _require_stuck(self, name: str) -> None:
+        if self._state.halted:
+            raise Busy(self._state.halted)
+        day = self._books.day(name)
+        if not self._require_loss(name).receipts and (day.published < day.receipts or day.awaited):
+            if not day.awaited:
+                raise HypersumError(f"{name} may yet be published: run `hypersum publish {name}` first")
+            if not (trouble := self._rounds.troubles.get(name)) or not trouble.reason:
+                raise Busy(f"{name} may yet be published")
+
+    def _shared(self, name: str, others: set[str]) -> list[tuple[str, int, Receipt]]:
+        """Return other days' receipts of captures in this day's folder. Raise if one is still needed."""
+        shared = []
+        for other in sorted(others):
+            secured = self._books.day(other).secured_before(math.inf)
+            for number, receipt in enumerate(self._books.ledgers[other].receipts, 1):
+                if receipt.stored and receipt.days[0] == name:
+                    if number > self._books.day(other).published:
+                        raise HypersumError(
+                            f"{name} has captures that are not yet published in {other}: "
+                            "publish that day first, or give it up"
+                        )
+                    if number > secured:
+                        self._janitor.hurry(other)
+                        raise Busy(f"the matrix of {other} has not yet been seen at full redundancy")
+                    shared.append((other, number, receipt))
+        return shared
