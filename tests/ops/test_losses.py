@@ -30,7 +30,8 @@ def lose(cluster, *parts):
     """Remove every copy of the blobs that have any of `parts` in their names."""
     local.down(cluster.directory)
     paths = [path for node in cluster.nodes for path in Path(node.dir).rglob("2027-*/*")]
-    assert (doomed := [path for path in paths if any(part in path.name for part in parts)])
+    doomed = [path for path in paths if any(part in path.name for part in parts)]
+    assert doomed
     for path in doomed:
         path.unlink()
     local.up(cluster.directory)
