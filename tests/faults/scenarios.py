@@ -83,7 +83,8 @@ class Growth(Episodes):
             end()
         self.workers += newcomers
         self.load.wire.addresses += [machine.address for machine in newcomers]
-        self.disks = Disks(self.machines, self.load)
+        checked, self.disks = self.disks.checked, Disks(self.machines, self.load)
+        self.disks.checked = checked
 
         def absent():
             try:
