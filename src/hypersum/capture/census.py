@@ -7,7 +7,7 @@ LEAF_WINDOWS = 64
 COUNTING_RULE = 1
 
 
-class HourCount(Struct, frozen=True):
+class HourCount(Struct, frozen=True, gc=False):
     """The counted packets of one capture in one hour."""
 
     epoch_hour: int
@@ -19,7 +19,7 @@ class HourCount(Struct, frozen=True):
     last_s: int
 
 
-class Census(Struct, frozen=True):
+class Census(Struct, frozen=True, gc=False):
     """`digest` to `first_hour` describe the whole file; the rest leaves out skipped packets."""
 
     digest: bytes  # XXH3-128 of all the decompressed bytes.

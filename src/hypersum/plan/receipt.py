@@ -1,4 +1,8 @@
-"""Receipts: the catalog's record of each acknowledged capture, and of where its bytes are."""
+"""Receipts: the catalog's record of each acknowledged capture, and of where its bytes are.
+
+They can't form cycles, and are hidden from the garbage collector: each of its passes over a day's
+receipts would stop the coordinator for most of a second.
+"""
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -7,7 +11,7 @@ from hypersum.capture.census import Census
 from hypersum.periods import day_of
 
 
-class Ref(Struct, frozen=True, array_like=True):
+class Ref(Struct, frozen=True, array_like=True, gc=False):
     """A stretch of an immutable blob, and the nodes that it was first written to."""
 
     blob: str  # `<day>/<owner>.<part>`. The owner is the id of an upload or a round.
@@ -16,14 +20,14 @@ class Ref(Struct, frozen=True, array_like=True):
     size: int
 
 
-class LeafEntry(Struct, frozen=True, array_like=True):
+class LeafEntry(Struct, frozen=True, array_like=True, gc=False):
     epoch_hour: int
     ref: Ref
     cells: int
     samples: tuple[bytes, ...]
 
 
-class Stored(Struct, frozen=True):
+class Stored(Struct, frozen=True, gc=False):
     """A capture as it was sent: three whole copies, or one and the stripes that can replace it."""
 
     whole: Ref
@@ -31,7 +35,7 @@ class Stored(Struct, frozen=True):
     stripe_holders: tuple[str, ...] = ()  # All but any one of them rebuild the file.
 
 
-class Receipt(Struct, frozen=True):
+class Receipt(Struct, frozen=True, gc=False):
     """One capture. Each of its `days` has a copy that holds only that day's hours and leaves."""
 
     tap: str

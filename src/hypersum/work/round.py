@@ -90,14 +90,17 @@ class Round:
             )
         )
         planned_s = self.note("planned")
-        self.bands = await all_of(map(run, bands))
+        runs = list(map(run, bands))
+        del bands  # Each then goes as it ends. Freeing a full day's at once takes most of a second.
+        self.bands = await all_of(runs)
         for band in self.bands:
             for number, level in enumerate(band.levels, 1):
                 ended_s = round(planned_s + level.ended_s, 3)
                 self._timeline[f"level {number}"] = max(self._timeline.get(f"level {number}", 0), ended_s)
         self.note("added")
         new = snapshot.join_pages(part for band in self.bands for part in band.pages.items())
-        snapshot.check(self.day, pages := {**base.pages, **new}, self.receipts)
+        pages = {**base.pages, **new}
+        await self.site.compute(lambda: snapshot.check(self.day, pages, self.receipts))
         self.note("checked")
         kept = {period: part for period, part in base.parts.items() if period not in new}
         return Contents(len(self.receipts), pages, kept)
@@ -111,6 +114,7 @@ class Round:
         encoded += [records.encode(contents.pages[period]) for period in new]
         coverage, *saved = await save_parts(self.site, f"{self.day}/{self.id}.pages", encoded)
         parts = {**contents.parts, **dict(zip(new, saved, strict=True))}
+        taps = await self.site.compute(lambda: snapshot.tap_hours(self.receipts))
         self.note("written")
         manifest = Manifest(
             day=self.day,
@@ -124,11 +128,11 @@ class Round:
                 for period, page in sorted(contents.pages.items())
             },
             coverage=coverage,
-            taps=snapshot.tap_hours(self.receipts),
+            taps=taps,
             unsigned_taps=tuple(unsigned_taps),
             timeline=dict(sorted(self._timeline.items(), key=lambda step: step[1])),
         )
         [root] = await save_parts(self.site, f"{self.day}/{self.id}.manifest", [records.encode(manifest)])
-        packets = sum(receipt.packets for receipt in self.receipts)
+        packets = sum(sum(tap.packets) for tap in taps.values())
         pointer = Snapshot(root, version, contents.cutoff, packets, committed_s=time.time())
         return pointer, Contents(contents.cutoff, contents.pages, parts, coverage)

@@ -11,9 +11,11 @@ from hypersum.cluster.peer.follower import Follower
 from hypersum.cluster.peer.transport import Peers, first_answer, peer_route
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.plan import records
+from hypersum.store.pacing import paced
 
 T = TypeVar("T")
 RELAY_TRIES = 3
+ENCODED_A_TURN = 50  # A call may list thousands of captures to repair.
 
 
 async def pass_on(peers: Peers, relay: Relay) -> list[bytes | None]:
@@ -30,11 +32,10 @@ async def ask_each(follower: Follower, calls: Mapping[str, Call[T]]) -> dict[str
     """Return the replies of the nodes that gave one, by id."""
     members, replies = follower.layout.members, {}
     teams = follower.layout.teams(calls.keys() - follower.down)
+    bodies = {node: records.encode(call) async for node, call in paced(calls.items(), stride=ENCODED_A_TURN)}
 
     async def ask(team: Sequence[str]) -> None:
-        relay = Relay(
-            tuple((members[n].address, peer_route(type(calls[n])), records.encode(calls[n])) for n in team)
-        )
+        relay = Relay(tuple((members[n].address, peer_route(type(calls[n])), bodies[n]) for n in team))
         relays = [members[n].address for n in team[:RELAY_TRIES]] if len(teams) > 1 else [follower.me.address]
         try:
             # A relay that is merely slow is waiting for slow work, which another would only repeat.
