@@ -1,14 +1,16 @@
-"""The command line. Every step but `judge` and `local` is run on all the machines at once."""
+"""The command line. Every step but `judge`, `local` and `namespaces` is run on all the machines at once."""
 
 import argparse
 import shutil
 import sys
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from itertools import cycle
 from pathlib import Path
 from typing import Any
 
-from bench.day import faults, judge, local, steps
+from bench.day import faults, judge, local, namespaces, steps
 from bench.day.job import Job, Machine
 from hypersum.cli.common import print_json
 from hypersum.cli.generate import parse_count
@@ -120,29 +122,44 @@ def _passed_on(args: argparse.Namespace, options: dict[str, Any]) -> list[str]:
     return [f"--{name}={getattr(args, name.replace('-', '_'))}" for name in options]
 
 
-def _local(args: argparse.Namespace) -> None:
+@contextmanager
+def _machines(args: argparse.Namespace) -> Iterator[local.Machines]:
     args.day = parse_day(args.day)
     job, folder = _job(args), Path(tempfile.mkdtemp(prefix="hypersum-bench-", dir=args.dir)).resolve()
-    machines, reports = local.Machines(folder, job), folder / "reports"
     try:
-        cluster = local_cluster.up(folder / "cluster", job.machines, args.catalog)
+        yield local.Machines(folder, job)
+    finally:
+        if args.keep:
+            print(f"kept {folder}", file=sys.stderr)
+        else:
+            shutil.rmtree(folder)
+
+
+def _all_steps(args: argparse.Namespace, machines: local.Machines, client_file: Path) -> judge.Row:
+    job, places = machines.job, ("--client", client_file, "--reports", machines.reports)
+    machines.run("prepare", *_passed_on(args, JOB_OPTIONS), *places, own=lambda i: ("--index", i))
+    first = min(1, job.closes)
+    machines.run(
+        "offer", "--at", machines.soon(), *_passed_on(args, OFFER_OPTIONS), *["--then-close"] * first
+    )
+    if times := job.closes + job.gzip_closes - first:
+        when = "--at", machines.soon(), "--first", first, "--times", times
+        machines.run("close", *when, *_passed_on(args, CLOSE_OPTIONS))
+    machines.run("verify")
+    for _ in range(args.rebuilds):
+        machines.run("rebuild")
+    if args.rebuilds:
+        machines.run("verify")
+    return judge.results(machines.reports)
+
+
+def _local(args: argparse.Namespace) -> None:
+    with _machines(args) as machines:
+        job = machines.job
+        cluster = local_cluster.up(machines.folder / "cluster", job.machines, args.catalog)
         try:
             machines.adopt([faults.OwnNode(node.pid, node.command, str(node.log)) for node in cluster.nodes])
-            places = "--client", cluster.client_file, "--reports", reports
-            machines.run("prepare", *_passed_on(args, JOB_OPTIONS), *places, own=lambda i: ("--index", i))
-            first = min(1, job.closes)
-            machines.run(
-                "offer", "--at", machines.soon(), *_passed_on(args, OFFER_OPTIONS), *["--then-close"] * first
-            )
-            if times := job.closes + job.gzip_closes - first:
-                when = "--at", machines.soon(), "--first", first, "--times", times
-                machines.run("close", *when, *_passed_on(args, CLOSE_OPTIONS))
-            machines.run("verify")
-            for _ in range(args.rebuilds):
-                machines.run("rebuild")
-            if args.rebuilds:
-                machines.run("verify")
-            found, run = judge.results(reports), judge.Run(reports)
+            found, run = _all_steps(args, machines, cluster.client_file), judge.Run(machines.reports)
             if args.every_cell:
                 with Cluster(cluster.client_file) as client:
                     # They may lie in a memory file system, and the comparison needs the room.
@@ -152,11 +169,15 @@ def _local(args: argparse.Namespace) -> None:
             local_cluster.down(cluster.directory)
         if not job.stream:
             found["build"] = local.time_build(machines, run.truth(at_s=0))
-    finally:
-        if args.keep:
-            print(f"kept {folder}", file=sys.stderr)
-        else:
-            shutil.rmtree(folder)
+    _finish(found, args.json)
+
+
+def _namespaces(args: argparse.Namespace) -> None:
+    with (
+        _machines(args) as machines,
+        namespaces.cluster(machines, mbit=args.mbit, module=args.module, settings=args.set) as client_file,
+    ):
+        found = _all_steps(args, machines, client_file)
     _finish(found, args.json)
 
 
@@ -182,13 +203,22 @@ def _parser() -> argparse.ArgumentParser:
     whole = {
         "machines": {"type": int, "default": 4},
         "dir": {"type": Path, "help": "where to put a temporary folder"},
-        "catalog": {"choices": ("sqlite", "etcd"), "default": "sqlite"},
         "rebuilds": {"type": int, "default": 1},
-        "every-cell": flag | {"help": "also compare every cell, which needs them in memory"},
         "keep": flag,
         "json": flag,
     }
-    add("local", _local, "Run everything on this machine.", JOB_OPTIONS | whole, OFFER_OPTIONS, CLOSE_OPTIONS)
+    loopback = {
+        "catalog": {"choices": ("sqlite", "etcd"), "default": "sqlite"},
+        "every-cell": flag | {"help": "also compare every cell, which needs them in memory"},
+    }
+    apart = {
+        "mbit": {"type": int, "default": 2000, "help": "each machine's link, each way"},
+        "module": {"default": "hypersum", "help": "to start nodes from, such as experiments.whole_tiles"},
+        "set": {"action": "append", "default": [], "help": "a setting, as for `hypersum cluster init`"},
+    }
+    everything = JOB_OPTIONS | whole | OFFER_OPTIONS | CLOSE_OPTIONS
+    add("local", _local, "Run everything on this machine.", everything, loopback)
+    add("namespaces", _namespaces, "The same, with a core and a link for each machine.", everything, apart)
     add("node", _node, "Start this machine's node, so that a close can fail it.", own, node)
     add("prepare", _prepare, "Generate this machine's files and their truth.", own, JOB_OPTIONS, places)
     add("offer", _offer, "Send the backlog, and publish.", timed, at, OFFER_OPTIONS, {"then-close": flag})

@@ -21,8 +21,9 @@ from hypersum.store.source import Source
 
 class Machines:
     def __init__(self, folder: Path, job: Job) -> None:
-        self.folder, self.job = folder, job
+        self.folder, self.job, self.reports = folder, job, folder / "reports"
         self.folders = [folder / "machines" / str(index) for index in range(job.machines)]
+        self.prefixes: list[Sequence[str]] = [()] * job.machines  # Of each one's commands.
         self.lead_s = 5 + job.machines / 4  # For the processes to start.
 
     def run(
@@ -30,7 +31,17 @@ class Machines:
     ) -> None:
         """Run a step on every machine, by the command line that separate machines use."""
         commands = (
-            [sys.executable, "-m", "bench.day", step, "--dir", folder, *arguments, *own(index)]
+            [
+                *self.prefixes[index],
+                sys.executable,
+                "-m",
+                "bench.day",
+                step,
+                "--dir",
+                folder,
+                *arguments,
+                *own(index),
+            ]
             for index, folder in enumerate(self.folders)
         )
         processes = [subprocess.Popen(list(map(str, command)), stdout=sys.stderr) for command in commands]
