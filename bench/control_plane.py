@@ -148,6 +148,14 @@ async def measure(meter: Meter, nodes: int, receipts: int) -> None:
     with step("The audit after that"):
         await audit()
 
+    gc.freeze()  # What is loaded next is then all that a collection visits, as on a real coordinator.
+    (books := fleet.coordinator.books).ledgers.clear()
+    await fleet.leader.process.spawn(books.ledger(DAY))
+    gc.collect()
+    started_s = time.thread_time()
+    gc.collect()
+    print(f"\nA full garbage collection, with the day in memory: {time.thread_time() - started_s:.2f} s")
+
 
 async def _never(_) -> None:
     """Each audit is a step of its own."""
