@@ -3,6 +3,7 @@
     python -m tests.matrix.fuzz CPU_SECONDS SEED     # under AddressSanitizer and UBSan
 
 A tile must be refused, or else give rising keys and positive counts that survive being added.
+Odd seeds run without the vector loops.
 """
 
 import os
@@ -111,7 +112,6 @@ def fuzz(seed, keep_going):
             matrix = random_matrix(rng, rng.choice([1, 3, 10, 40, 300]), rng.sample(list(Section), 2))
             if number % 5000 == 4900:
                 matrix = random_matrix(rng, 20_000, [rng.choice(list(Section))])
-            _loops.use_vectors(number % 400 != 300)
             intact = encode(to_chunks(matrix, rng if number % 300 == 0 else None))
         try:
             read(damage(rng, intact), intact, random_bound(rng, matrix), random_bound(rng, matrix))
@@ -121,13 +121,13 @@ def fuzz(seed, keep_going):
         except InvariantError as error:
             assert "64 bits" in str(error)
             outcomes["overflowed"] += 1
-    _loops.use_vectors(True)
     return outcomes
 
 
 if __name__ == "__main__":
     if "SANITIZED" in os.environ:
         assert _loops.__file__.startswith(os.environ["SANITIZED"])
+        _loops.use_vectors(int(sys.argv[2]) % 2 == 0)
         print(dict(fuzz(int(sys.argv[2]), lambda _: time.process_time() < float(sys.argv[1]))))
     else:
         run_sanitized("-m", "tests.matrix.fuzz", *sys.argv[1:])

@@ -136,3 +136,9 @@ def test_ipv6_addresses_that_share_a_long_prefix(shared_bytes, stray):
     cells = count_keys(Section.SRC6, key_words(Section.SRC6, packets))
     assert items([cells]) == in_range(Counter(packets))
     assert items([transpose(cells)]) == in_range(transposed(Counter(packets)))
+
+
+def test_counts_beyond_32_bits_survive_a_transpose():
+    counts = np.array([2**32 - 2, 2**32 - 1, 2**32, 2**64 - 1], np.uint64)
+    keys = np.array([row << 32 | 9 - row for row in range(4)], np.uint64)
+    assert transpose(count_keys(Section.SRC4, keys, counts)).counts.tolist() == counts.tolist()[::-1]

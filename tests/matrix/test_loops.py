@@ -6,7 +6,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from hypersum.errors import InvariantError
+from hypersum.errors import Corrupt, InvariantError
 from hypersum.matrix import block
 from hypersum.matrix.add import add_tiles
 from hypersum.matrix.cells import Cells, Stop, add, count_keys
@@ -17,6 +17,12 @@ from hypersum.matrix.tile import decode, encode
 from hypersum.native import _loops
 from tests.matrix.fuzz import fuzz
 from tests.matrix.oracle import items
+
+
+@pytest.fixture(autouse=True)
+def vectors_restored():
+    yield
+    _loops.use_vectors(True)
 
 
 def run(size, words=1):
@@ -104,6 +110,24 @@ def test_vector_and_plain_loops_give_the_same_tiles(section, seed):
     assert results[0] == results[1]
     expected = sum((Counter(dict(items([part]))) for part in parts), Counter())
     assert items(cells for tile in results[1][1] for cells in decode(tile.data)) == sorted(expected.items())
+
+
+def test_vector_and_plain_loops_refuse_the_same_tiles():
+    outcomes = []
+    for wanted in False, True:
+        _loops.use_vectors(wanted)
+        outcomes.append(fuzz(2, lambda number: number < 1500))
+    assert outcomes[0] == outcomes[1]
+
+
+@pytest.mark.parametrize("section", [Section.SRC4, Section.SRC6])
+@pytest.mark.parametrize("at", range(300, 316))
+@pytest.mark.parametrize("back", [1, 2])
+def test_a_key_that_does_not_rise_is_refused_in_any_lane(section, at, back):
+    cells = count_keys(section, np.random.default_rng(0).integers(0, 2**64, (600, section.words), np.uint64))
+    cells.keys[at] = cells.keys[at - back]
+    with pytest.raises(Corrupt):
+        list(decode(encode([cells])))
 
 
 @pytest.mark.parametrize("at", range(0, 64, 3))

@@ -11,7 +11,7 @@ import struct
 import threading
 from collections.abc import Sequence
 from itertools import chain
-from typing import Annotated, Any, NamedTuple
+from typing import Annotated, Any
 
 import numpy as np
 import numpy.typing as npt
@@ -51,6 +51,7 @@ class Block(Struct, frozen=True, array_like=True, gc=False):
 
 
 StoredBlock = tuple[Block, memoryview]
+_Streams = tuple[int, memoryview, memoryview, memoryview, bytes, bytes]  # As `_loops.sum_blocks` takes them.
 
 
 class _Zstd(threading.local):
@@ -62,7 +63,7 @@ class _Zstd(threading.local):
 
     def __init__(self) -> None:
         # Symbols seldom repeat in long runs, so the match finder is all but turned off.
-        settings = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=6, window_log=16)
+        settings = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=10, window_log=16)
         self._packer: Any = zstandard.ZstdCompressor(compression_params=settings)
         self._unpacker: Any = zstandard.ZstdDecompressor()
 
@@ -78,17 +79,6 @@ class _Zstd(threading.local):
 
 
 _zstd = _Zstd()
-
-
-class Streams(NamedTuple):
-    """A verified block, with its frames expanded."""
-
-    words: int
-    tags: memoryview
-    widths: memoryview
-    bits: memoryview
-    first: bytes
-    last: bytes
 
 
 def encode_blocks(cells: Cells, sizes: Sequence[int]) -> list[StoredBlock]:
@@ -130,7 +120,7 @@ class Addends:
 
     def _add(self, lo: bytes, hi: bytes, out: Cells, plan: Records, room: Room, outline: Records) -> int:
         section, words = self.section, self.section.words
-        streams = [block for block in self._streams if block.last >= lo]
+        streams = [block for block in self._streams if block[-1] >= lo]
         windows, spare = (Cells.allocate(section, self._step_cells) for _ in range(2))
         result = _loops.sum_blocks(
             (words, windows.keys, windows.counts),
@@ -145,7 +135,7 @@ class Addends:
         return check_sums(result)
 
 
-def _expand(blocks: Sequence[StoredBlock], words: int) -> list[Streams]:
+def _expand(blocks: Sequence[StoredBlock], words: int) -> list[_Streams]:
     frames: list[memoryview] = []
     bits = []
     try:
@@ -164,7 +154,7 @@ def _expand(blocks: Sequence[StoredBlock], words: int) -> list[Streams]:
     except zstandard.ZstdError as error:
         raise _malformed(block) from error
     return [
-        Streams(words, symbols[2 * i], symbols[2 * i + 1], bits[i], block.first, block.last)
+        (words, symbols[2 * i], symbols[2 * i + 1], bits[i], block.first, block.last)
         for i, (block, _) in enumerate(blocks)
     ]
 

@@ -126,7 +126,9 @@ def _rough_order(words: Words) -> npt.NDArray[np.int64]:
     """Positions, in stable order of all but the words' lowest bits. It overwrites its argument."""
     low_bits = np.uint64(2 ** len(words).bit_length() - 1)
     words &= ~low_bits
-    return (_sort_with_positions(words) & low_bits).view(np.int64)
+    words |= np.arange(len(words), dtype=np.min_scalar_type(len(words)))
+    words.sort()
+    return (words & low_bits).view(np.int64)
 
 
 def concatenate(chunks: Sequence[Cells]) -> Cells:
@@ -157,9 +159,10 @@ def transpose(cells: Cells) -> Cells:
         return _sorted(Cells(section, _swap_halves(cells.keys), cells.counts.copy()), columns_in_order=True)
     # Rows are in order already, so a cell's position can stand in for its row during the sort.
     # That leaves one plain word to sort, and the position then fetches the row and the count.
-    order = _sort_with_positions(cells.keys[:, 0] << np.uint64(32))
-    out = Cells(section, order.reshape(-1, 1), np.empty(len(cells), np.uint64))
-    _loops.fetch_rows(1, cells.keys, cells.counts, out.keys, out.counts)
+    out, rows = Cells.allocate(section, len(cells)), np.empty(len(cells), np.uint64)
+    _loops.number_columns(1, cells.keys, cells.counts, out.keys, rows)
+    out.keys.sort(axis=0)
+    _loops.fetch_rows(1, rows, cells.counts, out.keys, out.counts)
     return out
 
 
@@ -181,13 +184,6 @@ def sample_keys(cells: Sequence[Cells], stride: int, offset: int) -> tuple[bytes
         samples += map(chunk.key, range(offset % stride, len(chunk), stride))
         offset -= len(chunk)
     return tuple(samples)
-
-
-def _sort_with_positions(words: Words) -> Words:
-    """Put each word's position in its low bits, which are zero, and sort in place."""
-    words |= np.arange(len(words), dtype=np.min_scalar_type(len(words)))
-    words.sort()
-    return words
 
 
 def _swap_halves(keys: Words) -> Words:

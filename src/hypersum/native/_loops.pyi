@@ -24,7 +24,10 @@ def thin(words: int, keys: _Words, counts: _Words, out: _Words, out_counts: _Wor
 def count_repeats(words: int, keys: _Words, counts: _Words, /) -> int:
     """Keep each of the sorted one-word keys once, in place, and write how often it came."""
 
-def fetch_rows(words: int, keys: _Words, counts: _Words, out: _Words, out_counts: _Words, /) -> int:
+def number_columns(words: int, keys: _Words, counts: _Words, columns: _Words, rows: _Words, /) -> int:
+    """Write each cell's column above its position, and its row above its count, capped at 32 bits."""
+
+def fetch_rows(words: int, rows: _Words, counts: _Words, out: _Words, out_counts: _Words, /) -> int:
     """Replace the low half of each word of `out`, a cell's position, by that cell's row."""
 
 def position(words: int, bound: bytes, keys: _Words, /) -> int:

@@ -16,8 +16,8 @@ typedef struct {
 /* `access` has a letter for each buffer: r to read it, w to write it. */
 static bool borrow(Call *call, PyObject *args, const char *access) {
     PyObject *objects[6];
-    if (!PyArg_ParseTuple(args, "iO|OOOOO", &call->words, objects, objects + 1, objects + 2, objects + 3,
-                                   objects + 4, objects + 5))
+    if (!PyArg_ParseTuple(args, "iO|OOOOO", &call->words, objects, objects + 1, objects + 2, objects + 3, objects + 4,
+                          objects + 5))
         return false;
     if ((size_t)PyTuple_Size(args) != 1 + strlen(access) || (call->words != 1 && call->words != 4))
         return PyErr_BadArgument();
@@ -44,9 +44,9 @@ static void give_back(Call *calls, size_t count) {
 #define WORDS call->words
 #define DATA(i) call->buffers[i].buf
 #define BYTES(i) (size_t)call->buffers[i].len
-#define VIEW(i) (Bytes){DATA(i), BYTES(i)}
+#define VIEW(i) ((Bytes){DATA(i), BYTES(i)})
 #define KEYS(i) (BYTES(i) / 8 / WORDS)
-#define RUN(i) (Run){DATA(i), DATA(i + 1), KEYS(i)}
+#define RUN(i) ((Run){DATA(i), DATA(i + 1), KEYS(i)})
 #define IS_RUN(i) (BYTES(i) == BYTES(i + 1) * WORDS)
 
 /* Defines a Python function that checks the sizes of its buffers, then loops. */
@@ -126,9 +126,11 @@ static PyObject *py_sum_blocks(PyObject *module, PyObject *args) {
     size_t step = least(cells, input_count * largest);
     PyObject *result = NULL;
     if (ready == count && count > BLOCKS && runs[WINDOWS].size >= input_count * largest &&
-        (input_count == 1 || job.spare.size >= step) && job.sum.size >= (out.plan ? least(cells, step + BLOCK_CELLS) : cells)) {
+        (input_count == 1 || job.spare.size >= step) &&
+        job.sum.size >= (out.plan ? least(cells, step + BLOCK_CELLS) : cells)) {
         int64_t value, words = calls->words;
-        for (size_t i = 0; i < input_count; i++) inputs[i].window = slice(words, runs[WINDOWS], i * largest, (i + 1) * largest);
+        for (size_t i = 0; i < input_count; i++)
+            inputs[i].window = slice(words, runs[WINDOWS], i * largest, (i + 1) * largest);
         UNLOCKED_IF_LONG(8 * cells, value = sum_blocks(words, &job, inputs, input_count, out.plan ? &out : NULL));
         result = PyLong_FromLongLong(value);
     } else if (!PyErr_Occurred()) {
@@ -138,12 +140,15 @@ static PyObject *py_sum_blocks(PyObject *module, PyObject *args) {
     return result;
 }
 
-LOOP(pack, "rrww", IS_RUN(0) && is_plan(VIEW(2)), pack_planned(WORDS, &RUN(0), true, &(Packing){DATA(2), VIEW(3)}, NULL))
+LOOP(pack, "rrww", IS_RUN(0) && is_plan(VIEW(2)),
+     pack_planned(WORDS, &RUN(0), true, &(Packing){DATA(2), VIEW(3)}, NULL))
 LOOP(outline, "rrw", IS_RUN(0) && BYTES(2) == sizeof(Outline), outline(WORDS, RUN(0), DATA(2)) ? 0 : TOTAL_OVERFLOWED)
 LOOP(sort, "wwww", IS_RUN(0) && IS_RUN(2) && KEYS(2) >= KEYS(0), sort_cells(WORDS, RUN(0), RUN(2)))
 LOOP(thin, "rrwww", IS_RUN(0) && IS_RUN(2) && KEYS(2) >= KEYS(0) && BYTES(4) >= 8,
      thin(WORDS, RUN(0), RUN(2), DATA(4), BYTES(4) / 8))
 LOOP(count_repeats, "ww", WORDS == 1 && IS_RUN(0), count_repeats(RUN(0)))
+LOOP(number_columns, "rrww", WORDS == 1 && IS_RUN(0) && IS_RUN(1) && IS_RUN(2),
+     number_columns(RUN(0), DATA(2), DATA(3)))
 LOOP(fetch_rows, "rrww", WORDS == 1 && IS_RUN(0) && IS_RUN(2), fetch_rows(RUN(0), RUN(2)))
 LOOP(position, "rr", true, locate(WORDS, DATA(1), KEYS(1), VIEW(0)))
 LOOP(fingerprint, "rr", IS_RUN(0), fingerprint(WORDS, false, RUN(0)))
@@ -173,7 +178,7 @@ static PyObject *py_use_vectors(PyObject *module, PyObject *args) {
 
 #define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}
 PyMethodDef matrix_methods[] = {
-    METHOD(add), METHOD(sort), METHOD(count_repeats), METHOD(fetch_rows), METHOD(position), METHOD(fingerprint),
-    METHOD(fingerprint_transposed), METHOD(fingerprint_keys), METHOD(fold_rows), METHOD(pack), METHOD(sum_blocks),
-    METHOD(thin), METHOD(outline), METHOD(keep_freed_memory), METHOD(use_vectors), {NULL},
+    METHOD(add), METHOD(sort), METHOD(thin), METHOD(count_repeats), METHOD(number_columns), METHOD(fetch_rows),
+    METHOD(position), METHOD(fingerprint), METHOD(fingerprint_transposed), METHOD(fingerprint_keys), METHOD(fold_rows),
+    METHOD(outline), METHOD(pack), METHOD(sum_blocks), METHOD(keep_freed_memory), METHOD(use_vectors), {NULL},
 };

@@ -41,23 +41,12 @@ typedef struct {
     uint8_t *tags, *widths, *bits;
 } Streams;
 
-/* Fields of up to 63 bits, lowest bit first. A writer holds `fill` bits of the word at `at`. */
-typedef struct {
-    uint8_t *at;
-    u64 held, fill;
-} Writer;
-
-typedef struct {
-    const uint8_t *bits;
-    size_t at, size; /* In bits, and in bytes. */
-} Reader;
-
 typedef struct {
     uint8_t *data;
     size_t size;
 } Bytes;
 
-enum { BLOCK_CELLS = 8192, BATCH = 256, TOP = 100, MAX_INPUTS = 64, SLACK = 32 };
+enum { BLOCK_CELLS = 8192, TOP = 100, MAX_INPUTS = 64, SLACK = 32 };
 enum { OVERFLOWED = -1, TOTAL_OVERFLOWED = -2, MALFORMED = -3, MORE = -4 }; /* matrix.cells.Stop */
 
 /* The largest values, largest first, with their keys. Later keys lose ties. */
@@ -114,7 +103,8 @@ int64_t add_parts(int words, const Run *parts, size_t count, Run out, Run spare)
 int64_t sort_cells(int words, Run cells, Run spare);
 int64_t thin(int words, Run cells, Run out, u64 *slots, size_t slot_count);
 size_t count_repeats(Run cells);
-size_t fetch_rows(Run cells, Run out);
+size_t number_columns(Run cells, u64 *columns, u64 *rows);
+size_t fetch_rows(Run rows, Run out);
 size_t locate(int words, const u64 *keys, size_t size, Bytes bound);
 u64 fingerprint(int words, bool transposed, Run cells);
 int64_t fold_rows(int words, Run cells, u64 *ends, u64 *totals);
@@ -126,20 +116,17 @@ int64_t sum_blocks(int words, const Summing *job, Input *inputs, size_t count, P
 
 /* matrix_vectors.c. Each takes what it can off the front of a plain loop's work, and that loop does the rest. */
 extern bool use_vectors;
-size_t put_vectors(Writer *w, const u64 *values, const u64 *widths, size_t count);
-size_t get_vectors(Reader *r, u64 *values, const uint8_t *widths, size_t count);
-bool add_vectors(Merge *low, Merge *high);
+bool add_vectors(Merge *merge);
 size_t fold_vectors(Run cells, u64 *ends, u64 *totals, size_t *rows, u64 *total);
 #pragma GCC visibility pop
 #ifdef __x86_64__
 #define HAS(feature) __builtin_cpu_supports("avx512" #feature)
-#define VECTORS_EXIST (HAS(f) && HAS(bw) && HAS(dq) && HAS(vl))
+#define VECTORS_EXIST (HAS(f) && HAS(bw) && HAS(cd) && HAS(dq) && HAS(vl))
 #define VECTORS(call) (use_vectors ? (call) : 0)
 #else
 #define VECTORS_EXIST false
 #define VECTORS(call) 0
 #endif
-
 
 GENERIC size_t least(size_t a, size_t b) { return a < b ? a : b; }
 GENERIC u64 top_bit(u64 value) { return 63 - __builtin_clzll(value | 1); }

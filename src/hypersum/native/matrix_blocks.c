@@ -55,7 +55,8 @@ int64_t sum_blocks(int words, const Summing *job, Input *inputs, size_t count, P
             to += to < left.size && !less(words, bound, left.keys + words * to);
             if (to) parts[filled++] = slice(words, left, 0, to), input->left = slice(words, left, to, left.size);
         }
-        int64_t added = filled > 1 ? add_parts(words, parts, filled, end, job->spare) : filled ? copy(words, *parts, end) : 0;
+        int64_t added = filled == 1 ? copy(words, *parts, end) : 0;
+        if (filled > 1) added = add_parts(words, parts, filled, end, job->spare);
         if (added == OVERFLOWED) return OVERFLOWED;
         held += added, ended = !filled;
         if (!out) continue;

@@ -5,53 +5,58 @@
 
 enum { LOPSIDED = 6, AHEAD = 32 };
 
-/* Move the lower of the next two cells, or their sum. Returns whether it overflowed. */
-GENERIC bool add_step(int words, Merge *m) {
-    const u64 *x = m->a.keys + m->i * words, *y = m->b.keys + m->j * words;
+/* Move the lower of the cells at `i` and `j` to `n`, or their sum. Returns whether it overflowed. */
+GENERIC bool add_step(int words, Run a, size_t *i, Run b, size_t *j, Run out, size_t n) {
+    const u64 *x = a.keys + *i * words, *y = b.keys + *j * words;
     u64 from_a = -(u64)!less(words, y, x), from_b = -(u64)!less(words, x, y);
-    for (int k = 0; k < words; k++) m->out.keys[m->n * words + k] = (x[k] & from_a) | (y[k] & from_b);
-    bool overflowed = __builtin_add_overflow(m->a.counts[m->i] & from_a, m->b.counts[m->j] & from_b, m->out.counts + m->n);
-    m->i -= from_a, m->j -= from_b, m->n++;
+    for (int k = 0; k < words; k++) out.keys[n * words + k] = (x[k] & from_a) | (y[k] & from_b);
+    bool overflowed = __builtin_add_overflow(a.counts[*i] & from_a, b.counts[*j] & from_b, out.counts + n);
+    *i -= from_a, *j -= from_b;
     return overflowed;
 }
 
-GENERIC bool lopsided(Merge m) { return m.b.size > LOPSIDED * m.a.size; }
-GENERIC size_t safe_steps(Merge m) { return least(m.a.size - m.i, m.b.size - m.j); }
-
-GENERIC int64_t add_in_order(int words, Merge m) {
-    while (safe_steps(m)) {
+GENERIC int64_t add_in_order(int words, Run a, Run b, Run out) {
+    size_t i = 0, j = 0, n = 0;
+    bool lopsided = b.size > LOPSIDED * a.size;
+    while (i < a.size && j < b.size) {
         /* Between two cells of a small run lie so many of a large one that this branch predicts well. */
-        for (; lopsided(m) && m.j + 1 < m.b.size && less(words, m.b.keys + m.j * words, m.a.keys + m.i * words); m.j++) {
-            memcpy(m.out.keys + m.n * words, m.b.keys + m.j * words, 8 * words);
-            m.out.counts[m.n++] = m.b.counts[m.j];
+        for (; lopsided && j + 1 < b.size && less(words, b.keys + j * words, a.keys + i * words); j++, n++) {
+            memcpy(out.keys + n * words, b.keys + j * words, 8 * words);
+            out.counts[n] = b.counts[j];
         }
-        if (RARELY(add_step(words, &m))) return OVERFLOWED;
+        if (RARELY(add_step(words, a, &i, b, &j, out, n++))) return OVERFLOWED;
     }
-    m.n += copy(words, slice(words, m.a, m.i, m.a.size), slice(words, m.out, m.n, m.n));
-    return m.n + copy(words, slice(words, m.b, m.j, m.b.size), slice(words, m.out, m.n, m.n));
+    n += copy(words, slice(words, a, i, a.size), slice(words, out, n, out.size));
+    return n + copy(words, slice(words, b, j, b.size), slice(words, out, n, out.size));
 }
 
 /* Each step waits for the one before, so two halves are stepped in turn. `a` is the smaller run. */
-static int64_t add_in_halves(Run a, Run b, Run out) {
-    size_t b_half = b.size / 2, a_half = position(1, a.keys, a.size, b.keys + b_half);
-    Merge halves[] = {
-        {slice(1, a, 0, a_half), slice(1, b, 0, b_half), out},
-        {slice(1, a, a_half, a.size), slice(1, b, b_half, b.size), slice(1, out, a_half + b_half, out.size)},
-    };
-    if (VECTORS(add_vectors(halves, halves + 1))) return OVERFLOWED;
-    Merge low = halves[0], high = halves[1];
+GENERIC int64_t add_in_halves(int words, Run a, Run b, Run out) {
+    size_t a_half = a.size / 2, b_half = position(words, b.keys, b.size, a.keys + a_half * words);
+    size_t i = 0, j = 0, n = 0, k = a_half, l = b_half;
+    Run upper = slice(words, out, a_half + b_half, out.size);
     /* So many steps can't pass any of the four ends, which saves testing them at each. */
-    for (size_t steps; !lopsided(low) && (steps = least(safe_steps(low), safe_steps(high)));)
-        while (steps--)
-            if (RARELY(add_step(1, &low) || add_step(1, &high))) return OVERFLOWED;
-    int64_t below = add_in_order(1, low), above = add_in_order(1, high);
-    if (below == OVERFLOWED || above == OVERFLOWED) return OVERFLOWED;
-    return below + copy(1, slice(1, high.out, 0, above), slice(1, out, below, below));
+    for (size_t steps; (steps = least(least(a_half - i, b_half - j), least(a.size - k, b.size - l)));)
+        for (size_t end = n + steps; n < end; n++)
+            if (RARELY(add_step(words, a, &i, b, &j, out, n) || add_step(words, a, &k, b, &l, upper, n)))
+                return OVERFLOWED;
+    int64_t low = add_in_order(words, slice(words, a, i, a_half), slice(words, b, j, b_half), slice(words, out, n, n));
+    int64_t high =
+        add_in_order(words, slice(words, a, k, a.size), slice(words, b, l, b.size), slice(words, upper, n, n));
+    if (low == OVERFLOWED || high == OVERFLOWED) return OVERFLOWED;
+    return n + low + copy(words, slice(words, upper, 0, n + high), slice(words, out, n + low, out.size));
 }
 
 static int64_t add_two(int words, Run a, Run b, Run out) {
     if (a.size > b.size) return add_two(words, b, a, out);
-    return words == 1 && a.size ? add_in_halves(a, b, out) : FOR_WIDTH(add_in_order, words, (Merge){a, b, out});
+    if (words == 1 && use_vectors) {
+        Merge m = {a, b, out};
+        if (VECTORS(add_vectors(&m))) return OVERFLOWED;
+        int64_t rest = add_in_order(1, slice(1, a, m.i, a.size), slice(1, b, m.j, b.size), slice(1, out, m.n, m.n));
+        return rest == OVERFLOWED ? OVERFLOWED : (int64_t)m.n + rest;
+    }
+    if (words > 1 || !a.size || b.size > LOPSIDED * a.size) return FOR_WIDTH(add_in_order, words, a, b, out);
+    return add_in_halves(1, a, b, out);
 }
 
 /* A tree of merges over two or more parts, cut where it halves their cells, so that a large part is
@@ -78,7 +83,7 @@ GENERIC int64_t join_halves(int words, Run cells, size_t a_size, Run b, Run spar
     if (!less(words, last, b.keys)) {
         size_t from = position(words, cells.keys, a_size, b.keys);
         to = 1 + position(words, b.keys, b.size - 1, last);
-        int64_t added = add_in_order(words, (Merge){slice(words, cells, from, a_size), slice(words, b, 0, to), spare});
+        int64_t added = add_in_order(words, slice(words, cells, from, a_size), slice(words, b, 0, to), spare);
         if (added == OVERFLOWED) return OVERFLOWED;
         n = from + copy(words, slice(words, spare, 0, added), slice(words, cells, from, from));
     }
@@ -107,7 +112,7 @@ GENERIC int64_t thin_by_slots(int words, Run cells, Run out, u64 *slots, size_t 
             if (__builtin_add_overflow(out.counts[*slot], cells.counts[i], out.counts + *slot)) return OVERFLOWED;
         } else {
             memcpy(out.keys + n * words, key, 8 * words);
-            out.counts[*slot = n++] = cells.counts[i];
+            out.counts[ *slot = n++] = cells.counts[i];
         }
     }
     return n;
@@ -128,14 +133,23 @@ size_t count_repeats(Run cells) {
     return cells.size ? n + 1 : 0;
 }
 
-size_t fetch_rows(Run cells, Run out) {
+/* A row and a count share a word, so that fetching them misses the cache once. */
+CLONED size_t number_columns(Run cells, u64 *restrict columns, u64 *restrict rows) {
+    for (size_t i = 0; i < cells.size; i++) {
+        columns[i] = cells.keys[i] << 32 | i;
+        rows[i] = (cells.keys[i] & ~(u64)UINT32_MAX) | least(cells.counts[i], UINT32_MAX);
+    }
+    return cells.size;
+}
+
+size_t fetch_rows(Run rows, Run out) {
     for (size_t i = 0; i < out.size; i++) {
-        uint32_t from = out.keys[i];
-        if (from >= cells.size) return i;
-        uint32_t soon = out.keys[least(i + AHEAD, out.size - 1)];
-        if (soon < cells.size) __builtin_prefetch(cells.keys + soon), __builtin_prefetch(cells.counts + soon);
-        out.keys[i] ^= from ^ cells.keys[from] >> 32;
-        out.counts[i] = cells.counts[from];
+        uint32_t from = out.keys[i], soon = out.keys[least(i + AHEAD, out.size - 1)];
+        if (from >= rows.size) return i;
+        if (soon < rows.size) __builtin_prefetch(rows.keys + soon);
+        u64 row = rows.keys[from], count = (uint32_t)row;
+        out.keys[i] ^= from ^ row >> 32;
+        out.counts[i] = RARELY(count == UINT32_MAX) ? rows.counts[from] : count;
     }
     return out.size;
 }

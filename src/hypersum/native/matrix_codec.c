@@ -1,198 +1,189 @@
-/* One block of cells to and from its three streams. docs/formats.md defines them.
- *
- * The work is cut into short passes over a batch, so that most of it vectorizes. */
-#include "matrix.h"
+/* One block of cells to and from its three streams. docs/formats.md defines them. */
+#include "matrix_codec.h"
 
-/* A tag below FIRST_REPEAT is the bit length of a word's change. Then come ROW_LENGTHS tags for
- * each width of distance, for a word that repeats the column of an earlier cell. */
-enum { FIRST_REPEAT = 65, ROW_LENGTHS = 33, KINDS = 4, LARGE_COUNTS = 0xff, HASH_BITS = 13 };
+enum { PLAIN_PAIRS = 16 }; /* Coded here, wherever a vector loop stops. */
+enum { SLOT_BITS = 13, WIDE_SLOT_BITS = 16 }; /* Wide keys have four times the words to remember. */
 
-GENERIC u64 distance_width(u64 kind) { return 4 * kind + (kind > 0); }
+GENERIC u64 low_bits(u64 value, u64 width) { return value & (((u64)1 << width) - 1); }
 
-/* The bits of a word that a repeat copies: an IPv4 column, or half of an IPv6 address. */
-GENERIC u64 copied(int words) { return words == 1 ? UINT32_MAX : UINT64_MAX; }
-GENERIC u64 row_of(int words, u64 word) { return words == 1 ? word >> 32 : 0; }
-GENERIC u64 low_bits(u64 value, u64 width) { return value ^ value >> width << width; }
-
-/* Up to BATCH values, which have no bits beyond their widths. */
-GENERIC void put(Writer *writer, const u64 *values, const u64 *widths, size_t count) {
-    size_t i = VECTORS(put_vectors(writer, values, widths, count));
-    Writer w = *writer;
-    for (; i < count; i++) {
-        u64 word = w.held | values[i] << w.fill, end = w.fill + widths[i];
-        memcpy(w.at, &word, 8);
-        w = (Writer){w.at + end / 64 * 8, (word & (end / 64 - 1)) | values[i] >> 1 >> (63 - w.fill), end % 64};
-    }
-    *writer = w;
+/* `value` has no bits beyond `width`. */
+GENERIC void put_short(Writer *w, u64 value, u64 width) {
+    w->held |= value << w->fill;
+    w->fill += width;
+    memcpy(w->at, &w->held, 8);
+    w->at += w->fill / 8;
+    w->held >>= w->fill & 56;
+    w->fill %= 8;
 }
 
-GENERIC void pack_keys(int words, Run cells, uint8_t *restrict tags, Writer *w) {
-    uint16_t seen_at[1 << HASH_BITS] = {0};
-    u64 values[BATCH], earlier[BATCH], sources[BATCH], widths[BATCH], flipped[BATCH], *keys = cells.keys;
-    for (size_t start = words, end = cells.size * words; start < end; start += BATCH) {
+/* The same for any width. Long values are usual in wide keys, which take two steps and no branch. */
+GENERIC void put(int words, Writer *w, u64 value, u64 width) {
+    if (words > 1 || RARELY(width > 56)) {
+        put_short(w, (uint32_t)value, least(width, 32));
+        value >>= 32, width -= least(width, 32);
+    }
+    put_short(w, value, width);
+}
+
+GENERIC uint32_t slot_of(int words, u64 word, u64 k) {
+    if (words == 1) return (uint32_t)word * (uint32_t)(GOLDEN >> 32) >> (32 - SLOT_BITS);
+    return (word + k) * GOLDEN >> (64 - WIDE_SLOT_BITS);
+}
+
+GENERIC void pack_keys(int words, Run cells, uint8_t *restrict tags, Writer *writer) {
+    uint16_t seen_at[1 << WIDE_SLOT_BITS];
+    uint32_t slots[BATCH];
+    Lookback back;
+    memset(seen_at, 0, sizeof *seen_at << (words == 1 ? SLOT_BITS : WIDE_SLOT_BITS));
+    for (size_t start = words, end = cells.size * words; start < end; start += BATCH, tags += BATCH) {
         size_t size = least(end - start, BATCH);
-        for (size_t i = 0; i < size; i++)
-            sources[i] = ((keys[start + i] & copied(words)) + i % words) * GOLDEN >> (64 - HASH_BITS);
+        const u64 *keys = cells.keys + start;
+        for (size_t i = 0; i < size; i++) slots[i] = slot_of(words, keys[i], i % words);
 #pragma GCC unroll 4
-        for (size_t i = 0, cell = start / words; i < size; i += words, cell++) {
-            const u64 *key = keys + start + i;
+        for (size_t i = 0; i < size; i++) {
+            u64 slot = slots[i], seen = seen_at[slot];
+            seen_at[slot] = (start + i) / words, back.cells[i] = seen,
+            back.words[i] = cells.keys[seen * words + i % words];
+        }
+        size_t done = VECTORS(pack_key_vectors(words, cells.keys, start, size, &back, tags, writer));
+        Writer w = *writer;
+        for (size_t at = done; at < size; at += words) {
             u64 differs = 0;
 #pragma GCC unroll 4
-            for (int k = 0; k < words; k++) {
-                uint16_t *seen = seen_at + sources[i + k];
-                earlier[i + k] = keys[*seen * words + k];
-                sources[i + k] = *seen, *seen = cell;
-                if (words > 1) flipped[i + k] = differs, differs |= key[k] ^ key[k - words];
+            for (size_t k = 0, i = at; k < (size_t)words; k++, i++) {
+                u64 word = keys[i], above = keys[i - words], distance = (start + at) / words - 1 - back.cells[i];
+                u64 change =
+                    word - above + (2 * (~word & above) & differs); /* Subtracting and xor differ by the borrows. */
+                u64 kind = (u64)(distance > 0) + (distance >= 1 << 5) + (distance >= 1 << 9);
+                u64 repeat = (row_of(words, word) - row_of(words, above) + 1) << distance_width(kind) | distance;
+                /* Two words of one cell can share a slot. The distance is then -1, which never wins. */
+                u64 repeats = -(u64)((((word ^ back.words[i]) & copied(words)) == 0) & (repeat < change));
+                u64 value = change ^ ((repeat ^ change) & repeats), width = top_bit(value), any = value != 0;
+                tags[i] = (skipped_tags(kind) & repeats) + width + any, differs |= -(u64)(word != above);
+                put(words, &w, value ^ any << width, width);
             }
         }
-        for (size_t i = 0; i < size; i++) {
-            u64 word = keys[start + i], before = keys[start + i - words];
-            u64 change = words > 1 && flipped[i] ? word ^ before : word - before;
-            u64 distance = (start + i) / words - 1 - sources[i];
-            u64 kind = (u64)(distance > 0) + (distance >= 1 << 5) + (distance >= 1 << 9);
-            u64 repeat = (row_of(words, word) - row_of(words, before) + 1) << distance_width(kind) | distance;
-            /* Two words of one cell can share a slot. The distance is then -1, which never wins. */
-            u64 repeats = -(u64)((((word ^ earlier[i]) & copied(words)) == 0) & (repeat < change));
-            u64 first_tag = (FIRST_REPEAT - 1 + kind * ROW_LENGTHS - distance_width(kind)) & repeats;
-            u64 value = (repeat & repeats) | (change & ~repeats), width = top_bit(value), any = value != 0;
-            values[i] = value ^ any << width, widths[i] = width, sources[i] = first_tag + width + any;
-        }
-        for (size_t i = 0; i < size; i++) tags[start - words + i] = sources[i];
-        put(w, values, widths, size);
+        *writer = w;
     }
 }
 
-/* How many pairs of counts come before the next large one. */
-GENERIC size_t small_pairs(const uint8_t *symbols, size_t pairs) {
-    const uint8_t *large = memchr(symbols, LARGE_COUNTS, pairs);
-    return large ? (size_t)(large - symbols) : pairs;
-}
-
-/* Up to BATCH pairs. */
-GENERIC void pack_counts(const u64 *counts, size_t pairs, uint8_t *restrict symbols, Writer *w) {
-    u64 values[BATCH], widths[BATCH], both[BATCH], joined[BATCH / 2];
-    for (size_t i = 0; i < pairs; i++) {
-        u64 a = counts[2 * i], b = counts[2 * i + 1], a_width = top_bit(a), b_width = top_bit(b);
-        values[i] = low_bits(a, a_width) | low_bits(b, b_width) << a_width, widths[i] = a_width + b_width;
-        both[i] = (a | b) >> 15 ? LARGE_COUNTS : a_width | b_width << 4;
+GENERIC uint8_t pack_pair(u64 a, u64 b, Writer *w) {
+    u64 a_width = top_bit(a), b_width = top_bit(b), a_rest = a ^ (u64)1 << a_width, b_rest = b ^ (u64)1 << b_width;
+    if (RARELY((a | b) >> SMALL_COUNT_BITS)) {
+        put_short(w, a_width | b_width << 6, 12), put(1, w, a_rest, a_width), put(1, w, b_rest, b_width);
+        return LARGE_COUNTS;
     }
-    for (size_t i = 0; i < pairs; i++) symbols[i] = both[i];
-    for (size_t i = 0; i < pairs; i++) {
-        size_t small = small_pairs(symbols + i, pairs - i), fours = small / 2;
-        for (size_t j = 0; j < fours; j++) { /* Two pairs fit in a field. */
-            joined[j] = values[i + 2 * j] | values[i + 2 * j + 1] << widths[i + 2 * j];
-            both[j] = widths[i + 2 * j] + widths[i + 2 * j + 1];
-        }
-        if (small % 2) joined[fours] = values[i + small - 1], both[fours] = widths[i + small - 1];
-        put(w, joined, both, small - fours);
-        if ((i += small) == pairs) break;
-        u64 a = counts[2 * i], b = counts[2 * i + 1], a_width = top_bit(a), b_width = top_bit(b);
-        put(w, (u64[]){a_width | b_width << 6, low_bits(a, a_width), low_bits(b, b_width)}, (u64[]){12, a_width, b_width}, 3);
-    }
+    put_short(w, a_rest | b_rest << a_width, a_width + b_width);
+    return a_width | b_width << 4;
 }
 
 CLONED size_t pack_block(int words, Run cells, Streams out) {
-    Writer w = {(uint8_t *)memcpy(out.bits, cells.keys, 8 * words) + 8 * words, 0, 0};
-    FOR_WIDTH(pack_keys, words, cells, out.tags, &w);
-    size_t pairs = cells.size / 2;
-    for (size_t i = 0; i < pairs; i += BATCH)
-        pack_counts(cells.counts + 2 * i, least(pairs - i, BATCH), out.widths + i, &w);
+    Writer writer = {(uint8_t *)memcpy(out.bits, cells.keys, 8 * words) + 8 * words, 0, 0};
+    FOR_WIDTH(pack_keys, words, cells, out.tags, &writer);
+    for (size_t i = 0, pairs = cells.size / 2; i < pairs;) {
+        i += VECTORS(pack_count_vectors(cells.counts + 2 * i, pairs - i, out.widths + i, &writer));
+        Writer w = writer;
+        for (size_t end = least(i + PLAIN_PAIRS, pairs); i < end; i++)
+            out.widths[i] = pack_pair(cells.counts[2 * i], cells.counts[2 * i + 1], &w);
+        writer = w;
+    }
     u64 last = cells.counts[cells.size - 1];
-    if (cells.size % 2) pack_counts((u64[]){last, last}, 1, out.widths + pairs, &w);
-    memcpy(w.at, &w.held, 8);
-    return w.at - out.bits + (w.fill + 7) / 8;
+    if (cells.size % 2) out.widths[cells.size / 2] = pack_pair(last, last, &writer);
+    return writer.at - out.bits + (writer.fill > 0);
 }
 
 /* The next 57 bits or more. Past the end of its stream a reader gets zeros, and the final check notices. */
-GENERIC u64 peek(Reader r, size_t skipped) {
-    u64 word = 0, at = r.at + skipped;
-    if (!RARELY(at / 8 > r.size)) memcpy(&word, r.bits + at / 8, 8);
+GENERIC u64 peek(const Reader *r, size_t skipped) {
+    u64 word = 0, at = r->at + skipped;
+    if (!RARELY(at / 8 > r->size)) memcpy(&word, r->bits + at / 8, 8);
     return word >> at % 8;
 }
 
-/* No width is above 63. Long ones are usual in wide keys, which take two steps and no branch. */
-GENERIC void get(int words, Reader *reader, u64 *values, const uint8_t *widths, size_t count) {
-    size_t i = VECTORS(get_vectors(reader, values, widths, count));
-    Reader r = *reader;
-    for (; i < count; r.at += widths[i++]) {
-        u64 word = peek(r, 0);
-        if (words > 1 || RARELY(widths[i] > 56)) word |= peek(r, 32) << 32;
-        values[i] = word & (((u64)1 << widths[i]) - 1);
-    }
-    reader->at = r.at;
+/* `mask` has `width` ones. As in `put`, wide keys take two steps and no branch. */
+GENERIC u64 get(int words, Reader *r, u64 width, u64 mask) {
+    u64 word = peek(r, 0);
+    if (words > 1 || RARELY(width > 56)) word |= peek(r, 32) << 32;
+    r->at += width;
+    return word & mask;
 }
 
-GENERIC bool unpack_keys(int words, const uint8_t *tags, Reader *r, Run out) {
-    u64 key[4], values[BATCH], kept[BATCH], copies[BATCH], malformed = 0, nothing = 0;
-    uint8_t widths[BATCH], distance_widths[BATCH], unknown = 0;
-    for (int k = 0; k < words; k++, r->at += 64) out.keys[k] = key[k] = peek(*r, 0);
-    for (size_t start = words, end = out.size * words; start < end; start += BATCH, tags += BATCH) {
-        size_t size = least(end - start, BATCH);
-        for (size_t i = 0; i < size; i++) {
-            uint8_t tag = tags[i], first = FIRST_REPEAT, width = 0;
-            for (int kind = 1; kind < KINDS; kind++) {
-                uint8_t first_of_kind = FIRST_REPEAT + kind * ROW_LENGTHS, reached = tag >= first_of_kind;
-                first = reached ? first_of_kind : first, width = reached ? distance_width(kind) : width;
-            }
-            widths[i] = (tag >= FIRST_REPEAT ? (uint8_t)(tag - first + width) : (uint8_t)(tag - (tag > 0))) & 63;
-            distance_widths[i] = width, unknown |= tag >= FIRST_REPEAT + KINDS * ROW_LENGTHS;
-        }
-        get(words, r, values, widths, size);
-        /* Each word becomes (above & kept) + change + *copy, which leaves the last pass little to wait for. */
-        for (size_t i = 0; i < size; i++) {
-            u64 tag = tags[i], before = (start + i) / words - 1, distance_width = distance_widths[i];
-            u64 value = values[i] | (u64)(tag > 0) << (u64)widths[i], step = value >> distance_width;
-            u64 distance = value ^ step << distance_width, copying = -(u64)(distance_width > 0);
-            u64 earlier = (uintptr_t)out.keys + 8 * ((before - least(distance, before)) * words + i % words);
-            malformed |= distance > before;
-            copies[i] = (earlier & copying) | ((uintptr_t)&nothing & ~copying), kept[i] = ~(copying & copied(words));
-            values[i] = tag < FIRST_REPEAT ? value : words == 1 ? (step - 1) << 32 : 0;
-        }
-#pragma GCC unroll 4
-        for (size_t i = 0; i < size; i += words) {
-            u64 differs = 0;
-#pragma GCC unroll 4
-            for (int k = 0; k < words; k++) {
-                u64 above = key[k] & kept[i + k], change = values[i + k] + (*(u64 *)copies[i + k] & copied(words));
-                __asm__("" : "+r"(change)); /* Or the compiler puts both additions in the chain. */
-                u64 word = differs ? above ^ change : above + change;
-                if (words > 1) malformed |= (differs == 0) & (k == words - 1 ? word <= key[k] : word < key[k]);
-                differs |= word ^ key[k];
-                out.keys[start + i + k] = key[k] = word;
-            }
-        }
-        for (size_t i = start; words == 1 && i < start + size; i++) malformed |= out.keys[i] <= out.keys[i - 1];
+GENERIC u64 get_low(Reader *r, u64 width) { return get(1, r, width, low_bits(-1, width)); }
+
+/* What a tag stands for, with its masks worked out. */
+typedef struct {
+    u64 mask, lead; /* `lead` is added to the stored bits. */
+    int32_t repeats;
+    uint32_t distance_mask;
+    uint8_t width, distance_width, row_shift;
+} Meaning;
+
+static Meaning meanings[256];
+static uint32_t masks[16];
+
+__attribute__((constructor)) static void work_out_meanings(void) {
+    for (int width = 0; width < 16; width++) masks[width] = low_bits(-1, width);
+    for (int width = 0; width < 64; width++)
+        meanings[1 + width] = (Meaning){.mask = low_bits(-1, width), .lead = (u64)1 << width, .width = width};
+    for (int i = 0; i < KINDS * ROW_LENGTHS; i++) {
+        u64 row_width = i % ROW_LENGTHS, width = distance_width(i / ROW_LENGTHS), both = row_width + width;
+        meanings[FIRST_REPEAT + i] =
+            (Meaning){low_bits(-1, both), low_bits(-1, row_width) << width, -1, masks[width], both, width, 32};
     }
-    return !malformed && !unknown;
 }
 
-/* Up to BATCH pairs. */
-GENERIC void unpack_counts(const uint8_t *restrict symbols, size_t pairs, Reader *r, u64 *restrict counts) {
-    u64 values[BATCH];
-    uint8_t widths[BATCH];
-    for (size_t i = 0; i < pairs; i++) widths[i] = symbols[i] % 16 + symbols[i] / 16;
-    for (size_t i = 0; i < pairs; i++) {
-        size_t small = small_pairs(symbols + i, pairs - i);
-        get(1, r, values + i, widths + i, small);
-        for (size_t end = i + small, j = i; j < end; j++) {
-            u64 symbol = symbols[j], a_width = symbol % 16, b = values[j] >> a_width;
-            counts[2 * j] = values[j] ^ (b ^ 1) << a_width, counts[2 * j + 1] = b | (u64)(b < UINT32_MAX) << symbol / 16;
+GENERIC bool unpack_keys(int words, const uint8_t *tags, Reader *r, Run out, size_t cell) {
+    u64 key[4];
+    memcpy(key, out.keys + (cell - 1) * words, 8 * words);
+    for (tags += (cell - 1) * words; cell < out.size; cell++) {
+        u64 differs = 0;
+        bool falls = false;
+#pragma GCC unroll 4
+        for (int i = 0; i < words; i++) {
+            const Meaning *tag = meanings + *tags++;
+            u64 value = get(words, r, tag->width, tag->mask) + tag->lead, repeats = tag->repeats;
+            u64 from = (cell - 1 - (value & tag->distance_mask)) & repeats, mask = repeats & copied(words);
+            if (RARELY(from >= cell)) return false;
+            u64 change = words == 1 ? value >> tag->distance_width << tag->row_shift : value;
+            /* Adding and xor differ by the carries. */
+            u64 changed = key[i] + change - (2 * (key[i] & change) & differs);
+            u64 word = (changed & ~mask) | (out.keys[from * words + i] & mask);
+            falls |= (differs == 0) & (i == words - 1 ? word <= key[i] : word < key[i]);
+            differs |= -(u64)(word != key[i]);
+            out.keys[cell * words + i] = key[i] = word;
         }
-        if ((i += small) == pairs) break;
-        uint8_t large[] = {peek(*r, 0) & 63, peek(*r, 6) & 63};
-        r->at += 12, get(1, r, counts + 2 * i, large, 2);
-        counts[2 * i] |= (u64)1 << large[0], counts[2 * i + 1] |= (u64)1 << large[1];
+        if (RARELY(falls)) return false;
+    }
+    return true;
+}
+
+GENERIC void unpack_pair(u64 widths, Reader *r, u64 *out) {
+    u64 a_width = widths % 16, b_width = widths / 16;
+    if (RARELY(widths == LARGE_COUNTS)) {
+        a_width = get_low(r, 6), b_width = get_low(r, 6);
+        out[0] = (u64)1 << a_width | get_low(r, a_width), out[1] = (u64)1 << b_width | get_low(r, b_width);
+    } else {
+        u64 word = peek(r, 0), a_mask = masks[a_width], b_mask = masks[b_width];
+        out[0] = (word & a_mask) + a_mask + 1, out[1] = (word >> a_width & b_mask) + b_mask + 1;
+        r->at += a_width + b_width;
     }
 }
 
 CLONED bool unpack_block(int words, Streams in, size_t bit_bytes, Run out) {
-    Reader r = {in.bits, 0, bit_bytes};
-    if (!FOR_WIDTH(unpack_keys, words, in.tags, &r, out)) return false;
-    size_t pairs = out.size / 2;
-    for (size_t i = 0; i < pairs; i += BATCH) unpack_counts(in.widths + i, least(pairs - i, BATCH), &r, out.counts + 2 * i);
+    if (bit_bytes < 8 * (size_t)words) return false;
+    memcpy(out.keys, in.bits, 8 * words);
+    Reader reader = {in.bits, 64 * words, bit_bytes};
+    size_t cell = 1 + VECTORS(unpack_key_vectors(words, in.tags, &reader, out));
+    Reader r = reader; /* A copy whose address stays here can stay in registers. */
+    if (!FOR_WIDTH(unpack_keys, words, in.tags, &r, out, cell)) return false;
+    for (size_t i = 0, pairs = out.size / 2; i < pairs;) {
+        reader = r, i += VECTORS(unpack_count_vectors(in.widths + i, pairs - i, &reader, out.counts + 2 * i)),
+        r = reader;
+        for (size_t end = least(i + PLAIN_PAIRS, pairs); i < end; i++)
+            unpack_pair(in.widths[i], &r, out.counts + 2 * i);
+    }
     if (out.size % 2) {
         u64 twice[2];
-        unpack_counts(in.widths + pairs, 1, &r, twice);
+        unpack_pair(in.widths[out.size / 2], &r, twice);
         out.counts[out.size - 1] = twice[0];
     }
     return (r.at + 7) / 8 == bit_bytes;

@@ -84,7 +84,8 @@ static Row row_at(int words, const u64 *keys, const u64 *ends, const u64 *totals
 }
 
 /* Take in whole rows. The very first is kept apart. */
-CLONED static void close_rows(int words, const u64 *keys, const u64 *ends, const u64 *totals, size_t rows, Outline *out) {
+CLONED static void close_rows(int words, const u64 *keys, const u64 *ends, const u64 *totals, size_t rows,
+                              Outline *out) {
     size_t row = rows && !out->first.degree;
     if (row) out->first = row_at(words, keys, ends, totals, 0);
     for (; row < rows; row += RANKED_ROWS)
@@ -108,7 +109,8 @@ CLONED bool outline(int words, Run cells, Outline *restrict out) {
         u64 largest = 0;
         for (size_t i = 0; i < batch.size; i++) largest = batch.counts[i] > largest ? batch.counts[i] : largest;
         for (size_t i = 0; i < batch.size && largest > out->by_count.to_beat; i++)
-            if (batch.counts[i] > out->by_count.to_beat) enter(words, &out->by_count, batch.keys + i * words, batch.counts[i]);
+            if (batch.counts[i] > out->by_count.to_beat)
+                enter(words, &out->by_count, batch.keys + i * words, batch.counts[i]);
         out->cells += batch.size, out->fingerprint += fingerprint(words, out->transposed, batch);
     }
     return true;
