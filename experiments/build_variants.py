@@ -15,6 +15,8 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import numpy as np
+
 from hypersum import build
 from hypersum.capture import leaves, piles
 from hypersum.matrix import add, cells
@@ -42,7 +44,7 @@ class SortedBatches:
             self.sort()
 
     def sort(self) -> None:
-        batch, self.keys = cells.count_parts(self.section, self.keys), []
+        batch, self.keys = cells.count_packets(self.section, np.concatenate(self.keys)), []
         self.batches.append(cells.Cells(self.section, batch.keys.copy(), batch.counts.copy()))
         self.size += batch.keys.nbytes + batch.counts.nbytes
 

@@ -176,7 +176,8 @@ class _Builder:
         self, captures: list[Path], tap: str | None, on_file: Callable[[Ack | HypersumError], None]
     ) -> set[str]:
         days: set[str] = set()
-        waiting, all_bytes = iter(captures), sum(map(_size, captures))
+        # The largest go first, so that no core is left alone with one at the end.
+        waiting, all_bytes = iter(sorted(captures, key=_size, reverse=True)), sum(map(_size, captures))
 
         async def count_file(path: Path, tap: str, name: str) -> Ack:
             # A file that is much of the input gets as much of the cores.

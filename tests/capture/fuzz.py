@@ -56,10 +56,10 @@ FRAMES = [
 FRAMES += [
     (197, forms.erf_record(forms.NOON, FRAMES[0][1], kind, more)) for kind in (1, 2, 22) for more in (0, 2)
 ]
-_PLAIN_FRAME = forms.ethernet(forms.ip(*forms.V4))
+_PLAIN_FRAMES = list(enumerate(forms.ethernet(forms.ip(*pair)) for pair in [forms.V6] * 3 + [forms.V4] * 5))
 PLAIN = {
-    0: forms.pcap([(forms.NOON + n // 4, _PLAIN_FRAME) for n in range(6)])[24:],
-    2: b"".join(forms.Ng().packet(forms.NOON * 10**6 + n - 4, _PLAIN_FRAME) for n in range(6)),
+    0: forms.pcap([(forms.NOON + n // 6, frame) for n, frame in _PLAIN_FRAMES])[24:],
+    2: b"".join(forms.Ng().packet(forms.NOON * 10**6 + n - 6, frame) for n, frame in _PLAIN_FRAMES),
 }
 
 
@@ -91,7 +91,7 @@ def mutate(rng, data):
 def walk_exactly(rng, files):
     """Call the native loop on buffers with no spare byte, so that the sanitizer sees any overrun."""
     link, frame = rng.choice(FRAMES)
-    if (draw := rng.random()) < 0.3:  # Records that the loop for plain IPv4 would take, but for the damage.
+    if (draw := rng.random()) < 0.3:  # Records that the loop for plain IP would take, but for the damage.
         link, big, format = 1, False, rng.choice([0, 2])
         data = mutate(rng, PLAIN[format])
     elif draw < 0.65:  # A sound record, whose damaged frame ends where the buffer does.

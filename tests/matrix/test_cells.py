@@ -142,3 +142,16 @@ def test_counts_beyond_32_bits_survive_a_transpose():
     counts = np.array([2**32 - 2, 2**32 - 1, 2**32, 2**64 - 1], np.uint64)
     keys = np.array([row << 32 | 9 - row for row in range(4)], np.uint64)
     assert transpose(count_keys(Section.SRC4, keys, counts)).counts.tolist() == counts.tolist()[::-1]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_ipv6_addresses_that_tie_at_many_depths(seed):
+    rng = np.random.default_rng(seed)
+    # Each bit that varies splits the addresses further on.
+    varying = np.packbits(rng.random(128) < rng.choice([0.03, 0.1, 0.3])).view(np.uint64)
+    hosts = rng.integers(0, 2**64, (300, 2), np.uint64) & varying
+    keys = hosts[rng.zipf(1.3, (3000, 2)) % 300].reshape(-1, 4)
+    cells = count_keys(Section.SRC6, keys)
+    for found, packets in (cells, keys), (transpose(cells), np.roll(keys, 2, axis=1)):
+        expected, counts = np.unique(packets, axis=0, return_counts=True)
+        assert np.array_equal(found.keys, expected) and np.array_equal(found.counts, counts)

@@ -184,3 +184,11 @@ def test_frames_coded_one_by_one_give_the_same_tiles_and_refusals(monkeypatch):
     assert encode(chunks) == together
     assert items(decode(together)) == items(chunks)
     assert fuzz(1, lambda number: number < 300) == outcomes
+
+
+@pytest.mark.parametrize("short", range(1, 6))
+def test_sort_refuses_buffers_that_do_not_fit_and_positions_past_the_end(short):
+    sizes = [20, 5, 5, 20, 5, 25]
+    with pytest.raises(TypeError):
+        _loops.sort(4, *(np.ones(size - (n == short), np.uint64) for n, size in enumerate(sizes)))
+    assert _loops.sort(4, *(np.full(size, 5, np.uint64) for size in sizes)) == Stop.MALFORMED

@@ -7,7 +7,7 @@ counts those in a table and keeps only the others for the sort.
 import numpy as np
 
 from hypersum.errors import InvariantError
-from hypersum.matrix.cells import Cells, Words, count_parts
+from hypersum.matrix.cells import Cells, Words, count_packets
 from hypersum.matrix.keys import Section
 from hypersum.native import _loops
 
@@ -47,8 +47,9 @@ class Pile:
 
     def cells(self) -> Cells:
         """Empties the pile, so that its memory is freed whoever still refers to it."""
-        cells = count_parts(self._section, self._parts)
-        table, self._table, self._parts = self._table, None, []
+        keys, table = np.concatenate(self._parts), self._table
+        self._parts, self._table = [], None
+        cells = count_packets(self._section, keys)
         if table is not None:
             added = _loops.add_repeats(self._section.words, table, cells.keys, cells.counts)
             if added != self._repeats:

@@ -18,7 +18,7 @@ from hypersum.native import _loops
 
 Words = npt.NDArray[np.uint64]
 Records = npt.NDArray[np.void]
-_THINNING_SLOTS = 1 << 16  # 512 KiB, which stays in a core's cache.
+_SAMPLED_ADDRESSES = 512
 _PACK_KEY = [struct.Struct(f">B{section.words}Q").pack for section in Section]
 
 _loops.use_vectors(True)
@@ -77,39 +77,51 @@ def reuse_memory() -> None:
 def count_keys(section: Section, keys: Words, counts: Words | None = None) -> Cells:
     """Build cells from keys in any order, adding repeats. Each key stands for 1, or for its count."""
     keys = keys.reshape(-1, section.words)
-    if counts is None and section.words == 1:
-        return count_parts(section, [keys])
-    counts = np.ones(len(keys), np.uint64) if counts is None else np.ascontiguousarray(counts, np.uint64)
-    keys, spare = np.ascontiguousarray(keys), Cells.allocate(section, len(keys))
-    slots = np.zeros(min(len(keys) + 1, _THINNING_SLOTS), np.uint64)
-    return _sorted(_filled(spare, _loops.thin(section.words, keys, counts, spare.keys, spare.counts, slots)))
+    if counts is None:
+        return count_packets(section, keys.copy())
+    return _sorted(section, np.ascontiguousarray(keys), np.ascontiguousarray(counts, np.uint64))
 
 
-def count_parts(section: Section, parts: Sequence[Words]) -> Cells:
-    """Count packets' keys that come in several arrays."""
-    keys = np.concatenate(parts)
+def count_packets(section: Section, keys: Words) -> Cells:
+    """Build cells from a key for each packet. Unlike the rest, it may overwrite its argument."""
     if section.words > 1:
-        return count_keys(section, keys)
+        return _sorted(section, keys, counts=np.empty(0, np.uint64))
     # NumPy's vector sort is several times faster than any sort that carries a count along.
     keys.sort(axis=0)
     cells = Cells(section, keys, np.empty(len(keys), np.uint64))
     return cells[: _loops.count_repeats(1, cells.keys, cells.counts)]
 
 
-def _sorted(spare: Cells, *, columns_in_order: bool = False) -> Cells:
-    """Sort cells and add repeats. It overwrites its argument.
+def _sorted(section: Section, keys: Words, counts: Words, *, swapped: bool = False) -> Cells:
+    """Sort cells and add repeats. No counts stand for 1 each. If `swapped`, they are the sorted transpose.
 
-    Vector sorts put the cells nearly in order, by column and then by row. The native sort finishes
-    any order, but is fast only where little is left to do.
+    Vector sorts of their leading bits put the cells nearly in order, by column and then by row.
+    The native sort fetches each cell once, and finishes what those bits leave tied.
     """
-    section, keys = spare.section, spare.keys
-    if section.words == 1 or columns_in_order:
-        order = _rough_order(_leading_bits(keys[:, :2]))
+    positions = np.uint64(2 ** len(keys).bit_length() - 1)
+    if section.words == 1:
+        digits = [keys[:, 0] << np.uint64(32) if swapped else _leading_bits(keys)]
     else:
-        order = _rough_order(_leading_bits(keys[:, 2:]))
-        order = order.take(_rough_order(_leading_bits(keys[:, :2]).take(order)))
-    cells = Cells(section, keys.take(order, axis=0), spare.counts.take(order))
-    return _filled(cells, _loops.sort(section.words, cells.keys, cells.counts, keys, spare.counts))
+        digits = _digits(keys[:, 2:], positions) + ([] if swapped else _digits(keys[:, :2], positions))
+    ranked = _sort_with_positions(digits.pop(0) & ~positions)
+    for digit in digits:
+        order = (ranked & positions).view(np.int64)
+        ranked = _sort_with_positions(digit.take(order) & ~positions)
+        ranked = ranked & ~positions | order.take((ranked & positions).view(np.int64)).view(np.uint64)
+    out, spare = Cells.allocate(section, len(keys)), np.empty(keys.size + len(keys), np.uint64)
+    loop = _loops.sort_transposed if swapped else _loops.sort
+    return _filled(out, loop(section.words, keys, counts, ranked, out.keys, out.counts, spare))
+
+
+def _digits(addresses: Words, positions: np.uint64) -> list[Words]:
+    """Words whose high bits nearly order IPv6 addresses, the most significant last."""
+    leading, step = _leading_bits(addresses), 1 + len(addresses) // _SAMPLED_ADDRESSES
+    distinct = len(set(addresses[::step].sum(axis=1).tolist()))
+    if len(set((leading[::step] & ~positions).tolist())) >= 0.9 * distinct:
+        return [leading]
+    # One site's hosts among the world's differ only further on: in their subnet, or in the next word.
+    shared = np.uint64(64 - int(positions).bit_length())
+    return [addresses[:, 0] << shared | addresses[:, 1] >> (np.uint64(64) - shared), leading]
 
 
 def _leading_bits(keys: Words) -> Words:
@@ -120,15 +132,6 @@ def _leading_bits(keys: Words) -> Words:
             words <<= np.uint64(64 - differing)
             return words
     return np.zeros(len(keys), np.uint64)
-
-
-def _rough_order(words: Words) -> npt.NDArray[np.int64]:
-    """Positions, in stable order of all but the words' lowest bits. It overwrites its argument."""
-    low_bits = np.uint64(2 ** len(words).bit_length() - 1)
-    words &= ~low_bits
-    words |= np.arange(len(words), dtype=np.min_scalar_type(len(words)))
-    words.sort()
-    return (words & low_bits).view(np.int64)
 
 
 def concatenate(chunks: Sequence[Cells]) -> Cells:
@@ -156,7 +159,7 @@ def transpose(cells: Cells) -> Cells:
     """The same addressed cells in the other orientation."""
     section = cells.section.transposed
     if section.words > 1 or len(cells) >> 32:
-        return _sorted(Cells(section, _swap_halves(cells.keys), cells.counts.copy()), columns_in_order=True)
+        return _sorted(section, cells.keys, cells.counts, swapped=True)
     # Rows are in order already, so a cell's position can stand in for its row during the sort.
     # That leaves one plain word to sort, and the position then fetches the row and the count.
     out, rows = Cells.allocate(section, len(cells)), np.empty(len(cells), np.uint64)
@@ -186,10 +189,14 @@ def sample_keys(cells: Sequence[Cells], stride: int, offset: int) -> tuple[bytes
     return tuple(samples)
 
 
-def _swap_halves(keys: Words) -> Words:
-    halves = keys.view(f"V{4 * keys.shape[1]}")
-    return halves[:, ::-1].copy().view(np.uint64)
+def _sort_with_positions(words: Words) -> Words:
+    """Put each word's position in its low bits, which are zero, and sort in place."""
+    words |= np.arange(len(words), dtype=np.min_scalar_type(len(words)))
+    words.sort()
+    return words
 
 
 def _filled(out: Cells, size: int) -> Cells:
+    if size == Stop.MALFORMED:
+        raise InvariantError("a cell's position lies past the end")
     return out[: check_sums(size)]

@@ -15,12 +15,13 @@ _Records = npt.NDArray[np.void]
 def add(out: _Run, spare: _Run, /, *parts: _Run) -> int:
     """Add two or more sorted runs, none empty and best given by size. `out` and `spare` have room for all."""
 
-def sort(words: int, keys: _Words, counts: _Words, spare: _Words, spare_counts: _Words, /) -> int:
-    """Sort cells in place, and add those with equal keys."""
+def sort(words: int, keys: _Words, counts: _Words, ranked: _Words, /, *out: _Words) -> int:
+    """Sort and add cells. `out` is keys, counts, and scratch as large as both. No counts stand for 1 each.
 
-def thin(words: int, keys: _Words, counts: _Words, out: _Words, out_counts: _Words, slots: _Words, /) -> int:
-    """Copy unsorted cells to `out`, adding most of those with equal keys. `slots` is scratch."""
+    `ranked` rises. Its low bits are positions, and its high bits never contradict the keys' order.
+    """
 
+def sort_transposed(words: int, keys: _Words, counts: _Words, ranked: _Words, /, *out: _Words) -> int: ...
 def count_repeats(words: int, keys: _Words, counts: _Words, /) -> int:
     """Keep each of the sorted one-word keys once, in place, and write how often it came."""
 

@@ -143,9 +143,13 @@ static PyObject *py_sum_blocks(PyObject *module, PyObject *args) {
 LOOP(pack, "rrww", IS_RUN(0) && is_plan(VIEW(2)),
      pack_planned(WORDS, &RUN(0), true, &(Packing){DATA(2), VIEW(3)}, NULL))
 LOOP(outline, "rrw", IS_RUN(0) && BYTES(2) == sizeof(Outline), outline(WORDS, RUN(0), DATA(2)) ? 0 : TOTAL_OVERFLOWED)
-LOOP(sort, "wwww", IS_RUN(0) && IS_RUN(2) && KEYS(2) >= KEYS(0), sort_cells(WORDS, RUN(0), RUN(2)))
-LOOP(thin, "rrwww", IS_RUN(0) && IS_RUN(2) && KEYS(2) >= KEYS(0) && BYTES(4) >= 8,
-     thin(WORDS, RUN(0), RUN(2), DATA(4), BYTES(4) / 8))
+#define IS_RANKED \
+    ((IS_RUN(0) || !BYTES(1)) && BYTES(2) == 8 * KEYS(0) && IS_RUN(3) && KEYS(3) >= KEYS(0) && \
+     BYTES(5) >= BYTES(0) + BYTES(2))
+#define SPARE (Run){DATA(5), (u64 *)DATA(5) + WORDS * KEYS(0), KEYS(0)}
+#define RANKED (Run){DATA(0), BYTES(1) ? DATA(1) : NULL, KEYS(0)}, DATA(2), RUN(3), SPARE
+LOOP(sort, "rrrwww", IS_RANKED, sort_ranked(WORDS, false, RANKED))
+LOOP(sort_transposed, "rrrwww", IS_RANKED, sort_ranked(WORDS, true, RANKED))
 LOOP(count_repeats, "ww", WORDS == 1 && IS_RUN(0), count_repeats(RUN(0)))
 LOOP(number_columns, "rrww", WORDS == 1 && IS_RUN(0) && IS_RUN(1) && IS_RUN(2),
      number_columns(RUN(0), DATA(2), DATA(3)))
@@ -178,7 +182,8 @@ static PyObject *py_use_vectors(PyObject *module, PyObject *args) {
 
 #define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}
 PyMethodDef matrix_methods[] = {
-    METHOD(add), METHOD(sort), METHOD(thin), METHOD(count_repeats), METHOD(number_columns), METHOD(fetch_rows),
-    METHOD(position), METHOD(fingerprint), METHOD(fingerprint_transposed), METHOD(fingerprint_keys), METHOD(fold_rows),
-    METHOD(outline), METHOD(pack), METHOD(sum_blocks), METHOD(keep_freed_memory), METHOD(use_vectors), {NULL},
+    METHOD(add), METHOD(sort), METHOD(sort_transposed), METHOD(count_repeats), METHOD(number_columns),
+    METHOD(fetch_rows), METHOD(position), METHOD(fingerprint), METHOD(fingerprint_transposed), METHOD(fingerprint_keys),
+    METHOD(fold_rows), METHOD(outline), METHOD(pack), METHOD(sum_blocks), METHOD(keep_freed_memory),
+    METHOD(use_vectors), {NULL},
 };

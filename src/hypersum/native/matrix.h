@@ -100,8 +100,7 @@ typedef struct {
 
 #pragma GCC visibility push(hidden)
 int64_t add_parts(int words, const Run *parts, size_t count, Run out, Run spare);
-int64_t sort_cells(int words, Run cells, Run spare);
-int64_t thin(int words, Run cells, Run out, u64 *slots, size_t slot_count);
+int64_t sort_ranked(int words, bool swapped, Run cells, const u64 *ranked, Run out, Run spare);
 size_t count_repeats(Run cells);
 size_t number_columns(Run cells, u64 *columns, u64 *rows);
 size_t fetch_rows(Run rows, Run out);

@@ -92,7 +92,7 @@ GENERIC int64_t join_halves(int words, Run cells, size_t a_size, Run b, Run spar
 }
 
 /* A merge sort that adds repeats as they meet. The result is left in `cells`. */
-int64_t sort_cells(int words, Run cells, Run spare) {
+static int64_t sort_cells(int words, Run cells, Run spare) {
     if (cells.size < 2) return cells.size;
     size_t half = cells.size / 2;
     int64_t a = sort_cells(words, slice(words, cells, 0, half), spare);
@@ -101,25 +101,42 @@ int64_t sort_cells(int words, Run cells, Run spare) {
     return FOR_WIDTH(join_halves, words, cells, a, slice(words, cells, half, half + b), spare);
 }
 
-/* Add most repeats without sorting: each slot remembers where the last key with its hash went. */
-GENERIC int64_t thin_by_slots(int words, Run cells, Run out, u64 *slots, size_t slot_count) {
-    size_t n = 0;
+/* Fetch cells in the order of `ranked`, whose low bits are positions, and add neighbours with equal keys.
+ * Cells whose high bits tie may be in any order, and are then sorted. */
+GENERIC int64_t fetch_and_finish(int words, bool swapped, Run cells, const u64 *ranked, Run out, Run spare) {
+    u64 low = (2ull << top_bit(cells.size)) - 1, before[4] = {0}, count = 0;
+    size_t n = 0, tied_from = 0;
+    bool disordered = false;
     for (size_t i = 0; i < cells.size; i++) {
-        u64 *key = cells.keys + i * words, hash = 0;
-        for (int k = 0; k < words; k++) hash = (hash ^ hash >> 32 ^ key[k]) * GOLDEN;
-        u64 *slot = slots + ((hash >> 32) * slot_count >> 32);
-        if (*slot < n && !memcmp(out.keys + *slot * words, key, 8 * words)) {
-            if (__builtin_add_overflow(out.counts[*slot], cells.counts[i], out.counts + *slot)) return OVERFLOWED;
-        } else {
-            memcpy(out.keys + n * words, key, 8 * words);
-            out.counts[ *slot = n++] = cells.counts[i];
+        size_t from = ranked[i] & low, soon = least(ranked[least(i + AHEAD, cells.size - 1)] & low, cells.size - 1);
+        if (RARELY(from >= cells.size)) return MALFORMED;
+        __builtin_prefetch(cells.keys + soon * words), __builtin_prefetch(cells.keys + soon * words + words - 1);
+        if (cells.counts) __builtin_prefetch(cells.counts + soon);
+        u64 key[4], differing = !i;
+        for (int k = 0; k < words; k++) {
+            key[k] = cells.keys[from * words + (swapped ? (k + words / 2) % words : k)];
+            if (swapped && words == 1) key[k] = key[k] << 32 | key[k] >> 32;
+            differing |= key[k] ^ before[k];
         }
+        disordered |= less(words, key, before), n += !!differing;
+        if (RARELY(__builtin_add_overflow(count & -(u64)!differing, cells.counts ? cells.counts[from] : 1, &count)))
+            return OVERFLOWED;
+        for (int k = 0; k < words; k++) out.keys[(n - 1) * words + k] = before[k] = key[k];
+        out.counts[n - 1] = count;
+        bool tie_ends = (i + 1 == cells.size) | ((ranked[least(i + 1, cells.size - 1)] ^ ranked[i]) > low);
+        if (RARELY(disordered & tie_ends)) {
+            int64_t size = sort_cells(words, slice(words, out, tied_from, n), spare);
+            if (size == OVERFLOWED) return OVERFLOWED;
+            n = tied_from + size, disordered = false;
+        }
+        tied_from += (n - tied_from) & -(size_t)tie_ends;
     }
     return n;
 }
 
-int64_t thin(int words, Run cells, Run out, u64 *slots, size_t slot_count) {
-    return FOR_WIDTH(thin_by_slots, words, cells, out, slots, slot_count);
+int64_t sort_ranked(int words, bool swapped, Run cells, const u64 *ranked, Run out, Run spare) {
+    return swapped ? FOR_WIDTH(fetch_and_finish, words, true, cells, ranked, out, spare)
+                   : FOR_WIDTH(fetch_and_finish, words, false, cells, ranked, out, spare);
 }
 
 size_t count_repeats(Run cells) {

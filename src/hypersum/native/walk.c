@@ -104,24 +104,27 @@ INLINE int read_pcapng(Record *r, Bytes p, int64_t left, int big, const Interfac
 INLINE uint64_t stamp(int ng, Bytes p) { return ng ? (uint64_t)load32(p + 12, 0) << 32 | load32(p + 16, 0) : load32(p, 0); }
 INLINE int on_first_interface(Bytes p) { return load32(p, 0) == 6 && !load32(p + 8, 0); }
 
-/* Step over records that the general loop would find whole, sound, plain IPv4 on Ethernet, and with one
+/* Step over records that the general loop would find whole, sound, plain IP on Ethernet, and with one
  * of the `span` stamps that start at `from`. Most captures hold little else, and this needs few tests. */
-INLINE Bytes walk_plain(int ng, Bytes p, Bytes end, uint64_t from, uint64_t span, uint64_t **keys, int64_t limit) {
-    const int header = ng ? 28 : 16;
-    uint64_t *key = *keys;
-    for (const uint64_t *full = key + limit; key < full && end - p >= header + 34; key++) {
+INLINE Bytes walk_plain(int ng, int words, Bytes p, Bytes end, uint64_t from, uint64_t span, uint64_t *keys,
+                        int64_t *filled, int64_t *limit) {
+    const int header = ng ? 28 : 16, needed = words == 1 ? 34 : 54;
+    uint64_t *first = keys + *filled * words, *key = first;
+    for (const uint64_t *full = key + *limit * words; key < full && end - p >= header + needed; key += words) {
         __builtin_prefetch(p + 2048), __builtin_prefetch(p + 2048 + 64);
         int64_t captured = load32(p + header - 8, 0), wire = load32(p + header - 4, 0);
         int64_t size = ng ? load32(p + 4, 0) : header + captured;
-        if (load32(p + header + 11, 0) >> 8 != 0x450008) break; /* The EtherType, then IP's version and length */
-        if (stamp(ng, p) < from || stamp(ng, p) - from >= span || captured < 34 || size > end - p) break;
+        uint32_t kind = load32(p + header + 11, 0) >> 8; /* The EtherType, then IP's first byte */
+        if (words == 1 ? kind != 0x450008 : (kind & 0xf0ffff) != 0x60dd86) break;
+        if (stamp(ng, p) < from || stamp(ng, p) - from >= span || captured < needed || size > end - p) break;
         if (ng ? !on_first_interface(p) || size % 4 || size > MAX_RECORD || header + captured + 4 > size
                      || load32(p + size - 4, 0) != size
                : captured > wire || wire > MAX_RECORD - header)
             break;
-        *key = be64(p + header + 26), p += size;
+        for (int i = 0; i < words; i++) key[i] = be64(p + header + needed - 8 * (words - i));
+        p += size;
     }
-    *keys = key;
+    *filled += (key - first) / words, *limit -= (key - first) / words;
     return p;
 }
 
@@ -158,9 +161,10 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
         limit--;
         int ng = format == PCAPNG;
         if (usual && (!ng || (on_first_interface(p) && interfaces->link == LINK_ETHERNET))) {
-            uint64_t *first = keys4 + filled.keys[SRC4], *key = first, from = stamp(ng, p) - (ng ? r.ticks : 0);
-            r.size = walk_plain(ng, p + r.size, end, from, ng ? r.ticks_per_s : 1, &key, limit) - p;
-            filled.keys[SRC4] += key - first, limit -= key - first;
+            uint64_t from = stamp(ng, p) - (ng ? r.ticks : 0), span = ng ? r.ticks_per_s : 1;
+            Bytes next = p + r.size;
+            if (found.outcome == SRC6) next = walk_plain(ng, 4, next, end, from, span, keys6, filled.keys + SRC6, &limit);
+            r.size = walk_plain(ng, 1, next, end, from, span, keys4, filled.keys + SRC4, &limit) - p;
         }
         if (detail)
             *detail++ = (Detail){p - data, r.frame - data, r.end - r.frame, r.wire, r.link,

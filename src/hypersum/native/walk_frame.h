@@ -22,7 +22,11 @@ INLINE uint32_t load32(Bytes p, int big) {
     return big == (__BYTE_ORDER__ == __ORDER_BIG_ENDIAN__) ? word : __builtin_bswap32(word);
 }
 
-INLINE uint64_t be64(Bytes p) { return (uint64_t)load32(p, 1) << 32 | load32(p + 4, 1); }
+INLINE uint64_t be64(Bytes p) {
+    uint64_t word;
+    memcpy(&word, p, 8);
+    return __BYTE_ORDER__ == __ORDER_BIG_ENDIAN__ ? word : __builtin_bswap64(word);
+}
 
 INLINE Found unaddressed(uint64_t reason, uint32_t detail) { return (Found){UNADDRESSED, reason << 32 | detail, 0}; }
 
