@@ -7,6 +7,7 @@ import io
 import sys
 import time
 from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -16,13 +17,22 @@ from bench.plain_captures import draw_pairs
 from hypersum.generate.flows import Network
 from hypersum.generate.traffic import Traffic, late_files
 from hypersum.matrix.add import Tile, add_tiles
-from hypersum.matrix.cells import Cells, Words, add, count_keys, fingerprint_keys, reuse_memory, transpose
+from hypersum.matrix.cells import (
+    Cells,
+    Words,
+    add,
+    count_keys,
+    fingerprint,
+    fingerprint_keys,
+    reuse_memory,
+    transpose,
+)
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summarize import summarize
 from hypersum.matrix.summary import merge
-from hypersum.matrix.tile import decode, encode
+from hypersum.matrix.tile import decode, encode, slice_tile
 
-INPUTS, PACKETS, WINDOW = 32, 1_000_000, 100_000
+INPUTS, PACKETS, OLD_CELLS = 32, 1_000_000, 1_200_000
 SHAPES = {"plain": Section.SRC4, "generated": Section.SRC4, "ipv6": Section.SRC6, "flood": Section.SRC4}
 
 
@@ -80,6 +90,17 @@ def add_all(inputs: list[bytes]) -> list[Tile]:
     return list(add_tiles(inputs, FIRST, LAST, max_cells=2_000_000, summarize=True))
 
 
+def task_ns(parts: list[Cells], lo: bytes = FIRST, hi: bytes = LAST, *, final: bool, per: int = 0) -> float:
+    """Time one task on slices of the parts, for each input cell in its range unless `per` is given."""
+    tiles, parts = [encode([part]) for part in parts], [part.between(lo, hi) for part in parts]
+    inputs = [slice_tile(lambda at, n, tile=tile: tile[at : at + n], len(tile), lo, hi) for tile in tiles]
+    task = partial(add_tiles, inputs, lo, hi, max_cells=2_000_000, summarize=final)
+    found = [cells for tile in task() for cells in decode(tile.data)]
+    if (sum(map(fingerprint, found)) - sum(map(fingerprint, parts))) % 2**64:
+        sys.exit("a task's sum is wrong")
+    return least_ns(lambda: list(task()), per or sum(map(len, parts)))
+
+
 def measure(shape: str) -> dict[str, float]:
     section, keys = SHAPES[shape], [packets(shape, number) for number in range(INPUTS)]
     parts = [count_keys(section, part) for part in keys]
@@ -88,17 +109,21 @@ def measure(shape: str) -> dict[str, float]:
     if merge(tile.summary for tile in add_all(inputs) if tile.summary).total(False) != expected:
         sys.exit(f"{shape}: the sum is wrong")
     tile, flipped, chunks = encode([total]), transpose(total), list(decode(encode([total])))
-    late = [tile, *(encode([count_keys(section, part[: len(total) // 100])]) for part in keys[:4])]
-    windows = [keys[0][start : start + WINDOW] for start in range(0, len(keys[0]), WINDOW)]
+    old, hours = add(parts[2:])[:OLD_CELLS], [add(parts[:8]), add(parts[8:16])]
+    close, leaf = [old, parts[0].between(FIRST, old.key(-1))], add(parts[:5])
+    sliver = total.key(len(total) // 3), total.key(len(total) // 3 + len(total) // 50)
     return {
         "million cells": len(total) / 1e6,
-        "count, a packet": least_ns(lambda: [count_keys(section, w) for w in windows], len(keys[0])),
-        "transpose": least_ns(lambda: transpose(parts[0]), len(parts[0])),
         "encode": least_ns(lambda: encode(chunks), len(total)),
         "decode": least_ns(lambda: sum(map(len, decode(tile))), len(total)),
         "summarize": least_ns(lambda: summarize(chunks), len(total)),
-        "old tile + 4 small": least_ns(lambda: add_all(late), len(total)),
-        "32 alike, an input cell": least_ns(lambda: add_all(inputs), sum(map(len, parts)), repeats=3),
+        "a leaf, both ways": least_ns(lambda: encode([leaf, transpose(leaf)]), len(leaf)),
+        "close, an old cell": task_ns(close, final=True, per=len(old)),
+        "  on another holder": task_ns(close, final=False, per=len(old)),
+        "2 alike, an input cell": task_ns(hours, final=True),
+        "32 alike": task_ns(parts, final=False),
+        "32 slivers": task_ns(parts, *sliver, final=False),
+        "3 of 20 cells, in us": task_ns([part[:20] for part in parts[:3]], final=True, per=1000),
         "bytes by source": len(tile) / len(total),
         "  Parquet": parquet_size(total) / len(total),
         "bytes by destination": len(encode([flipped])) / len(total),
