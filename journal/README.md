@@ -18,6 +18,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [client-failover](client-failover.md) | How a client gets past a failed node |
 | [console](console.md) | The console: whose token, which version, and at what cost to the cluster |
 | [control-plane](control-plane.md) | The control plane at 2,000 and 20,000 nodes |
+| [lost-captures](lost-captures.md) | A day that has lost a capture for good |
 | [etcd-gate](etcd-gate.md) | Starting etcd on a disk that may be old |
 | [export-formats](export-formats.md) | Exports to formats that hold less than we do |
 | [export-speed](export-speed.md) | Exports at 20 million cells a second |
