@@ -23,7 +23,7 @@ COMMANDS = {
     "export": "export",
     "console": "console",
     "status": "status health usage",
-    "operating": "delete tap token",
+    "operating": "delete salvage tap token",
     "cluster": "cluster",
     "node": "node",
 }
