@@ -36,3 +36,12 @@ def test_a_blob_on_a_bad_sector_is_set_aside(tmp_path, monkeypatch):
     assert (blobs.inventory(DAY), blobs.damaged) == ({}, 1)
     blobs.empty_quarantine(math.inf)
     assert not any((tmp_path / "quarantine").iterdir())
+
+
+def test_a_start_drops_partials_since_they_were_never_synced(tmp_path):
+    (blobs := Blobs(tmp_path)).prepare()
+    tile, partial = (f"{DAY}/{new_owner(1)}.{kind}-00ff-0" for kind in ("tile", "partial"))
+    blobs.put(tile, b"cells")
+    blobs.put(partial, b"cells", synced=False)
+    (again := Blobs(tmp_path)).prepare()
+    assert again.inventory(DAY) == {tile: again.used_bytes}

@@ -26,6 +26,7 @@ TRAILER_BYTES = 16 + len(MAGIC)
 CHUNK_BYTES = 2**18
 SYNC_BYTES = 2**24
 DRAFT_SUFFIX = ".hypersum-draft"  # The root may be a folder of the user's, with drafts of their own.
+PARTIAL = "partial"  # Starts the part of a blob that has one copy, and lasts only for its round.
 _NAME = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}/[0-9]{1,19}-[0-9a-f]{16}\.[a-z0-9-]{1,40}")
 
 
@@ -150,7 +151,8 @@ class Blobs:
 
     def prepare(self) -> None:
         """Take inventory before the first write. Only one process may write to a root."""
-        for path in self.root.glob(f"drafts/*{DRAFT_SUFFIX}"):
+        # A partial was never synced, so after a power loss it would pass for damage to the disk.
+        for path in *self.root.glob(f"drafts/*{DRAFT_SUFFIX}"), *self.root.glob(f"blobs/*/*-*.{PARTIAL}-*"):
             path.unlink()
         durable.make_folder(self.root / "drafts")
         durable.make_folder(self.root / "blobs")

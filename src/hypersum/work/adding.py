@@ -10,6 +10,7 @@ from hypersum.plan.cuts import Mark, thin
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.task import OLD, Order, Piece, Recipe, Result, refuse_overlap
+from hypersum.store.blobs import PARTIAL
 from hypersum.work.site import Site, all_of
 
 
@@ -39,7 +40,7 @@ async def perform(site: Site, order: Order) -> Result:
         refs = [untouched.ref]
     else:
         # Each attempt has its own names, so a late one can't overwrite what was taken.
-        name = f"{order.day}/{order.round_id}.{'tile' if order.final else 'partial'}-{os.urandom(6).hex()}"
+        name = f"{order.day}/{order.round_id}.{'tile' if order.final else PARTIAL}-{os.urandom(6).hex()}"
         recipe = _recipe(order, inputs, tiles)
         refs = await all_of(
             site.save(f"{name}-{i}", t.data, durable=order.final, recipe=recipe) for i, t in enumerate(tiles)

@@ -5,6 +5,7 @@ could fetch and count sooner, so a slow machine doesn't set the time of a rebuil
 """
 
 import asyncio
+import os
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -19,7 +20,7 @@ from hypersum.cluster.peer.storage import Storage
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.plan.bands import Shape
 from hypersum.plan.receipt import Receipt, Ref, Stored
-from hypersum.store.blobs import Payload
+from hypersum.store.blobs import PARTIAL, Payload
 from hypersum.work.intake import Packer
 
 ASK_S = 1.0  # How often each member of the group is offered a capture.
@@ -50,8 +51,9 @@ class Recounter:
             await self._check(receipt, day, packer, payload)
 
     async def _count(self, day: str, round_id: str, receipt: Receipt, *, helping: bool) -> Leaves | None:
-        async def save(blob: str, data: bytes) -> Ref:
-            return await self._storage.save(day + blob[len(day) :], data, durable=False)
+        async def save(_: str, data: bytes) -> Ref:
+            blob = f"{day}/{round_id}.{PARTIAL}-{os.urandom(6).hex()}"
+            return await self._storage.save(blob, data, durable=False)
 
         packer: Callable[[], Packer] = partial(Packer, round_id, save, self._shape.sample_stride)
         self._jobs += 1
