@@ -21,6 +21,8 @@ was written apart from the product, mostly before it ran, from the design alone.
 A seed fixes the sequence of faults, not their timing. A zone, or all nodes at once, counts as one fault.
 
     python -m tests.faults local --out DIR --clusters 8 --parallel 8 --count 125   # as root, with nft, strace, libfaketime
+    python -m tests.faults local --out DIR --scenario power --count 60 --clusters 3  # also needs loop mounts and mkfs.ext4
+    python -m tests.faults local --out DIR --scenario growth --count 50
     python -m tests.faults local --out DIR --scenario rounds --count 300
     python -m tests.faults local --out DIR --scenario beyond --count 4 --clusters 2
     python -m tests.faults local --out DIR --scenario catalog --count 5 --clusters 3
@@ -46,7 +48,7 @@ checked cell for cell and 3,042 versions. They were 225 kills, 213 pauses, 234 p
 during a recovery, 75 took a zone, 25 took every node, and 23 lasted over 40 s. Full redundancy was back, and confirmed on the disks,
 after a median of 7.4 s and at worst 51 s, on an overloaded machine. In the one run where it was followed, etcd's files levelled off at 16 MB for three members after about six minutes.
 
-## The last runs
+## The long run, and those after it
 
 | Commit | Run | Faults | Outcome |
 | --- | --- | --- | --- |
@@ -64,11 +66,65 @@ The 1,009 faults came with 40,610 acknowledged uploads, 21,592 reads checked cel
 
 In seed 8, `strace` hung while detaching from the node that it had just killed: it waited for the main thread without reaping the others.
 That node stayed dead for ten minutes under load, until `strace` was killed by hand. The same run then went on, and was judged whole.
-`Faults._inject` still waits for `strace` without a limit, so this can recur.
+`strace` now gets ten seconds to detach, and is then killed. Four `power` clusters, which kill nodes under it on purpose, needed that 12 times.
 
 Comparing the manual with the code found bug 12. adb8a67 fixes it, and changes only how a restore takes tokens. The `catalog` run on it met bug 13,
 which c18500f fixes. That bug depends on timing, so the evidence is a direct test that fails without the fix, more than the run that then passed.
 Only a shorter mixed run was repeated after these two fixes.
+
+## Power loss
+
+A kill keeps the page cache, so none of those runs tested fsync. In `power`, each disk is an ext4 image in memory. A power loss kills the node,
+shuts its file system down without flushing the log (`EXT4_IOC_SHUTDOWN`), and mounts it again. `commit=3600` and `noauto_da_alloc` stop ext4 from
+saving data unasked. Before a run, each image must keep a synced file and lose an unsynced one. Power fails at each step of the work,
+just after a client hears an acknowledgement or a publication, while fsyncs are delayed, and during recovery.
+
+Three missing fsyncs were planted, each in a copy of the source, and run with seed 1. The unchanged source passes that seed.
+
+| Not synced | Caught after | How |
+| --- | --- | --- |
+| Captures, stripes and leaves | 1 power loss | Publication waits for ever and names acknowledged captures |
+| Tiles, manifests and archives | 3 power losses | A published day isn't found |
+| etcd (`--unsafe-no-fsync`) | 1 power loss | The cluster halts, since the catalog has gone backwards |
+
+Each makes the `if synced:` in `Draft.commit` depend on the blob's name, or adds the flag in `etcd/process.py`. A missing fsync of a
+folder would probably pass, since ext4 commits every rename with any fsync. No write is torn or reordered.
+
+## Past 32 nodes
+
+`growth` starts with 29 nodes. Up to five join at a time, each time while a fault is in force, until there are 44. Between joins, and
+after them, it draws the usual episodes. A zone that is given up on takes the cluster below 32 again, so control nodes take up bulk work and drop it.
+
+## Runs of those two, and of the others again
+
+Several ran at once on ten cores, of a machine that had other work.
+
+| Commit | Run | Faults | Recovery: median, worst | Outcome |
+| --- | --- | --- | --- | --- |
+| 655a462 | `power`, seed 1 | 25 | 8.7 s, 16.2 s | Passed |
+| ae2e40f | `power`, seeds 2 to 4 | 183 | 9.6 s, 32.4 s | Passed |
+| ae2e40f | `growth`, seed 1 | 52 | 10.7 s, 22.6 s | Passed |
+| c3b4518 | `growth`, seed 2 | 60 | 8.5 s, 33.8 s | Passed |
+| 2655bdc | `power`, seed 5 | 37 | 6.8 s, 14.0 s | Passed |
+| 2655bdc | `mixed`, seeds 1 and 2 | 68 | 4.3 s, 12.3 s | Passed |
+| 2655bdc | `beyond`, seed 1 | 4 | 5.0 s, 9.3 s | Passed |
+| 2655bdc | `catalog`, seed 2 | 6 | 4.4 s, 6.3 s | Passed |
+| 150afa1 | `power`, seed 6 | 21 | 5.6 s, 12.2 s | Passed |
+| 150afa1 | `growth`, seed 4, to 41 nodes | 24 | 2.5 s, 9.7 s | Passed |
+
+The 266 faults of `power` included 191 power losses, 109 of them on every node, in which 4,621 files vanished or shrank. They came with
+16,137 acknowledged uploads, 8,023 reads checked cell for cell and 1,053 versions. The 136 faults of `growth` came with 42 joins,
+6,493 uploads, 3,335 reads and 394 versions.
+
+## Someone else's faults
+
+`clients` can't know when a fault is in force, so it lets any request fail. A cluster that served nobody until the faults ended would have passed.
+Its report now counts new captures, versions and reads in each ten seconds, and a gap of over 60 s in any of them fails the run.
+
+It was tried twice for five minutes, on 24 nodes with a network namespace each, under kills, pauses, partitions and full and emptied disks.
+A zone was away for 65 s in each run, and in the second the cluster grew to 38. The longest gaps were 16 s for captures, 23 s for versions and 16 s for reads.
+The second passed. The first had seven violations, all import errors in the clients, because the installed build was replaced under it.
+No fault check has run on separate machines: none could be had.
 
 ## Bugs that the checks found
 
@@ -87,6 +143,8 @@ Only a shorter mixed run was repeated after these two fixes.
 | 11 | A restored day's round was timed from 1970 | Its request had no time. Seen in a log, not by a check |
 | 12 | A token that was revoked before the backup worked again after restoring a rolled-back catalog | The backup's tokens were only added to the old catalog's. Found by reading, then reproduced |
 | 13 | After a restore, a long-lived Python client could never again read one day: "no node holds it" | The tiles were on all three of their holders, and a new process read the day. The client's roster, probably from the new and nearly empty catalog, had none of them. `Race.run` asks for a newer one only after a node has failed, and it had none to try |
+| 14 | A day whose archive of receipts had lost every copy was never reported as lost | Its audit failed before it recorded anything, and `health` ignored a day without an audit. Seen with a planted missing fsync; 4b4c39f fixes it |
+| 15 | After a power loss, sound disks count as damaged | Partials and recounted leaves aren't synced, by design, and the scrub counts their remains. 152 power losses left 3,224, and no synced blob among them. Seen in the logs |
 
 Four of them (1, 2, 8 and 9) needed a capture that crosses midnight. Bugs 5 and 7 were invisible in every answer and in the
 cluster's own status, and only reading the disks showed them.
@@ -100,5 +158,5 @@ cluster's own status, and only reading the disks showed them.
 - Reading the code found three bugs that no run had hit: a growing file compared with a receipt that a failover then dropped, a restore
   with most nodes absent, and a manifest that called a tap signed off without its last file. The first has a window of milliseconds,
   the second is in no scenario, and the third has no check here.
-- A kill keeps the page cache and the disks are in memory, so nothing here tests fsync. That needs `clients` and real power loss.
+- Only `power` tests fsync, and only on ext4 in memory. What a real disk does with its own cache is untested.
 - Reads that overlap the loss and restore of the whole catalog aren't judged.
