@@ -111,9 +111,10 @@ Several ran at once on ten cores, of a machine that had other work.
 | 2655bdc | `catalog`, seed 2 | 6 | 4.4 s, 6.3 s | Passed |
 | 150afa1 | `power`, seed 6 | 21 | 5.6 s, 12.2 s | Passed |
 | 150afa1 | `growth`, seed 4, to 41 nodes | 24 | 2.5 s, 9.7 s | Passed |
+| 5e2f6a3 | `power`, seeds 1 to 3 | 38 | 6.2 s, 9.3 s | Passed |
 
-The 266 faults of `power` included 191 power losses, 109 of them on every node, in which 4,621 files vanished or shrank. They came with
-16,137 acknowledged uploads, 8,023 reads checked cell for cell and 1,053 versions. The 136 faults of `growth` came with 42 joins,
+The 304 faults of `power` included 218 power losses, 127 of them on every node, in which 5,218 files vanished or shrank. They came with
+17,997 acknowledged uploads, 9,565 reads checked cell for cell and 1,149 versions. The 136 faults of `growth` came with 42 joins,
 6,493 uploads, 3,335 reads and 394 versions.
 
 ## Someone else's faults
@@ -144,7 +145,7 @@ No fault check has run on separate machines: none could be had.
 | 12 | A token that was revoked before the backup worked again after restoring a rolled-back catalog | The backup's tokens were only added to the old catalog's. Found by reading, then reproduced |
 | 13 | After a restore, a long-lived Python client could never again read one day: "no node holds it" | The tiles were on all three of their holders, and a new process read the day. The client's roster, probably from the new and nearly empty catalog, had none of them. `Race.run` asks for a newer one only after a node has failed, and it had none to try |
 | 14 | A day whose archive of receipts had lost every copy was never reported as lost | Its audit failed before it recorded anything, and `health` ignored a day without an audit. Seen with a planted missing fsync; 4b4c39f fixes it |
-| 15 | After a power loss, sound disks count as damaged | Partials and recounted leaves aren't synced, by design, and the scrub counts their remains. 152 power losses left 3,224, and no synced blob among them. Seen in the logs |
+| 15 | After a power loss, sound disks counted as damaged | Partials and recounted leaves aren't synced, by design, and the scrub counted their remains. 152 power losses left 3,224, and no synced blob among them. Seen in the logs. Since 9953715 a node drops them when it starts, and 27 power losses left none |
 
 Four of them (1, 2, 8 and 9) needed a capture that crosses midnight. Bugs 5 and 7 were invisible in every answer and in the
 cluster's own status, and only reading the disks showed them.
