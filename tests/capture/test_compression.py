@@ -30,6 +30,7 @@ each_codec = pytest.mark.parametrize("compress", COMPRESSORS.values(), ids=COMPR
 @pytest.fixture
 def small_pieces(monkeypatch):
     monkeypatch.setattr(parallel, "PIECE_BYTES", 600)
+    monkeypatch.setattr(parallel, "CHUNK_BYTES", 500)
     monkeypatch.setattr(parallel, "MAX_PIECE_BYTES", 4000)
     monkeypatch.setattr(parallel, "MAX_PIECE_CONTENT", 5000)
 

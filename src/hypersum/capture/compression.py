@@ -53,7 +53,6 @@ class Input:
 
     def __init__(self, stream: Stream) -> None:
         self.stream = cast(Reader, stream)
-        self.read_bytes = READ_BYTES
         self.offset = 0
         self._data = memoryview(b"")
         self._at = 0
@@ -62,7 +61,7 @@ class Input:
         """The next `size` bytes or more. There are fewer only at the end."""
         if (have := len(self._data) - self._at) < size:
             parts: list[Chunk] = [self._data[self._at :]] if have else []
-            while have < size and (data := self.stream.read(self.read_bytes)):
+            while have < size and (data := self.stream.read(READ_BYTES)):
                 parts.append(data)
                 have += len(data)
             self._data, self._at = memoryview(parts[0] if len(parts) == 1 else b"".join(parts)), 0

@@ -22,12 +22,14 @@ from hypersum.capture.cutting import Cutter
 from hypersum.capture.formats import NotACapture
 from hypersum.capture.parallel import ParallelContent
 from hypersum.capture.records import Records
-from hypersum.capture.threads import in_order
+from hypersum.capture.threads import ahead, in_order
 from hypersum.capture.window import HourKeys
 from hypersum.matrix.cells import count_keys, fingerprint_keys
 from hypersum.matrix.keys import Section, reason_text
 
 __all__ = ["NotACapture", "count_capture", "digest_prefix"]
+
+WINDOWS_AHEAD = 4
 
 
 def count_capture(
@@ -39,10 +41,10 @@ def count_capture(
     sample_stride: int,
     threads: int = 1,
 ) -> Census:
-    """Read `stream` to its end, and pass each leaf to `on_leaf`. Callbacks run in the caller's thread.
+    """Read `stream` to its end, and pass each leaf to `on_leaf`, in the caller's thread.
 
-    `on_start` gets the first packet's hour as soon as it is known. The first `skip` packets are in
-    `Census.packets`, and in no hour or leaf. Raises `Refused` with the offset and the cause.
+    `on_start` gets the first packet's hour as soon as it is known, in any thread. The first `skip` packets
+    are in `Census.packets`, and in no hour or leaf. Raises `Refused` with the offset and the cause.
     """
     digest, tally = xxh3_128(), _Tally()
     with ExitStack() as stack:
@@ -55,8 +57,11 @@ def count_capture(
             content, spread = ParallelContent(stream, pool, threads), partial(in_order, pool, threads)
         records = Records(stack.enter_context(closing(content.digested(digest.update))))
         cutter = Cutter(records, on_start, skip)
+        windows = iter(cutter)
+        if threads > 1:
+            windows = stack.enter_context(closing(ahead(map(HourKeys.copy, windows), WINDOWS_AHEAD)))
         make_leaf = partial(leaves.make_leaf, sample_stride=sample_stride)
-        for leaf in spread(make_leaf, leaves.leaf_groups(map(tally.observe, cutter))):
+        for leaf in spread(make_leaf, leaves.leaf_groups(map(tally.observe, windows))):
             on_leaf(leaf)
 
     return Census(

@@ -8,9 +8,10 @@ exactly its own end: that proves that the next cut is real. Otherwise one core t
 import io
 import os
 from collections import deque
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Executor, Future
 from contextlib import closing
+from functools import partial
 from itertools import cycle
 from typing import cast
 
@@ -22,6 +23,7 @@ from hypersum.capture.compression import (
     Chunk,
     Codec,
     Content,
+    Reader,
     Stream,
     codec_of,
     digesting,
@@ -31,7 +33,7 @@ from hypersum.errors import Refused
 
 CHUNK_BYTES = 4 << 20  # Handing a chunk to another thread costs as much as walking 1 MB.
 CHUNKS_AHEAD = 3
-PIECE_BYTES = 4 << 20
+PIECE_BYTES = 8 << 20
 MAX_PIECE_BYTES = 32 << 20
 MAX_PIECE_CONTENT = 96 << 20
 _SEARCH_BYTES = 1 << 19
@@ -48,7 +50,10 @@ class ParallelContent(Content):
         file = self.source.stream
         compressed = codec_of(self.source.peek(MAGIC_BYTES))
         if compressed or not (isinstance(file, io.BufferedReader | io.FileIO) and file.seekable()):
-            with closing(ahead(iter(self), CHUNKS_AHEAD)) as chunks:
+            reads = ahead(iter(partial(file.read, CHUNK_BYTES), b""), CHUNKS_AHEAD)
+            if compressed:  # The decompressing thread is the slowest, so it is spared even the reading.
+                self.source.stream = cast(Reader, _Parts(reads))
+            with closing(reads), closing(ahead(iter(self), CHUNKS_AHEAD)) as chunks:
                 yield from ahead(digesting(chunks, update), CHUNKS_AHEAD)
             return
         # Reading a file twice is faster than passing its bytes from one core's cache to another's.
@@ -63,15 +68,15 @@ class ParallelContent(Content):
             yield from super().members(codec)
             return
         pending: deque[tuple[list[Chunk], Future[memoryview | None]]] = deque()
-        more, self.source.read_bytes = True, PIECE_BYTES
+        more = True
         while more or pending:
-            while more and len(pending) < self._threads:
+            while more and len(pending) < self._threads + CHUNKS_AHEAD:
                 if more := bool(piece := self._cut(codec)):
                     pending.append((piece, self._pool.submit(_decode, piece)))
             if not pending or (content := pending[0][1].result()) is None:
                 break
             pending.popleft()
-            yield from (content[at : at + CHUNK_BYTES] for at in range(0, len(content), CHUNK_BYTES))
+            yield from (content[at : at + PIECE_BYTES] for at in range(0, len(content), PIECE_BYTES))
         # Nothing is searched or tried twice, so wrong guesses can at worst double the work.
         self._serial_until = self.source.offset + MAX_PIECE_BYTES
         self.source.unread(b"".join(part for piece, _ in pending for part in piece))
@@ -103,10 +108,10 @@ def _find_start(codec: Codec, data: memoryview) -> int | None:
 
 
 class _Parts:
-    """A piece as a stream. It has no `readinto`, which only uncompressed content needs."""
+    """Chunks as a stream. It has no `readinto`, which only uncompressed content needs."""
 
-    def __init__(self, piece: list[Chunk]) -> None:
-        self._parts = iter(piece)
+    def __init__(self, parts: Iterable[Chunk]) -> None:
+        self._parts = iter(parts)
 
     def read(self, _: int) -> Chunk:
         return next(self._parts, b"")

@@ -101,7 +101,10 @@ INLINE int read_pcapng(Record *r, Bytes p, int64_t left, int big, const Interfac
 }
 
 /* A little-endian record's time as it is stored: pcap's second, or the ticks of a pcapng packet block. */
-INLINE uint64_t stamp(int ng, Bytes p) { return ng ? (uint64_t)load32(p + 12, 0) << 32 | load32(p + 16, 0) : load32(p, 0); }
+INLINE uint64_t stamp(int ng, Bytes p) {
+    return ng ? (uint64_t)load32(p + 12, 0) << 32 | load32(p + 16, 0) : load32(p, 0);
+}
+
 INLINE int on_first_interface(Bytes p) { return load32(p, 0) == 6 && !load32(p + 8, 0); }
 
 /* Step over records that the general loop would find whole, sound, plain IP on Ethernet, and with one
@@ -163,7 +166,8 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
         if (usual && (!ng || (on_first_interface(p) && interfaces->link == LINK_ETHERNET))) {
             uint64_t from = stamp(ng, p) - (ng ? r.ticks : 0), span = ng ? r.ticks_per_s : 1;
             Bytes next = p + r.size;
-            if (found.outcome == SRC6) next = walk_plain(ng, 4, next, end, from, span, keys6, filled.keys + SRC6, &limit);
+            if (found.outcome == SRC6)
+                next = walk_plain(ng, 4, next, end, from, span, keys6, filled.keys + SRC6, &limit);
             r.size = walk_plain(ng, 1, next, end, from, span, keys4, filled.keys + SRC4, &limit) - p;
         }
         if (detail)
