@@ -56,11 +56,17 @@ FRAMES = [
 FRAMES += [
     (197, forms.erf_record(forms.NOON, FRAMES[0][1], kind, more)) for kind in (1, 2, 22) for more in (0, 2)
 ]
-_PLAIN_FRAMES = list(enumerate(forms.ethernet(forms.ip(*pair)) for pair in [forms.V6] * 3 + [forms.V4] * 5))
-PLAIN = {
-    0: forms.pcap([(forms.NOON + n // 6, frame) for n, frame in _PLAIN_FRAMES])[24:],
-    2: b"".join(forms.Ng().packet(forms.NOON * 10**6 + n - 6, frame) for n, frame in _PLAIN_FRAMES),
-}
+
+
+def plain_records(format, link):
+    """Stretches of IPv6 and of IPv4, with a new second inside the last."""
+    frames = enumerate(forms.LINKS[link][1](forms.ip(*pair)) for pair in [forms.V6] * 3 + [forms.V4] * 5)
+    if format == 0:
+        return forms.pcap([(forms.NOON + n // 6, frame) for n, frame in frames])[24:]
+    return b"".join(forms.Ng().packet(forms.NOON * 10**6 + n - 6, frame) for n, frame in frames)
+
+
+PLAIN = [(format, plain_records(format, link)) for format in (0, 2) for link in ("ethernet", "vlan")]
 
 
 def seeds():
@@ -92,8 +98,8 @@ def walk_exactly(rng, files):
     """Call the native loop on buffers with no spare byte, so that the sanitizer sees any overrun."""
     link, frame = rng.choice(FRAMES)
     if (draw := rng.random()) < 0.3:  # Records that the loop for plain IP would take, but for the damage.
-        link, big, format = 1, False, rng.choice([0, 2])
-        data = mutate(rng, PLAIN[format])
+        link, big, (format, data) = 1, False, rng.choice(PLAIN)
+        data = mutate(rng, data)
     elif draw < 0.65:  # A sound record, whose damaged frame ends where the buffer does.
         format, big, data = 0, False, forms.pcap([(1, mutate(rng, frame))], link)[24:]
     else:

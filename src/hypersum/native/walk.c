@@ -107,19 +107,24 @@ INLINE uint64_t stamp(int ng, Bytes p) {
 
 INLINE int on_first_interface(Bytes p) { return load32(p, 0) == 6 && !load32(p + 8, 0); }
 
-/* Step over records that the general loop would find whole, sound, plain IP on Ethernet, and with one
- * of the `span` stamps that start at `from`. Most captures hold little else, and this needs few tests. */
-INLINE Bytes walk_plain(int ng, int words, Bytes p, Bytes end, uint64_t from, uint64_t span, uint64_t *keys,
-                        int64_t *filled, int64_t *limit) {
-    const int header = ng ? 28 : 16, needed = words == 1 ? 34 : 54;
+/* What the records of a stretch share: one of the `span` stamps from `from`, and 0 or 4 bytes of VLAN tag. */
+typedef struct { uint64_t from, span; int64_t tag; } Plain;
+
+/* Step over such records, if the general loop would find them whole, sound, and IP on Ethernet.
+ * Most captures hold little else, and this needs few tests. */
+INLINE Bytes walk_plain(int ng, int words, Plain plain, Bytes p, Bytes end, uint64_t *keys, int64_t *filled,
+                        int64_t *limit) {
+    const int64_t header = ng ? 28 : 16, needed = plain.tag + (words == 1 ? 34 : 54);
     uint64_t *first = keys + *filled * words, *key = first;
     for (const uint64_t *full = key + *limit * words; key < full && end - p >= header + needed; key += words) {
         __builtin_prefetch(p + 2048), __builtin_prefetch(p + 2048 + 64);
         int64_t captured = load32(p + header - 8, 0), wire = load32(p + header - 4, 0);
         int64_t size = ng ? load32(p + 4, 0) : header + captured;
-        uint32_t kind = load32(p + header + 11, 0) >> 8; /* The EtherType, then IP's first byte */
+        uint32_t kind = load32(p + header + plain.tag + 11, 0) >> 8; /* The EtherType, then IP's first byte */
         if (words == 1 ? kind != 0x450008 : (kind & 0xf0ffff) != 0x60dd86) break;
-        if (stamp(ng, p) < from || stamp(ng, p) - from >= span || captured < needed || size > end - p) break;
+        if (plain.tag && be16(p + header + 12) != 0x8100) break;
+        if (stamp(ng, p) < plain.from || stamp(ng, p) - plain.from >= plain.span) break;
+        if (captured < needed || size > end - p) break;
         if (ng ? !on_first_interface(p) || size % 4 || size > MAX_RECORD || header + captured + 4 > size
                      || load32(p + size - 4, 0) != size
                : captured > wire || wire > MAX_RECORD - header)
@@ -163,12 +168,12 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
         else for (int64_t i = 0, n = filled.keys[SRC6]++; i < 4; i++) keys6[4 * n + i] = be64(found.addresses + 8 * i);
         limit--;
         int ng = format == PCAPNG;
-        if (usual && (!ng || (on_first_interface(p) && interfaces->link == LINK_ETHERNET))) {
-            uint64_t from = stamp(ng, p) - (ng ? r.ticks : 0), span = ng ? r.ticks_per_s : 1;
+        int64_t tag = found.outcome == UNADDRESSED ? -1 : found.addresses - r.frame - (found.outcome == SRC4 ? 26 : 22);
+        if (usual && (tag == 0 || tag == 4) && (!ng || (on_first_interface(p) && r.link == LINK_ETHERNET))) {
+            Plain same = {stamp(ng, p) - (ng ? r.ticks : 0), ng ? r.ticks_per_s : 1, tag};
             Bytes next = p + r.size;
-            if (found.outcome == SRC6)
-                next = walk_plain(ng, 4, next, end, from, span, keys6, filled.keys + SRC6, &limit);
-            r.size = walk_plain(ng, 1, next, end, from, span, keys4, filled.keys + SRC4, &limit) - p;
+            if (found.outcome == SRC6) next = walk_plain(ng, 4, same, next, end, keys6, filled.keys + SRC6, &limit);
+            r.size = walk_plain(ng, 1, same, next, end, keys4, filled.keys + SRC4, &limit) - p;
         }
         if (detail)
             *detail++ = (Detail){p - data, r.frame - data, r.end - r.frame, r.wire, r.link,
