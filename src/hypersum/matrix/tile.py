@@ -23,6 +23,7 @@ FORMAT_VERSION = 1
 CHUNK_BLOCKS = 8  # Decoded together: 1 MiB of IPv4 cells, which stays in a core's cache.
 ENCODED_TOGETHER = 48  # Blocks, each with up to 430 kB of scratch. Only what it fills is touched.
 
+_SLICE_INDEX_BYTES = 2048  # Smaller ones are mostly those of slices, which are read only once.
 _MAGIC = b"HSUM"
 # Magic, version, index size, and the index's checksum, seeded with the version. Every version
 # keeps this header, so that a newer tile can be told from a damaged one.
@@ -124,13 +125,12 @@ def _read_index(read: Read, size: int) -> tuple[Sequence[Block], Sequence[int]]:
         raise Corrupt("the tile's index fails its checksum")
     if version != FORMAT_VERSION:
         raise Refused(f"the tile has format {version} and this hypersum reads {FORMAT_VERSION}: upgrade it")
-    index, offsets = _parse_index(bytes(encoded))
+    index, offsets = (_parse_index if index_size < _SLICE_INDEX_BYTES else _cached_index)(bytes(encoded))
     if offsets[-1] != size:
         raise Corrupt(f"the tile has {size} bytes, but its index describes {offsets[-1]}")
     return index, offsets
 
 
-@lru_cache(maxsize=128)  # Of about 70 kB for a full tile. Parsing is most of the cost of a narrow read.
 def _parse_index(encoded: bytes) -> tuple[Sequence[Block], Sequence[int]]:
     try:
         index = _index_decoder.decode(encoded)
@@ -144,3 +144,7 @@ def _parse_index(encoded: bytes) -> tuple[Sequence[Block], Sequence[int]]:
             raise Corrupt(f"the tile's index is malformed at key {first[:33].hex()}")
         before = last
     return index, list(accumulate((block.size for block in index), initial=_HEADER.size + len(encoded)))
+
+
+# Of about 70 kB for a full tile, so 36 MB. Parsing is most of the cost of a narrow read.
+_cached_index = lru_cache(maxsize=512)(_parse_index)
