@@ -7,16 +7,18 @@ import numpy as np
 import pytest
 
 from hypersum.analysis import scan, sweep
+from hypersum.analysis.host import host
 from hypersum.analysis.reductions import Compare, Summarize, Tabulate, Take, Tally
-from hypersum.analysis.scan import Scan, answer, pack
+from hypersum.analysis.rows import look_up
+from hypersum.analysis.scan import Scan, Together, answer, pack
 from hypersum.analysis.selection import Selection
-from hypersum.analysis.signals import Rules, Survey
+from hypersum.analysis.signals import MIN_PEERS, Rules, Survey
 from hypersum.analysis.stats import fit_zipf_mandelbrot, stats
 from hypersum.analysis.store import open_source
 from hypersum.analysis.top import top
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError, NotFound
-from hypersum.matrix.cells import add, concatenate, count_keys
+from hypersum.matrix.cells import Cells, add, concatenate, count_keys
 from hypersum.matrix.keys import Section
 from hypersum.plan.receipt import Ref
 from tests.analysis.stores import Memory, ipv4_cells, publish
@@ -82,6 +84,63 @@ def test_a_column_too_large_to_turn_round_is_read_by_rows(hours, monkeypatch):
     assert_same(view_of(store, dst=["0.0.0.0/24"]), total[total.keys[:, 0] & np.uint64(2**32 - 1) < 256])
 
 
+@pytest.mark.parametrize("obstacle", ["an older node", "too many cells"])
+def test_host_shares_a_request_or_else_asks_scan_by_scan(hours, monkeypatch, obstacle):
+    store = Memory().publish(DAY, hours)
+    view, address = view_of(store, rollup="24"), "0.0.1.9"
+    expected = host(view, address)
+    assert store.scans == 1
+    assert expected.total.sent == sum(int(c.counts[c.keys[:, 0] >> 40 == 1].sum()) for (c,) in hours.values())
+    if obstacle == "an older node":
+        monkeypatch.setattr(scan, "_REQUESTS", msgspec.msgpack.Decoder(Scan | scan.Check))
+    else:
+        monkeypatch.setattr(scan, "SCAN_CELLS", 40_000)
+    assert host(view, address) == expected
+    assert store.scans > 5
+
+
+@pytest.mark.parametrize(("section", "bits"), [(1, 32), (1, 31), (1, 0), (2, 128), (2, 127), (2, 48), (2, 0)])
+def test_prefixes_are_looked_up_to_the_ends_of_the_key_space(section, bits):
+    section, rng = Section(section), np.random.default_rng(bits)
+    width, words = 8 * section.address_size, section.words
+    ends = [0, 1, 2, 2 ** (width // 2), 2 ** (width - 1), 2**width - 2, 2**width - 1]
+
+    def array(numbers, words):
+        return np.frombuffer(b"".join(n.to_bytes(8 * words) for n in numbers), ">u8").astype(np.uint64)
+
+    links = [(row, column) for row in ends for column in ends]
+    hours = [{ends: int(rng.integers(1, 2**40)) for ends in links if rng.random() < p} for p in (1, 0.1, 0)]
+    layers = [
+        Cells(
+            section,
+            array((row << width | column for row, column in hour), words).reshape(-1, words),
+            np.array(list(hour.values()), np.uint64),
+        )
+        for hour in hours
+    ]
+    spare = width - bits
+    prefixes = sorted({address >> spare << spare for address in [*ends, 5]})
+    found = look_up(array(prefixes, max(words // 2, 1)).reshape(len(prefixes), -1), bits, layers)
+    inside = [
+        [[n for (row, _), n in hour.items() if row >> spare == prefix >> spare] for hour in hours]
+        for prefix in prefixes
+    ]
+    assert found.packets.tolist() == [list(map(sum, row)) for row in inside]
+    assert found.degree.tolist() == [list(map(len, row)) for row in inside]
+
+
+@pytest.mark.parametrize("least", [2000, 2079])
+def test_a_survey_sees_the_smallest_surges_wherever_they_lie_among_its_samples(least):
+    for offset in range(1, MIN_PEERS + 2):
+        src = np.repeat([1, 2, 3, 4, 5, 6], [offset, MIN_PEERS, 1, MIN_PEERS - 1, MIN_PEERS - 1, 1])
+        counts = np.where(src == 4, -(-least // (MIN_PEERS - 1)), 1)
+        cells = ipv4_cells(src << 8, np.arange(len(src)), counts)
+        layers = [cells, *[cells[:0]] * 23, cells]
+        seen = Survey(Rules(tuple(range(24)), least, 0.1)).apply(layers)
+        assert (seen.hosts.addresses[:, 0] >> 8).tolist() == [1, 2, 6]
+        assert (seen.subnets.addresses[:, 0] >> 8).tolist() == [1, 4, 6]
+
+
 def test_a_long_list_of_sources(hours):
     store, total = Memory(tile_cells=50_000).publish(DAY, hours), add([cells for (cells,) in hours.values()])
     view = view_of(store, src=[f"0.0.{n >> 8}.{n & 255}" for n in range(0, 600, 2)])
@@ -98,9 +157,11 @@ def test_a_long_list_of_sources(hours):
         pack(Scan(Section.SRC4, WHOLE * 2, REFS, Take())),
         pack(Scan(Section.SRC4, WHOLE, (REFS[0] * 2000,), Take())),
         pack(Scan(Section.SRC4, WHOLE, REFS, Take(10**9))),
+        pack(Together((Scan(Section.SRC4, WHOLE, REFS, Take()),) * 5)),
+        pack(Together((Scan(Section.SRC4, WHOLE * 2, REFS, Take()),))),
         pack(Scan(Section.SRC4, WHOLE, REFS, Survey(Rules((99,), 1, 0.1)))),
     ],
-    ids=range(8),
+    ids=range(10),
 )
 def test_a_bad_request_is_refused_before_anything_is_read(request_):
     with pytest.raises(HypersumError):

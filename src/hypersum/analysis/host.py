@@ -1,13 +1,17 @@
 """One address: its packets and peers, both ways, hour by hour."""
 
+from itertools import groupby
+from operator import itemgetter
+
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hypersum.analysis.addresses import V4, Addresses, parse_range
-from hypersum.analysis.reductions import Tabulate
+from hypersum.analysis.reductions import Tabulate, Take
 from hypersum.analysis.rows import joined
-from hypersum.analysis.sweep import by_holder
-from hypersum.analysis.top import Ranked, check_length, top_links
+from hypersum.analysis.sweep import Group, Job, by_holder, sweep_together
+from hypersum.analysis.top import Ranked, check_length, top_cells
 from hypersum.analysis.view import View, each, pages_of
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import addressed_sections
@@ -45,25 +49,28 @@ def host(view: View, address: str, n: int = 10) -> Host:
     periods = [(day, hour) for day in chosen.days for hour in chosen.hours]
     layers = [view, *(view.where(days=(day,), hours=(hour,)) for day, hour in periods)]
     pages = pages_of(layers)
+    sections = [addressed_sections(by_destination)[len(first) != V4] for by_destination in (False, True)]
+    own = [replace(chosen, filter=chosen.filter.within(**{end: only})) for end in ("src", "dst")]
+    packets, peers = np.zeros((2, len(sections), len(layers)), np.uint64)
+    ranked: list[list[Ranked]] = [[], []]
 
-    def side(by_destination: bool) -> tuple[list[int], list[int], list[Ranked]]:
-        own = view.where(filter=chosen.filter.within(**{"dst" if by_destination else "src": only}))
-        section = addressed_sections(by_destination)[len(first) != V4]
-        packets, peers = np.zeros((2, len(layers)), np.uint64)
+    def fill(group: Group) -> None:
+        """Ask one node about all that it holds, both ways. A request costs more than its slices."""
+        node, places = group
+        held = {side: [at for _, at in pairs] for side, pairs in groupby(places, itemgetter(0))}
+        tops = [side for side in held if 0 in held[side]]
+        jobs = [Job([pages[at] for at in held[side]], sections[side], own[side], Tabulate()) for side in held]
+        jobs += (Job(pages[:1], sections[side], own[side], Take(n)) for side in tops)
+        results = sweep_together(view.source, node, jobs)
+        for side, tables in zip(held, results, strict=False):
+            for row in joined(tables):
+                packets[side, held[side]], peers[side, held[side]] = row.packets[0], row.degree[0]
+        for side, pieces in zip(tops, results[len(held) :], strict=True):
+            ranked[side] = [Ranked(chosen.rollup.ends(key)[1], value) for key, value in top_cells(pieces, n)]
 
-        def fill(group: list[int]) -> None:
-            for row in joined(own.reduce(section, Tabulate(), [layers[at] for at in group])):
-                packets[group], peers[group] = row.packets[0], row.degree[0]
-
-        # Most addresses only send or only receive. A request costs more than the slices that it reads.
-        if links := top_links(own, n, by_destination=by_destination):
-            each(fill, by_holder(pages, section.prefix + first), workers=len(HOURS) + 1)
-        ranked = [Ranked(link.src if by_destination else link.dst, link.value) for link in links]
-        return packets.tolist(), peers.tolist(), ranked
-
-    (*out, destinations), (*back, sources) = each(side, [False, True])
+    each(fill, by_holder(pages, [section.prefix + first for section in sections]), workers=len(HOURS) + 1)
+    columns = np.stack([packets[0], peers[0], packets[1], peers[1]]).tolist()
     total, *hours = (
-        Traffic(*period, *values)
-        for period, *values in zip([(None, None), *periods], *out, *back, strict=True)
+        Traffic(*period, *values) for period, *values in zip([(None, None), *periods], *columns, strict=True)
     )
-    return Host(name, total, hours, destinations, sources)
+    return Host(name, total, hours, *ranked)

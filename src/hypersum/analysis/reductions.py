@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import Meta, Struct
 
 from hypersum.analysis.addresses import Words
-from hypersum.analysis.rows import Rows, distinct, largest, prefixes_of, rows_of, table
+from hypersum.analysis.rows import Rows, largest, prefixes_of, rows_of, table
 from hypersum.analysis.selection import Count, Rollup
 from hypersum.matrix.cells import Cells, add
 from hypersum.matrix.keys import FIRST, LAST
@@ -97,8 +97,7 @@ class Tabulate(Reduction[Rows], frozen=True):
 
     def apply(self, layers: Sequence[Cells]) -> Rows:
         bits = self.prefixes.bits(layers[0].section.address_size)
-        rows = [prefixes_of(rows_of(layer), bits) for layer in layers]
-        return table(distinct([layer.addresses for layer in rows]), rows)
+        return table([prefixes_of(np.concatenate([layer.keys for layer in layers]), bits)], bits, layers)
 
 
 class Changes(Struct, frozen=True, array_like=True):

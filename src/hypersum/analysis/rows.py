@@ -45,23 +45,39 @@ def rows_of(cells: Cells) -> Rows:
     return Rows(row_of(cells.keys.take(last_cells.view(np.int64), axis=0)), packets, degree)
 
 
-def prefixes_of(rows: Rows, bits: int) -> Rows:
-    """Add rows up by prefix. The degrees then count cells, not distinct peers."""
-    if bits == (32 if rows.addresses.shape[1] == 1 else 128):
-        return rows
-    return _add_runs(Rows(rows.addresses & _mask(rows.addresses.shape[1], bits), rows.packets, rows.degree))
+def prefixes_of(keys: Words, bits: int) -> Words:
+    """Return the prefixes of the keys' rows, once for each run."""
+    rows = row_of(keys)
+    rows = rows & _mask(rows.shape[1], bits)
+    return rows[run_starts(rows)]
 
 
-def table(addresses: Words, layers: Sequence[Rows]) -> Rows:
-    """Look these sorted addresses up in each layer."""
-    shape = (len(addresses), len(layers))
-    if len(addresses) * len(layers) > MAX_TABLE:
-        raise HypersumError("too many addresses for a table by period: select fewer")
-    out = Rows(addresses, np.zeros(shape, np.uint64), np.zeros(shape, np.uint64))
+def look_up(prefixes: Words, bits: int, layers: Sequence[Cells]) -> Rows:
+    """Tabulate distinct, sorted prefixes of rows. The degree of a shorter prefix counts its cells."""
+    spare = _mask(prefixes.shape[1], bits) ^ _mask(prefixes.shape[1], 32 if prefixes.shape[1] == 1 else 128)
+    if prefixes.shape[1] == 1:
+        first, last = prefixes << np.uint64(32), (prefixes | spare) << np.uint64(32) | np.uint64(2**32 - 1)
+    else:
+        zeros = np.zeros_like(prefixes)
+        first, last = np.hstack([prefixes, zeros]), np.hstack([prefixes | spare, ~zeros])
+    out = Rows(prefixes, *np.zeros((2, len(prefixes), len(layers)), np.uint64))
+    first, last = comparable(first), comparable(last)
     for n, layer in enumerate(layers):
-        wanted, found = find(addresses, layer.addresses)
-        out.packets[wanted, n], out.degree[wanted, n] = layer.packets[found], layer.degree[found]
+        keys = comparable(layer.keys)
+        starts, ends = keys.searchsorted(first), keys.searchsorted(last, "right")
+        if len(found := np.flatnonzero(starts < ends)):
+            bounds = np.column_stack([starts, ends])[found].ravel()
+            out.packets[found, n] = np.add.reduceat(layer.counts[: bounds[-1]], bounds[:-1])[::2]
+            out.degree[:, n] = ends - starts
     return out
+
+
+def table(prefixes: Sequence[Words], bits: int, layers: Sequence[Cells]) -> Rows:
+    """Look up the union of these prefixes."""
+    wanted = distinct(prefixes)
+    if len(wanted) * len(layers) > MAX_TABLE:
+        raise HypersumError("too many addresses for a table by period: select fewer")
+    return look_up(wanted, bits, layers)
 
 
 def joined(pieces: Iterable[Rows]) -> Iterator[Rows]:

@@ -1,7 +1,7 @@
 """The requests that run beside the tiles, and their answers.
 
-A request comes from any reader, so it is validated, and it may only read. A scan holds about one
-tile's worth of cells: given more, it answers with the keys at which to split it instead.
+A request comes from any reader, so it is validated, and it may only read. A scan holds a few
+tiles' worth of cells: given more, it answers with the keys at which to split it instead.
 """
 
 import threading
@@ -38,13 +38,14 @@ Span = tuple[bytes, bytes]
 
 SCAN_CELLS = 4_000_000  # Two tiles: 64 MB of IPv4, or 160 MB of IPv6.
 MAX_SLICES = 1024  # Each may add a block to SCAN_CELLS.
+MAX_TOGETHER = 4
 REMEMBER_BYTES = 16 << 20
 REMEMBER_CPU_S = 0.01
 _ENTRY_BYTES = 250
 
 # Threads overlap their waits for slices, but compute in turn: passing the interpreter's lock around
 # made four of them a quarter slower than one. So a process also holds one scan's cells at a time.
-_computing = threading.Lock()
+_computing = threading.RLock()
 
 
 class Scan(Struct, frozen=True, tag=True):
@@ -58,11 +59,27 @@ class Scan(Struct, frozen=True, tag=True):
     rollup: Rollup = Rollup()
     min_packets: Count = 1
 
+    @property
+    def most_cells(self) -> int:
+        # A survey fetches a slice of every hour, so its scans are as large as those 160 MB allow.
+        if isinstance(self.reduction, Survey) and self.section.words == 1:
+            return SCAN_CELLS * 5 // 2
+        return SCAN_CELLS
+
+
+class Together(Struct, frozen=True, tag=True):
+    """Scans that share a request, since it costs as much as ten narrow slices. The answers are a list."""
+
+    scans: Annotated[tuple[Scan, ...], Meta(max_length=MAX_TOGETHER)]
+
 
 class Check(Struct, frozen=True, tag=True):
     """Read a whole tile, and answer with the `Summary` of what it really holds."""
 
     tile: TileEntry
+
+
+Request = Scan | Together | Check
 
 
 class Edge(Struct, frozen=True, array_like=True):
@@ -100,7 +117,7 @@ class RememberingScanner:
         reply = _respond(asked, slicer)
         costly = time.thread_time() - began_s >= REMEMBER_CPU_S
         # A check is there to read the disk again.
-        if costly and isinstance(asked, Scan) and len(reply) <= REMEMBER_BYTES // 64:
+        if costly and not isinstance(asked, Check) and len(reply) <= REMEMBER_BYTES // 64:
             with self._lock:
                 self._size += len(reply) + _ENTRY_BYTES
                 self._answers[key] = reply
@@ -114,16 +131,19 @@ def answer(request: bytes, slicer: Slicer) -> bytes:
     return _respond(_parse(request), slicer)
 
 
-def _parse(request: bytes) -> Scan | Check:
+def _parse(request: bytes) -> Request:
     try:
         return _REQUESTS.decode(request)
     except msgspec.DecodeError as error:
         raise HypersumError(f"a scan request is malformed ({error}): use the nodes' version") from None
 
 
-def _respond(asked: Scan | Check, slicer: Slicer) -> bytes:
+def _respond(asked: Request, slicer: Slicer) -> bytes:
     if isinstance(asked, Check):
         return pack(_check(asked.tile, slicer))
+    if isinstance(asked, Together):
+        with _computing:  # Readers send it to the node that holds its tiles, so there is no wait to overlap.
+            return pack([_respond(scan, slicer) for scan in asked.scans])
     if len(asked.spans) * sum(map(len, asked.layers)) > MAX_SLICES:
         raise HypersumError(f"a scan may read {MAX_SLICES} slices at most: select fewer periods")
     bounds = [
@@ -153,8 +173,8 @@ def evaluate(scan: Scan, slicer: Slicer) -> Answer[Any]:
         inside = [block for block in block_index(tile) if block.first > span[0]]
         blocks += inside
         held += sum(block.cells for block in inside)
-        if held > SCAN_CELLS:
-            return Answer(cuts=_cuts(blocks, expected_cells=held * count // read))
+        if held > scan.most_cells:
+            return Answer(cuts=_cuts(blocks, pieces=2 * (held * count // read) // scan.most_cells))
 
     with _computing:
         return _reduce(scan, slices, bits if rolls else None)
@@ -202,10 +222,9 @@ def unpack(data: bytes, reduction: Reduction[R]) -> Answer[R]:
     return found
 
 
-def _cuts(blocks: list[Block], expected_cells: int) -> tuple[bytes, ...]:
+def _cuts(blocks: list[Block], pieces: int) -> tuple[bytes, ...]:
     """Cut as if the slices not yet read were like those that were. If not, a piece is cut again."""
     keys = sorted(block.first for block in blocks)
-    pieces = 2 * expected_cells // SCAN_CELLS
     return tuple(sorted({keys[len(keys) * n // pieces] for n in range(1, pieces)}))
 
 
@@ -230,4 +249,4 @@ def _check(entry: TileEntry, slicer: Slicer) -> Summary:
         return summarize(decode(tile))  # Decoding checks each block's keys against the index.
 
 
-_REQUESTS: msgspec.msgpack.Decoder[Scan | Check] = msgspec.msgpack.Decoder(Scan | Check)
+_REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Words
 from hypersum.analysis.reductions import Reduction
-from hypersum.analysis.rows import Rows, distinct, find, prefixes_of, rows_of, table
+from hypersum.analysis.rows import Rows, find, look_up, prefixes_of, table
 from hypersum.analysis.selection import Count, Rollup
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import Cells, add
@@ -120,11 +120,10 @@ class Survey(Reduction[Sightings], frozen=True):
         rules, section = self.rules, layers[0].section
         if len(layers) != len(HOURS) + 1 + len(rules.growth):
             raise HypersumError("a survey needs a layer for each hour, and for each day that it compares")
-        rows = [rows_of(layer) for layer in layers]
-        least = rules.min_packets
-        hosts = _table(rows, [(each.degree >= MIN_PEERS) | (each.packets >= least) for each in rows])
-        rows = [prefixes_of(each, SUBNET.bits(section.address_size)) for each in rows]
-        subnets = _table(rows, [each.packets >= least for each in rows])
+        hosts, subnets = (
+            _table(layers, rollup.bits(section.address_size), rules.min_packets, peers)
+            for rollup, peers in ((Rollup(), MIN_PEERS), (SUBNET, np.inf))
+        )
         return Sightings(
             hosts[_with_ends(rules.odd_hosts(hosts, section.by_destination))],
             subnets[_with_ends(rules.odd_subnets(subnets))],
@@ -184,12 +183,16 @@ def _beacons(layers: Sequence[Cells], rules: Rules) -> tuple[Words, Words]:
     return keys[kept], packets[kept]
 
 
-def _table(layers: Sequence[Rows], large: Sequence[Marks]) -> Rows:
-    """Tabulate the rows that are large in some layer, and the first and last."""
-    addresses = distinct(
-        [rows.addresses[np.flatnonzero(_with_ends(marks))] for rows, marks in zip(layers, large, strict=True)]
-    )
-    return table(addresses, layers)
+def _table(layers: Sequence[Cells], bits: int, packets: int, peers: float) -> Rows:
+    """Tabulate the prefixes that have so many packets or peers in some layer, and the first and last."""
+    large = []
+    for day in layers[WHOLE_DAY:]:  # What is large in an hour is large in its day.
+        # A prefix either holds one of every MIN_PEERS-th cell, or has its packets in fewer cells.
+        marks = day.counts > packets // MIN_PEERS
+        marks[::MIN_PEERS] = True
+        rows = look_up(prefixes_of(day.keys[np.flatnonzero(_with_ends(marks))], bits), bits, [day])
+        large.append(rows.addresses[_with_ends(((rows.packets >= packets) | (rows.degree >= peers))[:, 0])])
+    return table(large, bits, layers)
 
 
 def _with_ends(marks: Marks) -> Marks:

@@ -6,14 +6,16 @@ most GATHER_CELLS compressed cells that were read in the other orientation.
 
 import os
 from bisect import bisect_left, bisect_right
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from itertools import accumulate, islice, pairwise
+from itertools import accumulate, chain, count, islice, pairwise
 from operator import attrgetter, itemgetter
-from typing import Any, TypeVar
+from random import Random
+from typing import Any, NamedTuple, TypeVar
 from zlib import crc32
 
+import msgspec
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses
@@ -25,6 +27,7 @@ from hypersum.analysis.scan import (
     Edge,
     Scan,
     Span,
+    Together,
     after,
     evaluate,
     pack,
@@ -32,6 +35,7 @@ from hypersum.analysis.scan import (
     unpack,
 )
 from hypersum.analysis.selection import Filter, Rollup, Selection
+from hypersum.errors import HypersumError
 from hypersum.matrix.cells import concatenate, transpose
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.tile import decode, encode, slice_tile
@@ -41,25 +45,53 @@ from hypersum.store.source import Source
 
 R = TypeVar("R")
 Layers = Sequence[Sequence[Outline]]  # The periods of a layer are added.
+Group = tuple[str, list[tuple[int, int]]]  # A node, and the positions of the keys and layers that it holds.
 
 GATHER_CELLS = 16_000_000  # About 64 MB.
 WAITING_BYTES = 256 << 20  # Of answers that are fetched ahead.
 MAX_SPANS = 32  # With more in one tile, it is cheaper to read through the gaps.
 LOCAL_WORKERS = min(len(os.sched_getaffinity(0)), 16)  # On a folder, each takes up to 300 MB.
-PLAN_CELLS = 2_800_000  # Short of SCAN_CELLS, since it is a guess.
+PLAN_SHARE = 0.7  # Of the cells that a scan may hold, since the plan is a guess.
+MAX_AHEAD = 1024
 _GROUP_LAYERS = 32
 _SLICE_CELLS = 10_000  # What a narrow slice costs, about a block.
 
 
-def sweep(
-    source: Source, layers: Layers, section: Section, selection: Selection, reduction: Reduction[R]
-) -> Iterator[R]:
+class Job(NamedTuple):
+    layers: Layers
+    section: Section
+    selection: Selection
+    reduction: Reduction[Any]
+
+    @property
+    def model(self) -> Scan:
+        by = self.selection
+        return Scan(self.section, (), (), self.reduction, by.filter, by.rollup, by.min_packets)  # type: ignore[arg-type]
+
+
+def sweep(source: Source, job: Job) -> Iterator[Any]:
     """Reduce the selected cells of one section, range by range. Empty ranges yield nothing."""
-    model = Scan(section, (), (), reduction, selection.filter, selection.rollup, selection.min_packets)  # type: ignore[arg-type]
-    gathered = _gather(source, layers, section, selection.filter)
+    model = job.model
+    gathered = _gather(source, job.layers, job.section, model.filter)
     if gathered is None:
-        return _results(model, _ask(source, layers, model))
+        return _results(model, _ask(source, job.layers, model))
     return _reduce_here(gathered, replace(model, filter=Filter()))
+
+
+def sweep_together(source: Source, node: str, jobs: Sequence[Job]) -> list[list[Any]]:
+    """Sweep for up to MAX_TOGETHER jobs. Those that are one scan of `node`'s own tiles share a request."""
+
+    def is_local(scan: Scan) -> bool:
+        return all(node in ref.holders or not ref.holders for ref in chain(*scan.layers))
+
+    plans = (_plan(job.layers, job.model) for job in jobs)
+    scans = {n: plan[0] for n, plan in enumerate(plans) if len(plan) == 1 and is_local(plan[0])}
+    done = {}
+    replies = _send_together(source, node, tuple(scans.values())) if scans else []
+    for (n, scan), reply in zip(scans.items(), replies, strict=False):
+        if not (answer := unpack(reply, jobs[n].reduction)).cuts:
+            done[n] = _results(scan, iter([answer]))
+    return [list(done[n] if n in done else sweep(source, job)) for n, job in enumerate(jobs)]
 
 
 def any_selected(source: Source, tiles: Sequence[Ref], by: Filter) -> bool:
@@ -76,21 +108,25 @@ def any_selected(source: Source, tiles: Sequence[Ref], by: Filter) -> bool:
     return False
 
 
-def by_holder(layers: Layers, key: bytes) -> list[list[int]]:
-    """Put the layers' positions in a few groups, such that one node holds each group's tiles at `key`."""
+def by_holder(layers: Layers, keys: Sequence[bytes]) -> list[Group]:
+    """Share each layer's tile at each key among a few nodes. What no node holds comes last."""
     holders = {
-        n: {node for page in layer[:1] for node in _overlapping(page, key, after(key))[0].ref.holders}
+        (k, n): _overlapping(layer[0], key, after(key))[0].ref.holders if layer else ()
+        for k, key in enumerate(keys)
         for n, layer in enumerate(layers)
     }
-    groups = []
-    while counts := Counter(node for nodes in holders.values() for node in nodes):
-        # Always taking the node with the most would send every reader to the same one.
+    groups, random = list[Group](), Random(keys[0])
+    held = Counter(chain(*holders.values()))
+    while counts := Counter(chain(*holders.values())):
+        # Always taking the node with the most would send every reader to the same one. And a node
+        # that holds more gets more work when it is taken, so it is taken less often.
         good = [node for node, count in counts.items() if 3 * count >= max(counts.values())]
-        best = min(good, key=lambda node: hash((key, node)))
-        groups.append([n for n, nodes in holders.items() if best in nodes])
+        (best,) = random.choices(good, [1 / held[node] for node in good])
+        groups.append((best, [n for n, nodes in holders.items() if best in nodes]))
         holders = {n: nodes for n, nodes in holders.items() if best not in nodes}
-    groups.append(list(holders))
-    return [group[at : at + _GROUP_LAYERS] for group in groups for at in range(0, len(group), _GROUP_LAYERS)]
+    groups.append(("", list(holders)))
+    step = _GROUP_LAYERS
+    return [(node, group[at : at + step]) for node, group in groups for at in range(0, len(group), step)]
 
 
 def parallelism(refs: Sequence[Ref]) -> int:
@@ -175,7 +211,7 @@ def _gather(source: Source, layers: Layers, section: Section, by: Filter) -> lis
     return tiles
 
 
-def _cuts(pages: Sequence[Outline], lo: bytes, hi: bytes) -> list[bytes]:
+def _cuts(pages: Sequence[Outline], lo: bytes, hi: bytes, most_cells: int) -> list[bytes]:
     """Cut [lo, hi) at tiles' edges, into ranges that are likely to fit a scan.
 
     A scan costs a request for each period, so it takes in as many edges as it can.
@@ -195,7 +231,7 @@ def _cuts(pages: Sequence[Outline], lo: bytes, hi: bytes) -> list[bytes]:
     cuts, cells, slices = [lo], 0.0, len(pages)
     for edge, more in zip(edges[:-1], accumulate(steps), strict=False):
         cells, slices = cells + more, slices + starting[edge] * (edge > lo)
-        if edge > lo and (cells > PLAN_CELLS or slices > min(2 * len(pages), MAX_SLICES)):
+        if edge > lo and (cells > PLAN_SHARE * most_cells or slices > min(2 * len(pages), MAX_SLICES)):
             cuts.append(edge)
             cells, slices = more, len(pages)
     return [*cuts, hi]
@@ -211,7 +247,7 @@ def _plan(layers: Layers, model: Scan) -> list[Scan]:
     # Spans that are exact select the rows already.
     exact = replace(model.filter, **{"dst" if section.by_destination else "src": None})
     scans = []
-    for start, end in pairwise(_cuts(pages, spans[0][0], spans[-1][1])):
+    for start, end in pairwise(_cuts(pages, spans[0][0], spans[-1][1], model.most_cells)):
         if inside := _clip(spans, start, end):
             hull = inside[0][0], inside[-1][1]
             refs = tuple(
@@ -229,12 +265,33 @@ def _ask(source: Source, layers: Layers, model: Scan) -> Iterator[Answer[Any]]:
     sites = _sites(scans)
     size = max(model.reduction.answer_bytes, TILE_BYTES if model.rollup != Rollup() else 1)
     workers = max(min(parallelism(list(sites.values())), WAITING_BYTES // (2 * size)), 2)
-    return _in_order(lambda scan: _send(source, sites[scan.layers], scan), scans, workers)
+    # Neighbouring tiles lie on the same few nodes, so scans that started in key order would queue there.
+    queued = defaultdict[tuple[str, ...], Iterator[int]](count)
+    turns = {layers: next(queued[near.holders[:1]]) for layers, near in sites.items()}
+    return _in_order(
+        lambda scan: _send(source, sites[scan.layers], scan),
+        scans,
+        workers,
+        ahead=min(WAITING_BYTES // size, MAX_AHEAD) if size < TILE_BYTES else 0,
+        turn=lambda scan: turns[scan.layers],
+    )
 
 
 def _send(source: Source, near: Ref, scan: Scan) -> Answer[Any]:
     reduction: Reduction[Any] = scan.reduction
     return unpack(source.scan(near, pack(scan)), reduction)
+
+
+def _send_together(source: Source, node: str, scans: tuple[Scan, ...]) -> list[bytes]:
+    """Return the replies, or none if the scans must go one by one."""
+    near = next(chain(*scans[0].layers))
+    near = replace(near, holders=tuple(sorted(near.holders, key=lambda holder: holder != node)))
+    try:
+        return msgspec.msgpack.decode(source.scan(near, pack(Together(scans))), type=list[bytes])
+    except HypersumError as error:
+        if error.status != HypersumError.status:
+            raise
+        return []  # An older node doesn't know the request. Any other refusal comes again.
 
 
 def _sites(scans: Sequence[Scan]) -> dict[tuple[tuple[Ref, ...], ...], Ref]:
@@ -264,18 +321,28 @@ def _reduce_here(tiles: list[list[bytes]], model: Scan) -> Iterator[Any]:
     return _results(model, _in_order(lambda scan: evaluate(scan, slicer), [scan], workers=2))
 
 
-def _in_order(ask: Callable[[Scan], Answer[Any]], scans: list[Scan], workers: int) -> Iterator[Answer[Any]]:
-    """Yield the answers in order. A scan that was too large gives way to its pieces."""
+def _in_order(
+    ask: Callable[[Scan], Answer[Any]],
+    scans: list[Scan],
+    workers: int,
+    ahead: int = 0,
+    turn: Callable[[Scan], int] = lambda _: 0,
+) -> Iterator[Answer[Any]]:
+    """Yield the answers in order. A scan that was too large gives way to its pieces.
+
+    The next `ahead` scans, or two for each worker, start in the order of their `turn`.
+    """
     queue: deque[Scan | Future[Answer[Any]]] = deque(scans)
     asked: dict[Future[Answer[Any]], Scan] = {}
     pool = ThreadPoolExecutor(workers)
     try:
         while queue:
             # The first scan runs on this thread if it is alone, so a small query starts no thread.
-            for n, item in enumerate(list(islice(queue, 2 * workers if len(queue) > 1 else 0))):
-                if isinstance(item, Scan):
-                    queue[n] = future = pool.submit(ask, item)
-                    asked[future] = item
+            window = islice(queue, max(ahead, 2 * workers) if len(queue) > 1 else 0)
+            due = [(turn(item), n, item) for n, item in enumerate(window) if isinstance(item, Scan)]
+            for _, n, scan in sorted(due):
+                queue[n] = future = pool.submit(ask, scan)
+                asked[future] = scan
             item = queue.popleft()
             scan, answer = (item, ask(item)) if isinstance(item, Scan) else (asked.pop(item), item.result())
             if answer.cuts:

@@ -7,7 +7,7 @@ from typing import Literal, TypeVar, get_args
 from msgspec import Struct
 
 from hypersum.analysis.addresses import Words, packed
-from hypersum.analysis.reductions import MAX_TOP, Take, Tally
+from hypersum.analysis.reductions import MAX_TOP, Piece, Take, Tally
 from hypersum.analysis.rows import joined, largest
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
@@ -51,22 +51,23 @@ def top(view: View, by: str, n: int = 20) -> list[Ranked] | list[Link]:
     return [Ranked(view.selection.rollup.text(address), value) for address, value in ranking]
 
 
-def top_links(view: View, n: int, *, by_destination: bool = False) -> list[Link]:
-    """`by_destination` reads columns, and breaks ties by destination first."""
-    ranking: list[tuple[bytes, int]] = []
-    sections = addressed_sections(by_destination)
-    if n <= TOP and view.is_stored and not by_destination:
-        ranking += ((src + dst, value) for src, dst, value in view.summary(sections).top_cells()[:n])
+def top_links(view: View, n: int) -> list[Link]:
+    sections = addressed_sections(False)
+    if n <= TOP and view.is_stored:
+        ranking = [(src + dst, value) for src, dst, value in view.summary(sections).top_cells()[:n]]
     else:
-        for section in sections:
-            for piece in view.reduce(section, Take(n)):
-                for cells in decode(piece.tile):
-                    found = (
-                        (cells.key(i)[1:], int(cells.counts[i])) for i in contenders(cells.counts, ranking, n)
-                    )
-                    ranking = best(ranking, found, n)
-    named = ((*view.selection.rollup.ends(key), value) for key, value in ranking)
-    return [Link(b, a, value) if by_destination else Link(a, b, value) for a, b, value in named]
+        ranking = top_cells((piece for section in sections for piece in view.reduce(section, Take(n))), n)
+    return [Link(*view.selection.rollup.ends(key), value) for key, value in ranking]
+
+
+def top_cells(pieces: Iterable[Piece], n: int) -> list[tuple[bytes, int]]:
+    """Rank the cells of pieces that come in key order. The keys are without their section."""
+    ranking: list[tuple[bytes, int]] = []
+    for piece in pieces:
+        for cells in decode(piece.tile):
+            found = ((cells.key(i)[1:], int(cells.counts[i])) for i in contenders(cells.counts, ranking, n))
+            ranking = best(ranking, found, n)
+    return ranking
 
 
 def contenders(values: Words, ranking: list[tuple[T, int]], n: int) -> list[int]:

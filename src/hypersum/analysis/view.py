@@ -18,7 +18,7 @@ from hypersum.analysis.outline import Outline
 from hypersum.analysis.reductions import Reduction, Summarize, Take, Tally
 from hypersum.analysis.rows import Rows, joined
 from hypersum.analysis.selection import Selection
-from hypersum.analysis.sweep import sweep
+from hypersum.analysis.sweep import Job, sweep
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary, merge
@@ -123,7 +123,7 @@ class View:
 
     def reduce(self, section: Section, reduction: Reduction[R], layers: Sequence["View"] = ()) -> Iterator[R]:
         """Run a reduction beside the tiles. With `layers`, their periods replace this view's."""
-        return sweep(self.source, pages_of(layers or [self]), section, self.selection, reduction)
+        return sweep(self.source, Job(pages_of(layers or [self]), section, self.selection, reduction))
 
     def _parts(self) -> list[Part]:
         periods = (m.periods.get(n) for m in self.manifests.values() for n in self.selection.periods)
