@@ -150,7 +150,7 @@ def _all_steps(args: argparse.Namespace, machines: local.Machines, client_file: 
         machines.run("rebuild")
     if args.rebuilds:
         machines.run("verify")
-    return judge.results(machines.reports)
+    return judge.results(machines.reports) | {"moved_gb": machines.moved_gb}
 
 
 def _local(args: argparse.Namespace) -> None:

@@ -187,7 +187,7 @@ def show(found: Row) -> None:
         )
     for verified in found["verified"]:
         print(f"verified: {_line(verified)}")
-    for name in "generating", "readers", "every_cell", "build":
+    for name in "generating", "readers", "moved_gb", "every_cell", "build":
         if found.get(name):
             print(f"{name}: {_line(found[name])}")
     if found["load"]:

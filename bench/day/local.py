@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -24,7 +25,9 @@ class Machines:
         self.folder, self.job, self.reports = folder, job, folder / "reports"
         self.folders = [folder / "machines" / str(index) for index in range(job.machines)]
         self.prefixes: list[Sequence[str]] = [()] * job.machines  # Of each one's commands.
-        self.lead_s = 5 + job.machines / 4  # For the processes to start.
+        self.link_bytes: Callable[[], int] = lambda: 0  # Sent between them so far, where that is known.
+        self.moved_gb: Counter[str] = Counter()
+        self.lead_s = 3 + job.machines / 12  # For the processes to start.
 
     def run(
         self, step: str, *arguments: object, own: Callable[[int], Sequence[object]] = lambda _: ()
@@ -44,9 +47,12 @@ class Machines:
             ]
             for index, folder in enumerate(self.folders)
         )
+        before = self.link_bytes()
         processes = [subprocess.Popen(list(map(str, command)), stdout=sys.stderr) for command in commands]
         if any([process.wait() for process in processes]):  # noqa: C419
             raise HypersumError(f"{step} failed on a machine")
+        if self.link_bytes() > before and step not in ("node", "prepare"):
+            self.moved_gb[step] += (self.link_bytes() - before) / 1e9
 
     def adopt(self, nodes: Sequence[OwnNode]) -> None:
         for folder, node in zip(self.folders, nodes, strict=True):

@@ -3,12 +3,14 @@
 They share memory, a disk and a clock, and their network costs less CPU than most. It needs root.
 """
 
+import json
 import os
 import signal
 import subprocess
 import sys
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from bench.day.faults import ZONES, OwnNode
@@ -47,6 +49,11 @@ def _connect(switch: str, machine: str, index: int, mbit: int) -> None:
         _run("tc", "-n", namespace, "qdisc", "add", "dev", device, "root", *cap)
 
 
+def _link_bytes(switch: str) -> int:
+    links = json.loads(subprocess.check_output(["ip", "-n", switch, "-json", "-stats", "link"]))
+    return sum(link["stats64"]["rx"]["bytes"] for link in links if link["ifname"].startswith("port"))
+
+
 def _stop(folder: Path) -> None:
     with suppress(FileNotFoundError, ProcessLookupError):
         OwnNode.load(folder).signal(signal.SIGKILL)
@@ -78,5 +85,6 @@ def cluster(machines: Machines, *, mbit: int, module: str, settings: Sequence[st
             machines.prefixes[index] = "ip", "netns", "exec", namespace, "taskset", "-c", str(cores[index])
             folder.mkdir(parents=True)
             stack.callback(_stop, folder)
+        machines.link_bytes = partial(_link_bytes, switch)
         machines.run("node", own=node)
         yield config / "client.toml"

@@ -69,6 +69,7 @@ class Load(Struct, tag=True):
     median_cpu_s: float
     most_cpu_s: float
     most_used_bytes: int
+    used_bytes: int
     each: list[tuple[int, int]] = []  # Peak MiB and CPU seconds, in order of id. Only `verify` lists them.
 
 

@@ -187,6 +187,7 @@ def _record_load(machine: Machine, cluster: Cluster, step: str) -> None:
         median_cpu_s=statistics.median(node.cpu_s for node in nodes.values()),
         most_cpu_s=max(node.cpu_s for node in nodes.values()),
         most_used_bytes=max(node.used_bytes for node in nodes.values()),
+        used_bytes=sum(node.used_bytes for node in nodes.values()),
         each=each if step == "verify" else [],
     )
     reports.write(machine, load)
