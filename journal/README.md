@@ -35,6 +35,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [rebuild-against-peers](rebuild-against-peers.md) | A cluster's rebuild against Dask and Spark |
 | [simulation](simulation.md) | Simulation: real nodes on virtual time |
 | [skew](skew.md) | Skew: sampled ranges against partitioning by source |
+| [teams](teams.md) | Teams: who talks to whom in a round, and what a slow machine gets |
 | [tile-codec](tile-codec.md) | The tile codec |
 | [tile-copies](tile-copies.md) | Shipping rewritten tiles, or only the round's additions |
 | [tls](tls.md) | Who issues a node's certificate |

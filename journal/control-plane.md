@@ -61,7 +61,7 @@ It now runs on the loop in short stretches, and rests between them during a clos
 | Nodes × silent nodes: every pulse lists them, drained ones too | With a zone down, 4 MB/s in all at 2,000 nodes, and 400 MB/s at 20,000 | Listing them in the bulletin, which 0.1.0 nodes wouldn't read |
 | Bands × leaves: every band lists every leaf | A whole day in one round sends 252 MB at 2,000 nodes and 770 MB at 20,000. A close sends 6 MB | One stored list that the leads read |
 | Nodes: joins, reservations and offers go straight to the coordinator | It has every node as a peer | Passing them through the relays |
-| A worker's peers when a whole day is added in one round | 386 at 2,000 nodes, against a goal of about 100. In a close, 70 | Fewer, wider bands at the first level |
+| A worker's peers when a whole day is added in one round | 199 at 1,000 nodes and 245 at 2,000, with 11,500 receipts, against a goal of about 100 ([teams.md](teams.md)) | No stealing, and teams that end where groups do |
 | The day's receipts: each close adds up all of them to check the sum | 0.3 s | Running totals, at the price of a less independent check |
 | The day's blobs: an audit visits each | 2.4 s, and 12 s with a zone given up on | Auditing by group |
 | Nodes × days: after any node restarts, every kept day is audited again | Not measured: the benchmark has one day | Asking only that node's group |
