@@ -68,7 +68,8 @@ def host(view: View, address: str, n: int = 10) -> Host:
         for side, pieces in zip(tops, results[len(held) :], strict=True):
             ranked[side] = [Ranked(chosen.rollup.ends(key)[1], value) for key, value in top_cells(pieces, n)]
 
-    each(fill, by_holder(pages, [section.prefix + first for section in sections]), workers=len(HOURS) + 1)
+    groups = by_holder(view.source, pages, [section.prefix + first for section in sections])
+    each(fill, groups, workers=len(HOURS) + 1)
     columns = np.stack([packets[0], peers[0], packets[1], peers[1]]).tolist()
     total, *hours = (
         Traffic(*period, *values) for period, *values in zip([(None, None), *periods], *columns, strict=True)

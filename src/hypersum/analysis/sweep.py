@@ -12,7 +12,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import accumulate, chain, count, islice, pairwise
 from operator import attrgetter, itemgetter
 from random import Random
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar, runtime_checkable
 from zlib import crc32
 
 import msgspec
@@ -54,7 +54,13 @@ LOCAL_WORKERS = min(len(os.sched_getaffinity(0)), 16)  # On a folder, each takes
 PLAN_SHARE = 0.7  # Of the cells that a scan may hold, since the plan is a guess.
 MAX_AHEAD = 1024
 _GROUP_LAYERS = 32
+_CONTROL_COST = 8  # Every query also asks the control nodes for its version, so they are spared.
 _SLICE_CELLS = 10_000  # What a narrow slice costs, about a block.
+
+
+@runtime_checkable
+class _Clustered(Protocol):
+    def control_nodes(self) -> set[str]: ...
 
 
 class Job(NamedTuple):
@@ -108,7 +114,7 @@ def any_selected(source: Source, tiles: Sequence[Ref], by: Filter) -> bool:
     return False
 
 
-def by_holder(layers: Layers, keys: Sequence[bytes]) -> list[Group]:
+def by_holder(source: Source, layers: Layers, keys: Sequence[bytes]) -> list[Group]:
     """Share each layer's tile at each key among a few nodes. What no node holds comes last."""
     holders = {
         (k, n): _overlapping(layer[0], key, after(key))[0].ref.holders if layer else ()
@@ -116,12 +122,13 @@ def by_holder(layers: Layers, keys: Sequence[bytes]) -> list[Group]:
         for n, layer in enumerate(layers)
     }
     groups, random = list[Group](), Random(keys[0])
-    held = Counter(chain(*holders.values()))
+    cost = Counter(chain(*holders.values()))  # A node that holds more gets more work when it is taken.
+    for node in source.control_nodes() if isinstance(source, _Clustered) else ():
+        cost[node] *= _CONTROL_COST
     while counts := Counter(chain(*holders.values())):
-        # Always taking the node with the most would send every reader to the same one. And a node
-        # that holds more gets more work when it is taken, so it is taken less often.
+        # Always taking the node with the most would send every reader to the same one.
         good = [node for node, count in counts.items() if 3 * count >= max(counts.values())]
-        (best,) = random.choices(good, [1 / held[node] for node in good])
+        (best,) = random.choices(good, [1 / cost[node] for node in good])
         groups.append((best, [n for n, nodes in holders.items() if best in nodes]))
         holders = {n: nodes for n, nodes in holders.items() if best not in nodes}
     groups.append(("", list(holders)))

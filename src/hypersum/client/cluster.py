@@ -134,6 +134,9 @@ class Cluster:
     def scan(self, near: Ref, request: bytes) -> bytes:
         return self._read(near, self._asker("/v1/scan", request), SCAN_SILENCE_S)
 
+    def control_nodes(self) -> set[str]:
+        return {member.id for member in self._get_map(False).layout.members.values() if member.control}
+
     def receipts(self, day: str) -> list[Receipt]:
         receipts: list[Receipt] = []
         while page := self.call(api.ListReceipts(day, len(receipts))):
