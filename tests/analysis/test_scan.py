@@ -1,6 +1,7 @@
 """Scans stay within their bounds, read little for narrow selections, and distrust their requests."""
 
 import random
+import threading
 
 import msgspec
 import numpy as np
@@ -59,6 +60,25 @@ def test_a_scan_that_is_too_large_is_split_and_stays_exact(hours, monkeypatch, b
     assert_same(view_of(store, hour="0-2", rollup=str(bits)), expected)
     assert store.scans > 5
     assert max(sizes) <= 20_000 + 3 * 8192
+
+
+def test_scans_start_by_turn_and_every_refused_one_is_split_before_it_is_next():
+    started, last_piece = [], threading.Event()
+
+    def ask(asked):
+        ((lo, hi),) = asked.spans
+        started.append(lo)
+        if lo == b"c5":
+            last_piece.set()
+        return scan.Answer(cuts=(lo + b"5",)) if len(lo + hi) == 2 and lo > b"a" else scan.Answer(result=lo)
+
+    spans = [(b"a", b"b"), (b"b", b"c"), (b"c", b"d")]
+    scans = [Scan(Section.SRC4, (span,), REFS, Take()) for span in spans]
+    answers = sweep._in_order(ask, scans, workers=1, ahead=9, turn=lambda asked: -asked.spans[0][0][0])
+    assert [next(answers).result, next(answers).result] == [b"a", b"b"]
+    assert started[:3] == [b"c", b"b", b"a"]
+    assert last_piece.wait(30)
+    assert [each.result for each in answers] == [b"b5", b"c", b"c5"]
 
 
 def test_counts_above_32_bits(hours):

@@ -9,7 +9,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from itertools import accumulate, chain, count, islice, pairwise
+from itertools import accumulate, chain, count, pairwise
 from operator import attrgetter, itemgetter
 from random import Random
 from typing import Any, NamedTuple, Protocol, TypeVar, runtime_checkable
@@ -52,7 +52,7 @@ WAITING_BYTES = 256 << 20  # Of answers that are fetched ahead.
 MAX_SPANS = 32  # With more in one tile, it is cheaper to read through the gaps.
 LOCAL_WORKERS = min(len(os.sched_getaffinity(0)), 16)  # On a folder, each takes up to 300 MB.
 PLAN_SHARE = 0.7  # Of the cells that a scan may hold, since the plan is a guess.
-MAX_AHEAD = 1024
+MAX_AHEAD = 512  # Scans. Each answer costs a pass over them.
 _GROUP_LAYERS = 32
 _CONTROL_COST = 8  # Every query also asks the control nodes for its version, so they are spared.
 _SLICE_CELLS = 10_000  # What a narrow slice costs, about a block.
@@ -341,25 +341,36 @@ def _in_order(
     """
     queue: deque[Scan | Future[Answer[Any]]] = deque(scans)
     asked: dict[Future[Answer[Any]], Scan] = {}
-    pool = ThreadPoolExecutor(workers)
+    pool, window = ThreadPoolExecutor(workers), max(ahead, 2 * workers)
+
+    def split_if_refused(item: Scan | Future[Answer[Any]]) -> Sequence[Scan | Future[Answer[Any]]]:
+        if isinstance(item, Future) and item.done() and not item.exception() and item.result().cuts:
+            return _split(asked.pop(item), item.result().cuts)
+        return [item]
+
     try:
         while queue:
+            # Pieces that started only when they were next would run one scan's at a time.
+            front = [new for _ in range(min(window, len(queue))) for new in split_if_refused(queue.popleft())]
+            queue.extendleft(reversed(front))
             # The first scan runs on this thread if it is alone, so a small query starts no thread.
-            window = islice(queue, max(ahead, 2 * workers) if len(queue) > 1 else 0)
-            due = [(turn(item), n, item) for n, item in enumerate(window) if isinstance(item, Scan)]
-            for _, n, scan in sorted(due):
+            front = front[:window] if len(queue) > 1 else []
+            for _, n, scan in sorted((turn(s), n, s) for n, s in enumerate(front) if isinstance(s, Scan)):
                 queue[n] = future = pool.submit(ask, scan)
                 asked[future] = scan
             item = queue.popleft()
             scan, answer = (item, ask(item)) if isinstance(item, Scan) else (asked.pop(item), item.result())
             if answer.cuts:
-                bounds = pairwise([scan.spans[0][0], *answer.cuts, scan.spans[-1][1]])
-                pieces = [replace(scan, spans=_clip(scan.spans, lo, hi)) for lo, hi in bounds]
-                queue.extendleft(reversed(pieces))
+                queue.extendleft(reversed(_split(scan, answer.cuts)))
             else:
                 yield answer
     finally:
         pool.shutdown(cancel_futures=True)
+
+
+def _split(scan: Scan, cuts: Sequence[bytes]) -> list[Scan]:
+    bounds = pairwise([scan.spans[0][0], *cuts, scan.spans[-1][1]])
+    return [replace(scan, spans=_clip(scan.spans, lo, hi)) for lo, hi in bounds]
 
 
 def _results(model: Scan, answers: Iterator[Answer[Any]]) -> Iterator[Any]:
