@@ -1,6 +1,6 @@
 """Time `hypersum export` in each format, and check what it wrote.
 
-    python bench/exports.py STORE DAY [--dir DIR] [--repeats 3] [--cores N]
+    python bench/exports.py STORE DAY [--dir DIR] [--repeats 3] [--cores N] [--cases parquet csv]
 
 Times are those of the whole command, start-up and fsync included. The formats take turns. Each file
 is read by another program, and its cells and packets are compared with the manifest's.
@@ -61,6 +61,7 @@ def main():
     parser.add_argument("--dir", help="where the files go for a moment")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--cores", type=int, default=8)
+    parser.add_argument("--cases", nargs="+", default=CASES, choices=CASES)
     parser.add_argument("--count", nargs=2, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.count:
@@ -68,9 +69,9 @@ def main():
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-options.cores :])
     day = hypersum.open(options.store).day(options.day)
     cells, packets = day.nnz, day.sum()
-    results = {case: [] for case in CASES}
+    results = {case: [] for case in options.cases}
     for repeat in range(options.repeats):
-        for case in CASES:
+        for case in options.cases:
             with tempfile.TemporaryDirectory(dir=options.dir) as folder:
                 kind, *flag = case.split()
                 out, key = Path(folder, "out"), Path(folder, "key")
