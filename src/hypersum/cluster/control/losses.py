@@ -45,22 +45,19 @@ class Losses:
             self._rounds.forget(name)
             books.put(day := replace(day, rebuild=0))
 
-        def is_gone(receipt: Receipt) -> bool:
-            return bool(receipt.census.hours) and (not receipt.stored or receipt.id in loss.uncountable)
-
         # What a snapshot includes stays in it, unless the snapshot is lost too and can't be made again.
-        afresh = loss.snapshot and any(map(is_gone, receipts[: day.included]))
+        lacking = _lacking(day, receipts, loss)
+        afresh = any(at < day.included for at in lacking)
         if afresh and day.publication:
             raise HypersumError(f"the matrix of {name} is lost, with captures that it needs")
-        start = 0 if afresh else day.included
-        left_out = [receipt for receipt in receipts[start:] if is_gone(receipt)]
+        left_out = list(lacking.values())
         cutoff = len(receipts) - len(left_out)
         # Every snapshot of a published day is a publication, and without losses the day needs no help.
         if left_out and not day.publication:
             # A snapshot covers the first so many receipts, so those that it leaves out must come last.
             if afresh or receipts[cutoff:] != left_out:
-                kept = [receipt for receipt in receipts[start:] if not is_gone(receipt)]
-                await self._renumber(day, receipts[:start] + kept + left_out, afresh=afresh)
+                kept = [receipt for at, receipt in enumerate(receipts) if at not in lacking]
+                await self._renumber(day, kept + left_out, afresh=afresh)
             if books.day(name).included < cutoff or (loss.snapshot and cutoff):
                 self._rounds.salvage(name, cutoff)
                 raise Busy(f"what is left of {name} is being added up")
@@ -85,23 +82,24 @@ class Losses:
     async def give_up(self, name: str, *, dry_run: bool) -> api.Deletion:
         """Delete a day that can't be published, with the captures that are left of it."""
         books, loss, edits = self._books, self._require_loss(name), self._books.edits[name]
+        receipts = [] if loss.receipts else list((await books.ledger(name)).receipts)
         if loss.receipts:
             others = {day.day for day in books.days.values() if day.expired < day.receipts}
             others = {day for day in others if not self._janitor.has_lost_receipts(day)}
         else:
-            others = {day for r in (await books.ledger(name)).receipts if r.stored for day in r.days}
+            others = {day for r in receipts if r.stored for day in r.days}
         others.discard(name)
         await books.load(others)
-        self._require_stuck(name)
+        self._require_stuck(name, receipts)
         for other, number, _ in self._shared(name, others):
             # With the captures gone, a lost catalog could get their receipts only from an archive.
             unarchived = number > books.day(other).archived and not dry_run
             if unarchived and not await archive(self._state, other, expire=None):
                 raise Busy(f"{other} has just changed")
         await books.load(others)
-        self._require_stuck(name)
         if edits != books.edits[name]:
             raise Busy(f"{name} has just received a capture")
+        self._require_stuck(name, receipts)
         shared, day = self._shared(name, others), books.day(name)
         usage = self._janitor.usage(day)
         deletion = api.Deletion(day.receipts - day.expired, usage.capture_bytes, usage.matrix_bytes)
@@ -113,11 +111,14 @@ class Losses:
             log.warning("gave up %s, with %d acknowledged captures", name, day.receipts)
         return deletion
 
-    def _require_stuck(self, name: str) -> None:
+    def _require_stuck(self, name: str, receipts: list[Receipt]) -> None:
         if self._state.halted:
             raise Busy(self._state.halted)
-        day = self._books.day(name)
-        if not self._require_loss(name).receipts and (day.published < day.receipts or day.awaited):
+        day, loss = self._books.day(name), self._require_loss(name)
+        if not loss.receipts and (day.published < day.receipts or day.awaited):
+            # A round that fails proves little: the first after the loss of a tile does, and the next heals it.
+            if not _lacking(day, receipts, loss):
+                raise HypersumError(f"{name} can still be published: run `hypersum salvage {name}`")
             if not day.awaited:
                 raise HypersumError(f"{name} may yet be published: run `hypersum publish {name}` first")
             if not (trouble := self._rounds.troubles.get(name)) or not trouble.reason:
@@ -140,3 +141,13 @@ class Losses:
                         raise Busy(f"the matrix of {other} has not yet been seen at full redundancy")
                     shared.append((other, number, receipt))
         return shared
+
+
+def _lacking(day: Day, receipts: list[Receipt], loss: Loss) -> dict[int, Receipt]:
+    """Return, by their places, the receipts whose packets are in no sound snapshot, leaf or capture."""
+    return {
+        at: receipt
+        for at, receipt in enumerate(receipts)
+        if (loss.snapshot or at >= day.included) and receipt.census.hours
+        if not receipt.stored or receipt.id in loss.uncountable
+    }

@@ -147,7 +147,7 @@ class Rounds:
                 not gathered
                 or self._running
                 or now_s < self._rest_until_s
-                or (state.crowded and not day.publication)
+                or (state.crowded and not day.publication and name not in self._salvaging)
             ):
                 return
         else:
@@ -209,7 +209,9 @@ class Rounds:
         sent_since = {receipt.tap for receipt in (await state.books.ledger(name)).receipts[running.cutoff :]}
         day = state.books.day(name)
         # Once a day is published, every later snapshot is a new version.
-        publishes = running.awaited or day.publication or 0 < day.requested <= running.cutoff
+        # A salvage may reach an earlier request's cutoff, but it lacks files that their taps signed off.
+        satisfies = 0 < day.requested <= running.cutoff and name not in self._salvaging
+        publishes = running.awaited or day.publication or satisfies
         pointer, contents = await round_.write(
             contents,
             version=day.last_version + 1 if publishes else 0,

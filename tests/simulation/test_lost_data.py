@@ -1,0 +1,98 @@
+"""`salvage` and `delete --give-up` at moments that real processes pass too quickly."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.cluster import api
+from hypersum.cluster.config import Settings
+from hypersum.cluster.control.rounds import Rounds
+from hypersum.cluster.control.state import State
+from hypersum.errors import HypersumError, Unavailable
+from hypersum.store.blobs import owner_of
+from tests.simulation.captures import file_of
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.whole_nodes import Cluster
+
+FILES = [file_of(stream, start_s=0, packets=5) for stream in range(3)]
+
+
+async def started():
+    cluster = Cluster(FILES, "abc", Settings(audit_every_s=1))
+    await cluster.start_all()
+    return cluster
+
+
+def failing_rounds():
+    return patch.object(Rounds, "_lead", side_effect=Unavailable("no lead answers"))
+
+
+async def lose(cluster, part):
+    for disk in cluster.disks.values():
+        disk.blobs = {name: blob for name, blob in disk.blobs.items() if part not in name}
+    while not any(usage.lost for usage in (await cluster.ask(api.GetStatus())).usage):
+        await asyncio.sleep(1)
+
+
+async def lose_the_last_file(cluster):
+    await lose(cluster, owner_of(cluster.judge.receipts(DAY)[-1].stored.whole.blob))
+
+
+def test_salvage_publishes_nothing_even_if_it_reaches_an_earlier_request():
+    async def scenario():
+        cluster = await started()
+        with failing_rounds():
+            await cluster.send(FILES[0])
+            await cluster.ask(api.Publish(DAY))
+            for file in FILES[1:]:
+                await cluster.send(file)
+            await lose_the_last_file(cluster)
+        salvaged = await cluster.ask(api.Salvage(DAY))
+        await asyncio.sleep(30)
+        assert (salvaged.version, salvaged.included) == (0, 2)
+        assert not cluster.judge.day(DAY).publication
+
+        await cluster.send(FILES[-1])
+        await cluster.publish(api.Publish, DAY)
+        assert not cluster.judge.broken and cluster.judge.covered(DAY) == FILES
+
+    simulate(scenario(), 0)
+
+
+def test_a_crowded_cluster_salvages_and_then_publishes():
+    async def scenario():
+        cluster = await started()
+        with patch.object(State, "crowded", True):
+            for file in FILES:
+                await cluster.send(file)
+            await lose_the_last_file(cluster)
+            async with asyncio.timeout(60):
+                assert (await cluster.ask(api.Salvage(DAY))).included == 2
+                await cluster.send(FILES[-1])
+                await cluster.publish(api.Publish, DAY)
+        assert not cluster.judge.broken and cluster.judge.covered(DAY) == FILES
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("lost", [".tile", ".capture"])
+def test_a_day_that_can_be_added_up_again_is_not_given_up(lost):
+    async def scenario():
+        cluster = await started()
+        for file in FILES:
+            await cluster.send(file)
+        while cluster.judge.day(DAY).included < len(FILES):
+            await asyncio.sleep(1)
+        with failing_rounds():
+            await lose(cluster, lost)
+            await cluster.ask(api.Rebuild(DAY) if lost == ".capture" else api.Publish(DAY))
+            with patch.object(Rounds, "_newest", side_effect=Unavailable("no copy answers")):
+                await asyncio.sleep(5)
+                with pytest.raises(HypersumError, match="can still be published"):
+                    await cluster.ask(api.Delete(DAY, give_up=True))
+        await cluster.ask(api.Salvage(DAY))
+        await cluster.publish(api.Publish, DAY)
+        assert not cluster.judge.broken and cluster.judge.covered(DAY) == FILES
+
+    simulate(scenario(), 0)
