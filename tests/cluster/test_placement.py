@@ -64,6 +64,22 @@ def test_a_capture_survives_any_two_machines_or_one_zone(zones, data_stripes):
         assert_survives(layout, send(layout, node, data_stripes))
 
 
+@pytest.mark.parametrize(
+    ("zones", "down", "placed"),
+    [("aaaa", "", 3), ("abababab", "", 3), ("abababab", "a", 2), ("abababab", "b", 2)],
+)
+def test_a_node_that_keeps_no_copy_never_gives_them_all_to_one_of_several_zones(zones, down, placed):
+    layout = layout_of(zones)
+    node = layout.ring[0]
+    partners = [member for member in layout.partners(node) if member.zone != down]
+    copies = InstantCopier(None).spread(
+        [(BLOB, None)] * 3, partners, layout.allowance(node, 3, keeps_one=False)
+    )
+    holders = list(filter(None, asyncio.run(copies)))
+    assert len(holders) == placed
+    assert placed < 3 or {layout.members[holder].zone for holder in holders} == set(zones)
+
+
 @pytest.mark.parametrize("data_stripes", [1, 4])
 @pytest.mark.parametrize("zones", ["aaaaaa", "ababab", "abcabcabc", "aaaaabbbc", "abc" * 14])
 def test_heirs_keep_that_promise_and_readers_find_them(zones, data_stripes):

@@ -60,12 +60,15 @@ def _deletion_without_abort():
 def _one_zone_holds_all():
     allowance = Layout.allowance
 
+    def doubled(*given, **named):
+        return allowance(*given, **named) + allowance(*given, **named)
+
     def own_zone_first(self, node):
         return sorted((m for m in self.ring if m.id != node.id), key=lambda m: m.zone != node.zone)
 
     return [
         patch.object(Layout, "partners", own_zone_first),
-        patch.object(Layout, "allowance", lambda *given: allowance(*given) + allowance(*given)),
+        patch.object(Layout, "allowance", doubled),
     ]
 
 

@@ -101,10 +101,11 @@ class Layout:
     def live_partners(self, node: Member, down: Collection[str]) -> list[Member]:
         return [member for member in self.partners(node) if member.id not in down]
 
-    def allowance(self, node: Member, count: int) -> Counter[str]:
+    def allowance(self, node: Member, count: int, *, keeps_one: bool = True) -> Counter[str]:
         """Return how many of the `count` copies or stripes that `node` sends each zone may take."""
-        allowance = Counter({member.zone: count for member in self.partners(node)})
-        if self.zoned:
+        most = max(1, count - 1) if self.zoned and not keeps_one else count
+        allowance = Counter({member.zone: most for member in self.partners(node)})
+        if self.zoned and keeps_one:
             # Losing the sender's zone must leave a whole copy, or all stripes but one.
             allowance[node.zone] = min(1, count - 1)
         return allowance

@@ -3,7 +3,6 @@
 import asyncio
 import random
 import shutil
-from collections import Counter
 from collections.abc import AsyncIterator, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -150,8 +149,7 @@ class Storage:
                 own, others = await all_of([put(), self.spread([(blob, chunks)] * (copies - 1), derive)])
         if not own:
             partners = layout.live_partners(me, self.follower.down)
-            zones = {member.zone for member in partners}
-            allowance = Counter(dict.fromkeys(zones, copies - (len(zones) > 1 and copies > 1)))
+            allowance = layout.allowance(me, copies, keeps_one=False)
             others = await self.copier.spread([(blob, chunks)] * copies, partners, allowance)
         holders = tuple(holder for holder in own + others if holder)
         # These blobs can be computed again, so a tiny cluster needn't wait for a node that is down.
