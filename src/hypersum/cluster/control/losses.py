@@ -116,7 +116,7 @@ class Losses:
             raise Busy(self._state.halted)
         day, loss = self._books.day(name), self._require_loss(name)
         if not loss.receipts and (day.published < day.receipts or day.awaited):
-            # A round that fails proves little: the first after the loss of a tile does, and the next heals it.
+            # A failed round proves little: after the loss of a tile one fails, and the next heals it.
             if not _lacking(day, receipts, loss):
                 raise HypersumError(f"{name} can still be published: run `hypersum salvage {name}`")
             if not day.awaited:
