@@ -1,4 +1,4 @@
-"""What a close costs for each cell of an old tile, in four ways: python -m experiments.core.rewriting
+"""What a close costs for each cell of an old tile, in five ways: python -m experiments.core.rewriting
 
 A tile's worker adds and summarizes, and its two other holders add again. With layers they would only
 store the additions, the worker would only summarize, and every reader would add.
@@ -22,11 +22,12 @@ from hypersum.matrix.tile import decode, encode
 from hypersum.native import _loops
 
 REPEATS = 31
-WAYS = {  # Whether the vector loops run, and the frames' compressor. A negative level has no Huffman coding.
-    "as it is": (True, block._zstd._packer),
-    "plain loops": (False, block._zstd._packer),
-    "raw frames": (True, zstandard.ZstdCompressor(level=-1000)),
-    "layers": (True, block._zstd._packer),
+WAYS = {  # The widest vectors, and the frames' compressor. A negative level has no Huffman coding.
+    "as it is": (512, block._zstd._packer),
+    "AVX2": (256, block._zstd._packer),
+    "plain loops": (0, block._zstd._packer),
+    "raw frames": (512, zstandard.ZstdCompressor(level=-1000)),
+    "layers": (512, block._zstd._packer),
 }
 
 

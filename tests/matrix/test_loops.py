@@ -22,7 +22,7 @@ from tests.matrix.oracle import items
 @pytest.fixture(autouse=True)
 def vectors_restored():
     yield
-    _loops.use_vectors(True)
+    _loops.use_vectors(512)
 
 
 def run(size, words=1):
@@ -103,21 +103,21 @@ def test_vector_and_plain_loops_give_the_same_tiles(section, seed):
         counts = np.minimum(rng.zipf(1.5, size), 2**20) << (rng.random(size) < 0.001) * 30
         parts.append(count_keys(section, halves.astype(np.uint32).view(np.uint64), counts))
     results = []
-    for wanted in False, True:
+    for wanted in 0, 256, 512:
         _loops.use_vectors(wanted)
         inputs = [encode([part]) for part in parts]
         results.append((inputs, list(add_tiles(inputs, FIRST, LAST, max_cells=20_000, summarize=True))))
-    assert results[0] == results[1]
+    assert results[0] == results[1] == results[2]
     expected = sum((Counter(dict(items([part]))) for part in parts), Counter())
     assert items(cells for tile in results[1][1] for cells in decode(tile.data)) == sorted(expected.items())
 
 
 def test_vector_and_plain_loops_refuse_the_same_tiles():
     outcomes = []
-    for wanted in False, True:
+    for wanted in 0, 256, 512:
         _loops.use_vectors(wanted)
         outcomes.append(fuzz(2, lambda number: number < 1500))
-    assert outcomes[0] == outcomes[1]
+    assert outcomes[0] == outcomes[1] == outcomes[2]
 
 
 @pytest.mark.parametrize("section", [Section.SRC4, Section.SRC6])
@@ -128,6 +128,26 @@ def test_a_key_that_does_not_rise_is_refused_in_any_lane(section, at, back):
     cells.keys[at] = cells.keys[at - back]
     with pytest.raises(Corrupt):
         list(decode(encode([cells])))
+
+
+@pytest.mark.parametrize("section", [Section.SRC4, Section.SRC6])
+@pytest.mark.parametrize("count_bits", [15, 16, 64])
+def test_values_of_every_length_give_the_same_bytes_on_every_processor(section, count_bits):
+    rng, tiles = random.Random(count_bits), {}
+
+    def edge(bits):
+        length = rng.randint(1, bits)
+        return rng.choice([2**length - 1, 2 ** (length - 1), 2 ** (length - 1) | rng.getrandbits(length)])
+
+    for _ in range(40):
+        keys = [[edge(64) for _ in range(section.words)] for _ in range(200)]
+        cells = count_keys(section, np.array(keys, np.uint64))
+        cells.counts[:] = [edge(count_bits) for _ in range(len(cells))]
+        for wanted in 0, 256, 512:
+            _loops.use_vectors(wanted)
+            tiles[wanted] = encode([cells])
+            assert items(decode(tiles[wanted])) == items([cells])
+        assert len(set(tiles.values())) == 1
 
 
 @pytest.mark.parametrize("at", range(0, 64, 3))

@@ -21,7 +21,7 @@ Records = npt.NDArray[np.void]
 _SAMPLED_ADDRESSES = 512
 _PACK_KEY = [struct.Struct(f">B{section.words}Q").pack for section in Section]
 
-_loops.use_vectors(True)
+_loops.use_vectors(512)
 
 
 class Stop(IntEnum):

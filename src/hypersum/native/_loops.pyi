@@ -67,8 +67,8 @@ def sum_blocks(
     than `windows`. The outline may be empty too.
     """
 
-def use_vectors(wanted: bool, /) -> bool:
-    """Use the AVX-512 loops if the processor has them, and return whether it does. Results are the same."""
+def use_vectors(most_bits: int, /) -> int:
+    """Use the widest vectors that there are up to that size, and return theirs: 0, 256 or 512."""
 
 def keep_freed_memory(largest_bytes: int, kept_bytes: int, /) -> None:
     """Have glibc reuse freed buffers up to the first size, and keep up to the second in all."""

@@ -172,12 +172,12 @@ static PyObject *py_keep_freed_memory(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-bool use_vectors;
+int vector_bits;
 
 static PyObject *py_use_vectors(PyObject *module, PyObject *args) {
     int wanted;
-    if (!PyArg_ParseTuple(args, "p", &wanted)) return NULL;
-    return PyBool_FromLong(use_vectors = wanted && VECTORS_EXIST);
+    if (!PyArg_ParseTuple(args, "i", &wanted)) return NULL;
+    return PyLong_FromLong(vector_bits = least(wanted, WIDEST_VECTORS) / 256 * 256);
 }
 
 #define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}

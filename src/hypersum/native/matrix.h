@@ -113,18 +113,23 @@ bool unpack_block(int words, Streams in, size_t bit_bytes, Run out);
 int64_t pack_planned(int words, Run *cells, bool last, Packing *out, Outline *summary);
 int64_t sum_blocks(int words, const Summing *job, Input *inputs, size_t count, Packing *out);
 
-/* matrix_vectors.c. Each takes what it can off the front of a plain loop's work, and that loop does the rest. */
-extern bool use_vectors;
-bool add_vectors(Merge *merge);
-size_t fold_vectors(Run cells, u64 *ends, u64 *totals, size_t *rows, u64 *total);
+/* A vector loop takes what it can off the front of a plain loop's work, and that loop does the rest. */
+extern int vector_bits; /* 0, 256 or 512. */
+bool add_512(Merge *merge);
+size_t fold_512(Run cells, u64 *ends, u64 *totals, size_t *rows, u64 *total);
 #pragma GCC visibility pop
 #ifdef __x86_64__
-#define HAS(feature) __builtin_cpu_supports("avx512" #feature)
-#define VECTORS_EXIST (HAS(f) && HAS(bw) && HAS(cd) && HAS(dq) && HAS(vl))
-#define VECTORS(call) (use_vectors ? (call) : 0)
+#define HAS(feature) __builtin_cpu_supports(#feature)
+#define WIDEST_VECTORS                                                        \
+    (!(HAS(avx2) && HAS(bmi) && HAS(bmi2))                              ? 0   \
+     : HAS(avx512bw) && HAS(avx512cd) && HAS(avx512dq) && HAS(avx512vl) ? 512 \
+                                                                        : 256)
+#define VECTORS(call) (vector_bits == 512 ? (call) : 0)
+#define EITHER_VECTORS(loop, ...) (vector_bits == 256 ? loop##_256(__VA_ARGS__) : VECTORS(loop##_512(__VA_ARGS__)))
 #else
-#define VECTORS_EXIST false
+#define WIDEST_VECTORS 0
 #define VECTORS(call) 0
+#define EITHER_VECTORS(loop, ...) 0
 #endif
 
 GENERIC size_t least(size_t a, size_t b) { return a < b ? a : b; }

@@ -49,9 +49,9 @@ GENERIC int64_t add_in_halves(int words, Run a, Run b, Run out) {
 
 static int64_t add_two(int words, Run a, Run b, Run out) {
     if (a.size > b.size) return add_two(words, b, a, out);
-    if (words == 1 && use_vectors) {
+    if (words == 1 && vector_bits == 512) {
         Merge m = {a, b, out};
-        if (VECTORS(add_vectors(&m))) return OVERFLOWED;
+        if (VECTORS(add_512(&m))) return OVERFLOWED;
         int64_t rest = add_in_order(1, slice(1, a, m.i, a.size), slice(1, b, m.j, b.size), slice(1, out, m.n, m.n));
         return rest == OVERFLOWED ? OVERFLOWED : (int64_t)m.n + rest;
     }

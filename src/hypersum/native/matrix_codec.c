@@ -6,25 +6,6 @@ enum { SLOT_BITS = 13, WIDE_SLOT_BITS = 16 }; /* Wide keys have four times the w
 
 GENERIC u64 low_bits(u64 value, u64 width) { return value & (((u64)1 << width) - 1); }
 
-/* `value` has no bits beyond `width`. */
-GENERIC void put_short(Writer *w, u64 value, u64 width) {
-    w->held |= value << w->fill;
-    w->fill += width;
-    memcpy(w->at, &w->held, 8);
-    w->at += w->fill / 8;
-    w->held >>= w->fill & 56;
-    w->fill %= 8;
-}
-
-/* The same for any width. Long values are usual in wide keys, which take two steps and no branch. */
-GENERIC void put(int words, Writer *w, u64 value, u64 width) {
-    if (words > 1 || RARELY(width > 56)) {
-        put_short(w, (uint32_t)value, least(width, 32));
-        value >>= 32, width -= least(width, 32);
-    }
-    put_short(w, value, width);
-}
-
 GENERIC uint32_t slot_of(int words, u64 word, u64 k) {
     if (words == 1) return (uint32_t)word * (uint32_t)(GOLDEN >> 32) >> (32 - SLOT_BITS);
     return (word + k) * GOLDEN >> (64 - WIDE_SLOT_BITS);
@@ -42,18 +23,18 @@ GENERIC void pack_keys(int words, Run cells, uint8_t *restrict tags, Writer *wri
 #pragma GCC unroll 4
         for (size_t i = 0; i < size; i++) {
             u64 slot = slots[i], seen = seen_at[slot];
-            seen_at[slot] = (start + i) / words, back.cells[i] = seen,
+            seen_at[slot] = (start + i) / words, back.cells[i] = seen;
             back.words[i] = cells.keys[seen * words + i % words];
         }
-        size_t done = VECTORS(pack_key_vectors(words, cells.keys, start, size, &back, tags, writer));
+        size_t done = EITHER_VECTORS(pack_keys, words, cells.keys, start, size, &back, tags, writer);
         Writer w = *writer;
         for (size_t at = done; at < size; at += words) {
             u64 differs = 0;
 #pragma GCC unroll 4
             for (size_t k = 0, i = at; k < (size_t)words; k++, i++) {
                 u64 word = keys[i], above = keys[i - words], distance = (start + at) / words - 1 - back.cells[i];
-                u64 change =
-                    word - above + (2 * (~word & above) & differs); /* Subtracting and xor differ by the borrows. */
+                /* Subtracting and xor differ by the borrows. */
+                u64 change = word - above + (2 * (~word & above) & differs);
                 u64 kind = (u64)(distance > 0) + (distance >= 1 << 5) + (distance >= 1 << 9);
                 u64 repeat = (row_of(words, word) - row_of(words, above) + 1) << distance_width(kind) | distance;
                 /* Two words of one cell can share a slot. The distance is then -1, which never wins. */
@@ -81,7 +62,7 @@ CLONED size_t pack_block(int words, Run cells, Streams out) {
     Writer writer = {(uint8_t *)memcpy(out.bits, cells.keys, 8 * words) + 8 * words, 0, 0};
     FOR_WIDTH(pack_keys, words, cells, out.tags, &writer);
     for (size_t i = 0, pairs = cells.size / 2; i < pairs;) {
-        i += VECTORS(pack_count_vectors(cells.counts + 2 * i, pairs - i, out.widths + i, &writer));
+        i += EITHER_VECTORS(pack_counts, cells.counts + 2 * i, pairs - i, out.widths + i, &writer);
         Writer w = writer;
         for (size_t end = least(i + PLAIN_PAIRS, pairs); i < end; i++)
             out.widths[i] = pack_pair(cells.counts[2 * i], cells.counts[2 * i + 1], &w);
@@ -172,11 +153,12 @@ CLONED bool unpack_block(int words, Streams in, size_t bit_bytes, Run out) {
     if (bit_bytes < 8 * (size_t)words) return false;
     memcpy(out.keys, in.bits, 8 * words);
     Reader reader = {in.bits, 64 * words, bit_bytes};
-    size_t cell = 1 + VECTORS(unpack_key_vectors(words, in.tags, &reader, out));
+    size_t cell = 1 + VECTORS(unpack_keys_512(words, in.tags, &reader, out));
     Reader r = reader; /* A copy whose address stays here can stay in registers. */
     if (!FOR_WIDTH(unpack_keys, words, in.tags, &r, out, cell)) return false;
     for (size_t i = 0, pairs = out.size / 2; i < pairs;) {
-        reader = r, i += VECTORS(unpack_count_vectors(in.widths + i, pairs - i, &reader, out.counts + 2 * i)),
+        reader = r;
+        i += EITHER_VECTORS(unpack_counts, in.widths + i, pairs - i, &reader, out.counts + 2 * i);
         r = reader;
         for (size_t end = least(i + PLAIN_PAIRS, pairs); i < end; i++)
             unpack_pair(in.widths[i], &r, out.counts + 2 * i);

@@ -30,10 +30,33 @@ typedef struct {
     u64 cells[BATCH], words[BATCH];
 } Lookback;
 
+/* `value` has no bits beyond `width`. */
+GENERIC void put_short(Writer *w, u64 value, u64 width) {
+    w->held |= value << w->fill;
+    w->fill += width;
+    memcpy(w->at, &w->held, 8);
+    w->at += w->fill / 8;
+    w->held >>= w->fill & 56;
+    w->fill %= 8;
+}
+
+/* The same for any width. Long values are usual in wide keys, which take two steps and no branch. */
+GENERIC void put(int words, Writer *w, u64 value, u64 width) {
+    if (words > 1 || RARELY(width > 56)) {
+        put_short(w, (uint32_t)value, least(width, 32));
+        value >>= 32, width -= least(width, 32);
+    }
+    put_short(w, value, width);
+}
+
+typedef size_t PackKeys(int words, const u64 *keys, size_t start, size_t size, const Lookback *, uint8_t *tags,
+                        Writer *);
+typedef size_t PackCounts(const u64 *counts, size_t pairs, uint8_t *symbols, Writer *w);
+typedef size_t UnpackCounts(const uint8_t *symbols, size_t pairs, Reader *r, u64 *counts);
+
 #pragma GCC visibility push(hidden)
-size_t pack_key_vectors(int words, const u64 *keys, size_t start, size_t size, const Lookback *back, uint8_t *tags,
-                        Writer *w);
-size_t pack_count_vectors(const u64 *counts, size_t pairs, uint8_t *symbols, Writer *w);
-size_t unpack_key_vectors(int words, const uint8_t *tags, Reader *r, Run out);
-size_t unpack_count_vectors(const uint8_t *symbols, size_t pairs, Reader *r, u64 *counts);
+PackKeys pack_keys_256, pack_keys_512;
+PackCounts pack_counts_256, pack_counts_512;
+UnpackCounts unpack_counts_256, unpack_counts_512;
+size_t unpack_keys_512(int words, const uint8_t *tags, Reader *r, Run out);
 #pragma GCC visibility pop

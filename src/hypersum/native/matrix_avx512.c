@@ -54,7 +54,7 @@ GENERIC Putting start_putting(const Writer *w, u64 *sums) {
     return (Putting){ALL(w->fill), ALL(w->held), sums + 1};
 }
 
-GENERIC void put(Putting *p, Lanes values, Lanes widths) {
+GENERIC void put_lanes(Putting *p, Lanes values, Lanes widths) {
     Lanes ends = p->at + running_sums(widths), shifts = (ends - widths) % 64;
     Lanes spilled = down(values, 64 - shifts), sums = p->sum + running_sums(up(values, shifts) + spilled);
     __mmask8 full = MASK(ge, shifts + widths, ALL(64));
@@ -92,14 +92,14 @@ GENERIC size_t pack_keys(int words, const u64 *keys, size_t start, size_t size, 
         __mmask8 repeats = MASK(eq, (word ^ AT(back->words + i)) & copied(words), ALL(0)) & MASK(lt, repeat, change);
         Lanes value = choose(repeats, repeat, change), length = 64 - leading_zeros(value);
         to_bytes(tags + i, length + only(repeats, pick(skipped, kind)));
-        put(&p, value ^ up(ALL(1), length - 1), words == 1 ? length - 1 : higher(length, ALL(1)) - 1);
+        put_lanes(&p, value ^ up(ALL(1), length - 1), words == 1 ? length - 1 : higher(length, ALL(1)) - 1);
     }
     finish_putting(p, sums, w);
     return i;
 }
 
-size_t pack_key_vectors(int words, const u64 *keys, size_t start, size_t size, const Lookback *back, uint8_t *tags,
-                        Writer *w) {
+size_t pack_keys_512(int words, const u64 *keys, size_t start, size_t size, const Lookback *back, uint8_t *tags,
+                     Writer *w) {
     return FOR_WIDTH(pack_keys, words, keys, start, size, back, tags, w);
 }
 
@@ -113,7 +113,7 @@ GENERIC void join(Lanes *values, Lanes *widths) {
 }
 
 /* Four small counts fit in a field. */
-size_t pack_count_vectors(const u64 *counts, size_t pairs, uint8_t *symbols, Writer *w) {
+size_t pack_counts_512(const u64 *counts, size_t pairs, uint8_t *symbols, Writer *w) {
     u64 sums[1 + BLOCK_CELLS / 4 + LANES];
     Putting p = start_putting(w, sums);
     size_t i = 0;
@@ -128,7 +128,7 @@ size_t pack_count_vectors(const u64 *counts, size_t pairs, uint8_t *symbols, Wri
             values[half] = (a ^ ALL(1) << a_width) | (b ^ ALL(1) << b_width) << a_width,
             widths[half] = a_width + b_width;
         }
-        join(values, widths), put(&p, *values, *widths);
+        join(values, widths), put_lanes(&p, *values, *widths);
     }
     finish_putting(p, sums, w);
     return i;
@@ -195,11 +195,11 @@ GENERIC size_t unpack_keys(int words, const uint8_t *tags, Reader *reader, Run o
     return (keys - out.keys) / words - 1;
 }
 
-size_t unpack_key_vectors(int words, const uint8_t *tags, Reader *r, Run out) {
+size_t unpack_keys_512(int words, const uint8_t *tags, Reader *r, Run out) {
     return FOR_WIDTH(unpack_keys, words, tags, r, out);
 }
 
-size_t unpack_count_vectors(const uint8_t *symbols, size_t pairs, Reader *reader, u64 *counts) {
+size_t unpack_counts_512(const uint8_t *symbols, size_t pairs, Reader *reader, u64 *counts) {
     Reader r = *reader;
     size_t i = 0;
     for (; i + LANES <= pairs && can_get(r); i += LANES) {
@@ -221,7 +221,7 @@ GENERIC void exchange(Lanes *keys, Lanes *counts, u64 distance, __mmask8 upper) 
 
 /* Each step sorts the lowest 8 of the next 8 cells of each run. Of two equal keys the second gets the sum and is
  * kept, so a step's first cell may overwrite the last one written. Returns whether a sum overflowed. */
-bool add_vectors(Merge *merge) {
+bool add_512(Merge *merge) {
     Run a = merge->a, b = merge->b, out = merge->out;
     if (a.size < LANES || b.size < LANES) return false;
     size_t i = 0, j = 0, n = 0;
@@ -246,7 +246,7 @@ bool add_vectors(Merge *merge) {
 }
 
 /* Stops before a sum could overflow, and before the last cell. */
-size_t fold_vectors(Run cells, u64 *ends, u64 *totals, size_t *rows, u64 *total) {
+size_t fold_512(Run cells, u64 *ends, u64 *totals, size_t *rows, u64 *total) {
     size_t i = 0, n = 0;
     Lanes sum = ALL(0), end = LANE + 1;
     for (; i + LANES < cells.size; i += LANES, end += LANES) {
