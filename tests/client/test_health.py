@@ -1,4 +1,5 @@
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -6,6 +7,7 @@ from msgspec.structs import replace
 from hypersum.client import health
 from hypersum.client.health import judge
 from hypersum.cluster import api
+from hypersum.errors import Unavailable
 
 NOW_S = 1.8e9
 NODES = "abcd"
@@ -17,7 +19,8 @@ TAPS = [api.Tap("east", True, NOW_S - 3600), api.Tap("retired", False, 0)]
 
 def status(down="", day=DAY, usage=USAGE, halted="", state="in", **reports):
     members = tuple(
-        api.Member(node, f"{node}:1", "z", 1, state=state if node == "d" else "in") for node in NODES
+        api.Member(node, f"{node}:1", "z", 1, control=node == "a", state=state if node == "d" else "in")
+        for node in NODES
     )
     reports = {node: replace(REPORT, **reports.get(node, {})) for node in NODES}
     return api.ClusterStatus(
@@ -64,7 +67,9 @@ def test_a_new_tap_is_not_said_to_have_been_silent_for_hours():
 
 def test_a_wait_trusts_neither_an_old_report_nor_a_control_node_without_etcd(monkeypatch):
     monkeypatch.setattr(health, "POLL_S", 0)
-    restarted = {"boot": "new", "etcd_waiting": True}
-    statuses = [status(), status(), status(down="a"), status(a=restarted), status(a={"boot": "new"})]
-    health.wait_for_nodes(SimpleNamespace(call=lambda *_, **__: statuses.pop(0)), ["a"], timeout_s=600)
+    # The reports say nothing of etcd, as when they have passed through a node of 0.1.0.
+    statuses = [status(), status(), status(down="a"), *[status(a={"boot": "new"})] * 3]
+    answers = [Unavailable("no answer"), *(b"# HELP\nhypersum_etcd_waiting %d.0\n" % n for n in (1, 0))]
+    cluster = SimpleNamespace(call=lambda *_, **__: statuses.pop(0), metrics=Mock(side_effect=answers))
+    health.wait_for_nodes(cluster, ["a"], timeout_s=600)
     assert statuses == []

@@ -137,6 +137,9 @@ class Cluster:
     def control_nodes(self) -> set[str]:
         return {member.id for member in self._get_map(False).layout.members.values() if member.control}
 
+    def metrics(self, address: str) -> bytes:
+        return b"".join(self._transport.stream(address, "/v1/metrics", None, CALL_SILENCE_S, lambda: None))
+
     def receipts(self, day: str) -> list[Receipt]:
         receipts: list[Receipt] = []
         while page := self.call(api.ListReceipts(day, len(receipts))):

@@ -50,13 +50,23 @@ def wait_for_nodes(cluster: Cluster, nodes: Sequence[str], timeout_s: float) -> 
         # A node that was stopped a moment ago isn't yet known to be down, and its last report stands.
         first = status.reports if first is None else first
         members, reports = status.roster.members, _live_reports(status)
-        fresh = {n for n, report in reports.items() if report != first.get(n) and not report.etcd_waiting}
+        fresh = {n for n, report in reports.items() if report != first.get(n)}
         wanted = nodes or [m.id for m in members if m.state != "draining"]
-        if not (late := sorted(set(wanted) - {m.id for m in members if m.state == "in" and m.id in fresh})):
+        fresh.intersection_update(wanted)
+        up = [m for m in members if m.state == "in" and m.id in fresh]
+        if not (late := sorted(set(wanted) - {m.id for m in up if not m.control or _has_etcd(cluster, m)})):
             return
         if time.monotonic() > give_up_s and status.reports is not first:
             raise Unavailable(f"not in service after {timeout_s:g} s: {_some(late)}; see `hypersum status`")
         time.sleep(POLL_S)
+
+
+def _has_etcd(cluster: Cluster, member: api.Member) -> bool:
+    """Ask the node itself: in an upgrade, a coordinator or relay of 0.1.0 drops this from its report."""
+    try:
+        return b"\nhypersum_etcd_waiting 1" not in cluster.metrics(member.address)
+    except Unavailable:
+        return False
 
 
 def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> list[Reason]:
