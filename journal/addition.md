@@ -63,7 +63,7 @@ There is no vector sort for four words. The first version was a merge sort on th
 
 IPv4 takes 14 ns on the second measure, so IPv6 is still five times as dear. One stray address in a batch, far from the rest, undoes the second change but not the result.
 
-## The whole task
+## The whole task, at first
 
 The aim for decoding, adding, summarizing and encoding together was 10 to 15 ns a cell. It takes 23 to 28 for IPv4 on this machine,
 and 38 in the worst run under load (`python -m bench.matrix`): about 9 to encode, 6.5 to decode, 4.5 to summarize and about 2 to add. So rewriting 4 million cells takes about 0.1 s. The first
@@ -80,7 +80,7 @@ pass of a summary once more. The threads went to sleep about 220,000 times in on
 unpack, add, pack, compress, summarize.
 
 Wall nanoseconds a cell for each of four workers, at a load of 5 to 13 on 32 cores. The first two rows come from a separate run, each with its own processes beside it.
-`python -m experiments.adding_threads` repeats the last three.
+`python -m experiments.adding_threads` makes the same comparison on today's code.
 
 | | Old tile + 4 small: threads | Processes | 32 alike: threads | Processes |
 | --- | --- | --- | --- | --- |
@@ -117,3 +117,56 @@ So the aim of 10 to 15 ns is still missed. Decoding and encoding alone take 16, 
 
 On a cluster of two four-core nodes, `python -m bench.rebuild DIR --files 16 --nodes 2 --peers` went from 5.8 s to 3.8 s: medians of four, one series after the other.
 Counting in threads is now the larger part, and still gives up the GIL several times for each chunk.
+
+## One call for the whole task
+
+A close on separate machines spent most of its round in this task, so we aimed to make it several times cheaper. **It became about 1.4 times cheaper.**
+The profile of a close was flat: packing 23%, zstd 22%, unpacking 19%, merging 12%, summarizing 12%, and the rest in the interpreter and copies.
+
+Now zstd expands the frames of up to 512 blocks, one native call unpacks, adds, summarizes and packs them a block at a time, and zstd compresses the result.
+Python still chooses the ranges and the blocks' sizes. A summary is carried in the native loop's record and becomes Python objects once for each tile, not once for each step.
+
+Median CPU nanoseconds of 15 runs, with the versions taking turns in one process on a busy machine with AVX-512. A close adds 5% to a tile of 1.2 million cells.
+
+| Before, after | Generated | Flood | IPv6 |
+| --- | --- | --- | --- |
+| A close, for each old cell | 20.1, 14.6 | 17.6, 12.0 | 82, 53 |
+| The same on another holder, without the summary | 15.7, 12.7 | 13.1, 10.4 | 73, 49 |
+| Two like inputs, for each input cell | 17.9, 12.8 | 17.1, 11.2 | 74, 49 |
+| 32 like inputs | 19.4, 15.2 | 25.4, 18.6 | 77, 67 |
+| 32 slivers of a block or two, for each cell in range | 33.9, 26.5 | 46.9, 33.4 | 285, 211 |
+| A leaf: transpose, and encode both ways | 28.5, 24.7 | 25.4, 22.3 | 183, 98 |
+| Three tiles of 20 cells, in microseconds | 151, 124 | 184, 144 | 162, 136 |
+
+Most of the IPv6 leaf's gain is the sort in [capture-walk.md](capture-walk.md). Four threads now take 33 to 35 wall ns a cell where they took 53 to 54, and four processes 26 to 29 where they took 42
+(`python -m experiments.adding_threads`, one series after the other).
+
+| Try | Result |
+| --- | --- |
+| Vector loops, with the old calls for each stage | 1.2 times for the task, though the loops alone gained 1.2 to 2.7 times on cached data. Every stage passed 16 bytes a cell through a shared cache. |
+| Steps of 4, 8, 32 and 128 blocks, to stay in cache | 37.6, 34.9, 34.7 and 35.5 ns. What the cache gave, the interpreter took back. |
+| **One call for all four stages** | 1.5 times, with those loops |
+| A bitonic merge of 8 cells from each run | Kept: 7.8 to 5.3 ns a cell for 32 runs, and 1.8 to 1.3 for a lopsided pair |
+| Two such merges stepped in turn | 4.9 and 1.2 ns on cached data, and no gain that showed in a task. Dropped. |
+| Rows' ends by vector compression, and a histogram in the bytes of one word | Kept: a summary's loop went from 2.7 to 1.0 ns, or 1.9 without vectors |
+| A row and its count in one word, so that a transpose misses the cache once | Kept: 20.8 to 18.8 ns. NumPy's sort is over half of the rest. |
+
+We wrote for AVX-512 first, because the development machine has it. The first idle run then came from a machine that gained a sixth in a close and nothing in encoding, just as ours does with those loops off.
+A round waits for its slowest machine, so three loops got AVX2 twins as well. [tile-codec.md](tile-codec.md) has both.
+
+### What is left
+
+A close is now 50% native loops, 32% zstd, and 18% interpreter, copies, page faults and checksums. No function has more than 13%.
+By their instruction counts, the loops run at about three a cycle, where our estimates had assumed five or six. `python -m experiments.core.rewriting` bounds the rest:
+
+| ns for each old cell | Bytes a cell | Worker | Each other holder | A reader |
+| --- | --- | --- | --- | --- |
+| **As it is** | 3.93 | 14.0 | 12.9 | 4.7 |
+| With only AVX2's twins | 3.93 | 15.9 | 14.0 | 5.3 |
+| With none | 3.93 | 19.3 | 17.5 | 5.7 |
+| No Huffman coding | 4.58 | 10.0 | 8.9 | 3.4 |
+| Additions kept as a layer | 4.07 | 7.5 | 0 | 5.7 |
+
+All five rows let the compiler use AVX-512 in its own loops. Dropping Huffman coding would cost 17% more bytes, more than Parquet takes by destination, and a byte sent costs
+several times what this saves. Our own Huffman coder, writing zstd's frames, might save 2 to 3 ns. We didn't build it, since it would duplicate a library.
+Only layers are several times cheaper: 7.5 against 39.8 ns over a tile's three holders. [tile-copies.md](tile-copies.md) says why they aren't built.

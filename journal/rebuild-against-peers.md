@@ -1,38 +1,53 @@
 # A cluster's rebuild against Dask and Spark
 
-The target is twice the speed of the faster of the two on the same eight cores. **It has not been shown.** `python -m bench.rebuild` alternates the three on
-16 files of 5 million packets, with eight one-core nodes, and compares every rebuilt cell with NumPy's count. Data was in a memory file system, so fsync cost nothing.
-Every series ran on a 32-core machine that had other work. Each figure is the median of three runs, in seconds.
+The target is twice the speed of the faster of the two on the same eight cores. **It is missed: 1.4 to 1.7 times Dask, and 3.4 times Spark.**
+`python -m bench.rebuild DIR --files 16 --repeats 3` alternates them on 16 files of 5 million packets, with eight one-core nodes, and compares every rebuilt cell with NumPy's count.
+These are three such series on an idle 32-core machine, with a real disk, at `5e2f6a3`. Median (worst) of three, in seconds:
 
-| Load average at the end | Decompression alone | hypersum | Dask | Spark | Dask over hypersum |
-| --- | --- | --- | --- | --- | --- |
-| 20 | 1.25 | 2.84 | 4.33 | | 1.52 |
-| 44 | 1.32 | 2.82 | 4.66 | 13.5 | 1.65 |
-| 44 | 1.65 | 2.22 | 4.40 | | 1.98 |
-| 38, falling from 102 | 2.68 | 2.70 | 5.97 | 11.5 | 2.21 |
-| 96 | 2.05 | 2.55 | 7.80 | 18.4 | 3.06 |
+| Decompression alone | hypersum | Dask | Spark | Dask over hypersum |
+| --- | --- | --- | --- | --- |
+| 1.33 (1.34) | 2.38 (2.48) | 3.53 (3.77) | | 1.48 |
+| 1.18 (1.25) | 2.20 (2.55) | 3.65 (3.89) | | 1.66 |
+| 1.29 (1.34) | 2.35 (2.57) | 3.31 (3.68) | 8.11 (8.23) | 1.41 |
 
-The ratio rises with the load, so the good rows are not to be believed. Each node has its own session, and Linux shares a contested core among sessions,
-which should favour eight nodes over one Dask. In the fourth row decompression alone took as long as the whole rebuild. The quieter rows say 1.5 to 1.7.
+On a busy machine the ratio rose with the load, up to 3.7, and none of that is to be believed. Each node has its own session, and Linux shares a contested core among sessions,
+which should favour eight nodes over one Dask.
 
 ## The limit
 
-A rebuild uses about 14.5 CPU seconds over the eight nodes, and keeps them about 90% busy when it runs fastest. Two thirds of the time is counting, and a third is adding and storing tiles.
-Decompression alone takes 1.1 to 1.3 s, and twice Dask's speed would be 2.2 s. That leaves a second for parsing, two orientations, summaries and three copies of each tile over TLS.
+Twice Dask's speed is 1.75 s, and decompression alone takes 1.3. That leaves under half a second on eight cores, or about 4 CPU seconds, for everything else. We use 8.
+Dask writes one orientation once, unsynced. We write 47 million cells in both orientations, three times, over TLS and with fsync.
 
-One node's stack samples, over all its running threads: decompression 32%, the event loop with TLS 19%, verifying the capture before it is read 12%, counting 11%, adding 9%, reading 5%.
+CPU seconds of one rebuild over all nodes, from `perf` on a busy machine:
+
+| | Counting, 1.5 s | Adding, 0.65 s |
+| --- | --- | --- |
+| Decompressing captures | 6.8 | |
+| Native loops, NumPy, and the tiles' zstd | 1.2 | 0.8 |
+| The kernel in worker threads, mostly clearing pages for new files | 0.8 | 1.5 |
+| Event loops: HTTP, TLS and sockets | 0.1 | 2.1 |
+| The interpreter, copies and checksums in worker threads | 0.9 | 0.5 |
+
+So the step called adding is three quarters moving and storing bytes. If adding cost nothing, a rebuild should be about 0.1 s shorter. We had taken it for a third of the time, because that step is.
 
 ## Attempts
 
-| Change | Seconds | CPU seconds |
-| --- | --- | --- |
-| Eight nodes of one core | 2.0 to 2.8 | 13.7 to 15.1 |
-| Four nodes of two cores | 3.5 to 4.2 | 15.4 to 18.5 |
-| Two nodes of four cores | 4.8 to 6.2 | 18 to 23 |
-| Eight nodes, without verifying a capture before counting it | 2.3 to 2.5, against 2.3 to 2.8 alternately | 12.7 to 13.8 |
+| Change | Before | After | Outcome |
+| --- | --- | --- | --- |
+| One reading of each capture, and a table for repeats ([capture-walk.md](capture-walk.md)). Counting's seconds, idle | 1.45 to 2.46 | 1.40 to 1.81 | Kept |
+| Adding in one native call ([addition.md](addition.md)). That step's seconds, idle | 0.55 to 0.80 | 0.63 to 0.72 | Kept for the close. No change here |
+| Both together: three series' medians, idle, alternately with `f3d784a` | 2.80, 2.13, 2.35 | 2.38, 2.20, 2.35 | Only the worst run improved, from 3.29 to 2.57 |
+| Dropping a tile's pages after its fsync, so that the next tile reuses them. Four runs each, busy | 2.01 to 2.38 | 2.00 to 2.19 | Within the noise, and the next round would read its old tiles from disk. Dropped |
 
-I expected fewer, larger nodes to win, since less crosses TLS and two nodes keep only two copies. They lose badly, with half of their cores idle: adding takes 2.3 s against 0.65.
-The likely cause is that tasks make many short native calls and queue for the interpreter's lock after each. One node for each core avoids that.
+Fewer, larger nodes should win, since less crosses TLS and one or two nodes keep fewer copies. They lose. Median (worst) of three, on an idle machine that was slower at adding than the one above:
 
-A recount checks the capture's digest anyway, so the first pass only decides whether to fall back on the stripes. Dropping it saves 9% of the CPU, which wouldn't reach the target,
-and the fallback would then have to follow a failed count. It stays.
+| Nodes × cores | At `f3d784a` | At `3548be1` | Of which counting |
+| --- | --- | --- | --- |
+| 4 × 2 | 3.57 (4.27) | 3.49 (4.19) | 1.8 |
+| 2 × 4 | 4.87 (6.11) | 3.56 (4.45) | 2.3 |
+| 1 × 8 | Not finished in the time allowed | 4.64 (4.78) | 3.7 |
+
+Counting slows with each thread in a process, though the cores are the same. The likely cause is that it gives up the interpreter's lock several times for each chunk, and queues for it after each.
+One node for each core avoids that.
+
+What could still reach the target is writing less: fewer copies of tiles, which can be computed again, or no second orientation for the hours. Both would change what the system promises, so we tried neither.

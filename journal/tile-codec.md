@@ -34,7 +34,7 @@ The second codec lost for three reasons:
 
 The loops are compiled for three levels of x86-64, and the loader picks one, so the module needs no `-march=native`. The figures above are with AVX-512.
 
-## Pure IPv6 is 3 to 4% larger than Parquet
+## Pure IPv6 was 3 to 4% larger than Parquet
 
 Parquet's pages look much further back than a block can, and zstd sees the zero bytes inside an address. Two changes were measured:
 
@@ -45,6 +45,18 @@ Parquet's pages look much further back than a block can, and zstd sees the zero 
 
 Together they would only draw level, with five zstd frames a block where there are now two. We kept the simpler format, since IPv4 is 14 to 23% smaller than
 Parquet on the skewed shapes, and most cells are IPv4.
+
+We had blamed the format, but the writer was forgetting. A block has 32,768 words, and the table that finds repeats had 8,192 slots. Bytes a cell, on 1.2 million cells:
+
+| Change | Bytes |
+| --- | --- |
+| 8,192 slots | 18.17 |
+| 32,768 | 17.68 |
+| 65,536 | 17.57 |
+| And 1,024 slots in zstd's match finder, in place of 64 | 17.45 |
+
+On the whole sample that gives 17.31 by source and 17.42 by destination, against Parquet's 17.42 and 17.45. The margin is under 1%, so other IPv6 traffic may come out larger.
+The last change costs IPv6 about 3 ns a cell, and IPv4 nothing that we could measure.
 
 ## Hostile bytes
 
@@ -64,3 +76,24 @@ Nanoseconds a cell for the native loops alone, before and after, alternated in o
 
 We expected twice the gain. What remains is one hash lookup and one bit field for each word, which don't vectorize. zstd's match finder is still a tenth of encoding.
 A negative level would skip it, but also turns off the Huffman coding that we use zstd for.
+
+## Vector twins
+
+The bit fields do vectorize, by hand. Fields don't overlap, so each output word is the difference of two running sums of shifted values. Eight fields lie within one 64-byte load,
+so a running sum of their widths and two permutations extract them. What stays in order is the hash lookup when packing, and five or six instructions for each word when unpacking.
+
+| Way | Result |
+| --- | --- |
+| The format written once, as short passes for the compiler to vectorize, around vector reading and writing of fields | Packing 4.6 to 2.8 ns, unpacking 3.7 to 2.3. But without AVX-512 a whole task was no faster than before, and decoding was slower. |
+| Tidying those passes | Three harmless edits each stopped GCC 12 from vectorizing a loop, and made decoding up to two thirds slower. Nothing but a timing showed it. |
+| **The plain loops as they were, and twins in intrinsics** | As fast as the passes for IPv4, and a fifth faster for IPv6. |
+
+We chose twins, although the format's rules then stand in more than one place. A twin only takes what it can off the front of the plain loop's work, so ends, large counts
+and every refusal are the plain loop's. Tests require the same bytes and the same refusals from all three, since holders with different processors must make identical tiles.
+
+AVX2 has twins for packing keys, packing counts and unpacking counts. With AVX-512 compiled out, a close went from 23.2 ns a cell to 19.8 by the single call, and to 16.4 with them. For IPv6 it was 82, 78 and 65.
+A twin for unpacking keys would save about 11 of that loop's 34 instructions, by our count, and wasn't built. Without any twin, as on ARM, IPv6's larger table costs more than the single call saves
+in a sum of 32 inputs: 86 ns against 70.
+
+The final loops were fuzzed for 7 CPU-minutes under AddressSanitizer and UBSan, a third on each kind: 183,030 tiles, and no finding. An earlier run found signed overflow in the vector sums,
+which wrap on purpose. They are unsigned now.

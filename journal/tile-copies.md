@@ -7,7 +7,7 @@ On 16 separate machines that level took 2.9 s of a 3.1 to 3.8 s round. A 4 MB ti
 | --- | --- |
 | Ship each new tile whole | Built: `experiments/whole_tiles.py` |
 | Send the old tile's other holders the additions, and have them make the same bytes. A digest confirms it, and on any doubt the tile is shipped | Built, and chosen |
-| Keep additions as layers, and add them when reading | Not built. Top lists and degrees come from summaries, which aren't exact over layers without adding them, so the close would pay anyway unless summaries change |
+| Keep additions as layers, and add them when reading | Timed on the core only, below |
 
 Seconds for the level that rewrites the tiles, on 64 separate one-core machines, in one cluster:
 
@@ -21,3 +21,11 @@ That is 17% less time for a day 10% smaller, and the runs weren't alternated. At
 
 We kept additions because they move a small fraction of the bytes in every background round, and gain from any later speed-up of addition. Stored tiles are identical either way, so reads are the same.
 The scheduler had to change with it: a task that is stolen loses the benefit, so it now leaves its old tile's holders only when it has been kept waiting.
+
+## Layers
+
+Top lists and degrees aren't exact over layers without adding them, so a worker must still decode and add the whole tile. But it needn't encode it, and the other holders only store the additions.
+With 5% added, `python -m experiments.core.rewriting` gives 7.5 CPU ns for each old cell against 39.8 over the three holders. The tile is 4% larger, and reading it whole takes 21% longer.
+
+That is the largest gain left in a close's round, and it is not built. A tile would no longer be one sorted run, which needs a new format version, and a policy for merging layers
+that never falls due in a close. It has not run on a cluster.
