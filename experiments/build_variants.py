@@ -1,9 +1,13 @@
 """Time `build` with one choice changed at a time, alternately.
 
 python -m experiments.build_variants JOBS REPEATS PATH...
+
+ONLY in the environment is a regular expression that picks variants.
 """
 
+import multiprocessing
 import os
+import re
 import resource
 import statistics
 import subprocess
@@ -30,6 +34,22 @@ def threads(count: int, _context: object, _start: object, arguments: tuple) -> T
 
 def nothing_alone(blocks: list, lo: bytes, hi: bytes) -> list[tuple[int, bool]]:
     return [(block.first[0], False) for block in blocks]
+
+
+def doubled(root: Path, processes: int) -> crew.Crew:
+    """The kernel then shares the cores evenly, so that no slow one is left with a last file."""
+    return crew.Crew(root, 2 * processes)
+
+
+def pinned(*arguments: object, start=crew._start_process) -> None:
+    number = int(multiprocessing.current_process().name.rpartition("-")[2])
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, [cores[number % len(cores)]])
+    start(*arguments)
+
+
+def on_two_threads(*fields: object) -> crew.Counting:
+    return crew.Counting(*fields[:-1], threads=2)
 
 
 class SortedBatches:
@@ -61,6 +81,9 @@ VARIANTS = {
     "every block encoded again": [(add, "_kinds", nothing_alone)],
     "a sort for each window": [(leaves, "Pile", partial(SortedBatches, 1))],
     "a sort for 8 windows": [(leaves, "Pile", partial(SortedBatches, 8))],
+    "twice the workers": [(build, "Crew", doubled)],
+    "pinned workers": [(crew, "_start_process", pinned)],
+    "two threads for each file": [(build, "Counting", on_two_threads)],
     "a table of 512 KiB": [(piles, "TABLE_BYTES", 1 << 19)],
     "a table of 8 MiB": [(piles, "TABLE_BYTES", 8 << 20)],
 }
@@ -77,7 +100,8 @@ def main(jobs: str, repeats: str, *paths: str) -> None:
     if name := os.environ.get("VARIANT"):
         return run_variant(name, int(jobs), list(paths))
     walls, cpus, answers = defaultdict(list), defaultdict(list), set()
-    for name in list(VARIANTS) * int(repeats):
+    chosen = [name for name in VARIANTS if re.search(os.environ.get("ONLY", ""), name)]
+    for name in chosen * int(repeats):
         started, used = time.perf_counter(), sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
         environment = os.environ | {"VARIANT": name, "OPENBLAS_NUM_THREADS": "1"}
         answers.add(subprocess.check_output(sys.orig_argv, env=environment))
@@ -85,7 +109,7 @@ def main(jobs: str, repeats: str, *paths: str) -> None:
         cpus[name].append(sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - used)
     if len(answers) > 1:
         sys.exit("the variants disagree")
-    for name in VARIANTS:
+    for name in chosen:
         wall, cpu = statistics.median(walls[name]), statistics.median(cpus[name])
         print(f"{name:28} {wall:6.2f} s (worst {max(walls[name]):.2f}), {cpu:.2f} s of CPU")
 
