@@ -15,9 +15,11 @@ from hypersum.analysis.host import host
 from hypersum.analysis.packets import write_packets
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
+from hypersum.analysis.sweep import Clustered
 from hypersum.analysis.top import top
 from hypersum.analysis.verify import verify
 from hypersum.analysis.view import View
+from hypersum.errors import Corrupt
 from tests.analysis import oracle
 from tests.analysis.oracle import DAYS, SCANNER, SERVER
 from tests.analysis.stores import ARP, publish, write_captures
@@ -52,6 +54,18 @@ def test_the_scanner_and_the_server_span_tiles(source):
     rows = Counter(tile.lo[: 1 + (len(tile.lo) - 1) // 2] for tile in page.tiles)
     assert rows[b"\x01" + oracle.address(SCANNER).packed] >= 2
     assert rows[b"\x04" + oracle.address(SERVER).packed] >= 2
+
+
+def test_a_cluster_reads_a_blob_s_pages_together_and_checks_each(source):
+    if not isinstance(source, Clustered):
+        pytest.skip("a folder reads each page by itself")
+    pages = [period.page for period in source.manifest(DAYS[0]).periods.values()]
+    ((blob, _),) = Counter(page.ref.blob for page in pages).most_common(1)
+    pages = [page for page in reversed(pages) if page.ref.blob == blob]
+    assert len(pages) > 1
+    assert source.parts(pages) == list(map(source.part, pages))
+    with pytest.raises(Corrupt):
+        source.parts([*pages[:-1], replace(pages[-1], digest=bytes(16))])
 
 
 def test_cells_come_in_order_in_both_orientations(source):

@@ -39,7 +39,7 @@ from hypersum.errors import HypersumError
 from hypersum.matrix.cells import concatenate, transpose
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.tile import decode, encode, slice_tile
-from hypersum.plan.manifest import TileEntry
+from hypersum.plan.manifest import Part, TileEntry
 from hypersum.plan.receipt import Ref
 from hypersum.store.source import Source
 
@@ -59,8 +59,12 @@ _SLICE_CELLS = 10_000  # What a narrow slice costs, about a block.
 
 
 @runtime_checkable
-class _Clustered(Protocol):
+class Clustered(Protocol):
+    """What a cluster offers beyond a `Source`, since its requests are costly."""
+
     def control_nodes(self) -> set[str]: ...
+
+    def parts(self, parts: Sequence[Part]) -> list[bytes]: ...
 
 
 class Job(NamedTuple):
@@ -123,7 +127,7 @@ def by_holder(source: Source, layers: Layers, keys: Sequence[bytes]) -> list[Gro
     }
     groups, random = list[Group](), Random(keys[0])
     cost = Counter(chain(*holders.values()))  # A node that holds more gets more work when it is taken.
-    for node in source.control_nodes() if isinstance(source, _Clustered) else ():
+    for node in source.control_nodes() if isinstance(source, Clustered) else ():
         cost[node] *= _CONTROL_COST
     while counts := Counter(chain(*holders.values())):
         # Always taking the node with the most would send every reader to the same one.

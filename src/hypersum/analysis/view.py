@@ -18,7 +18,7 @@ from hypersum.analysis.outline import Outline
 from hypersum.analysis.reductions import Reduction, Summarize, Take, Tally
 from hypersum.analysis.rows import Rows, joined
 from hypersum.analysis.selection import Selection
-from hypersum.analysis.sweep import Job, sweep
+from hypersum.analysis.sweep import Clustered, Job, sweep
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary, merge
@@ -133,20 +133,25 @@ class View:
 def pages_of(views: Sequence[View]) -> list[list[Outline]]:
     """Return each view's pages. Those not yet held are fetched together."""
 
-    def fetch(wanted: tuple[Part, View]) -> None:
-        part, view = wanted
-        view._pages[part] = page = Outline(view.source.part(part))
-        with _recent_lock:
-            _recent[part] = page
-            if len(_recent) > RECENT_PAGES:
-                del _recent[next(iter(_recent))]
+    def fetch(wanted: list[tuple[Part, View]]) -> None:
+        source, parts = wanted[0][1].source, [part for part, _ in wanted]
+        found = source.parts(parts) if isinstance(source, Clustered) else map(source.part, parts)
+        for (part, view), data in zip(wanted, found, strict=True):
+            view._pages[part] = page = Outline(data)
+            with _recent_lock:
+                _recent[part] = page
+                if len(_recent) > RECENT_PAGES:
+                    del _recent[next(iter(_recent))]
 
     parts = [view._parts() for view in views]
     pairs = [(part, view) for view, own in zip(views, parts, strict=True) for part in own]
+    missing: dict[tuple[int, str], list[tuple[Part, View]]] = {}  # A round puts its pages in one blob.
     for part, view in pairs:
         if page := _recent.get(part):
             view._pages[part] = page
-    each(fetch, [(part, view) for part, view in pairs if part not in view._pages])
+        elif part not in view._pages:
+            missing.setdefault((id(view.source), part.ref.blob), []).append((part, view))
+    each(fetch, list(missing.values()))
     return [[view._pages[part] for part in own] for view, own in zip(views, parts, strict=True)]
 
 

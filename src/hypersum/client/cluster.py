@@ -8,7 +8,7 @@ import io
 import random
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import lru_cache
 from itertools import chain
@@ -123,10 +123,21 @@ class Cluster:
         return self._manifest_at(self.call(api.FindManifest(day, version, so_far)))
 
     def part(self, part: Part) -> bytes:
-        fetch = self._asker(_blob_path(part.ref), None)
+        return self.parts([part])[0]
+
+    def parts(self, parts: Sequence[Part]) -> list[bytes]:
+        """Return verified records of one blob, in one request."""
+        ref, start = parts[0].ref, min(part.ref.offset for part in parts)
+        size = max(part.ref.offset + part.ref.size for part in parts) - start
         # Every reader wants the same few records, so all of their holders share the load.
-        ref = replace(part.ref, holders=tuple(random.sample(part.ref.holders, len(part.ref.holders))))
-        return self._read(ref, lambda address, signal: records.checked(part, fetch(address, signal)))
+        ref = Ref(ref.blob, tuple(random.sample(ref.holders, len(ref.holders))), start, size)
+        fetch = self._asker(_blob_path(ref), None)
+
+        def ask(address: str, signal: Callable[[Sign], None]) -> list[bytes]:
+            data = fetch(address, signal)
+            return [records.checked(part, data[part.ref.offset - start :][: part.ref.size]) for part in parts]
+
+        return self._read(ref, ask)
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         return self._read(ref, self._asker(f"{_blob_path(ref)}&lo={lo.hex()}&hi={hi.hex()}", None))
