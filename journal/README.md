@@ -21,6 +21,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [lost-captures](lost-captures.md) | A day that has lost a capture for good |
 | [etcd-gate](etcd-gate.md) | Starting etcd on a disk that may be old |
 | [export-formats](export-formats.md) | Exports to formats that hold less than we do |
+| [host-and-hunt-speed](host-and-hunt-speed.md) | `host` in 200 ms, and a first `hunt` in 5 s |
 | [export-speed](export-speed.md) | Exports at 20 million cells a second |
 | [fault-checks](fault-checks.md) | Checking the promises while nodes fail |
 | [finding-copies](finding-copies.md) | Finding copies after nodes have gone |

@@ -41,3 +41,18 @@ zstd came first, for its smaller files. Snappy takes little more than half the C
 
 The main thread both decodes and writes, which looked like the limit. Moving the writes to a thread of their own cut its CPU by a third, but
 190 million cells took 7.0 and 6.9 s against 8.7 and 6.8 s, and CSV took 14.0 s against 13.0. That is within the noise, so it was left out. It is worth trying again on an idle machine.
+
+## Measured again: the miss was the machine's load
+
+The recorded 18.8 million cells a second came from a machine at a load of 40 to 90. At a load of about 10, the same code (`f3d784a`) is well above the target, so the export was not changed.
+`python bench/exports.py STORE DAY --cases parquet --repeats 1`, 8 cores, alternately, in million cells a second:
+
+| Store | `f3d784a` | With the faster decoding |
+| --- | --- | --- |
+| The folder of `bench.queries`: 204 million cells, all IPv4 | 44.4, 34.7, 36.1 | 39.9, 34.1, 39.6 |
+| The same day on 16 local nodes | 34.1, 33.3 | 33.3, 32.9 |
+| A generated day of 21 million cells, with IPv6. It takes 1.1 s, start-up included | 18.8, 17.6, 19.0 | 18.9, 19.4, 16.9 |
+
+We expected the faster decoding to show, and it doesn't. In a profile the main thread spends 48% of its time decoding and batching, 29% writing and 13% in the last fsync and rename.
+Decoding on a thread of its own took 6.3, 4.6 and 4.5 s against 7.4, 4.9 and 4.3 s, under a falling load. That is within the noise again, so it stays out.
+The folder of 190 million cells was not made again, so that very figure was not repeated.

@@ -12,7 +12,7 @@ and the exports differ only in the reduction. The client plans scans from the pa
 
 | Difficulty | What we did | What we didn't, and why |
 | --- | --- | --- |
-| The client can't know how many cells a range of several periods holds | The node stops at 4 million cells, and answers with cuts from the block indexes that it has seen | Ask for every index first: a round trip for each tile, also for a single row. Stop and resume: the slices are fetched again each time. |
+| The client can't know how many cells a range of several periods holds | The node stops at 4 million cells (10 in an IPv4 hunt), and answers with cuts from the block indexes that it has seen | Ask for every index first: a round trip for each tile, also for a single row. Stop and resume: the slices are fetched again each time. |
 | A rolled-up row crosses a cut | A scan hands back its first and last rolled-up row unreduced. The client runs the same scan code over those pieces. | Cut only between prefixes: one /8, or a scanner, is then one unbounded task. |
 | A column is wanted in source order | Read it as rows of the other orientation and turn it round, up to 16 million cells. Past that, scan everything. | Sort on disk at the client. |
 | Zones | One selection for each pair | A reduction for all pairs in one pass. We wrote it and took it out: it would judge a rolled-up prefix by its first address. |
@@ -59,9 +59,9 @@ A request cost over a millisecond of CPU at each end, and a narrow slice 0.3 ms.
 
 More reader threads on a node, to overlap the waits for peers, gave no difference that the noise would let us see.
 
-## What is still slow
+## What that left slow
 
-`host` and a cold `hunt` miss their targets here. Both need all 24 hours of the same keys, and each hour's tiles lie on different nodes. Two thirds of `hunt`'s CPU,
+`host` and a cold `hunt` missed their targets at this point. [host-and-hunt-speed.md](host-and-hunt-speed.md) has the second pass. Both need all 24 hours of the same keys, and each hour's tiles lie on different nodes. Two thirds of `hunt`'s CPU,
 and 76 of `host`'s 90 ms, are not spent on cells. Placing the same key range of every period on the same nodes should remove most of that, at the price of less freedom in a round. We have not tried it.
 
 We considered having each tile report its large rows by itself, so that no cell moves. The client would then join about 2 million rows for each hunt (projected from the degree histogram), and beacons need
