@@ -34,12 +34,21 @@ The 64-machine closes were to start at a fixed time, and copying files to the ma
 40 files. The benchmark's truth assumes that every close is whole, and it marked all later answers wrong. Their totals equal 3.84 billion plus 5.2 million for each late receipt, but
 no cell of them was checked. The last line's times are from those closes, on a day that had grown to 5.7 billion packets. Only the first version at 64 machines was checked against the truth.
 
-## What was not run
+## After the machines ran out
 
-Requests for 300, 160, 64 and twice for 25 machines were then all refused for lack of capacity. So there is no run at 300 or 1,000, none with faults or gzip files on separate
-machines, and none of the final code on them. control-plane.md has the coordinator's costs at 1,000 to 20,000 simulated nodes.
+Every later request for separate machines was refused for lack of capacity: 300, 160, 64, and then 25 or fewer, down to 4. So there is no run at 300 or 1,000, none with faults or gzip files on separate
+machines, and none of today's code on them. The rest was found on one machine.
+
+7. **The coordinator's stalls, and rosters sent whole**: control-plane.md.
+8. **Peers, moving bands and slow machines**: teams.md.
+9. **Adding**: addition.md. With 5 million cells a node, more than a full day gives each of 1,000, a close's round took 0.86 to 1.0 s in six namespaces.
+10. **An upload has no large cost left to remove.** A 250 MB file took its node 1.5 to 1.9 s of CPU, the five holders of its stripes 0.2 s each, and the sender 0.33 s. On the node the kernel had 29%,
+    zstd 27%, ciphers 12%, the interpreter 11%, the C library 10% and our counting 9%. We had guessed that the HTTP layer would be worth replacing; all of the interpreter's share is 0.2 s.
+    Three counting threads on a node with spare cores gained less than the runs varied, since the event loop's thread is then the limit.
+
+After the first gains in 9 and in counting, 16 namespaces closed in 7.2 to 7.7 s, against 7.0, 7.7 and 12.6 s before: no gain. That machine probably had no AVX-512, which the new loops then needed. They now have AVX2 twins.
 
 ## What we would try next
 
-- Cut a last file's path: let the sender make the stripes, so that the counting node only receives. That moves 1.5 s from the busiest core to the tap's.
-- Keep a round's additions as a small layer over the old tiles, and merge in the background, so that a close costs what it adds and not what the day holds.
+- Keep a round's additions as a layer over the old tiles, which makes its adding five times cheaper (tile-copies.md).
+- Let the sender make the stripes, so that the counting node only receives. By the separate machines' rates that takes 1.5 s from the busiest core, but the sender then sends 560 MB.

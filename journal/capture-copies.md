@@ -7,19 +7,21 @@ The node that counts a file has all of it anyway. If it keeps that copy, the oth
 
 | | Three whole copies | Whole copy and 4+1 XOR stripes | Reed-Solomon 4+2 (ISA-L) |
 | --- | --- | --- | --- |
-| Sent on, times the file | 2 | 1.25 | 1.25 |
-| Stored, measured | 3.00 | 2.25 | 1.50 |
-| Upload, s | 4.24, 4.04, 4.63 | 4.00, 3.56, 3.93 | 4.46, 3.97, 4.58 |
-| Rebuild, s | 3.19, 1.82, 1.86 | 2.10, 1.97, 1.93 | 6.74, 4.34, 4.47 |
+| Bytes moved to upload and publish, times the files | 2.55, 2.56, 2.51 | 1.81, 1.75, 1.79 | 1.85, 1.74, 1.79 |
+| Stored, leaves and tiles included | 3.4 | 2.6 | 1.9 |
+| Day offered, s | 25.1, 14.8, 14.1 | 13.3, 13.0, 12.2 | 13.3, 12.0, 12.9 |
+| The close right after it, s | 7.5, 4.8, 4.5 | 4.8, 4.4, 4.0 | 4.3, 4.1, 4.3 |
+| Rebuild, s | 5.9, 4.5, 4.8 | 4.9, 4.9, 4.5 | 8.3, 7.8, 9.1 |
+| Moved by a rebuild, GB | 1.6 | 1.6 to 1.9 | 7.9 |
 | Survives | Any 2, or a zone | Any 2, or a zone; and any losses that spare the whole copy | Any 2, or one of three zones |
 | Fatal sets of 3 in a group of 6, for one file | 1 | 10 | 20 |
 | Read to repair one lost piece, times the file | 1 | 1 | 1 |
 | Nodes needed | 3 | 6 | 6 |
 
-The timed rows are from `experiments/capture_copies.py`: 12 files of 5 million packets at once, to 12 nodes pinned to a core each, on loopback on an idle 32-core machine,
-alternately. The other rows are arithmetic. **This was meant to run on 16 separate machines, and didn't**, because none could be had by then. Loopback makes moving
-bytes cheap, which favours whole copies in the upload and Reed-Solomon in the rebuild. The Reed-Solomon node is a prototype without repair, and it fetches
+The first six rows are from `experiments.copies captures`: 8.3 GB through 16 network namespaces with a core and a 2 Gbit/s link each, on one idle machine with disks in memory,
+alternately. The very first run also paid for touching fresh memory. The other rows are arithmetic. **This was meant to run on 16 separate machines, and didn't**, because none could be had.
+Moving a byte costs those several times more CPU, which should widen each gap. The Reed-Solomon node is a prototype without repair, and it fetches
 its fragments to disk before decoding, so its rebuild could be better.
 
-**Chosen:** the whole copy with stripes, from six nodes up. It was fastest to upload in each turn, rebuilds as fast as whole copies, and needs no coding library.
-With one data stripe the same code makes three whole copies, which smaller clusters use. Reed-Solomon would save a third of the disk, for a rebuild over twice as long.
+**Chosen:** the whole copy with stripes, from six nodes up. It uploads as fast as Reed-Solomon, rebuilds as fast as whole copies, and needs no coding library.
+With one data stripe the same code makes three whole copies, which smaller clusters use. Reed-Solomon would save 28% of the disk, for a rebuild about 1.7 times as long.

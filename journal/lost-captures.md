@@ -16,5 +16,8 @@ and a re-send heals it in place. The one trap is an earlier request to publish, 
 `salvage` loses nothing, yet it is not automatic, because it changes receipts' numbers. `delete --give-up` is the one way to lose an acknowledged capture
 on purpose, so it needs both an audit that found a loss and a publication that is failing. A node that is merely silent is not a loss until it is drained or given up on.
 
+Review found three faults in the first version. A salvage that reached an earlier request's cutoff was published without the lost file. On a crowded cluster its round never
+started. And `--give-up` trusted any failed round, so it could delete a day that was whole. `tests/simulation/test_lost_data.py` has each.
+
 Two neighbouring traps came out of the tests and the fault runs. A published day that had lost a capture never counted as fully redundant, so its other captures could never be deleted.
 And a lost archive of receipts stopped the day's audit before it could report anything.

@@ -19,7 +19,17 @@ Seconds for the level that rewrites the tiles, on 64 separate one-core machines,
 That is 17% less time for a day 10% smaller, and the runs weren't alternated. At 16 machines the level took 2.9 s twice with whole tiles, and 2.6, 3.2 and 4.0 s with additions.
 **So no gain in close time is shown.** We expected threefold, from 15 ms to add a tile. Adding really took 23 to 38 ns a cell, about as much as the transfer that it saves.
 
-We kept additions because they move a small fraction of the bytes in every background round, and gain from any later speed-up of addition. Stored tiles are identical either way, so reads are the same.
+With the faster addition, alternately, in 16 network namespaces with a core and 2 Gbit/s each (`experiments.copies tiles`, idle, no AVX-512). Each run has four closes that add 3% to the day:
+
+| | Median close of each run, s | Worst | Moved by four closes, their files included | Day offered, s |
+| --- | --- | --- | --- | --- |
+| Additions | 1.55, 1.29, 1.24 | 1.68 | 2.1 to 2.2 GB | 16.4, 15.2, 16.2 |
+| Whole tiles | 1.19, 1.05, 1.20 | 1.30 | 3.5 to 3.6 GB | 16.5, 16.1, 17.5 |
+
+**Where bytes are cheap, whole tiles close sooner**, by 0.04 to 0.36 s. Additions save 21 MB a machine in each close, which on the separate machines' network would be about 0.25 s of CPU (a projection).
+So the two are about level, and the network decides. If an alternated run on separate machines doesn't favour additions, they should go, since whole tiles need less code.
+
+We kept additions because the only runs on separate machines leaned their way, and because they move less in every background round. Stored tiles are identical either way, so reads are the same.
 The scheduler had to change with it: a task that is stolen loses the benefit, so it now leaves its old tile's holders only when it has been kept waiting.
 
 ## Layers
