@@ -1,9 +1,9 @@
 # The speed of `build`
 
 The targets: three times as fast as the Graph Challenge's method, half the fastest tuned peer's time beyond decompression, 12 times as fast on
-16 cores as on one, and a small file in under half a second. The last is met. The first two are missed on one core. On more cores nothing is shown either way yet.
+16 cores as on one, and a small file in under half a second. The last is met, and the others are missed. [A third pass](#a-third-pass) has the latest profile and the limits.
 
-These figures come from a 32-core AMD EPYC virtual machine whose load average was between 30 and 150, where identical runs differed by up to twofold.
+Up to there, the figures come from a 32-core AMD EPYC virtual machine whose load average was between 30 and 150, where identical runs differed by up to twofold.
 [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
 
 ## One core
@@ -60,7 +60,7 @@ The last two are within the noise. Others:
 | Attempt | Result |
 | --- | --- |
 | A faster codec, merge and transpose | Kept: see [tile-codec.md](tile-codec.md) and [addition.md](addition.md) |
-| Keeping frequent keys out of the sort | 0.6 ns a packet faster on the benchmark's data, and slower on both other shapes. Dropped. |
+| Keeping frequent keys out of the sort | 0.6 ns a packet faster on the benchmark's data, and slower on both other shapes. Dropped, until the third pass. |
 | 32-bit counts in a leaf | A sixth of the merge, which is 2.4% of the whole. Dropped. |
 | Chunks of 2 MiB in place of 512 KiB, to call into Python less | No change beyond the noise |
 | Other builds of zstd (`backports.zstd`, PyArrow's) | The same speed, within the noise |
@@ -109,7 +109,7 @@ and end when the parent does. A few small files into a new folder are counted in
 
 The comparison on 8 cores ran at a load of 70 to 150, and is not evidence: decompression alone came out slower than `build`. For the record, its medians were 5.6 s for `build`, 22.2 s for
 the Graph Challenge's method and 7.9 s for DuckDB. Under the same load, 32 files took 25.1 s on one core and 4.3 to 7.0 s on 16 that other programs were using too, with 27 to 29 s of CPU.
-With idle cores that CPU time projects to about 11 times, of which start-up is the main loss. It has not been measured.
+That CPU time projected to about 11 times on idle cores, which proved too hopeful.
 
 ## Other shapes
 
@@ -121,3 +121,97 @@ One core, uncompressed pcap, under load:
 | A flood of 20 million packets, almost each a new cell | 6.4 s |
 | 20 million IPv6 packets | 7.9 s |
 | 2,000 and 10,000 files of 100 packets | 9.2 and 52 s: linear, and mostly creating and syncing a file and a commit for each |
+
+## A third pass
+
+On an idle machine, alternately, median (worst) of three, in seconds:
+
+| | 8 files, 1 core | 32 files, 8 cores |
+| --- | --- | --- |
+| Decompression alone | 3.82 (3.98) | 2.16 (2.68) |
+| `build` | 6.48 (6.99) | 4.14 (4.64) |
+| `build` at `baseline` | 7.02 (7.07) | 4.59 (4.84) |
+| The Graph Challenge's method | 11.88 (12.03) | 7.81 (7.83) |
+| GraphBLAS, fed by NumPy: the fastest peer | 6.55 (6.62) | 4.37 (4.62) |
+
+That is 1.8 and 1.9 times, and 0.97 and 0.90 of the fastest peer's time beyond decompression. Against `baseline`, a sixth of that time has gone. The profiles had promised more, and
+`python -m experiments.build_timeline` ended at 5.63 s on the same machine some minutes later: 0.21 of start-up, 4.76 of counting and 0.63 for the round. It leaves out the interpreter's exit,
+and no peer runs before it. The rest of the gap is not explained, so the table stands.
+
+The benchmark had two faults of its own. It timed decompression in threads, which queue for the GIL: 16 took 3.3 to 4.0 s where processes took 1.3 to 1.7. And OpenBLAS's idle threads spun on the timed cores.
+
+### The profile
+
+`perf`, eight files on one core of the busy machine, in ns a packet:
+
+| ns | What |
+| ---: | --- |
+| 92 | zstd: Huffman literals 43, sequences 39, their tables 4, and the tiles' own frames |
+| 21 | The kernel: clearing new pages 7, reading the captures about 7 |
+| 15 | The interpreter, of which start-up is about 5 |
+| 10 | Coding, adding, transposing and summarising cells |
+| 5 | Copies, mostly out of zstd's window |
+| 5 | The table of repeats |
+| 4 | NumPy's sorts |
+| 3 | The walk |
+| 2 | Digests |
+
+### Three times the Graph Challenge's method
+
+A third of 11.88 s is 3.96, and decompression alone takes 3.82. So this needs a faster zstd, and none was found. `python experiments/zstd_builds.py FILE`, median (best) of 100:
+
+| Way | ns a packet |
+| --- | ---: |
+| **zstandard, streamed** | 66 (56) |
+| The same, when the frame has a checksum | 72 (59) |
+| zstandard, a block at a time in its own window, so with no copy | 70 (58) |
+| zstandard in one call, which no stream can use | 65 (54) |
+| `backports.zstd`, which has the assembly Huffman loop | 72 (60) |
+| The system's libzstd, PyArrow's and cramjam's, in one call | 67 (56), 68 (56), 78 (65) |
+
+The copy that looked like 4 ns of waste came back as the cost of two calls from Python for each block. So there is no gain that the peers would share, either.
+Four streams of Huffman codes each wait on their own table look-up, and decoding two blocks at once might hide that. It would take a decoder of our own for untrusted input, in place of a library, and was not built.
+
+### Half the fastest peer's time
+
+That allows 1.4 s, and start-up and the round, which the peers' times lack in part, take 0.85. Counting would have to fit in 14 ns a packet. Stages added one at a time, all run at once on one core:
+
+| | Bare zstd | Following its frames | Digest | Walk | Fingerprint | Table | Leaf |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Plain captures | 94 | +4 | +4 | +8 | +1 | +5 | +10 |
+| Generated | 113 | +5 | +3 | +9 | +3 | +7 | +14 |
+
+No stage is large any more. The limit is still the amount of work.
+
+| Attempt | Result |
+| --- | --- |
+| A table of repeats before the sort, and a short walk for plain records | Kept. A count's time beyond decompression fell by a quarter, and by a sixth on generated traffic: see [capture-walk.md](capture-walk.md) |
+| Chunks of 128 KiB to 1 MiB, reads of 128 KiB to 1 MiB | 185 to 190 ns against 185 |
+| Chunks of 8 MiB and reads of 4 | The interpreter fell from 7.7 ns to 4.2, and the kernel and the digest rose by as much |
+| One chunk for each read (`readinto1`), so that the interpreter is entered cold once and not twice | 117 ns against 116 |
+| One sort for the whole leaf, with no table | 153 ns against 138 |
+
+### Twelve times on 16 cores
+
+Idle, median (worst) of three, in seconds:
+
+| | 1 core | 16 cores | Ratio |
+| --- | --- | --- | --- |
+| Decompression alone, 32 files | 15.6 (15.6) | 1.50 (1.52) | 10.4 |
+| `build`, 32 files | 24.6 (26.6) | 2.95 (2.98) | 8.4 |
+| `build`, 96 files | 76.2 (78.6) | 6.92 (7.35) | 11.0 |
+
+Decompression alone, in processes that share nothing, does not reach 12 on this machine. Its cores slow each other down: the 96 files took 76 s of CPU on one, and 95 on 16. With 32 files,
+start-up and forking take 0.3 s, counting 2.0 s with the workers 91% busy, and the round 0.45 s at 75%, since each of its two levels waits for its last task and fsync. The parent's own profile is flat.
+
+`python -m experiments.build_variants 16 3 FILES`, idle, 32 files:
+
+| Attempt | Median (worst), s | CPU, s |
+| --- | --- | --- |
+| As it is | 2.55 (2.62) | 27.3 |
+| Twice the workers, so that the kernel evens out the last files | 2.61 (2.66) | 29.7 |
+| Each worker pinned to a core | 2.52 (2.55) | 27.2 |
+| Two threads for each file, to use cores that finish early | 2.52 (2.72) | 30.0 |
+| No table of repeats, in case 16 of them crowd the shared cache | 2.65 (2.66) | 28.1 |
+
+None is worth keeping. The largest files now start first, which can't show on files of one size, and was not timed.
