@@ -64,3 +64,19 @@ Old and new code gave the same bytes for every finding and note on two networks 
 With one node killed and one paused under 12 clients and a hunt, every answer equalled the old code's on a folder.
 
 One count in a note can differ. A scan reports at most 1,000 beacons, so on a day with more in one scan, the number said to stand out depends on the scans' size. The 200 that are listed don't.
+
+## On a slower machine the targets are still missed
+
+`python -m bench.queries DIR --seconds 6 --queries host hunt` ran six times, old and new in turn, on a machine without AVX-512 that ran nothing else. But its host withheld more CPU with each run,
+and always more from the new code's run than from the one before. Only the first pair says much.
+
+| Run | Seconds that the cores waited for the host | `host`: median, 99th percentile, ms | A first `hunt`, s | 30 at once, s |
+| --- | --- | --- | --- | --- |
+| `f3d784a` | 6 | 222, 611 | 8.4 | 11.2 |
+| `b2aa40a` | 79 | 135, 310 | 6.0 | 10.4 |
+| `f3d784a` | 180 | 195, 565 | 7.8 | 23.0 |
+| `b2aa40a` | 367 | 181, 467 | 8.5 | 15.1 |
+| `f3d784a` | 657 | 300, 978 | 10.5 | 37.8 |
+| `b2aa40a` | 1,025 | 308, 890 | 22.2 | 28.2 |
+
+The old code's first run is close to the figures that we set out from, so the gain that meets both targets on the shared machine has not been shown to meet them on that kind.
