@@ -127,6 +127,36 @@ A zone was away for 65 s in each run, and in the second the cluster grew to 38. 
 The second passed. The first had seven violations, all import errors in the clients, because the installed build was replaced under it.
 No fault check has run on separate machines: none could be had.
 
+## The check of 0.2.0
+
+Every run used an export of b2aa40a with its own native module, and the nodes' memory maps showed that they had loaded it.
+Up to 15 clusters shared the 32 cores with the simulation, at a load average of over 130.
+
+| Run | Faults | Uploads, reads of cells, versions | Recovery: median, worst | Outcome |
+| --- | --- | --- | --- | --- |
+| `mixed`, seeds 1 to 8 | 1,009 | 49,805, 21,764, 2,978 | 8.3 s, 109.5 s | Passed |
+| `power`, seeds 1 to 3 | 187 | 10,507, 5,222, 644 | 8.6 s, 19.6 s | Passed |
+| `growth`, seed 1 | 52 | 2,238, 1,278, 160 | 5.6 s, 9.1 s | Passed |
+| `catalog`, seed 2 | 6 | 643, 725, 50 | 4.7 s, 7.1 s | Passed |
+| `beyond`, seeds 1 and 2 | 8 | 2,529, 1,037, 124 | 7.8 s, 12.6 s | Passed |
+| `rounds`, seed 1 | none | 1,200, 399, 332 | | Passed |
+| `mixed` beside 0.1.0, seeds 1 and 2, `--count 40` | 82 | 2,689, 1,837, 178 | 4.4 s, 13.7 s | Passed |
+| Simulated `rounds`, seeds 0 to 4,999 | | | | Passed |
+| Simulated `nodes`, seeds 0 to 5,999 | | | | **Failed** at seed 1878: bug 16 |
+
+The slowest recovery came at the height of that load, after a kill and a pause. Its cluster went on publishing throughout. The history doesn't say
+what was still owed, so overload is only the likely cause. With 15 clusters running, the long run injected about half as many faults a minute as it did alone.
+
+In `rounds`, blobs less the allowance for receipts took 7.2 MB in the middle third and 7.4 MB in the last. etcd's files were still growing when it ended,
+at 25 MB for three members. So a longer run was watched for eight minutes and 879 versions, and stopped unjudged: they took 35 MB after four minutes and 41 MB after eight.
+
+For the run beside 0.1.0, a copy of `Machine.start` set `PYTHONPATH`. Every node began on e8bedb1, and every second one moved to b2aa40a at its first
+restart. The clients were b2aa40a's.
+
+Seed 1878 is one of 1,232 schedules that lose more than is tolerated. An upload stored its copies, and then waited 13 s to commit. Meanwhile every disk
+was emptied, and the tap's re-send made sound copies and was acknowledged. A second later the first upload committed, and the receipt named its
+copies again. No answer was wrong, and one more re-send heals the day. 0.1.0 has the same code.
+
 ## Bugs that the checks found
 
 | | What happened | Why |
@@ -146,6 +176,7 @@ No fault check has run on separate machines: none could be had.
 | 13 | After a restore, a long-lived Python client could never again read one day: "no node holds it" | The tiles were on all three of their holders, and a new process read the day. The client's roster, probably from the new and nearly empty catalog, had none of them. `Race.run` asks for a newer one only after a node has failed, and it had none to try |
 | 14 | A day whose archive of receipts had lost every copy was never reported as lost | Its audit failed before it recorded anything, and `health` ignored a day without an audit. Seen with a planted missing fsync; 4b4c39f fixes it |
 | 15 | After a power loss, sound disks counted as damaged | Partials and recounted leaves aren't synced, by design, and the scrub counted their remains. 152 power losses left 3,224, and no synced blob among them. Seen in the logs. Since 9953715 a node drops them when it starts, and 27 power losses left none |
+| 16 | After losses past the tolerated, a day waited for ever for a capture whose re-send had been acknowledged | `Books._record` let whichever upload committed last replace a receipt's copies, even one that had begun earlier and lost its own |
 
 Four of them (1, 2, 8 and 9) needed a capture that crosses midnight. Bugs 5 and 7 were invisible in every answer and in the
 cluster's own status, and only reading the disks showed them.
