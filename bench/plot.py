@@ -31,6 +31,7 @@ def main() -> None:
         (rate, "Million packets a second for each machine", PACKETS_TARGET),
     ):
         axes.axhline(target, color="gray", linestyle=":", label="Target")
+        axes.margins(y=0.4)
         axes.set(title=title, xlabel="Machines", xscale="log", xlim=(4, 1100), ylim=(0, None))
         axes.set_xticks(ticks := [4, 16, 64, 300, 1000], map(str, ticks))
     rate.legend()

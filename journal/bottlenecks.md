@@ -48,6 +48,9 @@ machines, and none of today's code on them. The rest was found on one machine.
 
 After the first gains in 9 and in counting, 16 namespaces closed in 7.2 to 7.7 s, against 7.0, 7.7 and 12.6 s before: no gain. That machine probably had no AVX-512, which the new loops then needed. They now have AVX2 twins.
 
+With 64 nodes on one machine, a paused coordinator and holder added about 7 s to a close, and killed ones 2.6 s. We have not looked into where a pause's extra seconds go.
+From 6 to 24 namespaces took 8.6 to 11.4 s to close on another idle machine, with newer code. So these machines differ by more than our changes gained.
+
 ## What we would try next
 
 - Keep a round's additions as a layer over the old tiles, which makes its adding five times cheaper (tile-copies.md).
