@@ -157,6 +157,15 @@ Seed 1878 is one of 1,232 schedules that lose more than is tolerated. An upload 
 was emptied, and the tap's re-send made sound copies and was acknowledged. A second later the first upload committed, and the receipt named its
 copies again. No answer was wrong, and one more re-send heals the day. 0.1.0 has the same code.
 
+### After the fix of bug 16
+
+b432c89 refuses an upload whose id is older than that of the copies which it would replace. Ids are only as fine as a pulse, so two uploads that begin within half a second
+still race, and a direct test shows it. Refusing ties as well would close that, but would turn away ordinary quick duplicates. We left it, since the first upload
+would have to lose every copy, and one more re-send heals it.
+
+On that source, `mixed` (1,009 faults), `power` (31), `beyond` (8) and `catalog` (6) passed, as did simulated `nodes` seeds 0 to 899 and 1878. The other runs above were not repeated.
+A first start of `mixed` and `beyond` ended with its parent process after 46 s, with no failure and no verdict, and was started again unchanged.
+
 ## Bugs that the checks found
 
 | | What happened | Why |
