@@ -29,7 +29,7 @@ async def late_file_after_expiry():
 
 async def lose_the_survivors_disk(cluster, lasting_s):
     """Only the coordinator is up for a while. Then the others return, and its own disk is gone."""
-    survivor = cluster.members[int((await cluster.ask(api.GetStatus())).coordinator)]
+    survivor = await cluster.coordinator()
     await asyncio.gather(
         *(cluster.crash(member, lasting_s) for member in cluster.members if member != survivor)
     )
@@ -82,7 +82,7 @@ def test_a_coordinator_deposed_while_a_round_waits_for_the_catalog_steps_down():
         cluster = Cluster(FILES, "aaa", Settings())
         await cluster.start_all()
         await cluster.send(FILES[0])
-        member = cluster.members[int((await cluster.ask(api.GetStatus())).coordinator)]
+        member = await cluster.coordinator()
         election = cluster.host(member).node.election
         cluster.network.cut.add((member.address, CATALOG))
         election.coordinator.books.ledgers.clear()

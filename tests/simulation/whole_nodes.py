@@ -61,22 +61,30 @@ class Cluster:
                     return await self.on(host, host.node.follower.ask(call, patience_s=2))
             await asyncio.sleep(0.5)
 
-    async def send(self, file, after_s=0):
+    async def send(self, file, after_s=0, wrap=bytes):
         await asyncio.sleep(after_s)
-        while True:
-            host, chunks = self.network.hosts[await self.ask(ReserveFrom("", ()))], [b"", file.data]
+        while not await self.send_once(file, wrap):
+            await asyncio.sleep(1)
 
-            async def read(chunks=chunks):
-                return chunks.pop() if chunks else b""
+    async def send_once(self, file, wrap=bytes):
+        """Return whether the tap is done with the file."""
+        host, chunks = self.network.hosts[await self.ask(ReserveFrom("", ()))], [b"", wrap(file.data)]
 
-            try:
-                await self.on(host, host.node.ingest.upload(file.tap, "name", read))
-            except Unavailable:
-                await asyncio.sleep(1)
-            except Refused as error:  # A prefix of a longer file, which has been published and let go.
-                return self.judge.require("no longer kept" in str(error), "P1", error)
-            else:
-                return self.judge.on_ack(file, {member.id: member.zone for member in self.members})
+        async def read():
+            return chunks.pop() if chunks else b""
+
+        try:
+            await self.on(host, host.node.ingest.upload(file.tap, "name", read))
+        except Unavailable:
+            return False
+        except Refused as error:  # A prefix of a longer file, which has been published and let go.
+            self.judge.require("no longer kept" in str(error), "P1", error)
+        else:
+            self.judge.on_ack(file, {member.id: member.zone for member in self.members})
+        return True
+
+    async def coordinator(self):
+        return self.members[int((await self.ask(api.GetStatus())).coordinator)]
 
     async def publish(self, kind, day, after_s=0):
         await asyncio.sleep(after_s)
