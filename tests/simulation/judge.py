@@ -20,6 +20,8 @@ from hypersum.store import layout
 from tests.matrix.oracle import items
 from tests.simulation.captures import longest, truth
 
+BY_SOURCE = 2  # Keys with a higher first byte are the same cells by destination.
+
 
 class Judge:
     def __init__(self, stored, files):
@@ -65,14 +67,21 @@ class Judge:
         self.trace.update(repr((asyncio.get_running_loop().time(), puts)).encode())
         changed = layout.days({key: data for key, data in puts.items() if key.startswith(layout.DAYS)})
         for name, day in changed.items():
-            before, self._days[name] = self.covered(name), day
+            before, self._days[name] = self.day(name), day
             for snapshot in day.snapshots:
                 if snapshot.manifest not in self._snapshots:
                     self._check_snapshot(name, snapshot)
-            self.require(set(before) <= set(self.covered(name)), "P3", f"{name} lost coverage")
+            self._check_change(before, day)
         if changed or any(key.startswith("receipt/") for key in puts):
             self._named = None
             self._check_deletions()
+
+    def _check_change(self, before, day):
+        covered = self._snapshots[before.newest.manifest][0] if before.newest else []
+        self.require(set(covered) <= set(self.covered(day.day)), "P3", f"{day.day} lost coverage")
+
+    def _truth(self, name, snapshot, files):
+        return truth(files, name)
 
     def _check_snapshot(self, name, snapshot):
         self.tally["publications" if snapshot.version else "snapshots"] += 1
@@ -81,7 +90,8 @@ class Judge:
         files = [self._files[coverage[at : at + 16]] for at in range(0, len(coverage), 16)]
         first = [receipt.census.digest for receipt in self.receipts(name)[: snapshot.cutoff]]
         self.require(coverage == b"".join(first), "P4", f"{name} doesn't cover the receipts that it says")
-        packets = _packets(files, name)
+        matrices = self._truth(name, snapshot, files)
+        packets = sum(count for key, count in matrices.get(WHOLE_DAY, {}).items() if key[0] <= BY_SOURCE)
         stated = manifest.periods[WHOLE_DAY].packets if manifest.periods else 0
         self.require(packets == stated == snapshot.packets, "P2", f"{name}: {stated} packets, not {packets}")
 
@@ -92,7 +102,7 @@ class Judge:
             whole = [FIRST, *(tile.hi for tile in tiles)] == [*(tile.lo for tile in tiles), LAST]
             self.require(whole, "P5", f"{name} period {period} has a gap or an overlap")
             found[period] = [cell for tile in tiles for cell in items(decode(self._read(tile.ref)))]
-        expected = {period: sorted(cells.items()) for period, cells in truth(files, name).items()}
+        expected = {period: sorted(cells.items()) for period, cells in matrices.items()}
         self.require(found == expected, "P2", f"{name}: the cells are not those of its coverage")
         for ref in refs:
             self.require(self._synced[ref.blob], "P3", f"{ref.blob} is named before it is durable")
@@ -112,7 +122,7 @@ class Judge:
                     self._named |= dict.fromkeys(self._snapshots[snapshot.manifest][1], "P3")
                 for number, receipt in enumerate(self.receipts(name), 1):
                     self.require(receipt.stored or number <= day.published, "P1", "let go unpublished")
-                    self._named |= dict.fromkeys(_capture_blobs(receipt.stored), "P1")
+                    self._named |= dict.fromkeys(capture_blobs(receipt.stored), "P1")
         for blob in sorted(self._deleted & self._named.keys()):
             self.require(False, self._named[blob], f"{blob} is deleted though the catalog names it")
 
@@ -127,7 +137,7 @@ class Judge:
             losses += [{node for node in zones if zones[node] == zone} for zone in zones.values()]
         for stored in filter(None, (receipt.stored for receipt in receipts)):
             for lost in losses:
-                whole, *stripes = (bool(self._synced[blob] - lost) for blob in _capture_blobs(stored))
+                whole, *stripes = (bool(self._synced[blob] - lost) for blob in capture_blobs(stored))
                 survives = whole or (stripes and stripes.count(False) <= 1)
                 self.require(survives, "P1", f"{stored.whole.blob} wouldn't survive {sorted(lost)}")
 
@@ -151,7 +161,7 @@ def _packets(files, name):
     return sum(day == name for file in longest(files) for day, _, _ in file.packets)
 
 
-def _capture_blobs(stored):
+def capture_blobs(stored):
     if not stored:
         return []
     whole = stored.whole.blob

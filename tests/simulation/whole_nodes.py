@@ -22,11 +22,14 @@ TOLERATED_DISKS = 2
 
 
 class Cluster:
-    def __init__(self, files, zones, settings):
-        """There is a node for each letter of `zones`."""
+    def __init__(self, files, zones, settings, cores=(1,), judge=Judge):
+        """There is a node for each letter of `zones`. They take turns at the numbers of `cores`."""
         self.network, self.stored = Network(), Records(Process(CATALOG))
-        self.files, self.judge = files, Judge(self.stored, files)
-        self.members = [api.Member(str(n), f"n{n}:1", zone, 1, control=n < 3) for n, zone in enumerate(zones)]
+        self.files, self.judge = files, judge(self.stored, files)
+        self.members = [
+            api.Member(str(n), f"n{n}:1", zone, cores[n % len(cores)], control=n < 3)
+            for n, zone in enumerate(zones)
+        ]
         asyncio.get_running_loop().patches.enter_context(in_memory(self.network, self.stored))
         control = tuple(Control(m.id, m.address) for m in self.members if m.control)
         self.config = ClusterConfig("simulated", "secret", "token", control, "sqlite", settings=settings)
@@ -55,11 +58,15 @@ class Cluster:
 
     async def ask(self, call):
         while True:
-            host = self.host(random.choice(self.members))
             with suppress(Unavailable):
-                if not host.process.dead and not host.process.paused:
-                    return await self.on(host, host.node.follower.ask(call, patience_s=2))
+                return await self.ask_once(call)
             await asyncio.sleep(0.5)
+
+    async def ask_once(self, call):
+        host = self.host(random.choice(self.members))
+        if host.process.dead or host.process.paused:
+            raise Unavailable("no answer")
+        return await self.on(host, host.node.follower.ask(call, patience_s=2))
 
     async def send(self, file, after_s=0, wrap=bytes):
         await asyncio.sleep(after_s)
@@ -225,8 +232,12 @@ async def run():
         fan_in=random.randint(2, 4),
     )
     cluster = Cluster(files, zones, settings)
+    return await judged(cluster, cluster.storm(beyond=beyond))
+
+
+async def judged(cluster, schedule):
     try:
-        await cluster.storm(beyond=beyond)
+        await schedule
     except TimeoutError:
         status = await cluster.ask(api.GetStatus())
         cluster.judge.require(False, "progress", f"stuck: {status.halted} {status.days} {status.usage}")
