@@ -70,6 +70,8 @@ class Offer(Call[Offered], frozen=True):
     receipt: Receipt
     compared: tuple[bytes, ...]
     recovering: bool
+    outlived: frozenset[str] | None = None  # If given, the only copies that it may replace.
+    from_tap: bool = True  # Otherwise it was cut from a longer capture, and may only replace copies.
 
 
 class Lead(Call[BandResult], frozen=True):
@@ -143,6 +145,12 @@ class Repair(Call[int], frozen=True):
 
     blobs: tuple[tuple[str, tuple[str, ...]], ...]  # Each with the nodes that have it.
     captures: tuple[tuple[str, Stored], ...]  # A whole copy or a stripe, and what it belongs to.
+
+
+class Regrow(Call[int], frozen=True):
+    """Store lost captures again, each from a longer one if that begins with it. Returns how many were."""
+
+    captures: tuple[tuple[Receipt, Stored], ...]
 
 
 class Readmit(Call[int], frozen=True):

@@ -33,11 +33,14 @@ class Ledger:
 
 
 class Verdict(Struct, frozen=True):
-    """One of three answers to an offered receipt."""
+    """One of four answers to an offered receipt."""
 
     ack: Ack | None = None
     relatives: tuple[Receipt, ...] = ()  # Compare the file with these, and offer it again.
     skip: int | None = None  # Count it again without this many leading packets, and offer it again.
+    kept: frozenset[str] = (
+        frozenset()
+    )  # It would replace these blobs: see that its own exist, and offer it again.
 
 
 def judge(receipt: Receipt, compared: Collection[bytes], ledgers: Sequence[Ledger]) -> Verdict:

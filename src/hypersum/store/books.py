@@ -60,17 +60,41 @@ class Books:
             await self.ledger(missing[0])
 
     async def offer(
-        self, receipt: Receipt, compared: Collection[bytes], check: Callable[[], None]
+        self,
+        receipt: Receipt,
+        compared: Collection[bytes],
+        check: Callable[[], None],
+        *,
+        outlived: frozenset[str] | None = None,
+        adds: bool = True,
     ) -> Verdict:
-        """Record a receipt if it stands. `check` may refuse it at the moment of decision."""
+        """Record a receipt if it stands. `check` may refuse it at the moment of decision.
+
+        With `outlived`, it replaces no copies but those, whose commit its own were seen to outlive.
+        An upload that was held up may have lost every copy, and would otherwise undo a sound one.
+        Unless it `adds`, it only replaces copies, and so can't bring back a day that has been deleted.
+        """
         await self.load(receipt.days)
         check()
         verdict = judge(receipt, compared, [self.ledgers[day] for day in receipt.days])
+        kept = self._kept(receipt)
+        others = frozenset(kept.values()) - {receipt.stored.whole.blob if receipt.stored else ""}
+        if verdict.ack and outlived is not None and not others <= outlived:
+            verdict = Verdict(kept=others)
         if verdict.ack:
-            self._record(receipt)
+            self._record(receipt if adds else replace(receipt, days=tuple(kept)))
         # Even to name a relative: if that were never committed, both files would skip what they share.
         await self.commits.flush()
         return verdict
+
+    def _kept(self, receipt: Receipt) -> dict[str, str]:
+        """Return, by day, the blob that holds an earlier upload of the same capture."""
+        return {
+            day: stored.whole.blob
+            for day in receipt.days
+            if (number := self.ledgers[day].number(receipt.census.digest))
+            if (stored := self.ledgers[day].receipts[number - 1].stored)
+        }
 
     def _record(self, receipt: Receipt) -> None:
         puts: dict[str, object] = {}

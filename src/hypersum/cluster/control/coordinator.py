@@ -20,7 +20,6 @@ from hypersum.errors import Busy, HypersumError
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo, Part
 from hypersum.plan.receipt import Receipt
-from hypersum.store.blobs import epoch_of, owner_of
 
 T = TypeVar("T")
 
@@ -79,15 +78,12 @@ class Coordinator:
         def check() -> None:
             if self.state.horizon.is_aborted(call.upload):
                 raise Busy("the upload was given up on while its node was silent: send the file again")
-            # The copies of an upload that was held up may be gone, so they never replace newer ones.
-            for ledger in () if call.recovering else (self.books.ledgers[day] for day in call.receipt.days):
-                number = ledger.number(call.receipt.census.digest)
-                kept = ledger.receipts[number - 1].stored if number else None
-                if kept and epoch_of(owner_of(kept.whole.blob)) > epoch_of(call.upload):
-                    raise Busy("a later upload of this file has overtaken this one: send the file again")
 
-        self._heard(call.receipt.tap)
-        verdict = await self.books.offer(call.receipt, call.compared, check)
+        if call.from_tap:
+            self._heard(call.receipt.tap)
+        verdict = await self.books.offer(
+            call.receipt, call.compared, check, outlived=call.outlived, adds=call.from_tap
+        )
         if verdict.ack:
             self.slots.release(call.node, call.upload)
         return Offered(verdict, self.state.witness)

@@ -8,7 +8,7 @@ import asyncio
 import logging
 import math
 import time
-from collections import deque
+from collections import defaultdict, deque
 from dataclasses import dataclass
 from time import monotonic
 
@@ -20,13 +20,14 @@ from hypersum.cluster.control.audit import Findings, audit
 from hypersum.cluster.control.heartbeat import Heartbeat
 from hypersum.cluster.control.rounds import NAMED_CAPTURES, Rounds
 from hypersum.cluster.control.state import State
-from hypersum.cluster.messages import Inventory, ListFolders, Remove, Repair
+from hypersum.cluster.messages import Inventory, ListFolders, Regrow, Remove, Repair
 from hypersum.cluster.peer.relay import ask_each
 from hypersum.cluster.peer.transport import as_error
 from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.plan.day import Day
+from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Receipt, Ref
+from hypersum.plan.receipt import Receipt, Ref, Stored
 from hypersum.work.round import read_contents
 
 log = logging.getLogger(__name__)
@@ -213,9 +214,23 @@ class Janitor:
             node: Repair(tuple(found.blob_repairs[node]), tuple(found.capture_repairs[node]))
             for node in found.blob_repairs.keys() | found.capture_repairs.keys()
         }
-        if repaired := sum((await ask_each(state.follower, repairs)).values()):
+        repaired = sum((await ask_each(state.follower, repairs)).values())
+        if ledger and (regrowths := self._regrowths(ledger, found.lost_captures)):
+            repaired += sum((await ask_each(state.follower, regrowths)).values())
+        if repaired:
             log.info("restored %d of %d missing copies of %s", repaired, found.missing, name)
         return repaired > 0
+
+    def _regrowths(self, ledger: Ledger, lost: list[Receipt]) -> dict[str, Regrow]:
+        """Offer each lost capture to a holder of every longer one that may begin with it."""
+        gone, pairs = {receipt.id for receipt in lost}, defaultdict[str, list[tuple[Receipt, Stored]]](list)
+        for receipt in lost:
+            for other in ledger.relatives(receipt):
+                if other.stored and other.id not in gone and other.census.size > receipt.census.size:
+                    homes = (node for _, node in self._state.layout.capture_homes(other.stored))
+                    if node := next((node for node in homes if node not in self._state.down), None):
+                        pairs[node].append((receipt.expired(), other.stored))
+        return {node: Regrow(tuple(some)) for node, some in pairs.items()}
 
     async def _archive_if_due(self, day: Day) -> None:
         # An archive that is lost can be written again while its receipts are in memory.

@@ -13,12 +13,13 @@ from msgspec.structs import replace
 from hypersum.capture.count import digest_prefix
 from hypersum.cluster import stripes
 from hypersum.cluster.api import Member
-from hypersum.cluster.messages import DigestPrefix, Repair
+from hypersum.cluster.messages import DigestPrefix, Read, Repair
 from hypersum.cluster.peer.storage import Storage, receive
 from hypersum.cluster.placement import stripe_name
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
-from hypersum.plan.receipt import Stored
+from hypersum.plan.receipt import Ref, Stored
 from hypersum.store.blobs import Draft, Payload
+from hypersum.work.site import all_of
 
 REPAIR_TURN_S = 10.0
 
@@ -89,6 +90,16 @@ class Captures:
                 payload = (await self._assemble(stack, stored, from_stripes=from_stripes)).open()
             with payload:
                 yield payload
+
+    async def require_copies(self, stored: Stored) -> None:
+        """Raise unless every node that was given a copy or a stripe still has it."""
+        whole, members = stored.whole.blob, self._follower.layout.members
+        copies = [(whole, node) for node in stored.whole.holders]
+        copies += [(stripe_name(whole, index), node) for index, node in enumerate(stored.stripe_holders)]
+        await all_of(
+            self._follower.peers.call(members[node].address, Read(Ref(blob, (), 0, 0)))
+            for blob, node in copies
+        )
 
     async def on_digest_prefix(self, call: DigestPrefix) -> bytes | None:
         async with self.open(call.stored) as payload:

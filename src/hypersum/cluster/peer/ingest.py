@@ -17,6 +17,7 @@ from itertools import count
 from typing import Any, BinaryIO, cast
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hypersum.capture.census import Census
 from hypersum.cluster import api, stripes
@@ -139,7 +140,9 @@ class Ingest:
         finally:
             del self._uploads[owner]
 
-    async def upload(self, tap: str, name: str, read: Callable[[], Awaitable[bytes]]) -> Ack:
+    async def upload(
+        self, tap: str, name: str, read: Callable[[], Awaitable[bytes]], *, from_tap: bool = True
+    ) -> Ack:
         """Take in a capture. `read` returns its next bytes, b"" at its end, and raises if it is cut."""
         self.storage.require_room()
         me = self.follower.layout.members.get(self.follower.me.id)
@@ -154,10 +157,10 @@ class Ingest:
             stored_s = time.monotonic()
             if stored is None:
                 receipt = Receipt(tap, name, time.time(), census, ())
-                ack = (await self.offer(owner, receipt, (), recovering=False)).ack
+                ack = (await self.offer(Offer(me.id, owner, receipt, (), recovering=False))).ack
                 assert ack  # With no packets it has no relatives.
             else:
-                capture = _Capture(self, owner, Note(tap, name, time.time(), stored), recovering=False)
+                capture = _Capture(self, owner, Note(tap, name, time.time(), stored), from_tap=from_tap)
                 try:
                     ack = await admit(capture, await capture.complete(packer, census))
                 except NotFound as error:
@@ -217,12 +220,9 @@ class Ingest:
             f"too few nodes are up and have room for {copies} copies across zones: see `hypersum health`"
         )
 
-    async def offer(
-        self, owner: str, receipt: Receipt, compared: Sequence[bytes], *, recovering: bool
-    ) -> Verdict:
-        offer = Offer(self.follower.me.id, owner, receipt, tuple(compared), recovering)
+    async def offer(self, offer: Offer) -> Verdict:
         offered = await self.follower.ask(offer, COMMIT_PATIENCE_S)
-        if not recovering:
+        if not offer.recovering:
             await self.follower.remember(offered.witness)
         return offered.verdict
 
@@ -259,7 +259,8 @@ class _Capture:
     ingest: Ingest
     owner: str
     note: Note
-    recovering: bool
+    recovering: bool = False
+    from_tap: bool = True
 
     async def complete(self, packer: Packer, census: Census) -> Receipt:
         note, encoded = self.note, records.encode(self.note)
@@ -275,7 +276,13 @@ class _Capture:
         return await self.complete(packer, census)
 
     async def offer(self, receipt: Receipt, compared: Sequence[bytes]) -> Verdict:
-        return await self.ingest.offer(self.owner, receipt, compared, recovering=self.recovering)
+        # A recovery takes whatever is left of a capture, and the audit then restores the rest.
+        outlived, me = None if self.recovering else frozenset[str](), self.ingest.follower.me.id
+        offer = Offer(me, self.owner, receipt, tuple(compared), self.recovering, outlived, self.from_tap)
+        while (verdict := await self.ingest.offer(offer)).kept:
+            await self.ingest.captures.require_copies(self.note.stored)
+            offer = replace(offer, outlived=verdict.kept)
+        return verdict
 
     async def digest_prefix(self, receipt: Receipt, size: int) -> bytes | None:
         if receipt.stored is None:

@@ -31,6 +31,7 @@ from hypersum.cluster.peer.captures import Captures
 from hypersum.cluster.peer.follower import Follower
 from hypersum.cluster.peer.ingest import Ingest
 from hypersum.cluster.peer.recounting import Recounter
+from hypersum.cluster.peer.regrowing import regrow
 from hypersum.cluster.peer.storage import Storage
 from hypersum.cluster.peer.transport import BUFFER_BYTES, Peers
 from hypersum.cluster.tls import Identity
@@ -96,6 +97,7 @@ class Node:
                 messages.CountAgain: self.recounter.on_count_again,
                 messages.HelpCount: self.recounter.on_help_count,
                 messages.Repair: self.captures.on_repair,
+                messages.Regrow: partial(regrow, self.ingest),
                 messages.Readmit: self.ingest.on_readmit,
                 messages.ListFolders: lambda _: asyncio.to_thread(self.blobs.days),
                 messages.Inventory: lambda call: asyncio.to_thread(self.blobs.inventory, call.day),
