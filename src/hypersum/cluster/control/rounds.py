@@ -58,6 +58,7 @@ class Trouble:
     afresh: bool = False  # A tile is lost, so start from the leaves.
     damaged: bool = False  # An audit found the newest snapshot incomplete, so a round is owed.
     lost_leaves: set[str] = field(default_factory=set)
+    salvage: int | None = None  # A cutoff that stops short of lost captures.
     retry_s: float = 0
 
 
@@ -67,6 +68,7 @@ class _Running:
     day: Day  # As it was at the start.
     awaited: bool
     rebuild: bool
+    salvage: bool
 
     @property
     def cutoff(self) -> int:
@@ -84,7 +86,6 @@ class Rounds:
         self._rest_until_s = 0.0
         self._turn = asyncio.Lock()
         self._contents: dict[str, tuple[Part, Contents]] = {}
-        self._salvaging: dict[str, int] = {}  # Cutoffs that stop short of lost captures.
 
     @property
     def closing(self) -> bool:
@@ -98,14 +99,13 @@ class Rounds:
             running.task.cancel()
         self.troubles.pop(day, None)
         self._contents.pop(day, None)
-        self._salvaging.pop(day, None)
 
     def salvage(self, day: str, cutoff: int) -> None:
         """Have the day's next snapshot end at `cutoff`, though a publication waits for more."""
-        if self._salvaging.get(day) != cutoff:
+        if (trouble := self.troubles[day]).salvage != cutoff:
             if running := self._running.pop(day, None):
                 running.task.cancel()
-            self._salvaging[day], self.troubles[day].damaged = cutoff, True
+            trouble.salvage, trouble.damaged = cutoff, True
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -126,8 +126,8 @@ class Rounds:
             return
         if day.is_due(state.listed_taps, time.time(), state.settings.publish_after_s):
             state.books.put(day := day.request(time.time()))
-        if name in self._salvaging:
-            day = replace(day, receipts=max(self._salvaging[name], day.included), requested=0, rebuild=0)
+        if (cutoff := trouble.salvage if trouble else None) is not None:
+            day = replace(day, receipts=max(cutoff, day.included), requested=0, rebuild=0)
         rebuild = day.rebuild > day.last_version
         if running := self._running.get(name):
             # A publication doesn't queue behind a round that wouldn't satisfy it.
@@ -147,14 +147,14 @@ class Rounds:
                 not gathered
                 or self._running
                 or now_s < self._rest_until_s
-                or (state.crowded and not day.publication and name not in self._salvaging)
+                or (state.crowded and not day.publication and cutoff is None)
             ):
                 return
         else:
             return
         self._behind_since_s.pop(name, None)
         task = group.create_task(self._attempt(name))
-        self._running[name] = _Running(task, day, day.awaited, rebuild)
+        self._running[name] = _Running(task, day, day.awaited, rebuild, salvage=cutoff is not None)
 
     async def _attempt(self, name: str) -> None:
         running, started_s = self._running[name], monotonic()
@@ -162,7 +162,6 @@ class Rounds:
             with self._state.owner() as round_id:
                 await self._round(name, round_id, running)
             self.troubles.pop(name, None)
-            self._salvaging.pop(name, None)
         except Exception as error:
             trouble = self.troubles[name]
             trouble.reason, trouble.retry_s = str(as_error(error)), monotonic() + RETRY_S
@@ -210,7 +209,7 @@ class Rounds:
         day = state.books.day(name)
         # Once a day is published, every later snapshot is a new version.
         # A salvage may reach an earlier request's cutoff, but it lacks files that their taps signed off.
-        satisfies = 0 < day.requested <= running.cutoff and name not in self._salvaging
+        satisfies = 0 < day.requested <= running.cutoff and not running.salvage
         publishes = running.awaited or day.publication or satisfies
         pointer, contents = await round_.write(
             contents,
