@@ -45,7 +45,7 @@ class LossJudge(Judge):
         return [receipt for receipt in receipts if not _survives(receipt, held)]
 
     def _committed(self, puts):
-        # A machine counts as gone from the commit that gives up on it, until after the one that takes it back.
+        # A machine is gone from the commit that gives up on it, until after the one that takes it back.
         members = [
             records.decode(data, api.Member) for key, data in puts.items() if key.startswith("member/")
         ]
@@ -86,7 +86,7 @@ class LossJudge(Judge):
         self.require(lacking or unlisted, "P1", f"{name} was given up, though it could be published")
 
     def _truth(self, name, snapshot, files):
-        """A salvage may leave out an early copy of a file, and so the packets that its longer self skipped."""
+        """A salvage may leave out an early copy of a file, and so what its longer self skipped."""
         if snapshot.version:
             return super()._truth(name, snapshot, files)
         skips = (receipt.census.skipped for receipt in self.receipts(name))
