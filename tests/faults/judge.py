@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 from typing import NamedTuple
 
-from tests.faults import model, service
+from tests.faults import judge_losses, model, service
 
 WINDOW = 100_000
 READS = ("manifest", "cells", "top", "stats", "verify", "windows")
@@ -42,6 +42,7 @@ def judge(history):
             checker.refusals()
             checker.completeness()
             checker.gaps()
+            checker.lost_days()
         violations.update(checker.violations)
     return sorted(violations, key=lambda violation: violation.at_s)
 
@@ -379,6 +380,10 @@ class Judge:
         """Where the faults are someone else's, no kind of service may stop for longer than was allowed."""
         for from_s, text in service.stoppages(self.history):
             self.report("service", {"start": from_s}, text)
+
+    def lost_days(self):
+        for violation in judge_losses.violations(self.history):
+            self.report(*violation)
 
     def completeness(self):
         """Every acknowledged packet was read back. So an idle or broken-off run can't pass."""

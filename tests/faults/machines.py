@@ -21,6 +21,7 @@ from tests.faults.wire import HYPERSUM
 
 DISK_BYTES = 16 << 30
 FIRST_GROUP = 61000
+CORES = (1, 2, 4, 2)  # The nodes take turns, whatever the machine has.
 FIRST_ADDED_PORT = 2000  # Below those that `cluster up` picks.
 
 
@@ -44,6 +45,7 @@ class Machine:
         self.id, self.address, self.control = entry["id"], entry["address"], entry["control"]
         self.command, self.disk = entry["command"], Path(entry["dir"])
         self.zone = self.command[self.command.index("--zone") + 1]
+        self.command[self.command.index("--cores") + 1] = str(CORES[index % len(CORES)])
         self.ports = [int(self.address.rsplit(":", 1)[1]), *ports]
         self.group = FIRST_GROUP + index if isolated else None
         self.log = folder / "logs" / f"{index}.log"

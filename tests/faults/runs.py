@@ -12,6 +12,7 @@ from tests.faults.guards import Guards
 from tests.faults.history import History, Recorder
 from tests.faults.judge import judge
 from tests.faults.load import GaveUp, Load, Shape, wait_until_clear
+from tests.faults.lost_days import LostDays
 from tests.faults.machines import Machines
 from tests.faults.scenarios import Blackouts, Growth
 
@@ -147,6 +148,16 @@ def beyond(folder, seed, count, isolated):
 
     shape = Shape(deletes=False, files_per_s=3, day_s=20)
     return local(folder, seed, script, shape=shape, isolated=isolated, settings={"keep_captures_s": 86400})
+
+
+def losses(folder, seed, count, isolated):
+    """`count` days that lose a capture, and are salvaged or given up while faults strike."""
+
+    def script(episodes):
+        for _ in range(count):
+            episodes.play(episodes.lost_day)
+
+    return local(folder, seed, script, shape=Shape(files_per_s=3), isolated=isolated, kind=LostDays)
 
 
 def catalog(folder, seed, count, isolated):
