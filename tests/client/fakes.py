@@ -85,6 +85,7 @@ class FakeNode(ThreadingHTTPServer):
 class Fakes:
     def __init__(self, folder):
         self.folder, self.nodes, self.down, self.sockets = folder, [], set(), []
+        self.quiet = set()
         authority = Authority.create("test")
         self.ca = authority.to_pem()[0].decode()
         (folder / "node.pem").write_bytes(
@@ -123,7 +124,7 @@ class Fakes:
 
     def _roster(self, request):
         members = tuple(api.Member(node.address, node.address, "a", 1) for node in self.nodes)
-        request.reply(api.Roster(members, frozenset(self.down)))
+        request.reply(api.Roster(members, frozenset(self.down), frozenset(self.quiet)))
 
     def _reserve(self, request):
         avoid = msgspec.json.decode(request.body, type=api.Reserve).avoid

@@ -55,16 +55,17 @@ def test_a_failed_upload_moves_to_another_node_even_from_a_pipe(fakes, fault):
 
 
 @pytest.mark.parametrize("after_the_body", [False, True])
-@pytest.mark.parametrize("known_down", [False, True])
-def test_an_upload_leaves_a_stopped_node(fakes, monkeypatch, after_the_body, known_down):
+@pytest.mark.parametrize("known_as", [None, "down", "quiet"])
+def test_an_upload_leaves_a_stopped_node(fakes, monkeypatch, after_the_body, known_as):
     def stop(request):
         if after_the_body:
             request.read()
         request.server.pause()
-        fakes.down = {request.server.address} if known_down else set()
+        if known_as:
+            setattr(fakes, known_as, {request.server.address})
         request.hang()
 
-    monkeypatch.setattr(upload, "CUT_OFF_S", 1000 if known_down else 2)
+    monkeypatch.setattr(upload, "CUT_OFF_S", 1000 if known_as else 2)
     stopped, good = fakes.node(upload=stop), fakes.node()
     fakes.client(good).upload("tap", "name", DATA)
     assert (stopped.asked, good.received) == (["upload"], [DATA])

@@ -206,7 +206,7 @@ class Cluster:
             address = self._reserve(tuple(failed[-NODE_FAULTS:]), timeout_s)
             try:
                 return _decode(
-                    Transfer(self._transport, address, self._is_down).run(path, body, advance), Ack
+                    Transfer(self._transport, address, self._is_missed).run(path, body, advance), Ack
                 )
             except (Unavailable, Untrusted, Corrupt, InvariantError) as error:
                 faults += not isinstance(error, Unavailable)
@@ -299,12 +299,13 @@ class Cluster:
                 self._map_asked_s = monotonic()
             return self._map
 
-    def _is_down(self, address: str) -> bool:
+    def _is_missed(self, address: str) -> bool:
         try:
             roster = self.call(api.GetRoster(), patience_s=ROSTER_PATIENCE_S)
         except HypersumError:
             return False
-        return any(member.address == address and member.id in roster.down for member in roster.members)
+        missed = roster.down | roster.quiet
+        return any(member.address == address and member.id in missed for member in roster.members)
 
 
 _encode = msgspec.json.encode

@@ -19,14 +19,15 @@ from hypersum.errors import HypersumError
 HANDSHAKE_S = 3.0
 STALL_S = 0.5  # Without progress, before the node is probed.
 PROBE_S = 1.0
-CUT_OFF_S = 15.0  # For a node that answers no probe, though the cluster still hears it.
+LEAVE_S = 2.5  # For a node that answers no probe, and that the cluster misses too.
+CUT_OFF_S = 15.0  # For one that the cluster still hears.
 BUSY_S = 600.0  # For a node that answers probes.
 TICK_S = 0.1
 
 
 class Transfer:
-    def __init__(self, transport: Transport, address: str, is_down: Callable[[str], bool]) -> None:
-        self._transport, self._address, self._is_down = transport, address, is_down
+    def __init__(self, transport: Transport, address: str, is_missed: Callable[[str], bool]) -> None:
+        self._transport, self._address, self._is_missed = transport, address, is_missed
         self._connection = transport.take(address, HANDSHAKE_S)
         self._socket = self._connection.sock
         self._poll = select.poll()
@@ -117,7 +118,8 @@ class Transfer:
             elif self._answers():
                 answered_s = monotonic()
             else:
-                lost = self._is_down(self._address) or monotonic() - max(since_s, answered_s) > CUT_OFF_S
+                silent_s = monotonic() - max(since_s, answered_s)
+                lost = silent_s > CUT_OFF_S or (silent_s > LEAVE_S and self._is_missed(self._address))
                 if lost and self._waiting_since_s == since_s:
                     self._reason_to_leave = "it has stopped answering"
 

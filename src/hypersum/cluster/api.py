@@ -83,6 +83,7 @@ class Roster(Struct, frozen=True):
 
     members: tuple[Member, ...]
     down: frozenset[str]
+    quiet: frozenset[str] = frozenset()  # Not down, but they missed the last heartbeat.
 
 
 class DayUsage(Struct, frozen=True):

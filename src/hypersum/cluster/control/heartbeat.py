@@ -67,7 +67,8 @@ class Heartbeat:
         bulletin, layout, halted = state.bulletin(), state.layout, bool(state.halted)
         await state.commits.flush()
         state.follower.offer_bulletin(bulletin)
-        pulse = Pulse(me.address, state.witness, bulletin.id, me.address, frozenset(state.down), halted)
+        down, quiet = frozenset(state.down), frozenset(state.quiet)
+        pulse = Pulse(me.address, state.witness, bulletin.id, me.address, down, halted, quiet - down)
         self._on_echo(me.id, await state.follower.on_pulse(pulse))
         # A node that has been given up on says so itself when it is back.
         teams = layout.teams({m.id for m in bulletin.members if m.state == "in" or m.id not in state.down})
@@ -102,6 +103,7 @@ class Heartbeat:
         for node in missed:
             if node not in echoes:
                 self._misses[node] += 1
+                state.quiet.add(node)
                 if (
                     self._misses[node] >= DOWN_MISSES
                     and self._silence_s(node) > DOWN_S
@@ -127,6 +129,7 @@ class Heartbeat:
 
     def _is_up(self, node: str) -> None:
         self._heard_s[node], self._misses[node] = monotonic(), 0
+        self._state.quiet.discard(node)
         if node in self._state.down:
             log.info("node %s is up", node)
             self._state.down.remove(node)

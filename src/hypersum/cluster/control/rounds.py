@@ -300,7 +300,7 @@ class Rounds:
             await asyncio.sleep(0)
         leads = (
             state.members[worker.id].address
-            for worker in band.team[:LEAD_TRIES]
+            for worker in sorted(band.team[:LEAD_TRIES], key=lambda worker: worker.id in state.quiet)
             if worker.id not in state.down
         )
         # A lead that is alive gives slow tasks second attempts itself, so only its silence replaces it.

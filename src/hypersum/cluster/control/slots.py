@@ -80,7 +80,7 @@ class Slots:
             group = layout.group(member)
             hindered = any(other.id in self._crawling or other.id in self._state.down for other in group)
             return _Rank(
-                avoided=member.address in avoid,
+                avoided=member.address in avoid or member.id in self._state.quiet,
                 full=load >= MAX_LOAD,
                 crawling=member.id in self._crawling,
                 busy=load > 0,

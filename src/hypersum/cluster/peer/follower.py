@@ -85,6 +85,7 @@ class Follower:
         self.control_count = len(config.control)
         self.layout = Layout([me])
         self.down: frozenset[str] = frozenset()
+        self.quiet: frozenset[str] = frozenset()  # Worth asking only when no other node will do.
         self.bulletin: Bulletin | None = None
         self.pulse: Pulse | None = None
         self._config, self._report, self._path = config, report, folder / "disk.json"
@@ -141,7 +142,11 @@ class Follower:
             self._grants = {grant.digest: grant.token for grant in bulletin.grants}
         members = self.layout.members
         self.pulse, self.down, self._pulsed_s = pulse, pulse.down - {self.me.id}, monotonic()
-        self.peers.down = frozenset(members[node].address for node in self.down if node in members)
+        self.quiet = pulse.quiet - {self.me.id}
+        self.peers.down, self.peers.quiet = (
+            frozenset(members[node].address for node in nodes if node in members)
+            for nodes in (self.down, self.quiet)
+        )
 
     async def on_pulse_team(self, call: PulseTeam) -> dict[str, Echo]:
         echoes = {self.me.id: await self.on_pulse(call.pulse)}

@@ -77,10 +77,11 @@ class Storage:
 
     def sources(self, ref: Ref) -> list[Member]:
         """Return where to read: here if possible, and else any holder, so that they share the readers."""
-        me, down = self.follower.me.id, self.follower.down
+        me, down, quiet = self.follower.me.id, self.follower.down, self.follower.quiet
         members = self.follower.layout.candidates(ref, down)
         return sorted(
-            members, key=lambda m: (m.id in down, m.id not in ref.holders, m.id != me, random.random())
+            members,
+            key=lambda m: (m.id in down, m.id not in ref.holders, m.id in quiet, m.id != me, random.random()),
         )
 
     async def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
@@ -114,6 +115,7 @@ class Storage:
     ) -> list[str | None]:
         layout, me = self.follower.layout, self.follower.me
         partners = layout.live_partners(me, self.follower.down)
+        partners.sort(key=lambda member: member.id in self.follower.quiet)
         able = set.intersection(*(set(ref.holders) for ref in derive.recipe.old)) if derive else set()
         # Only among the old tile's own holders, or tiles would drift out of their groups.
         if not derive or me.id not in able:
@@ -126,7 +128,7 @@ class Storage:
                     return True
             return False
 
-        partners.sort(key=lambda member: member.id not in able)
+        partners.sort(key=lambda member: member.id not in able or member.id in self.follower.quiet)
         return await self.copier.spread(copies, partners, layout.allowance(me, len(copies)), shortcut)
 
     async def save(self, blob: str, data: bytes, *, durable: bool, recipe: Recipe | None = None) -> Ref:

@@ -19,7 +19,7 @@ import msgspec
 from aiohttp import web
 
 from hypersum.cluster.api import Call
-from hypersum.cluster.messages import PROTOCOL
+from hypersum.cluster.messages import PROTOCOL, Read
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable, from_status
 from hypersum.plan import records
 
@@ -58,6 +58,7 @@ class Line:
     address: str
     deadline: asyncio.Timeout
     heard_s: float
+    hasty: bool  # Little is lost by giving it up, so one missed pulse is reason enough.
 
     def heard(self) -> None:
         self.heard_s = monotonic()
@@ -66,6 +67,7 @@ class Line:
 class Peers:
     def __init__(self, address: str, secret: str, context: ssl.SSLContext, handlers: Handlers) -> None:
         self.down: frozenset[str] = frozenset()  # Addresses.
+        self.quiet: frozenset[str] = frozenset()
         self._address, self._secret, self._context, self._handlers = address, secret, context, handlers
         self._lines: set[Line] = set()
 
@@ -92,17 +94,18 @@ class Peers:
                 if (now_s := monotonic()) - slept_s > 2 * KEEPALIVE_S:
                     continue  # It was this node that stood still, and replies may be waiting.
                 for line in self._lines:
-                    limit_s = SILENCE_IF_DOWN_S if line.address in self.down else SILENCE_S
+                    doubted = line.address in self.down or (line.hasty and line.address in self.quiet)
+                    limit_s = SILENCE_IF_DOWN_S if doubted else SILENCE_S
                     if now_s - line.heard_s > limit_s and not line.deadline.expired():
                         line.deadline.reschedule(0)
         finally:
             await self._session.close()
 
     @asynccontextmanager
-    async def line(self, address: str) -> AsyncIterator[Line]:
+    async def line(self, address: str, *, hasty: bool = False) -> AsyncIterator[Line]:
         try:
             async with asyncio.timeout(None) as deadline:
-                self._lines.add(line := Line(address, deadline, monotonic()))
+                self._lines.add(line := Line(address, deadline, monotonic(), hasty))
                 try:
                     yield line
                 finally:
@@ -124,9 +127,9 @@ class Peers:
                 yield chunk
                 line.heard()
 
-    async def post(self, address: str, route: str, body: object, method: str = "POST") -> bytes:
-        async with self.line(address) as line:
-            return await self.finish(line, method, route, body)
+    async def post(self, address: str, route: str, body: object) -> bytes:
+        async with self.line(address, hasty=route == peer_route(Read)) as line:
+            return await self.finish(line, "POST", route, body)
 
     async def finish(self, line: Line, method: str, route: str, body: object) -> bytes:
         """Return the encoded reply to a request whose handler answers through `respond`."""

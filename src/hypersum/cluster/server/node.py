@@ -128,7 +128,7 @@ class Node:
                 raise Unavailable(f"node {self.me.id} hasn't heard of node {worker} yet")
             return await self.peers.call(member.address, messages.Add(order))
 
-        return await drive(call.band, dispatch, lambda: self.follower.down)
+        return await drive(call.band, dispatch, lambda: self.follower.down | self.follower.quiet)
 
     async def _on_remove(self, call: messages.Remove) -> None:
         # A catalog that has gone backwards takes live blobs for garbage, and this node won't follow it.

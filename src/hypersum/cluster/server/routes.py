@@ -179,7 +179,7 @@ class Routes:
 
     async def _roster(self, _: web.Request) -> web.Response:
         follower = self._node.follower
-        return _json(api.Roster(follower.require_bulletin().members, follower.down))
+        return _json(api.Roster(follower.require_bulletin().members, follower.down, follower.quiet))
 
     async def _upload(self, request: web.Request) -> web.Response:
         tap, name = (msgspec.convert(request.match_info[part], api.Name) for part in ("tap", "file"))

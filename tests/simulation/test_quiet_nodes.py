@@ -1,0 +1,35 @@
+"""A node that misses one pulse is asked last at once, and loses nothing else by it."""
+
+import asyncio
+
+from hypersum.cluster import api
+from hypersum.cluster.config import Settings
+from hypersum.cluster.messages import ReserveFrom
+from hypersum.plan.receipt import Ref
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.whole_nodes import Cluster
+
+
+def test_a_quiet_node_is_passed_over_before_it_is_down_and_used_again_once_it_answers():
+    async def scenario():
+        cluster = Cluster([], "abcabc", Settings())
+        await cluster.start_all()
+        paused, node = cluster.members[4], cluster.host(cluster.members[3]).node
+        coordinator = cluster.host(await cluster.coordinator()).node.election.coordinator
+
+        async def holders():
+            return (await node.storage.save(f"{DAY}/1-a.tile", b"tile", durable=True)).holders
+
+        cluster.host(paused).process.paused = True
+        while paused.id not in node.follower.quiet:
+            await asyncio.sleep(0.01)
+        assert not node.follower.down
+        assert node.storage.sources(Ref("", ("4", "5", "0"), 0, 0))[2].id == paused.id
+        assert paused.address not in [await coordinator.answer(ReserveFrom("", ())) for _ in range(6)]
+        cluster.host(paused).process.resume()
+        await asyncio.sleep(2)
+        assert not node.follower.quiet
+        assert not (await cluster.ask(api.GetStatus())).roster.down
+        assert paused.id in await cluster.on(cluster.host(node.me), holders())
+
+    simulate(scenario(), 0)
