@@ -4,6 +4,7 @@ import logging
 from collections.abc import Callable
 
 from hypersum.cluster.control.state import State
+from hypersum.errors import Busy
 from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Part
@@ -13,23 +14,37 @@ from hypersum.work.round import save_parts
 log = logging.getLogger(__name__)
 
 
-async def save_receipts(state: State, day: str, owner: str, receipts: list[Receipt]) -> Part:
+async def save_receipts(
+    state: State, day: str, owner: str, receipts: list[Receipt], *, ignoring: frozenset[str]
+) -> Part:
+    """Write an archive, after those of the days that its captures begin in, but for `ignoring`.
+
+    Only a capture's first day lists all its versions. A recovery that found just another day's receipt
+    could share out a growing file's packets differently in each.
+    """
+    books = state.books
+    for first in sorted({r.days[0] for r in receipts if r.stored} - ignoring - {day}):
+        ledger = await books.ledger(first)
+        if max(ledger.number(r.census.digest) or 0 for r in receipts) > books.day(first).archived and (
+            not await archive(state, first, expire=None, ignoring=ignoring | {day})
+        ):
+            raise Busy(f"{first} has just changed")
     [part] = await save_parts(state.storage, f"{day}/{owner}.archive", [records.encode(receipts)])
     state.require_all_copies([part.ref])
     return part
 
 
-async def archive(state: State, name: str, *, expire: Callable[[Day], int] | None) -> bool:
+async def archive(
+    state: State, name: str, *, expire: Callable[[Day], int] | None, ignoring: frozenset[str] = frozenset()
+) -> bool:
     """Archive a day's receipts. Returns False if they changed meanwhile, so that nothing was done.
 
     `expire` says how many of a day's first receipts it is done with. A capture goes when its first
     day is done with it, and every other day that it touches has been published with it, and audited.
     """
     books = state.books
-    days = {
-        name,
-        *(day for receipt in (await books.ledger(name)).receipts if receipt.stored for day in receipt.days),
-    }
+    receipts = (await books.ledger(name)).receipts
+    days = {name, *(day for receipt in receipts if expire and receipt.stored for day in receipt.days)}
     await books.load(days)
     before = list(books.ledgers[name].receipts)
 
@@ -63,7 +78,7 @@ async def archive(state: State, name: str, *, expire: Callable[[Day], int] | Non
     digests = {receipt.census.digest for receipt in gone}
     after = [receipt.expired() if receipt.census.digest in digests else receipt for receipt in before]
     with state.owner() as owner:
-        part = await save_receipts(state, name, owner, after)
+        part = await save_receipts(state, name, owner, after, ignoring=ignoring)
         await books.load(days)
         unchanged = books.ledgers[name].receipts[: len(before)] == before
         if state.halted or not unchanged or not digests <= {receipt.census.digest for receipt in going()}:

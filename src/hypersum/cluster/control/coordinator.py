@@ -18,6 +18,7 @@ from hypersum.cluster.control.state import State
 from hypersum.cluster.messages import Join, Offer, Offered, ReserveFrom
 from hypersum.errors import Busy, HypersumError
 from hypersum.plan.day import Day
+from hypersum.plan.ledger import require_whole_family
 from hypersum.plan.manifest import DayInfo, Part
 from hypersum.plan.receipt import Receipt
 
@@ -78,6 +79,9 @@ class Coordinator:
         def check() -> None:
             if self.state.horizon.is_aborted(call.upload):
                 raise Busy("the upload was given up on while its node was silent: send the file again")
+            # A recovery fills the days one capture at a time, so theirs are meant to differ.
+            if call.from_tap and not call.recovering:
+                require_whole_family(call.receipt, [self.books.ledgers[day] for day in call.receipt.days])
 
         if call.from_tap:
             self._heard(call.receipt.tap)

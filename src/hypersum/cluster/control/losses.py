@@ -35,6 +35,9 @@ class Losses:
             )
         return loss
 
+    def _unreadable(self) -> frozenset[str]:
+        return frozenset(filter(self._janitor.has_lost_receipts, self._books.days))
+
     async def salvage(self, name: str) -> api.Salvaged:
         """Make a snapshot, which is no publication, of all but the captures that can't be counted."""
         books, loss = self._books, self._require_loss(name)
@@ -68,7 +71,7 @@ class Losses:
         books, name = self._books, before.day
         edits = books.edits[name]
         with self._state.owner() as owner:
-            part = await save_receipts(self._state, name, owner, receipts)
+            part = await save_receipts(self._state, name, owner, receipts, ignoring=self._unreadable())
             day = books.day(name)
             if self._state.halted or (edits, before.newest) != (books.edits[name], day.newest):
                 raise Busy(f"{name} has just changed")
@@ -85,7 +88,7 @@ class Losses:
         receipts = [] if loss.receipts else list((await books.ledger(name)).receipts)
         if loss.receipts:
             others = {day.day for day in books.days.values() if day.expired < day.receipts}
-            others = {day for day in others if not self._janitor.has_lost_receipts(day)}
+            others -= self._unreadable()
         else:
             others = {day for r in receipts if r.stored for day in r.days}
         others.discard(name)
@@ -94,7 +97,8 @@ class Losses:
         for other, number, _ in self._shared(name, others):
             # With the captures gone, a lost catalog could get their receipts only from an archive.
             unarchived = number > books.day(other).archived and not dry_run
-            if unarchived and not await archive(self._state, other, expire=None):
+            ignoring = self._unreadable() | {name}
+            if unarchived and not await archive(self._state, other, expire=None, ignoring=ignoring):
                 raise Busy(f"{other} has just changed")
         await books.load(others)
         if edits != books.edits[name]:
