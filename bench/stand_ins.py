@@ -240,6 +240,5 @@ class Fleet:
             tiles=(TileEntry(order.lo, order.hi, ref, size),),
             summary=Summary({Section.SRC4: _SECTION}) if order.final else None,
             marks=tuple((key, order.sample_stride) for key in _marks(lo, hi, size)),
-            input_cells=inputs,
         )
         return records.encode(result)

@@ -15,7 +15,7 @@ from hypersum.generate.flows import Network
 from hypersum.generate.records import Compression, stream
 from hypersum.generate.traffic import File, Traffic
 from hypersum.matrix.cells import reuse_memory
-from hypersum.matrix.tile import slice_tile
+from hypersum.matrix.tile import block_index, slice_tile
 from hypersum.plan.bands import Band, Shape, Worker
 from hypersum.plan.manifest import Page, Part
 from hypersum.plan.receipt import LeafEntry, Receipt, Ref
@@ -59,12 +59,17 @@ class Done:
     order: Order
     result: Result
     cpu_s: float
+    input_cells: int
 
 
 def run_task(site: Memory, level: int, order: Order) -> Done:
     started_s = time.thread_time()
     result = asyncio.run(perform(site, order))
-    return Done(level, order, result, time.thread_time() - started_s)
+    cpu_s = time.thread_time() - started_s
+    inputs = (asyncio.run(site.slice(piece.ref, order.lo, order.hi)) for piece in order.pieces)
+    return Done(
+        level, order, result, cpu_s, sum(block.cells for data in inputs for block in block_index(data))
+    )
 
 
 def _count(traffic: Traffic, file: File) -> tuple[Census, list[Leaf]]:

@@ -43,13 +43,13 @@ def one_tree(site: Memory, leaves: list[Ref], jobs: int) -> list[Done]:
 
 
 def largest(site: Memory, tasks: list[Done]) -> list[object]:
-    task = max(tasks, key=lambda task: task.result.input_cells)
+    task = max(tasks, key=lambda task: task.input_cells)
     tracemalloc.start()
     run_task(site, task.level, task.order)
     peak_bytes = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()
     slowest_s, total_s = max(task.cpu_s for task in tasks), sum(task.cpu_s for task in tasks)
-    return [task.level, len(tasks), task.result.input_cells, peak_bytes // 10**6, slowest_s, total_s]
+    return [task.level, len(tasks), task.input_cells, peak_bytes // 10**6, slowest_s, total_s]
 
 
 def measure(packets: int, jobs: int) -> list[list[object]]:

@@ -59,7 +59,7 @@ def measure(name: str, traffic: Traffic, machines: int, jobs: int) -> list[list[
     after, done = run_round(site, before, receipts, machines=machines, jobs=jobs)
     rows: list[list[object]] = []
     for level, tasks in by_level(done).items():
-        sizes = [task.result.input_cells for task in tasks]
+        sizes = [task.input_cells for task in tasks]
         mean, cpu_s = sum(sizes) // len(sizes), max(task.cpu_s for task in tasks)
         rows.append([name, f"ranges, level {level}", len(sizes), mean, max(sizes), max(sizes) / mean, cpu_s])
 

@@ -53,7 +53,6 @@ class Result(Struct, frozen=True):
     tiles: tuple[TileEntry, ...] = ()
     summary: Summary | None = None
     marks: tuple[Mark, ...] = ()
-    input_cells: int = 0
     lost: Ref | None = None  # Instead of all that: an input of which no copy answered.
 
 

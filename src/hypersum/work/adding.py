@@ -28,14 +28,13 @@ async def perform(site: Site, order: Order) -> Result:
     except InputLost as error:
         return Result(lost=error.ref)
 
-    def add() -> tuple[list[Tile], list[Mark], int, Piece | None]:
+    def add() -> tuple[list[Tile], list[Mark], Piece | None]:
         tiles = list(add_tiles(inputs, order.lo, order.hi, max_cells=order.tile_cells, summarize=order.final))
         blocks = (block for tile in tiles for block in block_index(tile.data))
         marks = thin(((block.first, block.cells) for block in blocks), order.sample_stride)
-        input_cells = sum(block.cells for data in inputs for block in block_index(data))
-        return tiles, marks, input_cells, _untouched(order, inputs) if len(tiles) == 1 else None
+        return tiles, marks, _untouched(order, inputs) if len(tiles) == 1 else None
 
-    tiles, marks, input_cells, untouched = await site.compute(add)
+    tiles, marks, untouched = await site.compute(add)
     if untouched:
         refs = [untouched.ref]
     else:
@@ -49,7 +48,6 @@ async def perform(site: Site, order: Order) -> Result:
         tiles=tuple(TileEntry(t.lo, t.hi, ref, t.cells) for t, ref in zip(tiles, refs, strict=True)),
         summary=merge([tile.summary for tile in tiles if tile.summary]) if order.final else None,
         marks=tuple(marks),
-        input_cells=input_cells,
     )
 
 
