@@ -82,7 +82,7 @@ class _ControlNode(Storage):
 class Fleet:
     def __init__(self, network, nodes: int, receipts: int) -> None:
         self.network, self.records = network, Records(Process("catalog"))
-        self.config = ClusterConfig("bench", "", "", (Control("0", "node0:7000"),), "sqlite")
+        self.config = ClusterConfig("bench", "", "", (Control("0", "host0:7000"),), "sqlite")
         self.workers, self.members, self.blobs = [], {}, {}
         self._receipts, self._made, self._dead = receipts, [], set()
         self._positions, self._disks, self._known, self._news_sizes = {}, defaultdict(dict), {}, {}
@@ -92,7 +92,7 @@ class Fleet:
 
     def _member(self, *, control: bool) -> api.Member:
         n = len(self.members)
-        member = api.Member(str(n), f"node{n}:7000", "abc"[n % 3], 1, control, f"10.0.{n // 256}.{n % 256}")
+        member = api.Member(str(n), f"host{n}:7000", "abc"[n % 3], 1, control, f"10.0.{n // 256}.{n % 256}")
         self.members[member.id] = member
         return member
 

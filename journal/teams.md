@@ -16,7 +16,7 @@ An hour has only 480 leaves, so a group spanned twice a team, at edges that diff
 | **Worker i adds the leaves that lie on team i** | 123 | 179, and 199 as built |
 | The same, without stealing | 99 | 150 |
 
-We blamed stealing first, and changing it alone did nothing. We kept it in the end, because machines differ in speed by twofold and the slowest would set the level's time.
+We blamed stealing first, and changing it alone did nothing. Stealing from the nearest worker did nothing after the real fix either (212 peers against 210), and was removed. We kept stealing itself, because machines differ in speed by twofold and the slowest would set the level's time.
 A close has too few leaves for any of this, and its busiest worker has about 65 peers.
 
 Heartbeats were relayed along teams in the order of joining, and rounds used teams in ring order, without the nodes that were down. They are now the same teams,

@@ -43,7 +43,6 @@ class Schedule:
         self.results: dict[int, Result] = {}
         self.tasks: dict[int, Task] = {}
         self._cores = {worker.id: worker.cores for worker in team}
-        self._places = {worker.id: at for at, worker in enumerate(team)}
         self._free = {worker.id: TASKS_PER_CORE * worker.cores for worker in team}
         self._queues: dict[str, deque[Task]] = {worker.id: deque() for worker in team}
         self._blocked: list[Task] = []  # Waiting for a lost partial to be made again.
@@ -64,8 +63,6 @@ class Schedule:
         fair = sum(task.stretch.cells for task in tasks) / sum(self._cores.values())
         for task in sorted(tasks, key=lambda task: -task.stretch.cells):
             near = [worker for worker in task.near if worker in load and load[worker] <= fair]
-            if task.period is None and task.near and not near:
-                near = [worker for worker in self._around(task.near[0]) if load[worker] <= fair][:1]
             worker = min(near or load, key=load.__getitem__)
             load[worker] += (task.stretch.cells + 1) / self._cores[worker]
             self.tasks[task.id] = task
@@ -147,14 +144,9 @@ class Schedule:
             return False
         return task.id not in self.results
 
-    def _around(self, worker: str) -> list[str]:
-        """Neighbours read leaves from the same stretch of the cluster, so their tasks bring few new peers."""
-        return sorted(self._places, key=lambda other: abs(self._places[other] - self._places[worker]))
-
     def _steal(self, worker: str, now_s: float, *, far: bool) -> Task | None:
-        """Take from the end of another's queue. A task with an old tile leaves it only if kept waiting."""
-        for owner in filter(self._queues.get, self._around(worker)):
-            queue = self._queues[owner]
+        """Take from the end of the longest queue. A task with an old tile leaves it only if kept waiting."""
+        for owner, queue in sorted(self._queues.items(), key=lambda pair: -len(pair[1])):
             stuck = now_s - self._progressed_s.get(owner, 0) > SLOW_S or len(queue) > LONG_QUEUE
             for task in list(reversed(queue)):
                 if worker in task.near or (far and (stuck or owner not in task.near or task.period is None)):
