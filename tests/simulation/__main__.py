@@ -14,12 +14,12 @@ import resource
 import sys
 from collections import Counter
 
-from tests.simulation import losses, rounds, whole_nodes
+from tests.simulation import losses, restores, rounds, whole_nodes
 from tests.simulation.loop import running_process, simulate
 from tests.simulation.plants import PLANTS
 
 MAX_BYTES = 3 * 2**30
-TIERS = {"rounds": rounds.run, "nodes": whole_nodes.run, "losses": losses.run}
+TIERS = {"rounds": rounds.run, "nodes": whole_nodes.run, "losses": losses.run, "restores": restores.run}
 
 
 class _Log(logging.Handler):

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import xxhash
 
 from hypersum.errors import NotFound
-from hypersum.store.blobs import Blobs, trailer
+from hypersum.store.blobs import TRAILER_BYTES, Blobs, trailer
 
 
 class Disk:
@@ -97,7 +97,11 @@ class MemoryBlobs(Blobs):
         return sorted({name[:10] for name in self.root.blobs})
 
     def inventory(self, day):
-        return {name: len(data) for name, (data, _) in self.root.blobs.items() if name.startswith(day)}
+        return {
+            name: len(data) + TRAILER_BYTES
+            for name, (data, _) in self.root.blobs.items()
+            if name.startswith(day)
+        }
 
 
 durable = SimpleNamespace(writing=Disk.writing)

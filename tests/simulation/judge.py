@@ -107,7 +107,8 @@ class Judge:
         for ref in refs:
             self.require(self._synced[ref.blob], "P3", f"{ref.blob} is named before it is durable")
         if snapshot.version:
-            same = self._versions.setdefault((name, snapshot.version), snapshot.manifest) == snapshot.manifest
+            root = self._read(snapshot.manifest.ref)  # A restore may list other holders of the same bytes.
+            same = self._versions.setdefault((name, snapshot.version), root) == root
             self.require(same, "P3", f"{name} has two matrices as version {snapshot.version}")
         self._snapshots[snapshot.manifest] = files, {ref.blob for ref in refs}
 
@@ -140,6 +141,10 @@ class Judge:
                 whole, *stripes = (bool(self._synced[blob] - lost) for blob in capture_blobs(stored))
                 survives = whole or (stripes and stripes.count(False) <= 1)
                 self.require(survives, "P1", f"{stored.whole.blob} wouldn't survive {sorted(lost)}")
+
+    def on_refusal(self, file, error):
+        """A prefix of a longer file is refused once that has been published and let go."""
+        self.require("no longer kept" in str(error), "P1", error)
 
     def on_published(self, name, acknowledged):
         """A publication has been reported, which was asked for after these files were acknowledged."""

@@ -14,6 +14,7 @@ from hypersum.cluster import api
 from hypersum.cluster.config import Settings
 from hypersum.errors import HypersumError, InvariantError, NotFound
 from hypersum.plan import records
+from hypersum.plan.receipt import Ack
 from hypersum.store.blobs import owner_of
 from tests.simulation.captures import draw_files, truth
 from tests.simulation.judge import Judge, capture_blobs
@@ -30,6 +31,7 @@ class LossJudge(Judge):
         super().__init__(stored, files)
         self.disks, self.on_write = {}, lambda name: None
         self.deletions = Counter()  # For each day.
+        self.uneven = False  # Whether one day may have been deleted without the other.
         self.named_lost = set()  # Receipts that were ever without a capture on the machines in service.
         self._ledgers, self._away = {}, set()
 
@@ -43,6 +45,14 @@ class LossJudge(Judge):
     def lost(self, receipts):
         held = self.held()
         return [receipt for receipt in receipts if not _survives(receipt, held)]
+
+    def is_hopeless(self, name):
+        """Nothing heals lost receipts, or a lost matrix whose captures are no longer kept."""
+        day, held = self.day(name), self.held()
+        unlisted = day.archive and day.archive.ref.blob not in held
+        return unlisted or (
+            day.expired and day.newest and not self._snapshots[day.newest.manifest][1] <= held
+        )
 
     def _committed(self, puts):
         # A machine is gone from the commit that gives up on it, until after the one that takes it back.
@@ -75,6 +85,7 @@ class LossJudge(Judge):
                 super()._check_change(before, day)
             return
         self.deletions[name] += 1
+        self.uneven = True
         self.require(not day.snapshots, "deletion", f"{name} lost receipts, and kept a matrix")
         if before.published == before.receipts:
             self.tally["days deleted"] += 1
@@ -101,6 +112,14 @@ class LossJudge(Judge):
         self.tally["acknowledgements"] += 1
         self.acknowledged.append(file)
 
+    def on_refusal(self, file, error):
+        """A growing file across midnight may be refused once one of its days is deleted, until both are."""
+        versions = [other for other in self._files.values() if other.stream == file.stream]
+        if len(versions) > 1 and len(file.days) > 1 and self.uneven and "was deleted" in str(error):
+            self.tally["refusals after a deletion"] += 1
+        else:
+            super().on_refusal(file, error)
+
 
 def _survives(receipt, held):
     whole, *stripes = [blob in held for blob in capture_blobs(receipt.stored)] or [False]
@@ -108,8 +127,8 @@ def _survives(receipt, held):
 
 
 class Operated(Cluster):
-    def __init__(self, *arguments):
-        super().__init__(*arguments, cores=random.choices([1, 2, 4], k=3), judge=LossJudge)
+    def __init__(self, *arguments, judge=LossJudge):
+        super().__init__(*arguments, cores=random.choices([1, 2, 4], k=3), judge=judge)
         self.judge.disks = {member.id: disk for member, disk in self.disks.items()}
         self.days = sorted({day for file in self.files for day in file.days})
         self.owed = []  # Each acknowledged file, with how often each day had been deleted when it was sent.
@@ -117,9 +136,9 @@ class Operated(Cluster):
 
     async def send_once(self, file, wrap=bytes):
         deletions = self.judge.deletions.copy()
-        if done := await super().send_once(file, wrap):
-            self.owed += [(file, deletions)] if file in self.judge.acknowledged else []
-        return done
+        if isinstance(answer := await super().send_once(file, wrap), Ack):
+            self.owed.append((file, deletions))
+        return answer
 
     def owed_in(self, day):
         return [
@@ -208,13 +227,15 @@ class Operated(Cluster):
                     pass
                 self.judge.on_published(day, owed)
 
-    async def give_up_the_unlisted(self):
-        """Nothing heals a day whose receipts are lost."""
-        for day in reversed(self.days):
-            while (archive := self.judge.day(day).archive) and archive.ref.blob not in self.judge.held():
-                with suppress(HypersumError):
-                    await self.ask_once(api.Delete(day, give_up=True))
-                await asyncio.sleep(1)
+    async def give_up_the_hopeless(self):
+        """The next day must be published or given up first."""
+        for at, day in enumerate(self.days):
+            while self.judge.is_hopeless(day):
+                for other in self.days[at:]:
+                    for call in api.Publish(other), api.Delete(other, give_up=True):
+                        with suppress(HypersumError):
+                            await self.ask_once(call)
+                        await asyncio.sleep(1)
 
     async def schedule(self):
         await self.start_all()
@@ -237,19 +258,30 @@ class Operated(Cluster):
 
         async with asyncio.timeout(RECOVERY_S):
             await asyncio.sleep(15)
-            await self.give_up_the_unlisted()
-            # First only what is lost, since sending the rest would hide its loss.
-            lost = {r.census.digest for day in self.days for r in self.judge.lost(self.judge.receipts(day))}
-            await asyncio.gather(*self.sending, *(self.send(f) for f in self.files if f.digest in lost))
-            await self.is_complete()
-            await asyncio.gather(*map(self.send, self.files))
-            await self.is_complete()
-            await self.all_copies_are_back()
-            for day in self.days:
-                with suppress(NotFound):
-                    await self.ask(api.Delete(day))
-            while any(disk.blobs for disk in self.disks.values()):
-                await asyncio.sleep(1)
+            await self.heal()
+
+    async def heal(self, may_have_lost=True):
+        await self.give_up_the_hopeless()
+        # First only what is lost, since sending the rest would hide its loss.
+        kept = [receipt for day in self.days for receipt in self.judge.receipts(day) if receipt.stored]
+        lost = {receipt.census.digest for receipt in self.judge.lost(kept)}
+        self.judge.require(may_have_lost or not lost, "P1", "a capture is lost, though few disks were")
+        await asyncio.gather(*self.sending, *(self.send(f) for f in self.files if f.digest in lost))
+        await self.is_complete()
+        await self.send_all_and_delete()
+        if self.judge.tally["refusals after a deletion"]:
+            self.judge.uneven = False
+            await self.send_all_and_delete()
+        while any(disk.blobs for disk in self.disks.values()):
+            await asyncio.sleep(1)
+
+    async def send_all_and_delete(self):
+        await asyncio.gather(*map(self.send, self.files))
+        await self.is_complete()
+        await self.all_copies_are_back()
+        for day in self.days:
+            with suppress(NotFound):
+                await self.ask(api.Delete(day))
 
 
 async def run():

@@ -5,6 +5,7 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from hypersum.cluster.control import janitor
+from hypersum.cluster.control.losses import Losses
 from hypersum.cluster.horizon import Horizon
 from hypersum.cluster.placement import Layout
 from hypersum.plan import snapshot
@@ -76,10 +77,28 @@ def _false_progress():
     return [patch.object(Day, "published", property(lambda day: day.receipts if day.publication else 0))]
 
 
+def _give_up_unchecked():
+    return [
+        patch.object(Losses, "_require_loss", lambda *_: janitor.Loss()),
+        patch.object(Losses, "_require_stuck", lambda *_: None),
+    ]
+
+
+def _salvage_drops_receipts():
+    renumber = Losses._renumber
+
+    async def without_the_last(self, day, receipts, *, afresh):
+        await renumber(self, day, receipts[:-1], afresh=afresh)
+        self._books.put(replace(self._books.day(day.day), receipts=len(receipts) - 1))
+
+    return [patch.object(Losses, "_renumber", without_the_last)]
+
+
 PLANTS = {
     plant.__name__[1:].replace("_", "-"): plant
     for plant in (
         *(_double_count, _growing_file_counted_again, _acknowledgement_before_commit),
         *(_both_attempts_count, _deletion_without_abort, _one_zone_holds_all, _false_progress),
+        *(_give_up_unchecked, _salvage_drops_receipts),
     )
 }

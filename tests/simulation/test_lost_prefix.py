@@ -1,4 +1,4 @@
-"""An early copy of a growing file is lost. The longer file holds the same bytes, so sending it heals the day."""
+"""An early copy of a growing file is lost. The longer file has the same bytes, so it heals the day."""
 
 import asyncio
 import gzip

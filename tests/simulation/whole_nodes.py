@@ -74,21 +74,21 @@ class Cluster:
             await asyncio.sleep(1)
 
     async def send_once(self, file, wrap=bytes):
-        """Return whether the tap is done with the file."""
+        """Return the acknowledgement or the refusal, or None if the tap must try again."""
         host, chunks = self.network.hosts[await self.ask(ReserveFrom("", ()))], [b"", wrap(file.data)]
 
         async def read():
             return chunks.pop() if chunks else b""
 
         try:
-            await self.on(host, host.node.ingest.upload(file.tap, "name", read))
+            ack = await self.on(host, host.node.ingest.upload(file.tap, "name", read))
         except Unavailable:
-            return False
-        except Refused as error:  # A prefix of a longer file, which has been published and let go.
-            self.judge.require("no longer kept" in str(error), "P1", error)
-        else:
-            self.judge.on_ack(file, {member.id: member.zone for member in self.members})
-        return True
+            return None
+        except Refused as error:
+            self.judge.on_refusal(file, error)
+            return error
+        self.judge.on_ack(file, {member.id: member.zone for member in self.members})
+        return ack
 
     async def coordinator(self):
         return self.members[int((await self.ask(api.GetStatus())).coordinator)]
