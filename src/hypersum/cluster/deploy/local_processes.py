@@ -70,8 +70,10 @@ def find_nodes(config_path: Path) -> dict[int, Path]:
                 process / "cwd" / words[words.index(o, options) + 1] for o in ("--config", "--dir")
             )
             if config.samefile(config_path):
-                found[int(process.name)] = data.resolve()
-    return found
+                parent = int((process / "stat").read_bytes().rpartition(b")")[2].split()[1])
+                found[int(process.name)] = data.resolve(), parent
+    # A node's lanes have its command line.
+    return {pid: data for pid, (data, parent) in found.items() if parent not in found}
 
 
 def has_ended(pid: int) -> bool:

@@ -115,7 +115,7 @@ class Ingest:
         self.acknowledged_packets = 0
         self._uploads: dict[str, tuple[str, Packer]] = {}
         slots = UPLOADS_PER_CORE * self.follower.me.cores
-        self._slots = asyncio.Semaphore(slots)
+        self.slots = asyncio.Semaphore(slots)
         self.threads = ThreadPoolExecutor(slots, "upload")
 
     def under_way(self) -> tuple[api.Upload, ...]:
@@ -130,13 +130,13 @@ class Ingest:
         self._uploads[owner] = tap, (packer := self.packer(owner))
         try:
             try:
-                await asyncio.wait_for(self._slots.acquire(), WAIT_FOR_SLOT_S)
+                await asyncio.wait_for(self.slots.acquire(), WAIT_FOR_SLOT_S)
             except TimeoutError:
                 raise Unavailable(f"node {self.follower.me.id} is busy with other uploads") from None
             try:
                 yield owner, packer
             finally:
-                self._slots.release()
+                self.slots.release()
         finally:
             del self._uploads[owner]
 

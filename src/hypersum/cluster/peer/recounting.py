@@ -6,14 +6,13 @@ could fetch and count sooner, so a slow machine doesn't set the time of a rebuil
 
 import asyncio
 import os
-from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from time import monotonic
 
 from msgspec.structs import replace
 
-from hypersum.cluster.api import Member
+from hypersum.cluster.api import Call, Day, Member
 from hypersum.cluster.messages import CountAgain, HelpCount, Leaves
 from hypersum.cluster.peer.captures import Captures, as_stream
 from hypersum.cluster.peer.storage import Storage
@@ -27,12 +26,22 @@ ASK_S = 1.0  # How often each member of the group is offered a capture.
 FETCH_FACTOR = 3  # Fetching and counting a capture takes about this many times as long as counting it.
 
 
+class Count(Call[Leaves | None], frozen=True):
+    """A node's call to itself for one capture, which any of its processes may answer."""
+
+    day: Day
+    round_id: str
+    receipt: Receipt
+    helping: bool
+
+
 class Recounter:
     def __init__(self, storage: Storage, captures: Captures, shape: Shape) -> None:
         self._storage, self._captures, self._shape = storage, captures, shape
         self._follower = storage.follower
-        # One more than the cores, so that one waits for the disk or the network while the others count.
-        self._turns = asyncio.Semaphore(self._follower.me.cores + 1)
+        # A lone core counts one capture while the next is fetched. Among several, an extra one would
+        # queue behind a core's last, while the others fall idle.
+        self._turns = asyncio.Semaphore(max(2, self._follower.me.cores))
         self._jobs = 0
         self._capture_s = 0.0  # What one capture took a core, in this node's last share.
 
@@ -50,25 +59,33 @@ class Recounter:
         async with self._turns, self._captures.open(_stored(receipt)) as payload:
             await self._check(receipt, day, packer, payload)
 
-    async def _count(self, day: str, round_id: str, receipt: Receipt, *, helping: bool) -> Leaves | None:
+    async def on_count(self, call: Count) -> Leaves | None:
         async def save(_: str, data: bytes) -> Ref:
-            blob = f"{day}/{round_id}.{PARTIAL}-{os.urandom(6).hex()}"
+            blob = f"{call.day}/{call.round_id}.{PARTIAL}-{os.urandom(6).hex()}"
             return await self._storage.save(blob, data, durable=False)
 
-        packer: Callable[[], Packer] = partial(Packer, round_id, save, self._shape.sample_stride)
+        async def leaves(payload: Payload) -> Leaves:
+            packer = Packer(call.round_id, save, self._shape.sample_stride)
+            return (await self._check(call.receipt, call.day, packer, payload)).leaves
+
+        try:
+            # The receipt's digest vouches for the content, so a sound copy needs only one reading.
+            with (
+                suppress(NotFound, Corrupt, Refused, OSError),
+                self._storage.blobs.open(_stored(call.receipt).whole.blob) as payload,
+            ):
+                return await leaves(payload)
+            async with self._captures.open(_stored(call.receipt), from_stripes=call.helping) as payload:
+                return await leaves(payload)
+        except (Unavailable, NotFound, Corrupt):
+            return None
+
+    async def _count(self, day: str, round_id: str, receipt: Receipt, *, helping: bool) -> Leaves | None:
         self._jobs += 1
         try:
             async with self._turns:
-                # The receipt's digest vouches for the content, so a sound copy needs only one reading.
-                with (
-                    suppress(NotFound, Corrupt, Refused, OSError),
-                    self._storage.blobs.open(_stored(receipt).whole.blob) as payload,
-                ):
-                    return (await self._check(receipt, day, packer(), payload)).leaves
-                async with self._captures.open(_stored(receipt), from_stripes=helping) as payload:
-                    return (await self._check(receipt, day, packer(), payload)).leaves
-        except (Unavailable, NotFound, Corrupt):
-            return None
+                call = Count(day, round_id, receipt, helping)
+                return await self._follower.peers.call(self._follower.me.address, call)
         finally:
             self._jobs -= 1
 

@@ -39,7 +39,7 @@ class Storage:
     def __init__(self, blobs: Blobs, follower: Follower, settings: Settings) -> None:
         self.blobs, self.follower, self.settings = blobs, follower, settings
         self.copier = Copier(follower.peers)
-        self._cores = ThreadPoolExecutor(follower.me.cores, "compute")
+        self.cores = ThreadPoolExecutor(follower.me.cores, "compute")
 
     def room(self) -> tuple[int, bool]:
         """Return the free bytes, and whether they are too few to take uploads."""
@@ -55,7 +55,7 @@ class Storage:
             )
 
     async def compute(self, function: Callable[[], T]) -> T:
-        return await asyncio.wrap_future(self._cores.submit(function))
+        return await asyncio.wrap_future(self.cores.submit(function))
 
     def read_local(self, call: Read) -> bytes:
         if call.verified:

@@ -75,15 +75,16 @@ class Peers:
     def _session(self) -> aiohttp.ClientSession:
         """Made at the first call, so that a node which can't start has nothing to close."""
         return aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(
-                ssl=self._context, limit=0, keepalive_timeout=300, ttl_dns_cache=300
-            ),
+            connector=self._connector(),
             headers={"Authorization": f"Bearer {self._secret}", PROTOCOL_HEADER: str(PROTOCOL)},
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
             cookie_jar=aiohttp.DummyCookieJar(),
             timeout=aiohttp.ClientTimeout(),
             read_bufsize=BUFFER_BYTES,
         )
+
+    def _connector(self) -> aiohttp.BaseConnector:
+        return aiohttp.TCPConnector(ssl=self._context, limit=0, keepalive_timeout=300, ttl_dns_cache=300)
 
     async def watch(self) -> None:
         """End the requests that have been silent too long."""

@@ -37,7 +37,7 @@ async def render(node: Node) -> bytes:
     gauge("disk_full", "1 if this node refuses uploads.", report.full)
     gauge("uploads", "Uploads under way on this node.", len(report.uploads))
     counter(
-        "acknowledged_packets", "Packets that this node has acknowledged.", node.ingest.acknowledged_packets
+        "acknowledged_packets", "Packets that this node has acknowledged.", await node.acknowledged_packets()
     )
     counter("damaged_blobs", "Blobs that this node has quarantined.", report.damaged)
     gauge("certificate_expiry_seconds", "When its certificate expires.", report.certificate_expires_s)

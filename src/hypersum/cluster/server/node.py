@@ -11,7 +11,7 @@ import statistics
 import time
 import zlib
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -30,7 +30,7 @@ from hypersum.cluster.peer import relay
 from hypersum.cluster.peer.captures import Captures
 from hypersum.cluster.peer.follower import Follower
 from hypersum.cluster.peer.ingest import Ingest
-from hypersum.cluster.peer.recounting import Recounter
+from hypersum.cluster.peer.recounting import Count, Recounter
 from hypersum.cluster.peer.regrowing import regrow
 from hypersum.cluster.peer.storage import Storage
 from hypersum.cluster.peer.transport import BUFFER_BYTES, Peers
@@ -45,6 +45,7 @@ from hypersum.work.band import drive
 log = logging.getLogger(__name__)
 
 DISK_THREADS = 16
+BACKLOG = 2048
 CHORE_S = 2.0
 KEEP_QUARANTINE_S = 86400
 
@@ -56,9 +57,32 @@ def _time_a_chore() -> float:
     return time.monotonic() - started_s
 
 
+async def start(app: web.Application) -> web.AppRunner:
+    """Return what serves `app` once it is given connections."""
+    runner = web.AppRunner(
+        app,
+        access_log=None,
+        handler_cancellation=True,
+        shutdown_timeout=0.5,
+        auto_decompress=False,
+        read_bufsize=BUFFER_BYTES,
+    )
+    await runner.setup()
+    return runner
+
+
 class Node:
-    def __init__(self, config: ClusterConfig, config_dir: Path, folder: Path, me: api.Member) -> None:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        config_dir: Path,
+        folder: Path,
+        me: api.Member,
+        follower: type[Follower] = Follower,
+        blobs: type[Blobs] | None = None,
+    ) -> None:
         self.config, self.me = config, me
+        self.stop = asyncio.Event()
         self.identity = Identity(config, config_dir, folder, host_of(me.address))
         self._lock = (folder / "lock").open("a")
         try:
@@ -69,8 +93,8 @@ class Node:
         self._boot = os.urandom(8).hex()
         self.handlers: dict[type[api.Call[Any]], Callable[[Any], Awaitable[Any]]] = {}
         self.peers = Peers(me.address, config.secret, self.identity.peer_context, self.handlers)
-        self.follower = Follower(config, me, folder, self.peers, self.report)
-        self.blobs = Blobs(folder)
+        self.follower = follower(config, me, folder, self.peers, self.report)
+        self.blobs = (blobs or Blobs)(folder)
         self.blobs.prepare()
         self.storage = Storage(self.blobs, self.follower, config.settings)
         self.captures = Captures(self.storage)
@@ -95,6 +119,7 @@ class Node:
                 messages.Read: self.storage.on_read,
                 messages.DigestPrefix: self.captures.on_digest_prefix,
                 messages.CountAgain: self.recounter.on_count_again,
+                Count: self.recounter.on_count,
                 messages.HelpCount: self.recounter.on_help_count,
                 messages.Repair: self.captures.on_repair,
                 messages.Regrow: partial(regrow, self.ingest),
@@ -121,6 +146,9 @@ class Node:
             etcd_waiting=self.etcd.waiting,
             chore_s=statistics.median(self._chores_s),
         )
+
+    async def acknowledged_packets(self) -> int:
+        return self.ingest.acknowledged_packets
 
     async def _on_lead(self, call: messages.Lead) -> BandResult:
         async def dispatch(worker: str, order: Order) -> Result:
@@ -155,7 +183,7 @@ class Node:
     async def _chores(self) -> None:
         while True:
             await asyncio.sleep(CHORE_S)
-            if not self.ingest.under_way():
+            if not self.report().uploads:
                 self._chores_s.append(await self.storage.compute(_time_a_chore))
             try:
                 self.identity.renew_if_due()
@@ -163,32 +191,29 @@ class Node:
             except (HypersumError, OSError) as error:
                 log.warning("%s", error)
 
-    async def run(self, app: web.Application, listen: str) -> None:
+    async def listen(self, runner: web.AppRunner, host: str, port: int) -> None:
+        await web.TCPSite(
+            runner, host, port, ssl_context=self.identity.server_context, backlog=BACKLOG
+        ).start()
+
+    def duties(self) -> list[Coroutine[Any, Any, None]]:
+        own = [self.peers.watch(), self.follower.run(), self.etcd.run(), self._scrub(), self._chores()]
+        return [*own, self.election.run()] if self.election else own
+
+    async def run(
+        self, app: web.Application, listen: str, on_listening: Callable[[], None] = lambda: None
+    ) -> None:
         """Serve `app` until SIGTERM or SIGINT."""
-        loop, stop = asyncio.get_running_loop(), asyncio.Event()
+        loop = asyncio.get_running_loop()
         loop.set_default_executor(ThreadPoolExecutor(DISK_THREADS, "disk"))
         for number in signal.SIGTERM, signal.SIGINT:
-            loop.add_signal_handler(number, stop.set)
-        runner = web.AppRunner(
-            app,
-            access_log=None,
-            handler_cancellation=True,
-            shutdown_timeout=0.5,
-            auto_decompress=False,
-            read_bufsize=BUFFER_BYTES,
-        )
-        await runner.setup()
-        port = int(self.me.address.rpartition(":")[2])
-        await web.TCPSite(
-            runner, listen, port, ssl_context=self.identity.server_context, backlog=2048
-        ).start()
+            loop.add_signal_handler(number, self.stop.set)
+        await self.listen(runner := await start(app), listen, int(self.me.address.rpartition(":")[2]))
         log.info("node %s listens on %s", self.me.id, self.me.address)
-        duties = [self.peers.watch(), self.follower.run(), self.etcd.run(), self._scrub(), self._chores()]
+        on_listening()
         async with asyncio.TaskGroup() as group:
-            tasks = [
-                group.create_task(duty) for duty in duties + ([self.election.run()] if self.election else [])
-            ]
-            await stop.wait()
+            tasks = list(map(group.create_task, self.duties()))
+            await self.stop.wait()
             with suppress(TimeoutError):
                 await asyncio.wait_for(runner.cleanup(), 2)
             for task in tasks:

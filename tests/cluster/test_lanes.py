@@ -1,0 +1,153 @@
+"""A node of several processes must look like one node, and fail like one."""
+
+import json
+import os
+import re
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.client.cluster import Cluster
+from hypersum.cluster import api
+from hypersum.cluster.deploy import local
+from hypersum.cluster.deploy.local_processes import find_nodes, has_ended, spawn
+from hypersum.errors import Denied
+from hypersum.store.blobs import Blobs
+from tests.client.commands import Traffic, wait_for
+from tests.ops.days import Day, connect, end
+
+CORES = 3
+DAY = "2027-01-04"
+
+
+def start(cluster):
+    """Return the node, started with CORES whatever the machine has."""
+    [node] = cluster.nodes
+    node = replace(node, pid=spawn([*node.command, "--cores", str(CORES)], node.log))
+    with connect(cluster) as client:
+        wait_for(lambda: client.call(api.GetStatus(), patience_s=60).reports, "it is back")
+    return node
+
+
+@pytest.fixture
+def alone(start_cluster):
+    cluster = start_cluster(1)
+    local.down(cluster.directory)
+    return cluster, start(cluster)
+
+
+def lanes_of(node):
+    children = Path(f"/proc/{node.pid}/task/{node.pid}/children").read_text().split()
+    assert len(children) == CORES
+    return list(map(int, children))
+
+
+def report_of(client):
+    return client.call(api.GetStatus()).reports["0"]
+
+
+def send_through_each_lane(cluster, day, times=2):
+    for _ in range(times * CORES):
+        with connect(cluster) as client:
+            day.send(client)
+
+
+def test_what_the_lanes_did_adds_up_to_one_node(alone):
+    cluster, node = alone
+    label = Path(node.dir, "disk.json")
+    send_through_each_lane(cluster, day := Day(DAY))
+    with connect(cluster) as client:
+        before = json.loads(label.read_text())["witness"][1]
+        day.send(client)
+        assert json.loads(label.read_text())["witness"][1] > before  # By the time of the acknowledgement.
+        packets = client.publish(DAY).packets
+        day.check(client)
+        client.rebuild(DAY)
+        day.check(client)
+        [counted] = re.findall(rb"\nhypersum_acknowledged_packets_total (.*)", client.metrics(node.address))
+        assert float(counted) == packets
+        blobs = Blobs(Path(node.dir))
+        wait_for(lambda: report_of(client).used_bytes == sum(blobs.inventory(DAY).values()), "sizes agree")
+    assert find_nodes(cluster.directory / "cluster.toml") == {node.pid: Path(node.dir)}
+
+
+def test_every_lane_learns_of_tokens(alone):
+    cluster, _ = alone
+    secret, own = "s" * 32, cluster.directory / "reader.toml"
+    own.write_text(cluster.client_file.read_text().replace(cluster.config.admin_token, secret))
+    with connect(cluster) as admin:
+        admin.call(api.CreateToken("reader", secret, "read"))
+        for _ in range(2 * CORES):
+            with Cluster(own) as reader:
+                assert reader.days() == []
+        admin.call(api.RevokeToken("reader"))
+        for _ in range(2 * CORES):
+            with Cluster(own) as reader, pytest.raises(Denied):
+                reader.days()
+
+
+def test_uploads_share_the_nodes_slots_and_are_all_reported(alone):
+    cluster, _ = alone
+    slots, go_on = 3 * CORES, threading.Event()
+
+    def upload(seed):
+        def chunks():
+            data = Traffic(DAY, seed=seed).pcap()
+            yield (data := data + data[24:] * 100)[:-1]  # Enough for the node to start counting.
+            go_on.wait()
+            yield data[-1:]
+
+        with connect(cluster) as client:
+            return client.upload("tap", f"{seed}.pcap", chunks)
+
+    with ThreadPoolExecutor(slots + 2) as pool, connect(cluster) as client:
+
+        def begun():
+            uploads = report_of(client).uploads
+            return len(uploads) == slots + 2 and sum(bool(upload.day) for upload in uploads)
+
+        try:
+            acks = pool.map(upload, range(slots + 2))
+            wait_for(lambda: begun() >= slots, "the slots fill")
+            client.call(api.CreateToken("pause", "s" * 32, "read"))  # It waits for a new heartbeat.
+            assert begun() == slots
+        finally:
+            go_on.set()
+        assert len({ack.receipt for ack in acks}) == slots + 2
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM])
+def test_the_lanes_end_with_the_front_even_if_paused(alone, how):
+    cluster, node = alone
+    send_through_each_lane(cluster, day := Day(DAY), times=1)
+    os.kill((lanes := lanes_of(node))[0], signal.SIGSTOP)
+    end(node, how=how)
+    wait_for(lambda: all(map(has_ended, lanes)), "the lanes end")
+    start(cluster)
+    with connect(cluster) as client:
+        client.publish(DAY)
+        day.check(client)
+
+
+def test_the_node_ends_with_a_lane_and_says_why(alone):
+    _, node = alone
+    os.kill((lanes := lanes_of(node))[1], signal.SIGKILL)
+    assert os.waitstatus_to_exitcode(os.waitpid(node.pid, 0)[1]) == 1
+    assert all(map(has_ended, lanes))
+    assert "a process of node 0 was killed" in node.log.read_text().splitlines()[-1]
+
+
+def test_a_stalled_lane_is_passed_over_until_it_wakes(alone):
+    cluster, node = alone
+    day = Day(DAY)
+    for lane in lanes_of(node)[:2]:
+        os.kill(lane, signal.SIGSTOP)
+        send_through_each_lane(cluster, day, times=1)
+        with connect(cluster) as client:
+            client.rebuild(DAY)
+            day.check(client)
+        os.kill(lane, signal.SIGCONT)
