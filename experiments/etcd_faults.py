@@ -2,12 +2,14 @@
 
 python -m experiments.etcd_faults random --count 100   # any lost write ends it with an error
 python -m experiments.etcd_faults failover             # the leader is lost: time to the next commit
+python -m experiments.etcd_faults stop                 # the leader is stopped: the longest wait for a commit
 python -m experiments.etcd_faults rejoin               # a restart, alone and with a second fault
 """
 
 import argparse
 import asyncio
 import contextlib
+import os
 import random
 import signal
 import statistics
@@ -73,6 +75,20 @@ async def run_failover(rig, writer, options, times):
         await writer.check(rig)
 
 
+async def run_stop(rig, writer, options, times):
+    for _ in range(options.count):
+        os.kill(rig.pids[leader := await rig.leader()], signal.SIGTERM)
+        waits = []
+        while sum(waits) < 4:
+            start = time.monotonic()
+            await writer.more(1)
+            waits.append(time.monotonic() - start)
+        times["longest wait"].append(max(waits))
+        rig.kill(leader)
+        rig.start(leader)
+        await writer.check(rig)
+
+
 async def run_rejoin(rig, writer, options, times):
     await writer.more(200)
     for trial in range(options.count):
@@ -116,7 +132,7 @@ async def main(rig, options):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser()
-    parser.add_argument("scenario", choices=["random", "failover", "rejoin"])
+    parser.add_argument("scenario", choices=["random", "failover", "stop", "rejoin"])
     parser.add_argument("--count", type=int, default=12)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--member", choices=["gate", "learner", "plain"], default="gate")

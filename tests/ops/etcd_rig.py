@@ -1,6 +1,7 @@
 """Three real etcd members, each under its supervisor in a process of its own, as on control nodes."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import shutil
@@ -177,7 +178,10 @@ async def supervise(directory, node_id, kind=EtcdMember):
     await runner.setup()
     port = int(config.control[int(node_id)].address.rpartition(":")[2])
     await web.TCPSite(runner, HOST, port, ssl_context=identity.server_context).start()
-    await member.run()
+    running = asyncio.create_task(member.run())
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, running.cancel)
+    with contextlib.suppress(asyncio.CancelledError):
+        await running
 
 
 if __name__ == "__main__":

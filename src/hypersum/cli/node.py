@@ -6,6 +6,8 @@ from typing import Annotated
 
 import typer
 
+from hypersum.errors import Denied, HypersumError
+
 
 def node(
     config: Annotated[Path, typer.Option(help="The cluster.toml that every node shares.")],
@@ -21,36 +23,39 @@ def node(
     """Run one node in the foreground."""
     import gc
     import resource
-    import socket
 
     import uvloop
 
     from hypersum.analysis.scan import RememberingScanner
-    from hypersum.cluster.api import Member
     from hypersum.cluster.config import ClusterConfig, host_of, load
+    from hypersum.cluster.deploy.addresses import member_at
+    from hypersum.cluster.deploy.service import notify_ready
     from hypersum.cluster.server import logs
+    from hypersum.cluster.server.lanes import Front
     from hypersum.cluster.server.node import Node
     from hypersum.cluster.server.routes import Routes
     from hypersum.matrix.cells import reuse_memory
 
     cluster = load(config, ClusterConfig)
-    control = {entry.address: entry.id for entry in cluster.control}
-    name = node_id or control.get(address, address)
-    host = host_of(address).strip("[]")
-    ip = str(socket.getaddrinfo(host, None)[0][4][0])
-    me = Member(name, address, zone, cores or len(os.sched_getaffinity(0)), name in control.values(), ip)
-
-    async def serve() -> None:
-        node = Node(cluster, config.parent, folder, me)
-        gc.freeze()
-        await node.run(Routes(node, RememberingScanner()).application(), listen or host)
+    host, cores = (listen or host_of(address)).strip("[]"), cores or len(os.sched_getaffinity(0))
+    me = member_at(cluster, address, listen=host, node_id=node_id, zone=zone, cores=cores)
 
     os.umask(0o077)  # Captures are private, and the machine's other users have no token.
     logs.configure()
     reuse_memory()
     # A coordinator has a connection from every sender, which passes the usual soft limit.
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    uvloop.run(serve())
+    node = (Front if cores > 1 else Node)(cluster, config.parent, folder, me)
+    scanner = RememberingScanner()
+    gc.freeze()
+    if isinstance(node, Front):
+        node.fork(scanner)
+    try:
+        uvloop.run(node.run(Routes(node, scanner).application(), host, notify_ready))
+    except ExceptionGroup as failures:
+        if failures.subgroup(Denied):
+            raise HypersumError(f"{config}: a control node refuses its secret; copy the file again") from None
+        raise
     os._exit(0)  # Threads may be blocked on uploads that will never go on, and nothing needs flushing.
 
 

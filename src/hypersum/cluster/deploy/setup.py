@@ -1,7 +1,6 @@
 """A new cluster's files: its settings, secrets and authority, and what several machines need to run it."""
 
 import secrets
-import shlex
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
@@ -17,6 +16,7 @@ from hypersum.cluster.config import (
     save_secret,
     to_toml,
 )
+from hypersum.cluster.deploy import service
 from hypersum.errors import HypersumError
 from hypersum.store import durable
 
@@ -24,36 +24,6 @@ CONFIG_FILE = "cluster.toml"
 CLIENT_FILE = "client.toml"
 UNIT_FILE = "hypersum.service"
 ALERTS = Path(__file__).with_name("alerts.yml")
-
-UNIT = """\
-[Unit]
-Description=hypersum node
-Wants=network-online.target
-After=network-online.target
-StartLimitIntervalSec=0
-
-[Service]
-User=hypersum
-StateDirectory=hypersum
-StateDirectoryMode=0700
-# /etc/hypersum/node.env may set ADDRESS=HOST:PORT, and OPTIONS such as "--zone a --cores 4".
-Environment=ADDRESS=%H:{port}
-EnvironmentFile=-/etc/hypersum/node.env
-ExecStart={program} node --config /etc/hypersum/cluster.toml --dir /var/lib/hypersum \\
-    --address ${{ADDRESS}} --listen 0.0.0.0 $OPTIONS
-Restart=always
-RestartSec=1
-# The node stops its own etcd member.
-KillMode=mixed
-LimitNOFILE=65536
-NoNewPrivileges=yes
-ProtectSystem=strict
-ProtectHome=read-only
-PrivateTmp=yes
-
-[Install]
-WantedBy=multi-user.target
-"""
 
 
 def new_cluster(
@@ -108,9 +78,8 @@ def init(
         raise HypersumError("a node's port and etcd's two ports must all differ")
     control = [Control(address, address, etcd_client_port, etcd_peer_port) for address in addresses]
     config = new_cluster(directory, control, "etcd", settings)
-    (directory / UNIT_FILE).write_text(
-        UNIT.format(program=shlex.quote(program).replace("%", "%%"), port=port)
-    )
+    ipv6 = all(address.startswith("[") for address in addresses)
+    (directory / UNIT_FILE).write_text(service.unit(program, port, ipv6=ipv6))
     shutil.copy(ALERTS, directory)
     save(directory, config, config.admin_token)
     return config

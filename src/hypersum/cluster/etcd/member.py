@@ -89,6 +89,7 @@ class EtcdMember:
         self._others = [i for i in range(len(ids)) if i != self._me]
         self._addresses = [etcd_process.client_address(member) for member in config.etcd_members]
         self._gateway = Gateway(identity.peer_context)
+        self._silent: dict[int, str] = {}  # Why each other supervisor didn't answer.
         self._failed = False
         self._backoff_s = 0.0  # Grows with each failure, until etcd is found sound.
 
@@ -163,7 +164,9 @@ class EtcdMember:
                 if isinstance(decision, Start):
                     return decision
                 if time.monotonic() > report_at:
-                    log.warning("etcd isn't started: %s", decision.reason)
+                    log.warning(
+                        "etcd isn't started: %s", "; ".join([decision.reason, *self._silent.values()])
+                    )
                     report_at = time.monotonic() + REPORT_EVERY_S
             else:
                 tail = tail or await asyncio.to_thread(read_tail, self._folder)
@@ -278,11 +281,13 @@ class EtcdMember:
         async def fetch(member: int) -> Advert | None:
             url = f"https://{self._config.etcd_members[member].address}{ADVERT_ROUTE}"
             headers = {"Authorization": f"Bearer {self._config.secret}"}
-            with contextlib.suppress(Unavailable, TimeoutError):
-                return parse(
-                    await asyncio.wait_for(self._gateway.fetch("GET", url, None, headers), ASK_S), Advert
-                )
-            return None
+            self._silent.pop(member, None)
+            try:
+                async with asyncio.timeout(ASK_S):
+                    return parse(await self._gateway.fetch("GET", url, None, headers), Advert)
+            except (Unavailable, TimeoutError) as error:
+                self._silent[member] = str(error) or f"{url}: no answer"
+                return None
 
         return await asyncio.gather(*map(fetch, self._others))
 

@@ -25,7 +25,7 @@ HEARTBEAT_MS = 100
 # A follower stands after one to two of these, which is within a standby coordinator's own wait.
 # An election needs two syncs in a row, so a shorter one fails on slow disks.
 ELECTION_MS = 1000
-STOP_S = 1.0  # Time for a leader to hand over.
+STOP_S = 1.0  # Time for a leader to hand over and close its files. After that it only waits for its peers.
 POLL_S = 0.02
 
 # Asks the kernel for SIGKILL when the parent dies, checks that it hasn't already, and becomes etcd.
