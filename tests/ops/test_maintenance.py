@@ -95,6 +95,7 @@ def test_a_drained_node_leaves_the_status_when_it_is_switched_off(start_cluster)
         day.check(client)
         local.up(cluster.directory)
         run("cluster", "wait", 4, *store)
+        assert "No node four has joined" in run("cluster", "wait", "four", "--timeout", 0, *store, code=1).err
         assert "5 of 5 nodes up" in run("status", *store).out
 
 
@@ -232,6 +233,9 @@ def test_a_restore_revokes_a_token_that_an_old_catalog_still_has(start_cluster, 
 def test_a_bad_backup_is_refused(cluster, start_cluster, tmp_path):
     good, store = tmp_path / "good", ("--store", cluster.client_file)
     run("cluster", "backup", good, *store)
+    run("cluster", "backup", good, *store)
+    assert "isn't a backup" in run("cluster", "backup", cluster.client_file, *store, code=1).err
+    assert "make it first" in run("cluster", "backup", tmp_path / "no" / "backup", *store, code=1).err
     data = good.read_bytes()
     run("cluster", "backup", tmp_path / "other", "--store", start_cluster(1).client_file)
     for bad, cause in [

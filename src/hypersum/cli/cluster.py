@@ -3,14 +3,15 @@
 import signal
 import sys
 import time
+from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from hypersum.cli.common import Json, Store, connect, note, print_json, print_table
-from hypersum.errors import HypersumError
+from hypersum.cli.common import Json, Store, connect, note, print_json, print_table, require_folder_for
+from hypersum.errors import HypersumError, Unavailable
 
 if TYPE_CHECKING:
     from hypersum.cluster.deploy.local import LocalCluster
@@ -97,18 +98,20 @@ def init(
     from hypersum.cluster.config import Settings
     from hypersum.cluster.deploy import setup
 
+    program = program or str(Path(sys.executable).with_name("hypersum"))
     setup.init(
         directory,
         [host.strip() for hosts in control for host in hosts.split(",")],
         port=port,
         etcd_client_port=etcd_client_port,
         etcd_peer_port=etcd_peer_port,
-        program=program or str(Path(sys.executable).with_name("hypersum")),
+        program=program,
         settings=Settings().changed(changes or ()),
     )
     note(f"Copy cluster.toml, ca.pem and ca.key from {directory} to /etc/hypersum on every machine, and run:")
     note(f"  hypersum node --config /etc/hypersum/cluster.toml --dir /var/lib/hypersum --address HOST:{port}")
-    note(f"or install {setup.UNIT_FILE}. Keep {setup.CLIENT_FILE}: it holds the admin token.")
+    note(f"or install {setup.UNIT_FILE}, which runs {program}.")
+    note(f"Keep {setup.CLIENT_FILE}: it holds the admin token.")
 
 
 def wait(
@@ -120,8 +123,15 @@ def wait(
 ) -> None:
     """Return when nodes are in service, so that the next one can be restarted."""
     from hypersum.client.health import wait_for_nodes
+    from hypersum.cluster import api
 
     with connect(store) as cluster:
+        with suppress(Unavailable):
+            members = cluster.call(api.GetStatus(), patience_s=POLL_S).roster.members
+            for node in sorted(set(nodes or ()) - {member.id for member in members}):
+                note(
+                    f"No node {node} has joined yet. If one should have, spell it as `hypersum status` does."
+                )
         wait_for_nodes(cluster, nodes or (), timeout)
 
 
@@ -152,6 +162,7 @@ def backup(
     from hypersum.cluster import api
     from hypersum.cluster.deploy import backups
 
+    require_folder_for(out)
     with connect(store) as cluster:
         records = cluster.call(api.Backup())
         if out.exists() and cluster.call(api.GetStatus()).halted:

@@ -9,6 +9,8 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
+from hypersum.errors import HypersumError
+
 if TYPE_CHECKING:
     from hypersum.client.cluster import Cluster
 
@@ -26,6 +28,12 @@ def connect(store: Path, patience_s: float = math.inf) -> "Cluster":
     from hypersum.client.cluster import PATIENCE_S, Cluster
 
     return Cluster(store, patience_s=min(patience_s, PATIENCE_S))
+
+
+def require_folder_for(path: Path) -> None:
+    """The error from writing would name a temporary file."""
+    if not path.parent.is_dir():
+        raise HypersumError(f"{path}: the folder {path.parent} doesn't exist: make it first")
 
 
 def printable(text: str) -> str:

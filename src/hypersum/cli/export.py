@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from hypersum.cli.common import note
+from hypersum.cli.common import note, require_folder_for
 from hypersum.cli.selection import selects
 from hypersum.errors import HypersumError
 
@@ -38,8 +38,8 @@ def export(
     from hypersum.matrix.cells import reuse_memory
 
     path = None if out in ("-", "/dev/stdout") else Path(out)
-    if path and not path.parent.is_dir():
-        raise HypersumError(f"{out}: the folder {path.parent} doesn't exist: make it first")
+    if path:
+        require_folder_for(path)
     ending = Path(out).suffix[1:].lower() or Format.csv
     if not (kind := kind or Format.__members__.get(ending)):
         # Plain CSV under a name such as day.csv.gz or day.json would fail only when it is read.

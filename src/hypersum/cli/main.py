@@ -55,7 +55,8 @@ def make_app(command: str | None = None) -> typer.Typer:
         no_args_is_help=True,
         pretty_exceptions_enable=False,
         rich_markup_mode=None,
-        context_settings={"max_content_width": 120},  # At 80, half of the commands' summaries are cut off.
+        # At 80 columns, half of the commands' summaries are cut off.
+        context_settings={"max_content_width": 120, "help_option_names": ["-h", "--help"]},
     )
     app.callback()(_options)
     owners = [module for module, commands in COMMANDS.items() if command in commands.split()]
@@ -76,7 +77,9 @@ def main() -> None:
         finally:
             sys.stdout.flush()  # Here a full disk can still change the exit status.
     except (HypersumError, OSError) as error:
-        if not isinstance(error, BrokenPipeError):
+        if isinstance(error, OSError) and error.filename:
+            note(f"hypersum: {error.filename}: {error.strerror}")
+        elif not isinstance(error, BrokenPipeError):
             note(f"hypersum: {error}")
         # Python would try again to flush what couldn't be written, and print a second error.
         os.dup2(os.open(os.devnull, os.O_WRONLY), 1)

@@ -88,7 +88,10 @@ def send(
     if watch and paths:
         from hypersum.client.watch import Watcher
 
-        return Watcher(sender, paths, remove_sent=remove_sent).run()
+        watcher = Watcher(sender, paths, remove_sent=remove_sent)
+        naming = f"as the tap {tap}" if tap else "each as the tap that its folder is named for"
+        note(f"Watching {', '.join(map(str, paths))}. Files are sent when they are closed, {naming}.")
+        return watcher.run()
     with _progress_bar() as (start, sender.on_bytes):
         result = sending.send(sender, paths or [], done=day, remove_sent=remove_sent, on_start=start)
     if len(result.acks) > 1:

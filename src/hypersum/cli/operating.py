@@ -8,7 +8,17 @@ from typing import Annotated
 import typer
 from msgspec.structs import astuple
 
-from hypersum.cli.common import Day, Json, Store, connect, note, print_json, print_table, size_text
+from hypersum.cli.common import (
+    Day,
+    Json,
+    Store,
+    connect,
+    note,
+    print_json,
+    print_table,
+    require_folder_for,
+    size_text,
+)
 from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
 
@@ -28,6 +38,8 @@ def add_taps(names: Taps, store: Store) -> None:
     """List taps. A day is published as soon as every listed tap has signed it off."""
     from hypersum.cluster import api
 
+    if paths := [name for name in names if "/" in name]:
+        raise HypersumError(f"{paths[0]}: give a tap's name, which has no slash, and not its folder")
     cluster = connect(store)
     for name in names:
         cluster.call(api.SetTap(name, listed=True))
@@ -69,6 +81,8 @@ def create_token(
 
     if tap is not None and role != Role.tap:
         raise HypersumError("--tap binds only a token of --role tap")
+    if out:
+        require_folder_for(out)
     secret = create(connect(store), name, role.value, tap, out)
     if as_json:
         print_json(

@@ -38,7 +38,7 @@ groups:
       - alert: HypersumSilentTap
         expr: time() - hypersum_tap_heard_seconds > 2 * 3600
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.tap }} has sent nothing for two hours. Check it, or retire it."}
+        annotations: {summary: "{{ $labels.tap }} has sent nothing for two hours, or ever. Check it, or retire it."}
       - alert: HypersumDiskFilling
         expr: hypersum_disk_used_bytes / (hypersum_disk_used_bytes + hypersum_disk_free_bytes) > 0.85
         for: 15m

@@ -19,6 +19,10 @@ class BackupFile(Struct):
 
 
 def write(path: Path, records: dict[str, bytes], authority: str) -> None:
+    if path.is_file():
+        with path.open("rb") as file:  # It may be the client file, or the only copy of the cluster's key.
+            if file.read(len(MAGIC)) not in (MAGIC, b""):
+                raise HypersumError(f"{path}: exists, and isn't a backup; name another file")
     body = msgspec.msgpack.encode(BackupFile(authority, records))
     save_secret(path, MAGIC + VERSION + b"\n" + zstandard.ZstdCompressor(write_checksum=True).compress(body))
 
