@@ -1,10 +1,11 @@
-"""Compare ways to cut the same pinned cores into nodes: uploads, a round and a rebuild.
+"""Compare ways to cut the same pinned cores into nodes: uploads, a rebuild and a close.
 
     python -m bench.node_cores DIR --files 16 --shapes 8x1 1x8 12x1 3x4
 
 A shape is nodes x cores. Each run starts a new cluster, and each capture has a sending process of its
 own, on the other cores. One node keeps one copy, so only shapes of three nodes or more do like work.
-Memory is the most that a node's processes held together. Every version is compared with NumPy's count.
+Counting and adding are the rebuild's steps, and a close is one more file, sent and published. Memory is the
+most that a node's processes held together. The last version is compared with NumPy's count, cell for cell.
 """
 
 import argparse
@@ -25,7 +26,7 @@ from hypersum.client.cluster import Cluster
 from hypersum.client.sending import Sender, send
 from hypersum.cluster.deploy import local
 
-STEPS = "uploads", "rebuild", "counting", "adding"
+STEPS = "uploads", "rebuild", "counting", "adding", "close"
 
 
 def processes(node: int) -> list[Path]:
@@ -78,7 +79,7 @@ def run(cluster: local.LocalCluster, files: list[Path], senders: ProcessPoolExec
 
     with watching_memory(nodes, figures["memory"]), Cluster(cluster.client_file) as client:
         with timed("uploads"):
-            list(senders.map(partial(upload, cluster.client_file), files))
+            list(senders.map(partial(upload, cluster.client_file), files[:-1]))
         client.publish(DAY)
         for _ in range(3):
             with timed("rebuild"):
@@ -86,6 +87,9 @@ def run(cluster: local.LocalCluster, files: list[Path], senders: ProcessPoolExec
             timeline = client.manifest(DAY).timeline
             figures["counting"].append(timeline["counted"])
             figures["adding"].append(timeline["added"] - timeline["counted"])
+        with timed("close"):
+            senders.submit(upload, cluster.client_file, files[-1]).result()
+            client.publish(DAY)
 
 
 def main() -> None:
@@ -96,7 +100,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--scratch", type=Path, help="for the clusters' data")
     args = parser.parse_args()
-    files, cpus = captures(args.folder, args.files), sorted(os.sched_getaffinity(0))
+    files, cpus = captures(args.folder, args.files + 1), sorted(os.sched_getaffinity(0))
     truth, figures = true_cells(files, 8), {shape: defaultdict(list) for shape in args.shapes}
     for shape in args.shapes * args.repeats:
         nodes, cores = map(int, shape.split("x"))
