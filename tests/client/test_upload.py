@@ -1,7 +1,9 @@
 """Uploads, against nodes that refuse early, die, stop or are merely slow."""
 
 import io
+import os
 import random
+import socket
 import time
 from itertools import repeat
 
@@ -12,6 +14,7 @@ from hypersum.client.bodies import CHUNK_BYTES, Overwritten, file_body, stream_b
 from hypersum.errors import Denied, DiskFull, InvariantError, Refused
 from tests.client.fakes import accept, answer, fail, in_turn
 
+TCP_REPAIR = 19  # In this state Linux closes a socket silently.
 DATA = random.Random(2).randbytes(24_000_000)  # More than loopback's socket buffers hold.
 
 
@@ -69,6 +72,20 @@ def test_an_upload_leaves_a_stopped_node(fakes, monkeypatch, after_the_body, kno
     stopped, good = fakes.node(upload=stop), fakes.node()
     fakes.client(good).upload("tap", "name", DATA)
     assert (stopped.asked, good.received) == (["upload"], [DATA])
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can drop a connection without a word")
+def test_an_upload_leaves_a_node_that_was_rebooted_before_it_replied(fakes):
+    def forget(request):
+        request.read()
+        time.sleep(0.5)  # For the last acknowledgement to go out.
+        request.connection.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, True)
+        os.close(request.connection.detach())
+        request.hang()
+
+    rebooted, good = fakes.node(upload=forget), fakes.node()
+    fakes.client(good).upload("tap", "name", DATA)
+    assert (rebooted.asked, good.received) == (["upload"], [DATA])
 
 
 def test_an_upload_stays_with_a_slow_node_that_answers(fakes):

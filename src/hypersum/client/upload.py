@@ -6,6 +6,7 @@ the connection short of its Content-Length or its last chunk.
 """
 
 import select
+import socket
 import ssl
 import threading
 from collections.abc import Callable, Iterator
@@ -23,6 +24,7 @@ LEAVE_S = 2.5  # For a node that answers no probe, and that the cluster misses t
 CUT_OFF_S = 15.0  # For one that the cluster still hears.
 BUSY_S = 600.0  # For a node that answers probes.
 TICK_S = 0.1
+KEEPALIVE_S = 2
 
 
 class Transfer:
@@ -30,6 +32,10 @@ class Transfer:
         self._transport, self._address, self._is_missed = transport, address, is_missed
         self._connection = transport.take(address, HANDSHAKE_S)
         self._socket = self._connection.sock
+        # A machine that lost power has forgotten the connection, and says so only when sent something.
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+        for option in socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL:
+            self._socket.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_S)
         self._poll = select.poll()
         self._response: HTTPResponse | None = None
         self._ended = threading.Event()
