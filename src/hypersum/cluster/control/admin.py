@@ -33,6 +33,7 @@ class Admin:
         self._state, self._heartbeat, self._rounds, self._janitor = state, heartbeat, rounds, janitor
         self._recoveries: asyncio.Queue[api.Restore] = asyncio.Queue()
         self._recovering, self._recovery_failure = False, ""
+        self.recovery: Recovery | None = None
         self._losses = Losses(state, rounds, janitor)
         self._drained_at: dict[str, tuple[int, bool]] = {}
         if not state.grants:
@@ -44,11 +45,12 @@ class Admin:
         """A recovery outlasts the calls that ask for it."""
         while True:
             call = await self._recoveries.get()
+            self.recovery = Recovery(self._state, self._heartbeat)
             try:
-                await Recovery(self._state, self._heartbeat).run(call.backup, call.without)
+                await self.recovery.run(call.backup, call.without)
             except Exception as error:
                 self._recovery_failure = str(as_error(error))
-            self._recovering = False
+            self._recovering, self.recovery = False, None
             self._recoveries.task_done()
 
     async def recover(self, call: api.Restore) -> None:
@@ -62,9 +64,10 @@ class Admin:
             await asyncio.wait_for(self._recoveries.join(), RECOVERY_WAIT_S)
         if self._recovering:
             raise Busy("the catalog is being recovered")
-        if failure := self._recovery_failure:
-            self._recovery_failure = ""
-            raise HypersumError(f"the catalog is not recovered: {failure}")
+        # Of several callers only the first gets the reason, but none may be told of success.
+        failure, self._recovery_failure = self._recovery_failure, ""
+        if self._state.halted:
+            raise HypersumError(f"the catalog is not recovered: {failure or 'run the restore again'}")
 
     async def backup(self, _: api.Backup) -> dict[str, bytes]:
         await self._state.commits.flush()

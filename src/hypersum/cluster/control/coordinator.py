@@ -79,6 +79,9 @@ class Coordinator:
         def check() -> None:
             if self.state.horizon.is_aborted(call.upload):
                 raise Busy("the upload was given up on while its node was silent: send the file again")
+            # One that comes late would point a receipt at copies that have since been replaced and deleted.
+            if call.recovering and not (self.admin.recovery and self.admin.recovery.readmitting):
+                raise Busy("the restore that asked for this capture has moved on")
             # A recovery fills the days one capture at a time, so theirs are meant to differ.
             if call.from_tap and not call.recovering:
                 require_whole_family(call.receipt, [self.books.ledgers[day] for day in call.receipt.days])

@@ -41,6 +41,7 @@ class Recovery:
     def __init__(self, state: State, heartbeat: Heartbeat) -> None:
         self._state, self._heartbeat = state, heartbeat
         self._blobs: dict[str, dict[str, Ref]] = {}  # By day and name, with the nodes that have each now.
+        self.readmitting = False
 
     async def run(self, backup: Mapping[str, bytes], without: int) -> None:
         state = self._state
@@ -205,9 +206,11 @@ class Recovery:
                     shares[min(ref.holders, key=lambda node: not whole or node not in whole.holders)].append(
                         ref.blob
                     )
+        self.readmitting = True
         replies = await ask_each(
             state.follower, {node: Readmit(tuple(notes)) for node, notes in shares.items()}
         )
+        self.readmitting = False
         if replies.keys() != shares.keys() or any(replies.values()):
             raise Busy(
                 "some captures can't be read yet, and the nodes' logs name them: run the restore again"

@@ -56,9 +56,12 @@ class Captures:
         sources = [member for member in layout.candidates(everyone, down) if member.id not in down]
         if len(stored.stripe_holders) < 2:
             return await self._fetch(stack, whole.blob, sources)
+        unreached = bool(down.intersection(everyone.holders))  # Then it can't be called gone.
         if not from_stripes:
-            with suppress(NotFound, Unavailable):
+            try:
                 return await self._fetch(stack, whole.blob, sources)
+            except (NotFound, Unavailable) as error:
+                unreached |= isinstance(error, Unavailable)
         parts: list[Draft | None] = []
         draft = stack.enter_context(self._blobs.draft())
         async with AsyncExitStack() as scratch:
@@ -70,8 +73,9 @@ class Captures:
                     likeliest = sorted(sources, key=lambda member: member.id != holder)
                     parts.append(await self._fetch(scratch, stripe_name(whole.blob, index), likeliest))
                 except (NotFound, Unavailable) as error:
+                    unreached |= isinstance(error, Unavailable)
                     if None in parts:
-                        kind = Unavailable if down.intersection(everyone.holders) else type(error)
+                        kind = Unavailable if unreached else NotFound
                         raise kind(f"too few stripes of {whole.blob} answer") from None
                     parts.append(None)
             await asyncio.to_thread(_join_stripes, parts, whole.size, draft)

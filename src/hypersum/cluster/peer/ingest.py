@@ -27,7 +27,7 @@ from hypersum.cluster.peer.sending import Chunks
 from hypersum.cluster.peer.storage import Storage
 from hypersum.cluster.peer.transport import first_answer
 from hypersum.cluster.placement import COPIES, UPLOADS_PER_CORE, stripe_name
-from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.plan import records
 from hypersum.plan.bands import Shape
 from hypersum.plan.ledger import Verdict
@@ -231,18 +231,26 @@ class Ingest:
             failures = 0
             for blob in notes:
                 try:
-                    note = await asyncio.to_thread(self._read_note, blob)
-                    async with self._slot(note.tap) as (owner, _):
-                        capture = _Capture(self, owner, note, recovering=True)
-                        await admit(capture, await capture.recount(0))
+                    await self._readmit(await asyncio.to_thread(self._read_note, blob))
                 except HypersumError as error:
-                    # A note can outlive its capture, on a disk that missed the deletion.
+                    # A damaged note has been set aside, so the next attempt asks another of its holders.
                     log.warning("can't readmit %s: %s", blob, error)
-                    failures += isinstance(error, Unavailable)
+                    failures += not isinstance(error, Refused)
             return failures
 
         notes = iter(call.notes)
         return sum(await all_of(readmit(notes) for _ in range(self.follower.me.cores + 1)))
+
+    async def _readmit(self, note: Note) -> None:
+        async with self._slot(note.tap) as (owner, _):
+            capture = _Capture(self, owner, note, recovering=True)
+            try:
+                receipt = await capture.recount(0)
+            except (NotFound, Corrupt) as error:
+                # A note can outlive its capture, on a disk that missed the deletion.
+                log.warning("no node has %s any more: %s", note.stored.whole.blob, error)
+            else:
+                await admit(capture, receipt)
 
     def _read_note(self, blob: str) -> Note:
         self.storage.blobs.verify(blob)
