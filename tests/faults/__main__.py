@@ -15,7 +15,16 @@ from tests.faults.report import summary
 
 SCENARIOS = {
     scenario.__name__: scenario
-    for scenario in (runs.mixed, runs.power, runs.growth, runs.beyond, runs.losses, runs.catalog, runs.rounds)
+    for scenario in (
+        runs.mixed,
+        runs.power,
+        runs.flaky,
+        runs.growth,
+        runs.beyond,
+        runs.losses,
+        runs.catalog,
+        runs.rounds,
+    )
 }
 # The shell is the namespace's first process: it reaps orphans, and takes them all with it.
 ISOLATE = [

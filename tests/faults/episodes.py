@@ -153,16 +153,20 @@ class Episodes:
         for end in ends:
             end()
 
-    def long(self):
-        """An outage that outlasts every timeout, and that service must not wait for."""
-        victims = self.a_zone() if self.rng.random() < 0.4 else self.pair()
-        kind = self.rng.choice([kind for kind in (*OUTAGES, "pause") if kind in self.kinds])
+    def serve_through(self, kind, victims):
         end = self.inject(kind, victims, self.rng.choice(STEPS), long=True)
         time.sleep(1)
         since_s = self.record.now()
         time.sleep(LONG_S)
         for what, when in (("upload", self.load.acknowledged_s), ("publication", self.load.published_s)):
             self.load.expect("service", when > since_s, f"no {what} in {LONG_S} s of a tolerated {kind}")
+        return end
+
+    def long(self):
+        """An outage that outlasts every timeout, and that service must not wait for."""
+        victims = self.a_zone() if self.rng.random() < 0.4 else self.pair()
+        kind = self.rng.choice([kind for kind in (*OUTAGES, "pause") if kind in self.kinds])
+        end = self.serve_through(kind, victims)
         # The victims may never return, so the rest must have become redundant without them.
         rest = Disks([machine for machine in self.machines if machine not in victims], self.load)
         problem = wait_until_clear(rest.shortfall, LONG_S)

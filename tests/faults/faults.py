@@ -1,12 +1,15 @@
 """The faults. Each breaks some machines, and returns the function that ends it."""
 
 import contextlib
+import os
 import shutil
 import signal
 import subprocess
+import threading
 import time
 
-from tests.faults.machines import DISK_BYTES, run
+from tests.faults.load import wait_until_clear
+from tests.faults.machines import DISK_BYTES, program, run
 
 MOMENT_S = 3  # How long to wait for a step to happen on the victim.
 DETACH_S = 10
@@ -86,6 +89,37 @@ class Faults:
     def pause_node_only(self, victims):
         """Its etcd member runs on."""
         return self.pause(victims, with_etcd=False)
+
+    def _one_process_each(self, victims, number):
+        pids = [self.rng.choice(found) for machine in victims if (found := machine.pids(with_etcd=False))]
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def pause_one_process(self, victims):
+        self._one_process_each(victims, signal.SIGSTOP)
+        return lambda: [machine.signal(signal.SIGCONT) for machine in victims]
+
+    def kill_one_process(self, victims):
+        """A node's processes fail as one, so that its supervisor starts it again."""
+        pids = [pid for machine in victims for pid in machine.pids()]
+        self._one_process_each(victims, signal.SIGKILL)
+        left = wait_until_clear(lambda: [pid for pid in pids if program(pid)], DETACH_S * 3)
+        self.load.expect("service", not left, f"processes {left} outlive another of their node")
+        return self.kill(victims)
+
+    def stutter(self, victims):
+        """Stand still again and again, for about as long as the others' patience."""
+        still_s, ended = self.rng.choice((0.7, 1.3, 2, 3)), threading.Event()
+
+        def repeat():
+            while not ended.wait(0.3):
+                resume = self.pause(victims)
+                ended.wait(still_s)
+                resume()
+
+        (thread := threading.Thread(target=repeat, daemon=True)).start()
+        return lambda: (ended.set(), thread.join())
 
     def empty_disk(self, victims):
         return self.kill(victims, lambda machine: machine.wipe())
@@ -167,7 +201,7 @@ class Faults:
         return end
 
     def _inject(self, victims, calls, action, with_etcd=True):
-        pids = [str(pid) for machine in victims for pid in machine.pids()[: None if with_etcd else 1]]
+        pids = [str(pid) for machine in victims for pid in machine.pids(with_etcd)]
         command = ["strace", "-f", "-qq", "-o", "/dev/null", f"--trace={calls}", f"--inject={calls}:{action}"]
         tracer = subprocess.Popen([*command, "-p", ",".join(pids)], stderr=subprocess.PIPE)
 
@@ -202,10 +236,13 @@ class Faults:
     def _rest(self, victims):
         return [machine for machine in self.machines.all if machine not in victims]
 
-    def partition(self, victims, others=None):
+    def partition(self, victims, others=None, percent=100):
         others = others or self._rest(victims)
-        ends = self.machines.cut(victims, others), self.machines.cut(others, victims)
+        ends = [self.machines.cut(*way, percent=percent) for way in ((victims, others), (others, victims))]
         return lambda: [end() for end in ends]
+
+    def lossy_links(self, victims):
+        return self.partition(victims, percent=self.rng.choice((3, 10, 30)))
 
     def partial_partition(self, victims):
         """The victims lose only some of the others."""

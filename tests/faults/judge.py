@@ -14,7 +14,7 @@ from typing import NamedTuple
 from tests.faults import judge_losses, model, service
 
 WINDOW = 100_000
-READS = ("manifest", "cells", "top", "stats", "verify", "windows")
+READS = ("manifest", "cells", "top", "stats", "host", "diff", "verify", "windows")
 
 
 class Violation(NamedTuple):
@@ -31,6 +31,7 @@ def judge(history):
         checker.manifests()
         checker.cells()
         checker.summaries()
+        checker.comparisons()
         checker.progress()
         checker.windows()
         checker.captures()
@@ -276,6 +277,22 @@ class Judge:
             allowed, matrices = self.allowed(event), self.days[event["day"]].growing(event["hour"])
             if not any(cutoff in allowed and agrees(event, cells) for cutoff, _, cells in matrices):
                 self.report("P2", event, f"{event['reply']} is true of no cutoff in {allowed}")
+
+    def comparisons(self):
+        """Answers that span several periods must take them all from one snapshot."""
+        for event in self.live("host"):
+            allowed, profiles = self.allowed(event), self.days[event["day"]].profiles(event["address"])
+            if not any(cutoff in allowed and rows == event["reply"] for cutoff, rows in profiles):
+                self.report("P2", event, f"{event['reply']} is true of no cutoff in {allowed}")
+        for event in self.live("diff"):
+            day, allowed = self.days[event["day"]], self.allowed(event)
+            rows = json.loads(self.history.body(event["reply"]))
+            got = {f"{row['src']},{row['dst']}": (row["packets"], row["against"]) for row in rows}
+            sides = zip(day.growing(event["hour"]), day.growing(event["against_hour"]), strict=True)
+            if not any(
+                cutoff in allowed and got == model.changes(a, b) for (cutoff, _, a), (_, _, b) in sides
+            ):
+                self.report("P2", event, f"its {len(got)} links are true of no cutoff in {allowed}")
 
     def progress(self):
         snapshots = [event for event in self.live("manifest") if event["so_far"]]

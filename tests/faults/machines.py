@@ -40,6 +40,12 @@ def descendants(pid):
     return found
 
 
+def program(pid):
+    """Return its name, or nothing once it has ended."""
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/exe").readlink().name
+
+
 class Machine:
     def __init__(self, index, entry, ports, folder, isolated):
         self.id, self.address, self.control = entry["id"], entry["address"], entry["control"]
@@ -83,11 +89,13 @@ class Machine:
     def running(self):
         return self.process is not None and self.process.poll() is None
 
-    def pids(self):
-        return [self.process.pid, *descendants(self.process.pid)] if self.running else []
+    def pids(self, with_etcd=True):
+        """The first is the node's own process. With several cores it has forked others."""
+        found = [self.process.pid, *descendants(self.process.pid)] if self.running else []
+        return [pid for pid in found if with_etcd or program(pid) != "etcd"]
 
     def signal(self, number, *, with_etcd=True):
-        for pid in self.pids()[: None if with_etcd else 1]:
+        for pid in self.pids(with_etcd):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
 
@@ -201,8 +209,8 @@ class Machines:
         self._write_firewall()
         return machine
 
-    def cut(self, senders, receivers, *, calls_only=False):
-        """Lose every packet in one direction, or with `calls_only` just on connections opened that way.
+    def cut(self, senders, receivers, *, calls_only=False, percent=100):
+        """Lose packets in one direction, or with `calls_only` just on connections opened that way.
 
         Returns a function that ends it. Clients still reach every node.
         """
@@ -216,9 +224,10 @@ class Machines:
         def ports(machines):
             return listed(port for machine in machines for port in machine.ports)
 
-        rules = [f"ct direction original ct mark {groups(senders)} tcp dport {ports(receivers)} drop"]
+        drop = f"numgen random mod 100 < {percent} drop" if percent < 100 else "drop"
+        rules = [f"ct direction original ct mark {groups(senders)} tcp dport {ports(receivers)} {drop}"]
         if not calls_only:
-            rules += [f"ct direction reply ct mark {groups(receivers)} tcp sport {ports(senders)} drop"]
+            rules += [f"ct direction reply ct mark {groups(receivers)} tcp sport {ports(senders)} {drop}"]
         self._cuts.append(rules)
         self._write_firewall()
 

@@ -116,6 +116,13 @@ class Day:
     def matrix(self, cutoff, hour=None, src=None, dst=None):
         return next(cells for number, _, cells in self.growing(hour, src, dst) if number == cutoff)
 
+    def profiles(self, address):
+        """Yield each cutoff with the address's packets and peers, both ways, for the day and each hour."""
+        ways = [self.growing(h, **{end: address}) for h in (None, *range(24)) for end in ("src", "dst")]
+        for now in zip(*ways, strict=True):
+            values = [value for _, total, cells in now for value in (total, len(cells))]
+            yield now[0][0], [values[at : at + 4] for at in range(0, len(values), 4)]
+
     def taps(self, cutoff):
         packets = defaultdict(lambda: [0] * 24)
         for receipt, hours in zip(self.order[:cutoff], self.added, strict=False):
@@ -127,6 +134,11 @@ class Day:
 def sizes(matrix):
     """Return a matrix's packets, addressed cells and unaddressed packets."""
     return [matrix.total(), len(matrix) - (UNADDRESSED in matrix), matrix.get(UNADDRESSED, 0)]
+
+
+def changes(matrix, against):
+    cells = (matrix.keys() | against.keys()) - {UNADDRESSED}
+    return {cell: (matrix[cell], against[cell]) for cell in cells if matrix[cell] != against[cell]}
 
 
 def rankings(matrix):

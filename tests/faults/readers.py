@@ -58,6 +58,8 @@ class Reader:
             self.export: 6,
             self.top: 1,
             self.stats: 1,
+            self.host: 1,
+            self.diff: 1,
             self.windows: 2,
             self.verify: 1,
         }
@@ -127,6 +129,21 @@ class Reader:
         chosen = {"hour": self.selection()["hour"], "so_far": self.rng.random() < 0.5}
         with self.record.request(kind, day=day, **chosen, **fields) as event:
             event["reply"] = json.loads(self.wire.command(kind, day, "--json", *words, *options(**chosen)))
+
+    def host(self, day):
+        address, so_far = self.rng.choice((SCANNER, SERVER, "10.0.0.1")), self.rng.random() < 0.5
+        with self.record.request("host", day=day, address=address, so_far=so_far) as event:
+            found = json.loads(self.wire.command("host", address, day, "--json", *options(so_far=so_far)))
+            event["reply"] = [
+                [row[key] for key in ("sent", "destinations", "received", "sources")]
+                for row in (found["total"], *found["hours"])
+            ]
+
+    def diff(self, day):
+        hour, against_hour = self.rng.sample(HOURS, 2)
+        chosen = {"hour": hour, "against_hour": against_hour, "so_far": self.rng.random() < 0.5}
+        with self.record.request("diff", day=day, **chosen) as event:
+            event["reply"] = self.record.keep(self.wire.command("diff", day, "--json", *options(**chosen)))
 
     def verify(self, day):
         deep = self.rng.random() < 0.3

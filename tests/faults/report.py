@@ -19,7 +19,9 @@ def summary(histories):
     for history in histories:
         timelines += [timeline(history, load) for load in history.of("load")]
         faults += [event for event in history.of("fault") if "nodes" in event]
-        for event in history.of(*ANSWERS, "verify", "capture", "delete", "salvage", "give-up", "lost-read"):
+        for event in history.of(
+            *ANSWERS, "verify", "capture", "delete", "host", "diff", "salvage", "give-up", "lost-read"
+        ):
             (answered if "reply" in event else failed)[event["kind"]] += 1
         dropped += sum(event["files"] for event in history.of("dropped"))
         joined += sum(len(event["nodes"]) for event in history.of("joined"))

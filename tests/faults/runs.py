@@ -14,7 +14,7 @@ from tests.faults.judge import judge
 from tests.faults.load import GaveUp, Load, Shape, wait_until_clear
 from tests.faults.lost_days import LostDays
 from tests.faults.machines import Machines
-from tests.faults.scenarios import Blackouts, Growth
+from tests.faults.scenarios import Blackouts, Flaky, Growth
 
 # Small and short, so that a minute sees splits, deep trees, expiry, repair and scrubbing.
 SETTINGS = {
@@ -131,6 +131,11 @@ def mixed(folder, seed, count, isolated, **cluster):
 def power(folder, seed, count, isolated):
     """At least `count` faults, most of them power losses that drop unsynced writes."""
     return mixed(folder, seed, count, isolated, kind=Blackouts)
+
+
+def flaky(folder, seed, count, isolated):
+    """At least `count` faults, most of them machines that stutter, lose packets, or lose one process."""
+    return mixed(folder, seed, count, isolated, kind=Flaky)
 
 
 def growth(folder, seed, count, isolated):

@@ -1,4 +1,4 @@
-"""Episodes for clusters of other kinds: one whose machines lose power, and one that grows past 32 nodes."""
+"""Episodes for clusters of other kinds: machines that lose power, that half work, or that grow past 32."""
 
 import time
 
@@ -55,6 +55,22 @@ class Blackouts(Episodes):
         self.inject("empty_disk", self.pair())()
         time.sleep(self.rng.uniform(0.5, 7))
         self.inject("power_loss", self.machines, recovering=True)()
+
+
+class Flaky(Episodes):
+    """Machines that are never quite up or down, among the usual faults."""
+
+    KINDS = ("stutter", "lossy_links", "pause_one_process")
+
+    def __init__(self, machines, load, seed):
+        super().__init__(machines, load, seed)
+        self.kinds |= dict.fromkeys(self.KINDS, 15) | {"kill_one_process": 10}
+
+    def draw(self):
+        self.play(self.rng.choice((self.two, self.two, self.zone, self.limp)))
+
+    def limp(self):
+        self.serve_through(self.rng.choice(self.KINDS), self.rng.choice((self.pair, self.a_zone))())()
 
 
 class Growth(Episodes):
