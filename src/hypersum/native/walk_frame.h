@@ -12,9 +12,14 @@ typedef const uint8_t *Bytes;
 typedef struct { int outcome; uint64_t reason; Bytes addresses; } Found;
 
 #define INLINE static inline __attribute__((always_inline))
-#define NEED(size) if (end - p < (size)) return unaddressed(TRUNCATED, 0)
+#define OFTEN(test) __builtin_expect(test, 1)
+#define NEED(size) if (!OFTEN(end - p >= (size))) return unaddressed(TRUNCATED, 0)
 
-INLINE uint32_t be16(Bytes p) { return p[0] << 8 | p[1]; }
+INLINE uint32_t be16(Bytes p) {
+    uint16_t word;
+    memcpy(&word, p, 2);
+    return __BYTE_ORDER__ == __ORDER_BIG_ENDIAN__ ? word : __builtin_bswap16(word);
+}
 
 INLINE uint32_t load32(Bytes p, int big) {
     uint32_t word;
@@ -49,18 +54,19 @@ INLINE int leads_to_ip(uint32_t type) { return is_ip(type) || is_vlan(type) || t
 #define BARE_PPP 0x10000 /* Stands in for an EtherType where a PPP header comes first. */
 
 /* `p` is just past the EtherType `type`. Each turn peels one tag. */
-static Found tagged(uint32_t type, Bytes p, Bytes end) {
+INLINE Found peel(uint32_t type, Bytes p, Bytes end) {
     for (int tags = 0; tags <= MAX_TAGS; tags++) {
         int size; /* Of this tag, whose last two bytes are the next EtherType. */
-        if (is_ip(type)) return ip(p, end);
-        if (is_vlan(type)) size = 4;
+        if (OFTEN(is_ip(type))) return ip(p, end);
+        if (OFTEN(type == 0x8100) || is_vlan(type)) size = 4;
         else if (type == 0x8926) size = 6;                   /* VN-Tag */
         else if (type == 0x893f || type == 0x8909) size = 8; /* 802.1BR, Cisco metadata */
         else if (type == 0x88e7) size = 18;                  /* 802.1ah: a service tag, then Ethernet */
-        else if (type == 0x8847 || type == 0x8848) {
+        else if (OFTEN(type == 0x8847) || type == 0x8848) {
+            for (; end - p >= 4 && !(p[2] & 1); p += 4) /* Down to the bottom of the label stack. */
+                if (++tags > MAX_TAGS) return (Found){TOO_MANY_TAGS, 0, 0};
             NEED(4);
             p += 4;
-            if (!(p[-2] & 1)) continue; /* Not yet the bottom of the label stack. */
             NEED(1);
             if (p[0] >> 4 == 4 || p[0] >> 4 == 6) return ip(p, end);
             /* MPLS doesn't name its payload. Try an Ethernet pseudowire with a control word, then without. */
@@ -93,6 +99,9 @@ static Found tagged(uint32_t type, Bytes p, Bytes end) {
     return (Found){TOO_MANY_TAGS, 0, 0};
 }
 
+/* Only Ethernet is worth a copy of that loop. */
+static Found tagged(uint32_t type, Bytes p, Bytes end) { return peel(type, p, end); }
+
 /* Linux puts small numbers of its own in a cooked header's protocol field. Only 4 means LLC. */
 INLINE Found cooked(uint32_t type, Bytes p, Bytes end) {
     return type > 1500 || type == 4 ? tagged(type, p, end) : unaddressed(ETHERTYPE, type);
@@ -101,7 +110,7 @@ INLINE Found cooked(uint32_t type, Bytes p, Bytes end) {
 INLINE Found find_addresses(int64_t link, Bytes p, Bytes end) {
     if (link == LINK_ETHERNET) {
         NEED(14);
-        return is_ip(be16(p + 12)) ? ip(p + 14, end) : tagged(be16(p + 12), p + 14, end);
+        return is_ip(be16(p + 12)) ? ip(p + 14, end) : peel(be16(p + 12), p + 14, end);
     }
     switch (link) {
     case 12: case 14: case LINK_RAW: case 228: case 229:
