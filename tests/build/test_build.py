@@ -1,10 +1,12 @@
 """`build` with worker processes: the same answers, durable before they count, and nothing left running."""
 
+import errno
 import fcntl
 import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections import Counter
 from ipaddress import ip_address
@@ -20,6 +22,7 @@ from hypersum.build import build
 from hypersum.errors import NotFound
 from hypersum.plan.bands import Shape
 from hypersum.store.commits import Commits
+from hypersum.work.crew import Crew
 from tests.capture.forms import bulk, bulk_cells
 from tests.matrix.oracle import items, split
 
@@ -80,6 +83,24 @@ def test_every_kept_blob_was_synced_before_the_last_commit(tmp_path, monkeypatch
     kept = {path.stat().st_ino for path in (tmp_path / "store/blobs").rglob("*")}
     assert len(kept) > 10
     assert kept <= at_flush[-1]
+
+
+def test_a_tile_whose_sync_is_slow_and_fails_is_never_named(tmp_path, monkeypatch):
+    (files, cells), store, sync = write_captures(tmp_path / "tap"), tmp_path / "store", Crew._sync
+    once = threading.Lock()
+
+    def failing(crew, blobs):
+        if ".tile-" in blobs[0] and once.acquire(blocking=False):
+            time.sleep(1)  # The rest of the round ends meanwhile.
+            raise OSError(errno.EIO, "the disk has failed")
+        sync(crew, blobs)
+
+    monkeypatch.setattr(Crew, "_sync", failing)
+    with pytest.raises(OSError, match="the disk has failed"):
+        build(files, store, jobs=2)
+    assert not [*store.rglob("*.pages"), *store.rglob("*.manifest")]
+    assert [day.version for day in build(files, store, jobs=2).days] == [1]
+    check(store, cells)
 
 
 def test_a_pipe_that_extends_a_counted_file_adds_only_its_new_packets(tmp_path):

@@ -4,7 +4,7 @@ The work runs in processes. Threads would spend more time passing the interprete
 adding, since a native call on one block lasts only some tens of microseconds.
 
 A worker doesn't wait for the disk. Its blobs are synced here, while it starts on its next job, and
-before anyone learns their names.
+before any stored record names them.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ import signal
 import threading
 import time
 from collections.abc import Callable, Iterable
-from concurrent.futures import BrokenExecutor, Executor, ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import BrokenExecutor, Executor, Future, ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from multiprocessing.connection import Connection
@@ -30,6 +30,7 @@ from hypersum.store import durable
 from hypersum.store.blobs import Blobs, new_owner
 from hypersum.work.adding import perform
 from hypersum.work.intake import Packer
+from hypersum.work.site import all_of
 
 T = TypeVar("T")
 HERE = "folder"  # The one holder of a folder's blobs.
@@ -73,6 +74,8 @@ class Crew(_WorkerSite):
     def __init__(self, root: Path, processes: int) -> None:
         """With no processes, one thread does the work."""
         super().__init__(root)
+        self._disk = ThreadPoolExecutor()
+        self._syncing: list[Future[None]] = []
         self._lifeline = multiprocessing.Pipe(duplex=False)
         self._pool: Executor = ThreadPoolExecutor(1, initializer=_settle_in, initargs=(root,))
         if processes:
@@ -84,16 +87,20 @@ class Crew(_WorkerSite):
     async def count(self, job: Counting, skip: int) -> Receipt:
         """Count a capture and store its leaves."""
         receipt = await self._run(partial(_count, job, skip))
-        await self._sync(pack.blob for pack in receipt.packs)
+        await asyncio.wrap_future(self._disk.submit(self._sync, [pack.blob for pack in receipt.packs]))
         return receipt
 
     async def perform(self, order: Order) -> Result:
         result = await self._run(partial(_perform, order))
         if order.final:
-            await self._sync(tile.ref.blob for tile in result.tiles)
+            # The next level can read the tiles meanwhile.
+            self._syncing.append(self._disk.submit(self._sync, [tile.ref.blob for tile in result.tiles]))
         return result
 
     async def save(self, blob: str, data: bytes, *, durable: bool, recipe: object = None) -> Ref:
+        """Save a page or a manifest, once the tiles that it may name are on disk."""
+        syncing, self._syncing = self._syncing, []
+        await all_of(map(asyncio.wrap_future, syncing))
         await asyncio.to_thread(self.blobs.put, blob, data, synced=durable)
         return Ref(blob, (HERE,), 0, len(data))
 
@@ -102,6 +109,7 @@ class Crew(_WorkerSite):
         for end in self._lifeline:
             end.close()
         self._pool.shutdown(cancel_futures=True)
+        self._disk.shutdown(cancel_futures=True)
 
     async def _run(self, job: Callable[[], T]) -> T:
         try:
@@ -112,14 +120,11 @@ class Crew(_WorkerSite):
                 "run it again with fewer --jobs"
             ) from None
 
-    async def _sync(self, blobs: Iterable[str]) -> None:
-        def sync() -> None:
-            for path in map(self.blobs.path, blobs):
-                self.blobs.make_folder(path.parent)
-                with path.open("rb") as file:
-                    durable.settle(file, path, path)
-
-        await asyncio.to_thread(sync)
+    def _sync(self, blobs: Iterable[str]) -> None:
+        for path in map(self.blobs.path, blobs):
+            self.blobs.make_folder(path.parent)
+            with path.open("rb") as file:
+                durable.settle(file, path, path)
 
 
 def _settle_in(root: Path) -> None:
