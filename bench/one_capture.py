@@ -45,12 +45,12 @@ FORMS = {
 }
 
 
-def write(folder, files):
-    paths = {name: folder / f"{len(files)} {name}" for name in FORMS}
+def write(folder, files, names):
+    paths = {name: folder / f"{len(files)} {name}" for name in names}
     if not all(path.exists() for path in paths.values()):
         data = b"".join(unzstd(file).read()[bool(n) * FILE_HEADER_BYTES :] for n, file in enumerate(files))
-        for name, (compress, _) in FORMS.items():
-            paths[name].write_bytes(compress(data))
+        for name, path in paths.items():
+            path.write_bytes(FORMS[name][0](data))
         os.sync()
     return paths
 
@@ -71,8 +71,8 @@ def main():
     parser.add_argument("--only", nargs="*", default=[""], help="the forms whose names hold one of these")
     options = parser.parse_args()
     files = captures(options.folder, -(-int(options.packets) // plain_captures.PACKETS))
-    paths = write(options.folder, files)
-    paths = {name: path for name, path in paths.items() if any(word in name for word in options.only)}
+    names = [name for name in FORMS if any(word in name for word in options.only)]
+    paths = write(options.folder, files, names)
     keys = np.concatenate([keys for file in files for keys in read_keys(file).values()])
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-options.threads :])
     reuse_memory()

@@ -1,6 +1,6 @@
-"""Three ways to feed one uncompressed capture to several cores: FILE [THREADS].
+"""Other ways than taking turns to feed one uncompressed capture to several cores: FILE [THREADS].
 
-Each digests and walks the whole file, and sorts its batches and makes its leaves in a pool.
+Each digests and walks the whole file, each step in a thread of its own, and makes its leaves in a pool.
 journal/capture-threads.md has the results.
 """
 
@@ -11,7 +11,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from itertools import cycle
+from itertools import chain, cycle
 from pathlib import Path
 
 import numpy as np
@@ -20,7 +20,6 @@ from xxhash import xxh3_128
 from hypersum.capture import leaves
 from hypersum.capture.count import count_capture
 from hypersum.capture.cutting import Cutter
-from hypersum.capture.records import Records
 from hypersum.capture.threads import ahead, in_order
 from hypersum.matrix.cells import reuse_memory
 
@@ -67,8 +66,9 @@ def count(way, path, threads):
         if isinstance(way, int):
             return count_capture(file, on_leaf=id, sample_stride=4096, threads=way).packets
         spread = partial(in_order, pool, threads)
-        cutter = Cutter(Records(way(pool, file.fileno(), path.stat().st_size)), id, 0)
-        groups = leaves.leaf_groups(cutter)
+        cutter, chunks = Cutter(id, 0), chain(way(pool, file.fileno(), path.stat().st_size), [b""])
+        windows = ahead(chain.from_iterable(map(cutter.cut, chunks)), 4)
+        groups = leaves.leaf_groups(windows)
         list(spread(partial(leaves.make_leaf, sample_stride=4096), groups))
         return cutter.packets
 

@@ -71,8 +71,9 @@ def numpy_fixed_stride(data):
 
 
 def native(data):
-    records, window, keys = Records([data]), Window(), []
-    while not records.ended:
+    records, window, keys = Records(), Window(), []
+    records.feed(data)
+    while records.ready:
         window.clear()
         records.fill(window, WINDOW_PACKETS)
         keys.append(window.keys().get(Section.SRC4, np.empty((0, 1), np.uint64))[:, 0].copy())

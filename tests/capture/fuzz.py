@@ -142,6 +142,13 @@ def read_whole(rng, files):
     if compress:
         with mock.patch.object(parallel, "PIECE_BYTES", rng.choice([30, 400])):
             assert outcome(io.BytesIO(data), threads=3) == census, data.hex()
+    else:
+        with (
+            tempfile.TemporaryFile() as file,
+            mock.patch.object(parallel, "FILE_CHUNK_BYTES", rng.randint(40, 400)),
+        ):
+            os.pwrite(file.fileno(), data, 0)
+            assert outcome(file.raw, threads=3) == census, data.hex()
     if census is None:
         return "refused"
     assert sum(hour.packets for hour in census.hours) == census.packets

@@ -11,11 +11,14 @@ from itertools import cycle
 import numpy as np
 import pytest
 import zstandard
+from hypothesis import given
+from hypothesis import strategies as st
 from xxhash import xxh3_128_digest
 
 from hypersum.capture import compression, parallel
 from hypersum.capture.count import count_capture, digest_prefix
 from hypersum.errors import Refused
+from hypersum.native import _loops
 from tests.capture import forms
 from tests.capture.counting import Trickle, count
 from tests.capture.forms import COMPRESSORS, NOON, members
@@ -148,11 +151,16 @@ def test_threads_decode_pieces_that_expand_a_lot(compress, monkeypatch):
     assert len(sizes) > 1 and sum(sizes) == len(data) - 9000
 
 
-def test_a_file_that_shrinks_under_two_readers_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr(parallel, "CHUNK_BYTES", 500)
+def test_a_file_that_shrinks_under_its_readers_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(parallel, "FILE_CHUNK_BYTES", 500)
     (path := tmp_path / "a.pcap").write_bytes(DATA)
     with path.open("rb") as file, pytest.raises(Refused, match="shrank"):
         count_capture(file, on_leaf=id, on_start=lambda _: path.write_bytes(b""), sample_stride=9, threads=2)
+
+
+@given(st.lists(st.integers(0, 2)), st.lists(st.integers(0, 2), min_size=1, max_size=3), st.integers(0, 9))
+def test_the_native_search_finds_what_bytes_would(data, wanted, at):
+    assert _loops.find(memoryview(bytes(data)), bytes(wanted), at) == bytes(data).find(bytes(wanted), at)
 
 
 def test_windows_past_the_limit_are_refused():

@@ -4,6 +4,7 @@ import io
 import threading
 from collections import Counter
 from concurrent.futures import Future
+from contextlib import closing
 from itertools import count as forever
 from types import SimpleNamespace
 
@@ -12,9 +13,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hypersum.capture import cutting, leaves, piles
+from hypersum.capture import cutting, leaves, parallel, piles
 from hypersum.capture.count import count_capture
-from hypersum.capture.threads import in_order
+from hypersum.capture.threads import in_order, relay
 from hypersum.errors import Refused
 from tests.capture import forms
 from tests.capture.counting import Trickle, count
@@ -86,6 +87,30 @@ def test_a_large_file_across_midnight_is_the_same_on_threads(form, tmp_path):
     assert [hour.windows for hour in counted.census.hours] == [((0, 10),), ((9, 17),)]
 
 
+@pytest.mark.parametrize("write", forms.FORMATS.values(), ids=forms.FORMATS)
+@pytest.mark.parametrize("chunk_bytes", [7, 300])
+def test_threads_that_take_turns_give_the_same_count_and_the_same_refusal(
+    write, chunk_bytes, tmp_path, monkeypatch
+):
+    def outcome(path, threads):
+        try:
+            with path.open("rb") as file:
+                return count(file, threads=threads)
+        except Refused as error:
+            return str(error)
+
+    monkeypatch.setattr(parallel, "FILE_CHUNK_BYTES", chunk_bytes)
+    monkeypatch.setattr(cutting, "WINDOW_PACKETS", 4)
+    data, path, refusals = write(forms.traffic(20)[0]), tmp_path / "capture", 0
+    damaged_twice = data[:500] + bytes(200) + data[700:1200] + b"\xff" * 200 + data[1400:]
+    for variant in data, data[:-9], data[:20], b"", damaged_twice:
+        path.write_bytes(variant)
+        expected = outcome(path, 1)
+        assert outcome(path, 3) == expected
+        refusals += isinstance(expected, str)
+    assert refusals
+
+
 def test_a_growing_file_and_its_rest_add_up_to_the_finished_file():
     packets, keys = forms.traffic(100)
     data = forms.pcap(packets)
@@ -151,6 +176,32 @@ def test_errors_of_the_stream_and_callbacks_pass_through_and_leave_no_thread(com
             count_capture(stream, sample_stride=1, threads=threads, **options)
         assert caught.value is error
     assert set(threading.enumerate()) <= before
+
+
+@pytest.mark.parametrize("failing", ["start", "first", "second"])
+def test_a_relay_keeps_each_steps_order_and_stops_at_the_first_failure(failing):
+    seen, overtaken = {"start": [], "first": [], "second": []}, threading.Event()
+
+    def step(name):
+        def take(number):
+            if name == "start" and number == 5:
+                assert overtaken.wait(60)
+            elif name == "start" and number == 7:
+                overtaken.set()
+                raise KeyError(number)
+            if name == failing and number == 5:
+                raise ValueError(number)
+            seen[name].append(number)
+            return number
+
+        return take
+
+    with closing(relay(3, step("start"), [step("first"), step("second")])) as results:
+        assert [next(results) for _ in range(5)] == seen["second"] == [0, 1, 2, 3, 4]
+        with pytest.raises(ValueError, match="5"):
+            next(results)
+    assert seen["second"] == [0, 1, 2, 3, 4]
+    assert seen["first"] == list(range(7 if failing == "second" else 5))
 
 
 def test_work_is_handed_out_ahead_even_when_results_are_ready():

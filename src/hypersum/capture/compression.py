@@ -10,7 +10,7 @@ import lzma
 import mmap
 import re
 import sys
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, BinaryIO, Protocol, cast
@@ -232,12 +232,6 @@ def codec_of(head: Chunk) -> Codec | None:
     return None
 
 
-def digesting(chunks: Iterator[Chunk], update: Callable[[Chunk], None]) -> Generator[Chunk, None, None]:
-    for chunk in chunks:
-        update(chunk)
-        yield chunk
-
-
 class Content:
     """A stream's content, to be iterated once. Its chunks may lie in `buffers`."""
 
@@ -259,10 +253,6 @@ class Content:
         elif first := source.take():
             yield first
             yield from self.buffers.fill(source.stream.readinto)
-
-    def digested(self, update: Callable[[Chunk], None]) -> Generator[Chunk, None, None]:
-        """The chunks, whose bytes have by then been given to `update`."""
-        return digesting(iter(self), update)
 
     def decoded(self) -> Iterator[Chunk]:
         """The content of as many members as come next."""

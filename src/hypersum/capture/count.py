@@ -2,7 +2,7 @@
 
     stream -> content -> digest -> records -> windows -> piles -> leaves
 
-Every step is an iterator. With more threads the same steps overlap, and give the same result.
+With more threads the same steps overlap, and give the same result.
 Leaves are handed over before the end is known, so a caller must drop them if the file is refused.
 """
 
@@ -11,25 +11,23 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from functools import partial
+from itertools import chain, takewhile
 from typing import Any
 
 from xxhash import xxh3_128
 
 from hypersum.capture import leaves
 from hypersum.capture.census import Census, HourCount, Leaf
-from hypersum.capture.compression import Content, Stream
+from hypersum.capture.compression import Chunk, Content, Stream
 from hypersum.capture.cutting import Cutter
 from hypersum.capture.formats import NotACapture
 from hypersum.capture.parallel import ParallelContent
-from hypersum.capture.records import Records
-from hypersum.capture.threads import ahead, in_order
+from hypersum.capture.threads import in_order
 from hypersum.capture.window import HourKeys
 from hypersum.matrix.cells import count_keys, fingerprint_keys
 from hypersum.matrix.keys import Section, reason_text
 
 __all__ = ["NotACapture", "count_capture", "digest_prefix"]
-
-WINDOWS_AHEAD = 4
 
 
 def count_capture(
@@ -46,22 +44,31 @@ def count_capture(
     `on_start` gets the first packet's hour as soon as it is known, in any thread. The first `skip` packets
     are in `Census.packets`, and in no hour or leaf. Raises `Refused` with the offset and the cause.
     """
-    digest, tally = xxh3_128(), _Tally()
+    digest, cutter, tally = xxh3_128(), Cutter(on_start, skip), _Tally()
+    records = cutter.records
+
+    def digested(chunk: Chunk) -> Chunk:
+        digest.update(chunk)
+        return chunk
+
+    def cut(chunk: Chunk) -> list[HourKeys] | None:
+        return None if records.ended else list(cutter.cut(chunk))
+
     with ExitStack() as stack:
         spread: Callable[[Callable[[Any], Any], Iterable[Any]], Iterator[Any]] = map
         if threads == 1:
             content = Content(stream)
+            chunks = map(digested, chain(content, [b""]))
+            windows: Iterable[HourKeys] = map(tally.observe, chain.from_iterable(map(cutter.cut, chunks)))
         else:
             pool = ThreadPoolExecutor(threads)
             stack.callback(pool.shutdown, cancel_futures=True)
             content, spread = ParallelContent(stream, pool, threads), partial(in_order, pool, threads)
-        records = Records(stack.enter_context(closing(content.digested(digest.update))))
-        cutter = Cutter(records, on_start, skip)
-        windows = iter(cutter)
-        if threads > 1:
-            windows = stack.enter_context(closing(ahead(map(HourKeys.copy, windows), WINDOWS_AHEAD)))
+            steps = digested, cut, lambda parts: parts and list(map(tally.observe, parts))
+            batches = stack.enter_context(closing(content.through(steps)))
+            windows = chain.from_iterable(takewhile(lambda parts: parts is not None, batches))
         make_leaf = partial(leaves.make_leaf, sample_stride=sample_stride)
-        for leaf in spread(make_leaf, leaves.leaf_groups(map(tally.observe, windows))):
+        for leaf in spread(make_leaf, leaves.leaf_groups(windows)):
             on_leaf(leaf)
 
     return Census(

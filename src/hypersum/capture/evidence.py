@@ -57,9 +57,12 @@ def copy_packets(
     That leaves out those it skipped, and any that the file has gained since. Wireshark shows
     `comment` as the interface's name.
     """
-    records, window, room = Records(Content(stream)), Window(), np.empty(WINDOW_PACKETS, DETAIL)
+    chunks, records = iter(Content(stream)), Records()
+    window, room = Window(), np.empty(WINDOW_PACKETS, DETAIL)
     read = copied = 0
     while not records.ended and read < census.packets:
+        if not records.ready:
+            records.feed(next(chunks, b""))
         window.clear()
         records.walk(window, min(WINDOW_PACKETS, census.packets - read), room)
         details = room[: len(window)]

@@ -1,5 +1,7 @@
 """Read one capture's content on several cores. The bytes and the refusals are those of `Content`.
 
+An uncompressed file's chunks are read side by side, and each is digested and walked where it was read.
+
 Few formats say where their members start. So the input is cut wherever a member seems to start,
 and the pieces are decoded at once. A piece counts only if all before it did, and it decodes to
 exactly its own end: that proves that the next cut is real. Otherwise one core takes over.
@@ -7,13 +9,14 @@ exactly its own end: that proves that the next cut is real. Otherwise one core t
 
 import io
 import os
+import threading
 from collections import deque
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future
 from contextlib import closing
 from functools import partial
 from itertools import cycle
-from typing import cast
+from typing import Any, cast
 
 import numpy as np
 
@@ -26,42 +29,42 @@ from hypersum.capture.compression import (
     Reader,
     Stream,
     codec_of,
-    digesting,
 )
-from hypersum.capture.threads import ahead
+from hypersum.capture.threads import ahead, relay
 from hypersum.errors import Refused
+from hypersum.native import _loops
 
 CHUNK_BYTES = 4 << 20  # Handing a chunk to another thread costs as much as walking 1 MB.
+FILE_CHUNK_BYTES = 8 << 20  # Where nothing is decompressed, handing over is much of the time.
 CHUNKS_AHEAD = 3
+RELAY_THREADS = 4  # More would only wait their turn, while their chunks fell out of the cache.
 PIECE_BYTES = 8 << 20
 MAX_PIECE_BYTES = 32 << 20
 MAX_PIECE_CONTENT = 96 << 20
-_SEARCH_BYTES = 1 << 19
+_SOUGHT_BYTES = 3  # Every codec's members start with as many fixed ones.
 
 
 class ParallelContent(Content):
     def __init__(self, stream: Stream, pool: Executor, threads: int) -> None:
-        super().__init__(stream, _Ring(2 * CHUNKS_AHEAD + 1))
+        super().__init__(stream, _Ring(CHUNKS_AHEAD + RELAY_THREADS + 1))
         self._pool = pool
         self._threads = threads
+        self._relay = partial(relay, min(threads, RELAY_THREADS))
         self._serial_until = 1  # Most files are one member, and looking for a second would delay them.
 
-    def digested(self, update: Callable[[Chunk], None]) -> Generator[Chunk, None, None]:
+    def through(self, steps: Sequence[Callable[[Any], Any]]) -> Generator[Any, None, None]:
+        """What `steps` make of each chunk, and then of empty ones until the result is closed."""
         file = self.source.stream
         compressed = codec_of(self.source.peek(MAGIC_BYTES))
-        if compressed or not (isinstance(file, io.BufferedReader | io.FileIO) and file.seekable()):
-            reads = ahead(iter(partial(file.read, CHUNK_BYTES), b""), CHUNKS_AHEAD)
-            if compressed:  # The decompressing thread is the slowest, so it is spared even the reading.
-                self.source.stream = cast(Reader, _Parts(reads))
-            with closing(reads), closing(ahead(iter(self), CHUNKS_AHEAD)) as chunks:
-                yield from ahead(digesting(chunks, update), CHUNKS_AHEAD)
+        if not compressed and isinstance(file, io.BufferedReader | io.FileIO) and file.seekable():
+            start = file.tell() - len(self.source.take())
+            yield from self._relay(_chunk_reader(file.fileno(), start, file.seek(0, os.SEEK_END)), steps)
             return
-        # Reading a file twice is faster than passing its bytes from one core's cache to another's.
-        start = file.tell() - len(self.source.take())
-        offsets = range(start, file.seek(0, os.SEEK_END), CHUNK_BYTES)
-        with closing(ahead(map(update, _read(file.fileno(), offsets)), CHUNKS_AHEAD)) as digests:
-            for _, chunk in zip(digests, _read(file.fileno(), offsets), strict=True):
-                yield chunk
+        reads = ahead(iter(partial(file.read, CHUNK_BYTES), b""), CHUNKS_AHEAD)
+        if compressed:  # The decompressing thread is the slowest, so it is spared even the reading.
+            self.source.stream = cast(Reader, _Parts(reads))
+        with closing(reads), closing(ahead(iter(self), CHUNKS_AHEAD)) as chunks:
+            yield from self._relay(int, [lambda _: next(chunks, b""), *steps])
 
     def members(self, codec: Codec) -> Iterator[Chunk]:
         if self.source.offset < self._serial_until:
@@ -98,12 +101,10 @@ class ParallelContent(Content):
 
 def _find_start(codec: Codec, data: memoryview) -> int | None:
     # A search by regular expression would hold the GIL for milliseconds, and stall the decoders.
-    for at in range(0, len(data), _SEARCH_BYTES):
-        raw = np.frombuffer(data[at : at + _SEARCH_BYTES + 1], np.uint8)
-        places = np.flatnonzero(raw[:-1] == codec.magics[0][0])
-        for place in places[raw[places + 1] == codec.magics[0][1]].tolist():
-            if codec.member_start.match(data, at + place):
-                return at + int(place)
+    at = -1
+    while (at := _loops.find(data, codec.magics[0][:_SOUGHT_BYTES], at + 1)) >= 0:
+        if codec.member_start.match(data, at):
+            return at
     return None
 
 
@@ -129,13 +130,20 @@ class _Ring(Buffers):
         return chunk
 
 
-def _read(fd: int, offsets: range) -> Iterator[Chunk]:
-    buffer = _Ring(1).free
-    for offset in offsets:
-        chunk = buffer[: offsets.stop - offset]
+def _chunk_reader(fd: int, start: int, end: int) -> Callable[[int], Chunk]:
+    """Reads the chunk of a given number, into a buffer of the calling thread's own."""
+    own = threading.local()
+
+    def read(number: int) -> Chunk:
+        if not hasattr(own, "buffer"):
+            own.buffer = np.empty(FILE_CHUNK_BYTES, np.uint8).data
+        offset = start + number * FILE_CHUNK_BYTES
+        chunk: memoryview = own.buffer[: max(end - offset, 0)]
         if os.preadv(fd, [chunk], offset) < len(chunk):
             raise Refused(f"offset {offset}: the file shrank while it was being read")
-        yield chunk
+        return chunk
+
+    return read
 
 
 def _decode(piece: list[Chunk]) -> memoryview | None:

@@ -5,7 +5,6 @@ records that span chunks, and words every refusal. Offsets count decompressed by
 """
 
 import struct
-from collections.abc import Iterable, Iterator
 from enum import IntEnum, auto
 
 import numpy as np
@@ -35,6 +34,8 @@ DETAIL = np.dtype(
     + [(name, np.uint64) for name in ("ticks", "ticks_per_s", "section")]
 )
 _NO_DETAILS = bytearray()
+_NOTHING = memoryview(b"")
+_PCAPS, _PCAP_HEADER_BYTES = (Format.PCAP, Format.PCAP_MODIFIED), 24
 _INTERFACE = struct.Struct("qqQq")  # Link type, snap length, ticks in a second, offset in seconds.
 
 _LINK_NAMES = {
@@ -89,30 +90,22 @@ _CAUSES = {
 
 
 class Records:
-    """A cursor over a capture's packets. It needs each chunk only until it asks for the next."""
+    """A cursor over a capture's packets. It needs each chunk only until it is no longer `ready`."""
 
-    def __init__(self, chunks: Iterable[Chunk]) -> None:
-        self._chunks: Iterator[Chunk] = iter(chunks)
-        self.data = memoryview(b"")  # Holds the records of the latest `walk`, which end at `at`.
+    def __init__(self) -> None:
+        self.data = _NOTHING  # Holds the records of the latest `walk`, which end at `at`.
         self.at = 0
-        self._rest = memoryview(b"")  # What follows `data` in the latest chunk.
+        self._rest = _NOTHING  # What follows `data` in the latest chunk.
+        self._split = bytearray()  # The start of a record whose end has not come yet.
         self._data_offset = 0
-        self._needed = 1
+        self._needed = MIN_SNIFF_BYTES
+        self._format: Format | None = None
         self._big_endian = False
         self._interfaces = bytearray()
+        self._fed_all = False
+        self.ready = False  # Whether `walk` can go on without another chunk.
         self.ended = False
         self.cut_short = False
-
-        self._gather(MIN_SNIFF_BYTES)
-        self._gather(size := sniff_size(bytes(self.data[:MIN_SNIFF_BYTES])))
-        head = bytes(self.data[:size])
-        if (format := format_of(head)) is None:
-            if codec_of(head):
-                raise self.refusal("it is compressed twice: decompress it once")
-            raise NotACapture("offset 0: it is not a pcap, pcapng or ERF capture, or its start is damaged")
-        self._format = format
-        if format in (Format.PCAP, Format.PCAP_MODIFIED):
-            self._read_pcap_header()
 
     @property
     def offset(self) -> int:
@@ -123,22 +116,31 @@ class Records:
         """All the bytes of a capture that has ended."""
         return self._data_offset + len(self.data)
 
+    def feed(self, chunk: Chunk) -> None:
+        """Take the next chunk. An empty one is the capture's end."""
+        self._rest, self._fed_all, self.ready = memoryview(chunk), not chunk, not self.ended
+
     def walk(
         self, window: Window, limit: int, details: npt.NDArray[np.void] | bytearray = _NO_DETAILS
     ) -> None:
-        """Append from 0 to `limit` packets that lie together in `data`. Call again until `ended`."""
-        if not self._gather(self._needed):
+        """Append from 0 to `limit` packets that lie together in `data`. Call again while `ready`."""
+        whole = self._gather(self._needed)
+        if not whole and not self._fed_all:
+            self.ready = False
+        elif self._format is None:
+            self._sniff()
+        elif not whole:
             self._end(window.latest_s)
-            return
+        elif self._format in _PCAPS and not self._interfaces:
+            self._read_pcap_header()
+        else:
+            self._walk(self._format, window, limit, details)
+
+    def _walk(
+        self, format: Format, window: Window, limit: int, details: npt.NDArray[np.void] | bytearray
+    ) -> None:
         stop, self.at, size, link = _loops.walk(
-            self._format,
-            self._big_endian,
-            self.at,
-            limit,
-            self.data,
-            self._interfaces,
-            details,
-            *window.views,
+            format, self._big_endian, self.at, limit, self.data, self._interfaces, details, *window.views
         )
         self._needed = size if stop == Stop.SHORT and self.at < len(self.data) else 1
         if stop == Stop.HEADER:
@@ -148,33 +150,40 @@ class Records:
             raise self.refusal(self._explain(Stop(stop), size, link))
 
     def fill(self, window: Window, packets: int) -> None:
-        """Append until the window has `packets`, or the capture ends."""
-        while not self.ended and (room := packets - len(window)):
+        """Append until the window has `packets`, or for as long as the chunk lasts."""
+        while self.ready and (room := packets - len(window)):
             self.walk(window, room)
 
     def _gather(self, size: int) -> bool:
-        """Make `data` hold `size` bytes from `at`, if the capture has them. Only a split record is copied."""
-        if self.at == len(self.data):
-            self._data_offset, self.at = self.offset, 0
-            self.data, self._rest = self._rest or self._next_chunk(), memoryview(b"")
+        """Make `data` hold `size` bytes from `at`, if they have come. Only a split record is copied."""
+        if self.at == len(self.data) and not self._split:
+            self._data_offset, self.at, self.data, self._rest = self.offset, 0, self._rest, _NOTHING
         if len(self.data) - self.at >= size:
             return True
-        joined = bytearray(self.data[self.at :])
-        while len(joined) < size and (rest := self._rest or self._next_chunk()):
-            missing = size - len(joined)
-            joined += rest[:missing]
-            self._rest = rest[missing:]
-        self._data_offset, self.at, self.data = self.offset, 0, memoryview(joined)
-        return len(joined) == size
+        self._split += self.data[self.at :]
+        missing = size - len(self._split)
+        self._split += self._rest[:missing]
+        self._data_offset, self.at, self.data, self._rest = self.offset, 0, _NOTHING, self._rest[missing:]
+        if len(self._split) == size or self._fed_all:
+            self.data, self._split = memoryview(self._split), bytearray()
+        return len(self.data) == size
 
-    def _next_chunk(self) -> memoryview:
-        return memoryview(next(self._chunks, b""))
+    def _sniff(self) -> None:
+        self._needed = sniff_size(bytes(self.data[:MIN_SNIFF_BYTES]))
+        if len(self.data) < self._needed and not self._fed_all:
+            return
+        self._format = format_of(head := bytes(self.data[: self._needed]))
+        if self._format is None:
+            if codec_of(head):
+                raise self.refusal("it is compressed twice: decompress it once")
+            raise NotACapture("offset 0: it is not a pcap, pcapng or ERF capture, or its start is damaged")
+        self._needed = _PCAP_HEADER_BYTES if self._format in _PCAPS else 1
 
     def _end(self, latest_s: int) -> None:
         """Tell a record that was cut off from one whose damaged length points past the end."""
         tail = self.data[self.at :]
-        self.ended, self.cut_short = True, len(tail) > 0
-        if len(tail) < 16:
+        self.ready, self.ended, self.cut_short = False, True, len(tail) > 0
+        if len(tail) < 16 or (self._format in _PCAPS and not self._interfaces):
             return
         order = ">" if self._big_endian else "<"
         if self._format == Format.ERF:
@@ -195,9 +204,6 @@ class Records:
             raise self.refusal(_CAUSES[Stop.DAMAGED])
 
     def _read_pcap_header(self) -> None:
-        if not self._gather(24):
-            self.ended, self.cut_short = True, len(self.data) > 0
-            return
         magic = bytes(self.data[:4])
         self._big_endian = magic in PCAP_MAGICS
         _, ticks_per_s = PCAP_MAGICS[magic if self._big_endian else magic[::-1]]
@@ -206,7 +212,7 @@ class Records:
             raise self.refusal(f"pcap version {major} is not supported")
         # The field's high bits describe the frame check sequence.
         self._interfaces += _INTERFACE.pack(link & 0xFFFF, snap_length, ticks_per_s, 0)
-        self.at = 24
+        self.at, self._needed = _PCAP_HEADER_BYTES, 1
 
     def _read_block(self, block: memoryview) -> None:
         """Take in a pcapng section header or interface description, whose two lengths agree."""

@@ -1,7 +1,7 @@
 """A window: the keys and seconds of consecutive packets, in buffers that the native walk fills."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 import numpy.typing as npt
@@ -27,9 +27,6 @@ class HourKeys:
     def epoch_hour(self) -> int:
         return self.first_s // 3600
 
-    def copy(self) -> "HourKeys":
-        return replace(self, keys={section: keys.copy() for section, keys in self.keys.items()})
-
 
 class Window:
     def __init__(self) -> None:
@@ -37,13 +34,18 @@ class Window:
         self.filled = np.array([0, 0, 0, 0, UNTIMED], np.int64)
         # A run is consecutive packets of one second: that second, and where it starts in each section.
         self.runs = np.empty((WINDOW_PACKETS, 4), np.int64)
-        self.buffers = [np.empty((WINDOW_PACKETS, section.words), np.uint64) for section in SECTIONS]
-        # For the walk, since NumPy takes longer to lend a buffer than the walk to read a hundred packets.
-        self.views = tuple(array.data for array in (self.filled, self.runs, *self.buffers))
+        self._fill_next([np.empty((WINDOW_PACKETS, section.words), np.uint64) for section in SECTIONS])
 
     def clear(self) -> None:
-        """Keep only the latest second, which an untimed packet would take."""
+        """Keep only the latest second, which an untimed packet would take. Views of the keys stay valid."""
+        sizes = self.filled.tolist()
+        self._fill_next([np.empty_like(keys) if sizes[at] else keys for at, keys in enumerate(self.buffers)])
         self.filled[:4] = 0
+
+    def _fill_next(self, buffers: list[Words]) -> None:
+        self.buffers = buffers
+        # For the walk, since NumPy takes longer to lend a buffer than the walk to read a hundred packets.
+        self.views = tuple(array.data for array in (self.filled, self.runs, *buffers))
 
     def __len__(self) -> int:
         return sum(self.views[0][:3])
@@ -66,7 +68,7 @@ class Window:
         return np.diff(self.runs[: self.filled[3], 1 + section], append=self.filled[section])
 
     def by_hour(self, index: int) -> Iterator[HourKeys]:
-        """The packets of a window that has some, in order of hour. They may lie in its buffers."""
+        """The packets of a window that has some, in order of hour."""
         first_s, last_s = int(self.seconds.min()), int(self.seconds.max())
         if first_s // 3600 == last_s // 3600:
             yield HourKeys(index, first_s, last_s, self.keys())

@@ -86,6 +86,9 @@ def walk(
 ) -> tuple[int, int, int, int]:
     """Append up to `limit` packets from `data[at:]`. Returns why and where it stopped, a size and a link."""
 
+def find(data: memoryview, wanted: bytes, at: int, /) -> int:
+    """Where `wanted`, which is not empty, first stands in `data` from `at` on, or -1."""
+
 def sift(words: int, table: _Words, keys: _Words, out: _Words, /) -> int:
     """Count each key as a repeat in `table`, which starts as zeros, or copy it to `out`. Returns how many."""
 

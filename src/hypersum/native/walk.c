@@ -227,4 +227,20 @@ static PyObject *walk(PyObject *self, PyObject *args) {
     return result;
 }
 
-PyMethodDef walk_methods[] = {{"walk", walk, METH_VARARGS, NULL}, {NULL}};
+/* find(data, wanted, at): like bytes.find, which would hold the GIL for milliseconds. */
+static PyObject *find(PyObject *self, PyObject *args) {
+    Py_buffer data;
+    const char *wanted, *p = NULL;
+    Py_ssize_t size, at;
+    if (!PyArg_ParseTuple(args, "y*y#n", &data, &wanted, &size, &at)) return NULL;
+    const char *first = data.buf;
+    Py_BEGIN_ALLOW_THREADS
+    for (; size && at >= 0 && at <= data.len - size; at = p - first + 1)
+        if (!(p = memchr(first + at, wanted[0], data.len - size - at + 1)) || !memcmp(p, wanted, size)) break;
+    Py_END_ALLOW_THREADS
+    at = p && at <= data.len - size ? p - first : -1;
+    PyBuffer_Release(&data);
+    return PyLong_FromSsize_t(at);
+}
+
+PyMethodDef walk_methods[] = {{"walk", walk, METH_VARARGS, NULL}, {"find", find, METH_VARARGS, NULL}, {NULL}};
