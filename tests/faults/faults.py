@@ -58,11 +58,13 @@ class Faults:
                 machine.start()
 
     def power_loss(self, victims):
-        """Die, and lose every write that wasn't synced."""
-        for machine in victims:
-            machine.signal(signal.SIGKILL)
+        """Die without closing any connection, and lose every write that wasn't synced."""
+        self.pause(victims)
         for machine in victims:
             machine.image.cut_power()
+        self.machines.forget_connections(victims)
+        for machine in victims:
+            machine.signal(signal.SIGKILL)
 
         def end():
             for machine in victims:

@@ -29,6 +29,7 @@ def run(*command, **options):
     done = subprocess.run(list(map(str, command)), capture_output=True, text=True, **options)
     if done.returncode:
         raise RuntimeError(f"{command} failed: {done.stderr}")
+    return done.stdout
 
 
 def descendants(pid):
@@ -44,6 +45,14 @@ def program(pid):
     """Return its name, or nothing once it has ended."""
     with contextlib.suppress(OSError):
         return Path(f"/proc/{pid}/exe").readlink().name
+
+
+def groups(machines):
+    return "{" + ",".join(str(machine.group) for machine in machines) + "}"
+
+
+def ports(machines):
+    return "{" + ",".join(str(port) for machine in machines for port in machine.ports) + "}"
 
 
 class Machine:
@@ -215,19 +224,26 @@ class Machines:
         Returns a function that ends it. Clients still reach every node.
         """
 
-        def listed(values):
-            return "{" + ",".join(map(str, values)) + "}"
-
-        def groups(machines):
-            return listed(machine.group for machine in machines)
-
-        def ports(machines):
-            return listed(port for machine in machines for port in machine.ports)
-
         drop = f"numgen random mod 100 < {percent} drop" if percent < 100 else "drop"
         rules = [f"ct direction original ct mark {groups(senders)} tcp dport {ports(receivers)} {drop}"]
         if not calls_only:
             rules += [f"ct direction reply ct mark {groups(receivers)} tcp sport {ports(senders)} {drop}"]
+        return self._drop(rules)
+
+    def forget_connections(self, victims):
+        """Destroy stopped machines' connections without a word to the other ends, as a power loss does."""
+        rules = [f"ct direction original ct mark {groups(victims)} drop"]
+        mend = self._drop([*rules, f"ct direction reply tcp sport {ports(victims)} drop"])
+        owners = [f"pid={pid}," for machine in victims for pid in machine.pids()]
+        ends = [f"sport = :{port}" for machine in victims for port in machine.ports]
+        for line in run("ss", "-Htnp").splitlines():
+            if any(owner in line for owner in owners):
+                ends.append("( src {} and dst {} )".format(*line.split()[3:5]))
+        for at in range(0, len(ends), 200):  # A filter's length is limited.
+            run("ss", "-Kt", " or ".join(ends[at : at + 200]))
+        mend()
+
+    def _drop(self, rules):
         self._cuts.append(rules)
         self._write_firewall()
 
