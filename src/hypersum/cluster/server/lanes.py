@@ -1,8 +1,8 @@
 """A node of several cores: a front process, and a forked lane for each core.
 
 One interpreter keeps only about two cores busy, since its event loop does all the TLS and its threads
-queue for one lock. So the lanes serve every connection, and move, count and add the data. The front
-has all that a node may have only once: heartbeats, the disk's label, the coordinator and the caches.
+queue for one lock. So the lanes serve every connection, and move, count, add and scan the data. The front
+has all that a node may have only once: heartbeats, the disk's label, repairs and the coordinator.
 
 To the cluster they are one node, with one address and one disk. They also fail as one: the lanes die
 with the front, and the front ends when a lane does.
@@ -17,6 +17,7 @@ import os
 import signal
 import socket
 import tempfile
+import zlib
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -75,7 +76,7 @@ class _Link(Peers):
         super().__init__("", node.config.secret, node.identity.peer_context, {})
         self.listener = socket.socket(socket.AF_UNIX)
         # Its name goes at once, so only these processes can reach it, and a crash leaves nothing behind.
-        with tempfile.TemporaryDirectory() as folder:
+        with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:  # A full disk mustn't stop a start.
             self.listener.bind(f"{folder}/link")
             self._path = f"/proc/self/fd/{os.open(f'{folder}/link', os.O_PATH)}"
         self.listener.listen(BACKLOG)
@@ -88,11 +89,11 @@ class _Link(Peers):
         return await self.call(self.address, call)
 
     async def pass_on(self, request: web.Request, body: bytes) -> web.StreamResponse:
-        """Relay the reply as it comes, so that the caller hears a stalled front's silence."""
+        """Relay the reply as it comes, so that the caller hears a stalled process's silence."""
         url = request.rel_url.raw_path
         headers = {name: request.headers[name] for name in PASSED_HEADERS if name in request.headers}
         async with self._session.request(
-            request.method, f"http://front{url}", data=body, headers=headers
+            request.method, f"http://node{url}", data=body, headers=headers
         ) as reply:
             kind = {"Content-Type": reply.headers["Content-Type"]}
             if reply.content_length is not None:
@@ -190,11 +191,11 @@ class _SharedSlots(asyncio.Semaphore):
 class _LaneRoutes(Routes):
     """Those of the connections that a lane is dealt."""
 
-    def __init__(self, node: Node, scanner: Scanner, front: _Link) -> None:
+    def __init__(self, node: Node, scanner: Scanner, front: _Link, lanes: Sequence[_Lane]) -> None:
         super().__init__(node, scanner)
-        self._front = front
+        self._front, self._lanes = front, lanes
         calls = (peer_route(kind) for kind in node.handlers if kind is not messages.Read)
-        self._fronts = {ADVERT_ROUTE, "/v1/scan", "/v1/metrics", *calls}
+        self._fronts = {ADVERT_ROUTE, "/v1/metrics", *calls}
 
     def _guarded(self, role: api.Role, handler: Handler) -> Handler:
         async def either(request: web.Request) -> web.StreamResponse:
@@ -203,6 +204,11 @@ class _LaneRoutes(Routes):
             return await handler(request)
 
         return super()._guarded(role, either)
+
+    async def _scan(self, request: web.Request) -> web.StreamResponse:
+        """The same question goes to the same lane, which may remember the answer."""
+        body = await self._body(request)
+        return await self._lanes[zlib.crc32(body) % len(self._lanes)].link.pass_on(request, body)
 
 
 class _Dealer(asyncio.Protocol):
@@ -235,7 +241,7 @@ class Front(Node):
             if not lane.pid:
                 try:
                     _tether(front)
-                    uvloop.run(self._serve_as(lane, scanner))
+                    uvloop.run(self._serve_as(lane, lanes, scanner))
                 except BaseException:
                     log.exception("a lane failed")
                 finally:
@@ -314,14 +320,15 @@ class Front(Node):
         self._lost_lane = True
         self.stop.set()
 
-    async def _serve_as(self, lane: _Lane, scanner: Scanner) -> None:
+    async def _serve_as(self, lane: _Lane, lanes: Sequence[_Lane], scanner: Scanner) -> None:
         """Turn this process's copy of the node into a lane."""
         loop, front = asyncio.get_running_loop(), self._link
         loop.set_default_executor(ThreadPoolExecutor(DISK_THREADS, "disk"))
-        self.follower.front, self.storage.cores = front, ThreadPoolExecutor(1, "compute")
+        self.me, self.storage.cores = replace(self.me, cores=1), ThreadPoolExecutor(1, "compute")
+        self.follower.front = front
         fronts = self.handlers.keys() - {*JOBS, messages.Read, messages.Pulse}
         self.handlers.update(dict.fromkeys(fronts, front.ask))
-        public = await start(_LaneRoutes(self, scanner, front).application())
+        public = await start(_LaneRoutes(self, scanner, front, lanes).application())
         self.handlers[CountAcknowledged] = lambda _: self.acknowledged_packets()
         private = await start(Routes(self, scanner).application())  # Unreferenced, it would stop listening.
         await web.SockSite(private, lane.link.listener, backlog=BACKLOG).start()

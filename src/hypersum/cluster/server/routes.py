@@ -223,7 +223,7 @@ class Routes:
             ) from None
         return web.Response(body=await self._node.storage.on_read(Read(ref, keys)))
 
-    async def _scan(self, request: web.Request) -> web.Response:
+    async def _scan(self, request: web.Request) -> web.StreamResponse:
         storage, loop = self._node.storage, asyncio.get_running_loop()
 
         def slicer(ref: Ref, lo: bytes, hi: bytes) -> bytes:
