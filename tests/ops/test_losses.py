@@ -46,6 +46,11 @@ def blobs(cluster, day=DAY):
     return [path for node in cluster.nodes for path in Path(node.dir).rglob(f"{day}/*")]
 
 
+def only_the_marker_is_left(cluster):
+    paths = blobs(cluster)
+    return [path.suffix for path in paths] == [".deleted"] * 3 and len({path.name for path in paths}) == 1
+
+
 def stuck_day(cluster, client, *, snapshot_first=False):
     """Lose the second of six files, with its leaves and any tiles that it went into."""
     (day := Day(DAY)).send(client, 6)
@@ -91,7 +96,7 @@ def test_only_a_day_that_a_loss_holds_up_can_be_given_up(cluster):
         assert "would delete" in run("delete", DAY, "--give-up", "--dry-run", *store).out
         assert len(client.receipts(DAY)) == 6
         run("delete", DAY, "--give-up", *store)
-        wait_for(lambda: not blobs(cluster), "the day's blobs go")
+        wait_for(lambda: only_the_marker_is_left(cluster), "the day's blobs go")
         run("health", *store)
         assert client.days() == []
 
@@ -126,7 +131,7 @@ def test_lost_receipts_are_reported_and_their_day_can_be_given_up(cluster):
         assert ".archive" in run("health", *store, code=2).out
         assert len([path for path in blobs(cluster) if ".capture" in path.name]) == 15
         run("delete", DAY, "--give-up", *store)
-        wait_for(lambda: not blobs(cluster), "the day's blobs go")
+        wait_for(lambda: only_the_marker_is_left(cluster), "the day's blobs go")
         run("health", *store)
 
 
@@ -139,7 +144,7 @@ def test_giving_up_a_day_spares_what_the_next_day_still_needs(cluster):
         assert f"not yet published in {second}" in run("delete", DAY, "--give-up", *store, code=1).err
         client.publish(second)
         run("delete", DAY, "--give-up", *store)
-        wait_for(lambda: not blobs(cluster), "the day's blobs go")
+        wait_for(lambda: only_the_marker_is_left(cluster), "the day's blobs go")
         assert [receipt.stored for receipt in client.receipts(second)] == [None]
         run("verify", second, "--deep", *store)
     assert cells_of(cluster.client_file, second) == bulk_cells(seconds[100:], sources[100:])

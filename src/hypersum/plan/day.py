@@ -39,6 +39,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
     archive: Part | None = None  # Receipts that have left the catalog for the blob store.
     archived: int = 0
     expired: int = 0  # Receipts whose captures and leaves are no longer kept.
+    deleted: int = 0  # If it ever was: uploads and rounds with a lower epoch than this are of the old day.
+    marker: Part | None = None  # A blob that says so, in case the catalog is lost.
 
     @property
     def newest(self) -> Snapshot | None:
@@ -60,6 +62,10 @@ class Day(Struct, frozen=True, omit_defaults=True):
     def awaited(self) -> bool:
         """Whether someone is waiting for a publication."""
         return self.requested > self.published or self.rebuild > self.last_version
+
+    @property
+    def is_unmarked(self) -> bool:
+        return bool(self.deleted) and not self.marker
 
     def info(self) -> DayInfo | None:
         found = self.publication

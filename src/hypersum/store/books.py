@@ -25,6 +25,7 @@ class Books:
         self.commits, self.days, self._read_part = commits, days, read_part
         self.ledgers: dict[str, Ledger] = {}
         self.edits: dict[str, int] = defaultdict(int)  # Changes to each day's receipts in this term.
+        self.archiving = asyncio.Lock()
         self._loading: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     def day(self, day: str) -> Day:
@@ -76,19 +77,21 @@ class Books:
         """
         await self.load(receipt.days)
         check()
+        kept = self.kept(receipt)
+        if not adds:
+            receipt = replace(receipt, days=tuple(kept))
         verdict = judge(receipt, compared, [self.ledgers[day] for day in receipt.days])
-        kept = self._kept(receipt)
         others = frozenset(kept.values()) - {receipt.stored.whole.blob if receipt.stored else ""}
         if verdict.ack and outlived is not None and not others <= outlived:
             verdict = Verdict(kept=others)
         if verdict.ack:
-            self._record(receipt if adds else replace(receipt, days=tuple(kept)))
+            self._record(receipt)
         # Even to name a relative: if that were never committed, both files would skip what they share.
         await self.commits.flush()
         return verdict
 
-    def _kept(self, receipt: Receipt) -> dict[str, str]:
-        """Return, by day, the blob that holds an earlier upload of the same capture."""
+    def kept(self, receipt: Receipt) -> dict[str, str]:
+        """Return, by day, the blob that holds an earlier upload of the same capture. They must be loaded."""
         return {
             day: stored.whole.blob
             for day in receipt.days
@@ -140,6 +143,10 @@ class Books:
         )
         self.edits[name] += 1
         self.commits.stage({layout.day_key(name): day}, layout.prefixes_up_to(name, len(first)))
+
+    def delete(self, name: str) -> None:
+        last_version = self.day(name).last_version
+        self.rewrite(Day(name, last_version=last_version, deleted=self.commits.head.commit + 1))
 
     def rewrite(self, day: Day) -> None:
         """Replace a day's record, and drop its receipts from the catalog: `day.archive` has them all."""

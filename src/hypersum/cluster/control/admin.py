@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from hypersum.cluster import api
 from hypersum.cluster.bulletin import Grant
 from hypersum.cluster.control.archive import archive
+from hypersum.cluster.control.deletion import archive_neighbours, store_marker
 from hypersum.cluster.control.heartbeat import Heartbeat
 from hypersum.cluster.control.janitor import Janitor
 from hypersum.cluster.control.losses import Losses
@@ -19,7 +20,6 @@ from hypersum.cluster.control.state import State
 from hypersum.cluster.peer.follower import token_digest
 from hypersum.cluster.peer.transport import as_error
 from hypersum.errors import Busy, HypersumError, NotFound
-from hypersum.plan.day import Day
 from hypersum.store.blobs import epoch_of
 from hypersum.store.catalog import HEAD
 
@@ -141,14 +141,24 @@ class Admin:
             raise NotFound(f"{day} has no captures and no matrix: see `hypersum days`")
 
     async def delete(self, call: api.Delete) -> api.Deletion:
-        books = self._state.books
+        await store_marker(self._state, call.day)  # This may be the retry of a call that got that far.
         self._require_day(call.day)
+        if call.give_up and call.captures_only:
+            raise HypersumError("a day is given up whole: leave out --captures")
         if call.give_up:
-            if call.captures_only:
-                raise HypersumError("a day is given up whole: leave out --captures")
             deletion = await self._losses.give_up(call.day, dry_run=call.dry_run)
-            self._janitor.hurry(call.day)
-            return deletion
+        else:
+            deletion = await self._delete_published(call)
+        if not call.dry_run:
+            try:
+                await store_marker(self._state, call.day)
+            finally:
+                self._janitor.hurry(call.day)
+            await self._heartbeat.fresh()  # An upload that begins after this is of the new day.
+        return deletion
+
+    async def _delete_published(self, call: api.Delete) -> api.Deletion:
+        books = self._state.books
         kept = [r for r in (await books.ledger(call.day)).receipts if r.stored and r.days[0] == call.day]
         for other in sorted({call.day, *(day for receipt in kept for day in receipt.days)}):
             if (day := books.day(other)).published < day.receipts or day.awaited:
@@ -173,11 +183,16 @@ class Admin:
             return deletion
         # The checks above may be out of date by the time that the archive is written.
         await archive(self._state, call.day, expire=lambda day: 0 if day.awaited else day.published)
+        edits = books.edits[call.day]
+        if not call.captures_only:
+            await archive_neighbours(self._state, call.day, unreadable=self._janitor.unreadable())
         receipts, day = (await books.ledger(call.day)).receipts, books.day(call.day)
-        if day.published < day.receipts or any(r.stored and r.days[0] == call.day for r in receipts):
+        if self._state.halted:
+            raise Busy(self._state.halted)
+        changed = edits != books.edits[call.day] or day.published < day.receipts
+        if changed or any(r.stored and r.days[0] == call.day for r in receipts):
             raise Busy(f"{call.day} has just received a capture, or is being rebuilt")
         if not call.captures_only:
             self._rounds.forget(call.day)
-            books.rewrite(Day(call.day, last_version=day.last_version))
-        self._janitor.hurry(call.day)
+            books.delete(call.day)
         return deletion

@@ -1,7 +1,11 @@
-"""Moving receipts from the catalog to the blob store, and letting their captures expire."""
+"""Moving receipts from the catalog to the blob store, and letting their captures expire.
+
+A restore believes the archive with the highest epoch. So they are written in turn, with a commit between.
+"""
 
 import logging
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 
 from hypersum.cluster.control.state import State
 from hypersum.errors import Busy
@@ -14,24 +18,30 @@ from hypersum.work.round import save_parts
 log = logging.getLogger(__name__)
 
 
-async def save_receipts(
-    state: State, day: str, owner: str, receipts: list[Receipt], *, ignoring: frozenset[str]
-) -> Part:
+@asynccontextmanager
+async def saved_receipts(
+    state: State, day: Day, receipts: list[Receipt], *, ignoring: frozenset[str]
+) -> AsyncIterator[Part]:
     """Write an archive, after those of the days that its captures begin in, but for `ignoring`.
 
     Only a capture's first day lists all its versions. A recovery that found just another day's receipt
-    could share out a growing file's packets differently in each.
+    could share out a growing file's packets differently in each. The caller holds `books.archiving`.
     """
-    books = state.books
-    for first in sorted({r.days[0] for r in receipts if r.stored} - ignoring - {day}):
+    books, name = state.books, day.day
+    for first in sorted({r.days[0] for r in receipts if r.stored} - ignoring - {name}):
         ledger = await books.ledger(first)
-        if max(ledger.number(r.census.digest) or 0 for r in receipts) > books.day(first).archived and (
-            not await archive(state, first, expire=None, ignoring=ignoring | {day})
-        ):
+        newest = max(ledger.number(r.census.digest) or 0 for r in receipts)
+        # A capture that fills a deleted day is kept again, though its first day's archive says otherwise.
+        stale = newest > books.day(first).archived or day.deleted
+        if stale and not await _archive(state, first, None, ignoring | {name}):
             raise Busy(f"{first} has just changed")
-    [part] = await save_parts(state.storage, f"{day}/{owner}.archive", [records.encode(receipts)])
-    state.require_all_copies([part.ref])
-    return part
+    await state.commits.flush()
+    if books.day(name).deleted != day.deleted:  # With an id from now, these would pass for the new day's.
+        raise Busy(f"{name} has just been deleted")
+    with state.owner() as owner:
+        [part] = await save_parts(state.storage, f"{name}/{owner}.archive", [records.encode(receipts)])
+        state.require_all_copies([part.ref])
+        yield part
 
 
 async def archive(
@@ -42,11 +52,18 @@ async def archive(
     `expire` says how many of a day's first receipts it is done with. A capture goes when its first
     day is done with it, and every other day that it touches has been published with it, and audited.
     """
+    async with state.books.archiving:
+        return await _archive(state, name, expire, ignoring)
+
+
+async def _archive(
+    state: State, name: str, expire: Callable[[Day], int] | None, ignoring: frozenset[str]
+) -> bool:
     books = state.books
     receipts = (await books.ledger(name)).receipts
     days = {name, *(day for receipt in receipts if expire and receipt.stored for day in receipt.days)}
     await books.load(days)
-    before = list(books.ledgers[name].receipts)
+    record, before = books.day(name), list(books.ledgers[name].receipts)
 
     def is_needed_by(other: str, receipt: Receipt) -> bool:
         day, ledger = books.day(other), books.ledgers.get(other)
@@ -72,13 +89,14 @@ async def archive(
         for other in receipt.days[1:]
         if (books.ledgers[other].number(receipt.census.digest) or 0) > books.day(other).archived
     }
-    for other in unarchived:
-        if not await archive(state, other, expire=None):
+    for other in sorted(unarchived):
+        if not await _archive(state, other, None, frozenset()):
             return False
     digests = {receipt.census.digest for receipt in gone}
     after = [receipt.expired() if receipt.census.digest in digests else receipt for receipt in before]
-    with state.owner() as owner:
-        part = await save_receipts(state, name, owner, after, ignoring=ignoring)
+    if books.day(name).archived > len(before):
+        return False  # They had this day archived first, with a receipt that has come since.
+    async with saved_receipts(state, record, after, ignoring=ignoring) as part:
         await books.load(days)
         unchanged = books.ledgers[name].receipts[: len(before)] == before
         if state.halted or not unchanged or not digests <= {receipt.census.digest for receipt in going()}:

@@ -10,15 +10,16 @@ from msgspec.structs import replace
 
 from hypersum.cluster import api
 from hypersum.cluster.control.admin import Admin
+from hypersum.cluster.control.deletion import Crossings, require_later
 from hypersum.cluster.control.heartbeat import Heartbeat
 from hypersum.cluster.control.janitor import Janitor
 from hypersum.cluster.control.rounds import Rounds
 from hypersum.cluster.control.slots import Slots
 from hypersum.cluster.control.state import State
 from hypersum.cluster.messages import Join, Offer, Offered, ReserveFrom
-from hypersum.errors import Busy, HypersumError
+from hypersum.errors import Busy, HypersumError, Refused
 from hypersum.plan.day import Day
-from hypersum.plan.ledger import require_whole_family
+from hypersum.plan.ledger import Verdict, require_whole_family
 from hypersum.plan.manifest import DayInfo, Part
 from hypersum.plan.receipt import Receipt
 
@@ -44,6 +45,7 @@ class Coordinator:
         self.heartbeat, self.rounds, self.slots = Heartbeat(state), Rounds(state), Slots(state)
         self.janitor = Janitor(state, self.heartbeat, self.rounds)
         self.admin = Admin(state, self.heartbeat, self.rounds, self.janitor, admin_token)
+        self._crossings = Crossings(state)
         self.heartbeat.join(Join(state.follower.me, restarted=False))
 
     async def run(self) -> None:
@@ -76,24 +78,43 @@ class Coordinator:
         return self.slots.reserve(call.ip, call.avoid)
 
     async def offer(self, call: Offer) -> Offered:
-        def check() -> None:
-            if self.state.horizon.is_aborted(call.upload):
-                raise Busy("the upload was given up on while its node was silent: send the file again")
-            # One that comes late would point a receipt at copies that have since been replaced and deleted.
-            if call.recovering and not (self.admin.recovery and self.admin.recovery.readmitting):
-                raise Busy("the restore that asked for this capture has moved on")
-            # A recovery fills the days one capture at a time, so theirs are meant to differ.
-            if call.from_tap and not call.recovering:
-                require_whole_family(call.receipt, [self.books.ledgers[day] for day in call.receipt.days])
-
         if call.from_tap:
             self._heard(call.receipt.tap)
-        verdict = await self.books.offer(
-            call.receipt, call.compared, check, outlived=call.outlived, adds=call.from_tap
-        )
+        if call.recovering:
+            verdict = await self._judge(call, adds=call.receipt not in self._crossings)
+        elif call.from_tap:
+            verdict = await self._judge_upload(call)
+        else:
+            verdict = await self._judge(call, adds=False)
         if verdict.ack:
             self.slots.release(call.node, call.upload)
         return Offered(verdict, self.state.witness)
+
+    async def _judge_upload(self, call: Offer) -> Verdict:
+        try:
+            verdict = await self._judge(call, adds=True)
+        except Refused:
+            # It can't be counted again, but a day that has it may be waiting for these very bytes.
+            if not self.books.kept(call.receipt) or (verdict := await self._judge(call, adds=False)).ack:
+                raise
+        if verdict.ack and call.receipt in self._crossings:
+            await self._crossings.archive(call.receipt)
+        return verdict
+
+    async def _judge(self, call: Offer, *, adds: bool) -> Verdict:
+        def check() -> None:
+            if self.state.horizon.is_aborted(call.upload):
+                raise Busy("the upload was given up on while its node was silent: send the file again")
+            if not call.recovering:
+                require_later(call.upload, map(self.books.day, call.receipt.days))
+            # One that comes late would point a receipt at copies that have since been replaced and deleted.
+            elif not (self.admin.recovery and self.admin.recovery.readmitting):
+                raise Busy("the restore that asked for this capture has moved on")
+            # A recovery fills the days one capture at a time, so theirs are meant to differ.
+            if adds and not call.recovering:
+                require_whole_family(call.receipt, [self.books.ledgers[day] for day in call.receipt.days])
+
+        return await self.books.offer(call.receipt, call.compared, check, outlived=call.outlived, adds=adds)
 
     def _heard(self, name: str) -> None:
         tap = self.state.taps.get(name, api.Tap(name, listed=False, last_heard_s=0))

@@ -9,6 +9,7 @@ import logging
 import math
 import time
 from collections import defaultdict, deque
+from contextlib import suppress
 from dataclasses import dataclass
 from time import monotonic
 
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 from hypersum.cluster import api
 from hypersum.cluster.control.archive import archive
 from hypersum.cluster.control.audit import Findings, audit
+from hypersum.cluster.control.deletion import store_marker
 from hypersum.cluster.control.heartbeat import Heartbeat
 from hypersum.cluster.control.rounds import NAMED_CAPTURES, Rounds
 from hypersum.cluster.control.state import State
@@ -105,11 +107,14 @@ class Janitor:
             captures=frozenset(r.id for r, _ in lost),
             uncountable=frozenset(r.id for r, a in lost if any(p.blob in a.lost_leaves for p in r.packs)),
             snapshot=bool(own.lost_blobs - archive),
-            receipts=self.has_lost_receipts(name),
+            receipts=name in self.unreadable(),
         )
 
-    def has_lost_receipts(self, name: str) -> bool:
-        return self._has_lost_archive(self._state.books.day(name)) and name not in self._state.books.ledgers
+    def unreadable(self) -> frozenset[str]:
+        """Return the days whose receipts are lost."""
+        books = self._state.books
+        lost = (day.day for day in books.days.values() if self._has_lost_archive(day))
+        return frozenset(name for name in lost if name not in books.ledgers)
 
     def _has_lost_archive(self, day: Day) -> bool:
         audited = self._audits.get(day.day)
@@ -174,6 +179,7 @@ class Janitor:
             }
             state.books.put(day.pruned(time.time(), **keep))
         try:
+            await store_marker(state, name)
             await self._archive_if_due(day)
         except (Unavailable, NotFound, Corrupt) as error:
             log.warning("can't archive %s: %s", name, error)
@@ -185,11 +191,12 @@ class Janitor:
             # The audit goes on, to restore the matrix and to report the archive if it is lost.
             log.warning("can't read the receipts of %s: %s", name, error)
             unlisted = True
+        shared = await self._shared_receipts(name) if unlisted else []
         day, horizon = state.books.day(name), state.horizon
         if ledger is None and not unlisted and day.expired < day.receipts:
             return True  # A late file has just come.
         key = self._key(day)
-        receipts = [receipt for receipt in ledger.receipts if receipt.days[0] == name] if ledger else []
+        receipts = [receipt for receipt in ledger.receipts if receipt.days[0] == name] if ledger else shared
         await state.commits.flush()
         needed, lingering, unread = await self._snapshot_refs(day)
         inventories = await ask_each(state.follower, dict.fromkeys(state.members, Inventory(name)))
@@ -204,7 +211,12 @@ class Janitor:
         )
         if state.halted:
             return False
-        if complete := not unread and not unlisted:
+        if day.marker and day.marker.ref.blob in found.lost_blobs:
+            found.lost_blobs.remove(day.marker.ref.blob)
+            if (now := state.books.day(name)).marker == day.marker:
+                state.books.put(replace(now, marker=None))  # The next audit writes another.
+                self.hurry(name)
+        if complete := not unread and not unlisted and not day.is_unmarked:
             reign = state.commits.head.reign
             await ask_each(
                 state.follower, {n: Remove(reign, tuple(blobs)) for n, blobs in found.garbage.items()}
@@ -220,6 +232,16 @@ class Janitor:
         if repaired:
             log.info("restored %d of %d missing copies of %s", repaired, found.missing, name)
         return repaired > 0
+
+    async def _shared_receipts(self, name: str) -> list[Receipt]:
+        """Return what other days know of the captures in a day's folder, whose own receipts are lost."""
+        books, shared = self._state.books, dict[str, Receipt]()
+        for other in [
+            day.day for day in books.days.values() if day.day != name and day.expired < day.receipts
+        ]:
+            with suppress(Unavailable, NotFound, Corrupt):
+                shared |= {r.id: r for r in (await books.ledger(other)).receipts if r.days[0] == name}
+        return list(shared.values())
 
     def _regrowths(self, ledger: Ledger, lost: list[Receipt]) -> dict[str, Regrow]:
         """Offer each lost capture to a holder of every longer one that may begin with it."""
@@ -259,7 +281,8 @@ class Janitor:
                 lingering.update(ref.blob for ref in (root.ref, *refs))
         if day.newest and day.newest.manifest not in kept and not self._state.down:
             self._owe_round(day)
-        return needed + ([day.archive.ref] if day.archive else []), lingering, len(kept) < len(day.snapshots)
+        needed += [part.ref for part in (day.archive, day.marker) if part]
+        return needed, lingering, len(kept) < len(day.snapshots)
 
     def _owe_round(self, day: Day) -> None:
         if not day.expired and self._state.books.day(day.day).newest == day.newest:

@@ -10,7 +10,8 @@ import math
 from msgspec.structs import replace
 
 from hypersum.cluster import api
-from hypersum.cluster.control.archive import archive, save_receipts
+from hypersum.cluster.control.archive import saved_receipts
+from hypersum.cluster.control.deletion import archive_neighbours
 from hypersum.cluster.control.janitor import Janitor, Loss
 from hypersum.cluster.control.rounds import Rounds
 from hypersum.cluster.control.state import State
@@ -34,9 +35,6 @@ class Losses:
                 "or `hypersum cluster drain` those that are gone for good"
             )
         return loss
-
-    def _unreadable(self) -> frozenset[str]:
-        return frozenset(filter(self._janitor.has_lost_receipts, self._books.days))
 
     async def salvage(self, name: str) -> api.Salvaged:
         """Make a snapshot, which is no publication, of all but the captures that can't be counted."""
@@ -70,8 +68,8 @@ class Losses:
     async def _renumber(self, before: Day, receipts: list[Receipt], *, afresh: bool) -> None:
         books, name = self._books, before.day
         edits = books.edits[name]
-        with self._state.owner() as owner:
-            part = await save_receipts(self._state, name, owner, receipts, ignoring=self._unreadable())
+        saving = saved_receipts(self._state, before, receipts, ignoring=self._janitor.unreadable())
+        async with books.archiving, saving as part:
             day = books.day(name)
             if self._state.halted or (edits, before.newest) != (books.edits[name], day.newest):
                 raise Busy(f"{name} has just changed")
@@ -88,18 +86,19 @@ class Losses:
         receipts = [] if loss.receipts else list((await books.ledger(name)).receipts)
         if loss.receipts:
             others = {day.day for day in books.days.values() if day.expired < day.receipts}
-            others -= self._unreadable()
         else:
             others = {day for r in receipts if r.stored for day in r.days}
-        others.discard(name)
+        unreadable = self._janitor.unreadable()
+        if (later := max(others & unreadable, default="")) > name:
+            raise HypersumError(
+                f"{later} may need captures of {name}, and has lost its receipts: give it up first"
+            )
+        others -= {name, *unreadable}
         await books.load(others)
         self._require_stuck(name, receipts)
-        for other, number, _ in self._shared(name, others):
-            # With the captures gone, a lost catalog could get their receipts only from an archive.
-            unarchived = number > books.day(other).archived and not dry_run
-            ignoring = self._unreadable() | {name}
-            if unarchived and not await archive(self._state, other, expire=None, ignoring=ignoring):
-                raise Busy(f"{other} has just changed")
+        self._shared(name, others)
+        if not dry_run:
+            await archive_neighbours(self._state, name, unreadable=unreadable)
         await books.load(others)
         if edits != books.edits[name]:
             raise Busy(f"{name} has just received a capture")
@@ -108,10 +107,10 @@ class Losses:
         usage = self._janitor.usage(day)
         deletion = api.Deletion(day.receipts - day.expired, usage.capture_bytes, usage.matrix_bytes)
         if not dry_run:
-            for other, _, receipt in shared:
+            for other, receipt in shared:
                 books.expire_copy(other, receipt.census.digest)
             self._rounds.forget(name)
-            books.rewrite(Day(name, last_version=day.last_version))
+            books.delete(name)
             log.warning("gave up %s, with %d acknowledged captures", name, day.receipts)
         return deletion
 
@@ -128,7 +127,7 @@ class Losses:
             if not (trouble := self._rounds.troubles.get(name)) or not trouble.reason:
                 raise Busy(f"{name} may yet be published")
 
-    def _shared(self, name: str, others: set[str]) -> list[tuple[str, int, Receipt]]:
+    def _shared(self, name: str, others: set[str]) -> list[tuple[str, Receipt]]:
         """Return other days' receipts of captures in this day's folder. Raise if one is still needed."""
         shared = []
         for other in sorted(others):
@@ -143,7 +142,7 @@ class Losses:
                     if number > secured:
                         self._janitor.hurry(other)
                         raise Busy(f"the matrix of {other} has not yet been seen at full redundancy")
-                    shared.append((other, number, receipt))
+                    shared.append((other, receipt))
         return shared
 
 

@@ -2,6 +2,7 @@
 
 Captures are counted and admitted again by the ordinary rules, so none can count twice. Days whose
 captures have expired come back from their archived receipts and their newest sound manifest.
+Whatever is older than a day's last deletion is ignored, wherever it is found.
 """
 
 import logging
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 
 from hypersum.cluster import api
 from hypersum.cluster.bulletin import Grant
+from hypersum.cluster.control.deletion import MARKER
 from hypersum.cluster.control.heartbeat import Heartbeat
 from hypersum.cluster.control.state import MEMBERS, TAPS, TOKENS, State
 from hypersum.cluster.horizon import Horizon
@@ -37,6 +39,10 @@ COMMIT_MARGIN = 10**6  # Past any commit that only an absent node saw.
 DIGEST_BYTES = 16
 
 
+def _saved(name: str, backup: Mapping[str, bytes]) -> Day:
+    return records.decode(data, Day) if (data := backup.get(layout.day_key(name))) else Day(name)
+
+
 class Recovery:
     def __init__(self, state: State, heartbeat: Heartbeat) -> None:
         self._state, self._heartbeat = state, heartbeat
@@ -55,14 +61,18 @@ class Recovery:
         state.commits.jump_past(forgotten)
         await self._heartbeat.fresh()
 
-        versions = {name: day.last_version for name, day in state.books.days.items()}
-        wanted = {name for name, day in state.books.days.items() if day.requested or day.publication}
+        before = dict(state.books.days)
         for day in sorted(self._blobs.keys() | state.books.days.keys()):
-            await self._adopt_receipts(day, backup)
+            await self._adopt_receipts(await self._last_deletion(day, backup), backup)
+        wanted = {
+            name
+            for name, day in before.items()
+            if (day.requested or day.publication) and day.deleted == state.books.day(name).deleted
+        }
         await self._share_expiries()
         await self._readmit()
         for day in sorted(state.books.days):
-            await self._adopt_publication(day, versions.get(day, 0), day in wanted)
+            await self._adopt_publication(day, day in wanted)
         # Every id from before is aborted at once, now that all that can be named again has been.
         state.put_horizon(Horizon(floor=forgotten))
         self._heartbeat.ahead.clear()
@@ -119,9 +129,11 @@ class Recovery:
                     holders = blobs[blob].holders if blob in blobs else ()
                     blobs[blob] = Ref(blob, (*holders, node), 0, size - TRAILER_BYTES)
 
-    def _newest_first(self, day: str, kind: str) -> list[Ref]:
-        refs = [ref for blob, ref in self._blobs.get(day, {}).items() if f".{kind}" in blob]
-        return sorted(refs, key=lambda ref: -epoch_of(owner_of(ref.blob)))
+    def _newest_first(self, day: Day, kind: str) -> list[Ref]:
+        """Return a day's blobs of one kind, from since it was deleted."""
+        refs = [ref for blob, ref in self._blobs.get(day.day, {}).items() if f".{kind}" in blob]
+        epochs = {ref: epoch_of(owner_of(ref.blob)) for ref in refs}
+        return sorted((ref for ref in refs if epochs[ref] >= day.deleted), key=lambda ref: -epochs[ref])
 
     async def _read(self, ref: Ref) -> tuple[Part, bytes]:
         state = self._state
@@ -131,29 +143,43 @@ class Recovery:
                 return Part(ref, records.digest(data)), data
         raise Corrupt(f"every copy of {ref.blob} is damaged")
 
-    async def _adopt_receipts(self, name: str, backup: Mapping[str, bytes]) -> None:
+    async def _last_deletion(self, name: str, backup: Mapping[str, bytes]) -> Day:
+        """Return the day with nothing in it but what outlives a deletion."""
+        known = [replace(day, marker=None) for day in (self._state.books.day(name), _saved(name, backup))]
+        for ref in self._newest_first(Day(name), MARKER):
+            with suppress(Corrupt):
+                marker, data = await self._read(ref)
+                known.append(replace(records.decode(data, Day), marker=marker))
+        last = max(known, key=lambda day: (day.deleted, len(day.marker.ref.holders) if day.marker else 0))
+        last_version = max(day.last_version for day in known)
+        return Day(name, last_version=last_version, deleted=last.deleted, marker=last.marker)
+
+    async def _adopt_receipts(self, empty: Day, backup: Mapping[str, bytes]) -> None:
         """Start the day again from the receipts that are left. The newest archive has the last word."""
-        state, books = self._state, self._state.books
+        state, name = self._state, empty.day
         found: list[Receipt] = []
-        for ref in self._newest_first(name, "archive"):
+        for ref in self._newest_first(empty, "archive"):
             with suppress(Corrupt):
                 found += records.decode((await self._read(ref))[1], list[Receipt])
-        prefix = layout.receipts_prefix(name)
-        entries = await state.commits.catalog.read(prefix)
-        found += [records.decode(data, Receipt) for data in entries.values()]
-        found += [records.decode(data, Receipt) for key, data in backup.items() if key.startswith(prefix)]
+        prefix, signed_off = layout.receipts_prefix(name), tuple[str, ...]()
+        catalog = await state.commits.catalog.read(prefix)
+        for day, entries in (state.books.day(name), catalog), (_saved(name, backup), backup):
+            if day.deleted == empty.deleted:
+                found += [
+                    records.decode(data, Receipt) for key, data in entries.items() if key.startswith(prefix)
+                ]
+                signed_off = signed_off or day.signed_off
         receipts: dict[bytes, Receipt] = {}
         for receipt in found:
             # One whose capture is on no disk stays too: if it isn't published, the day must wait for it.
             receipts.setdefault(receipt.census.digest, receipt)
-        before = books.day(name)
-        if not before.receipts and (saved := backup.get(layout.day_key(name))):
-            before = records.decode(saved, Day)
-        await self._rewrite(Day(name, signed_off=before.signed_off), list(receipts.values()))
+        await self._rewrite(replace(empty, signed_off=signed_off), list(receipts.values()))
 
     async def _rewrite(self, day: Day, receipts: list[Receipt]) -> None:
         state = self._state
-        if not receipts and day.day not in state.books.days:
+        if not receipts:
+            if day.deleted or day.day in state.books.days:
+                state.books.rewrite(day)
             return
         with state.owner() as owner:
             [archive] = await save_parts(
@@ -178,9 +204,11 @@ class Recovery:
         await books.load(list(books.days))
         for name in list(books.days):
             for receipt in books.ledgers[name].receipts:
-                if receipt.stored is None and receipt.days[0] == name:
-                    for other in books.days.keys() & receipt.days[1:]:
-                        books.expire_copy(other, receipt.census.digest)
+                if (first := receipt.days[0]) != name and first in books.days:
+                    ledger = books.ledgers[first]
+                    number = ledger.number(receipt.census.digest)
+                    if not ledger.receipts[number - 1].stored if number else books.day(first).deleted:
+                        books.expire_copy(name, receipt.census.digest)
 
     def _packs(self, day: str, receipt: Receipt) -> tuple[Ref, ...] | None:
         """Return where a day's copy of a receipt has its leaves, which a re-send may have changed since."""
@@ -200,7 +228,7 @@ class Recovery:
                 if all(self._packs(day, receipt) == receipt.packs for day in receipt.days)
                 for pack in receipt.packs
             }
-            for ref in self._newest_first(name, "noted"):
+            for ref in self._newest_first(state.books.day(name), "noted"):
                 if ref.blob not in known:
                     whole = blobs.get(f"{name}/{owner_of(ref.blob)}.capture")
                     shares[min(ref.holders, key=lambda node: not whole or node not in whole.holders)].append(
@@ -216,17 +244,19 @@ class Recovery:
                 "some captures can't be read yet, and the nodes' logs name them: run the restore again"
             )
 
-    async def _adopt_publication(self, name: str, last_version: int, wanted: bool) -> None:
+    async def _adopt_publication(self, name: str, wanted: bool) -> None:
         """Point the day at its newest manifest that adds up to its receipts, or have it made again."""
         state = self._state
         manifests: list[tuple[Part, Manifest]] = []
-        for ref in self._newest_first(name, "manifest"):
+        for ref in self._newest_first(state.books.day(name), "manifest"):
             with suppress(Corrupt, msgspec.DecodeError):
                 root, data = await self._read(ref)
                 manifests.append((root, records.decode_manifest(data)))
         # The sort is stable, so of two with one number the later wins: the earlier never committed.
         published = sorted((pair for pair in manifests if pair[1].version), key=lambda pair: -pair[1].version)
-        last_version = max([last_version, *(manifest.version for _, manifest in published)])
+        last_version = max(
+            [state.books.day(name).last_version, *(manifest.version for _, manifest in published)]
+        )
         day = replace(state.books.day(name), last_version=last_version)
         receipts = {receipt.census.digest: receipt for receipt in (await state.books.ledger(name)).receipts}
         for root, manifest in published:

@@ -1,0 +1,82 @@
+"""Deleting a day so that no restore brings it back, or mixes it with what was sent since.
+
+One commit divides the old day from the new. Every id of the old day has an epoch below `Day.deleted`, and
+no id of the new day has. A small blob, the marker, keeps that number where a restore finds it.
+Until the marker is stored, the day takes no upload and loses no blob, so a restore finds it as it was.
+
+A capture that crosses midnight may be in one of its days and deleted from another, which its note doesn't
+say. So the archives say it, and a restore adds no such capture to any day.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from hypersum.cluster.control.archive import archive
+from hypersum.cluster.control.state import State
+from hypersum.errors import Busy
+from hypersum.plan import records
+from hypersum.plan.day import Day
+from hypersum.plan.receipt import Receipt
+from hypersum.store.blobs import epoch_of
+from hypersum.work.round import save_parts
+
+MARKER = "deleted"
+
+
+async def archive_neighbours(state: State, name: str, *, unreadable: frozenset[str]) -> None:
+    """Archive what other days share with one that is about to be deleted."""
+    books = state.books
+    others = {day.day for day in books.days.values() if day.archived < day.receipts} - unreadable - {name}
+    for other in sorted(others):
+        receipts = (await books.ledger(other)).receipts[books.day(other).archived :]
+        if any(name in receipt.days for receipt in receipts) and (
+            not await archive(state, other, expire=None, ignoring=unreadable)
+        ):
+            raise Busy(f"{other} has just changed")
+
+
+async def store_marker(state: State, name: str) -> None:
+    """Store a deleted day's marker if it has none."""
+    if not (day := state.books.day(name)).is_unmarked:
+        return
+    await state.commits.flush()  # The marker of a deletion that never committed would lose the day.
+    with state.owner() as owner:
+        marker = records.encode(Day(name, last_version=day.last_version, deleted=day.deleted))
+        [part] = await save_parts(state.storage, f"{name}/{owner}.{MARKER}", [marker])
+        state.require_all_copies([part.ref])
+        if (now := state.books.day(name)).is_unmarked and now.deleted == day.deleted:
+            state.books.put(replace(now, marker=part))
+
+
+def require_later(upload: str, days: Iterable[Day]) -> None:
+    for day in days:
+        if day.is_unmarked or epoch_of(upload) < day.deleted:
+            raise Busy(f"{day.day} was being deleted while the file came: send it again")
+
+
+class Crossings:
+    """The captures that cross midnight into or out of a day that was once deleted."""
+
+    def __init__(self, state: State) -> None:
+        self._state, self._turn = state, asyncio.Lock()
+        self._archived: dict[str, int] = defaultdict(int)  # How many of each day's edits are.
+
+    def __contains__(self, receipt: Receipt) -> bool:
+        return len(receipt.days) > 1 and any(self._state.books.day(day).deleted for day in receipt.days)
+
+    async def archive(self, receipt: Receipt) -> None:
+        """Return once its days' archives have it. Those that come together share the writes."""
+        state = self._state
+        wanted = {day: state.books.edits[day] for day in receipt.days}
+        async with self._turn:
+            for day in receipt.days:
+                while self._archived[day] < wanted[day]:
+                    if state.halted:
+                        raise Busy(state.halted)
+                    edits = state.books.edits[day]
+                    if await archive(state, day, expire=None):
+                        self._archived[day] = edits
+        await state.commits.flush()
