@@ -10,7 +10,7 @@ from itertools import cycle
 from pathlib import Path
 from typing import Any
 
-from bench.day import faults, judge, local, namespaces, steps
+from bench.day import closing, faults, judge, local, namespaces, steps
 from bench.day.job import Job, Machine
 from hypersum.cli.common import print_json
 from hypersum.cli.generate import parse_count
@@ -20,7 +20,7 @@ from hypersum.cluster import api
 from hypersum.cluster.config import MAX_CONTROL
 from hypersum.cluster.deploy import local as local_cluster
 from hypersum.errors import HypersumError
-from hypersum.generate.traffic import FILE_PACKETS, Traffic, parse_minutes
+from hypersum.generate.traffic import FILE_PACKETS, Traffic, parse_minutes, plan_files
 from hypersum.periods import parse_day
 
 # The options that describe a run, which `prepare` and `local` share.
@@ -42,10 +42,10 @@ JOB_OPTIONS: dict[str, dict[str, Any]] = {
     "stream": {"type": int, "choices": (0, 1), "default": 0, "help": "1 generates the backlog as it is sent"},
 }
 CLOSE_OPTIONS: dict[str, dict[str, Any]] = {
-    "every": {"type": float, "default": 15, "help": "seconds from one close to the next"},
+    "gap": {"type": float, "default": 8, "help": "seconds from a publication to the next close"},
     "faults": {"default": "none", "help": "for each close in turn, from none,kill,pause,zone,slow"},
     "fault-after": {"type": float, "default": 0.5, "help": "seconds into the close"},
-    "down": {"type": float, "default": 25, "help": "seconds that a failed node stays away, added to --every"},
+    "down": {"type": float, "default": 25, "help": "seconds that a failed node stays away, added to --gap"},
     "readers": {"type": int, "default": 0},
 }
 OFFER_OPTIONS: dict[str, dict[str, Any]] = {
@@ -63,7 +63,16 @@ def _job(args: argparse.Namespace) -> Job:
     traffic = Traffic(parse_day(args.day), packets, 40, args.seed, scanner, flood, args.file_packets)
     senders, controls = min(MAX_SENDERS, args.machines), min(args.controls, args.machines)
     closes = args.closes, args.gzip_closes
-    return Job(traffic, args.machines, senders, *closes, args.file_packets, controls, bool(args.stream))
+    return Job(
+        traffic,
+        len(plan_files(traffic)),
+        args.machines,
+        senders,
+        *closes,
+        args.file_packets,
+        controls,
+        bool(args.stream),
+    )
 
 
 def _node(args: argparse.Namespace) -> None:
@@ -89,18 +98,14 @@ def _offer(args: argparse.Namespace) -> None:
 
 
 def _close(args: argparse.Namespace) -> None:
-    machine, at_s, schedule = Machine.load(args.dir), args.at, []
+    machine, kinds = Machine.load(args.dir), args.faults.split(",")
     if args.first + args.times > machine.job.closes + machine.job.gzip_closes:
         raise HypersumError("`prepare` made last files for fewer closes than that")
-    for close, fault in zip(range(args.first, args.first + args.times), cycle(args.faults.split(","))):
-        if fault not in faults.FAULTS:
-            raise HypersumError(f"{fault!r} is not one of {', '.join(faults.FAULTS)}")
-        at_s += faults.SLOW_AHEAD_S * (fault == "slow")
-        schedule.append((close, at_s, fault))
-        at_s += args.every + args.down * (fault != "none")
-    steps.close(
-        machine, schedule, at_s, args.readers, steps.Closing(args.timeout, args.fault_after, args.down)
-    )
+    if unknown := set(kinds) - set(faults.FAULTS):
+        raise HypersumError(f"{min(unknown)!r} is not one of {', '.join(faults.FAULTS)}")
+    schedule = dict(zip(range(args.first, args.first + args.times), cycle(kinds)))
+    how = closing.Closing(args.at, args.gap, args.timeout, args.fault_after, args.down)
+    closing.close(machine, schedule, args.readers, how)
 
 
 def _rebuild(args: argparse.Namespace) -> None:

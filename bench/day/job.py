@@ -1,5 +1,7 @@
 """What each machine does in a run. All of them work it out alone, from the same arguments."""
 
+import random
+from functools import cache
 from itertools import chain, repeat
 from pathlib import Path
 
@@ -12,8 +14,15 @@ from hypersum.generate.traffic import File, Traffic, late_files, plan_files
 LAST_MINUTES = 5
 
 
+@cache
+def _turns(machines: int) -> list[int]:
+    """Taps lie anywhere. Neighbours would all be in the same few placement groups."""
+    return random.Random(machines).sample(range(machines), machines)
+
+
 class Job(Struct, frozen=True):
     traffic: Traffic  # The backlog. Every close adds its own last files.
+    backlog_files: int
     machines: int
     senders: int
     closes: int
@@ -27,12 +36,16 @@ class Job(Struct, frozen=True):
         """The machine that publishes and reads the answers."""
         return self.machines - 1
 
+    def receipts(self, closes: int) -> int:
+        """Return how many the day has after so many closes."""
+        return self.backlog_files + closes * self.senders
+
     def backlog(self, machine: int) -> list[File]:
         return plan_files(self.traffic, machine, self.machines)
 
     def sender(self, close: int, place: int) -> int:
         """Machines take turns, so that none has many last files to make."""
-        return (self.controls + close * self.senders + place) % self.machines
+        return _turns(self.machines)[(close * self.senders + place) % self.machines]
 
     def last_files(self, machine: int) -> dict[int, File]:
         """Return the machine's last files, by close."""
