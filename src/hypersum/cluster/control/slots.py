@@ -8,13 +8,14 @@ from time import monotonic
 from typing import NamedTuple
 
 from hypersum.cluster.api import Member
-from hypersum.cluster.control.speeds import CRAWLING, SLOW, slower_than
+from hypersum.cluster.control.speeds import CRAWLING, SLOW, VERY_SLOW, slower_than
 from hypersum.cluster.control.state import State
 from hypersum.cluster.placement import GROUP, UPLOADS_PER_CORE, Layout
 from hypersum.errors import Busy, DiskFull
 
 RESERVATION_S = 1.5  # By then the node reports the upload itself, or the sender has gone elsewhere.
 MAX_LOAD = 2  # As many uploads may wait at a node as it has slots.
+TRIP_STRIPES = 2  # Receiving an upload costs a node as much as this many stripes of others.
 CHOICES = 24  # Looking at every node would cost nodes times uploads.
 
 
@@ -36,7 +37,8 @@ class Slots:
         self._state = state
         self._reserved: dict[str, deque[float]] = defaultdict(deque)
         self._finished: dict[str, deque[str]] = defaultdict(lambda: deque(maxlen=256))
-        self._slow, self._crawling, self._timed_s = set[str](), set[str](), -inf
+        self._slow = self._very_slow = self._crawling = set[str]()
+        self._timed_s = -inf
         self._layout: Layout | None = None
         self._turns: deque[Member] = deque()
         self._by_host: dict[str, list[Member]] = {}
@@ -69,6 +71,7 @@ class Slots:
             self._arrange(layout)
         if monotonic() - self._timed_s > RESERVATION_S:
             self._slow = slower_than(SLOW, self._state.reports) if len(layout.ring) > CHOICES else set()
+            self._very_slow = self._slow & slower_than(VERY_SLOW, self._state.reports)
             self._crawling, self._timed_s = slower_than(CRAWLING, self._state.reports), monotonic()
         # A node alone on the sender's own machine saves the capture a trip over the network.
         own = self._by_host.get(sender_ip, [])
@@ -84,8 +87,10 @@ class Slots:
                 full=load >= MAX_LOAD,
                 crawling=member.id in self._crawling,
                 busy=load > 0,
-                crowded=hindered or sum(map(self._uploads, group)) > (member in own),
-                slow=member.id in self._slow,
+                crowded=hindered
+                or bool(load)
+                or sum(map(self._uploads, group)) > TRIP_STRIPES * (member in own),
+                slow=not load and member.id in (self._very_slow if member in own else self._slow),
                 far=member not in own,
                 load=load,
             )

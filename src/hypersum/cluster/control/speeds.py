@@ -6,6 +6,7 @@ from statistics import median
 from hypersum.cluster.api import NodeReport
 
 SLOW = 1.1  # One core takes the whole of a last file, so the slowest that gets one sets the close time.
+VERY_SLOW = 1.5  # Then a file is done sooner elsewhere, although it has to travel.
 CRAWLING = 4  # More than a node's own work slows the chore. Others would only wait for such a node.
 
 
