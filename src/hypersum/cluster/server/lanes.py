@@ -272,10 +272,10 @@ class Front(Node):
         counts = await all_of(lane.link.ask(CountAcknowledged()) for lane in self._lanes)
         return self.ingest.acknowledged_packets + sum(counts)
 
-    async def listen(self, runner: web.AppRunner, host: str, port: int) -> None:
+    async def listen(self, runner: web.AppRunner, host: str, port: int) -> asyncio.Server:
         await web.SockSite(runner, self._link.listener, backlog=BACKLOG).start()
         loop = asyncio.get_running_loop()
-        self._server = await loop.create_server(partial(_Dealer, self._accepted), host, port, backlog=BACKLOG)
+        return await loop.create_server(partial(_Dealer, self._accepted), host, port, backlog=BACKLOG)
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         return [

@@ -7,6 +7,7 @@ import os
 import random
 import resource
 import signal
+import socket
 import statistics
 import time
 import zlib
@@ -47,6 +48,7 @@ log = logging.getLogger(__name__)
 DISK_THREADS = 16
 BACKLOG = 2048
 CHORE_S = 2.0
+KEEPALIVE_S = 20  # Also keeps an idle path open through firewalls and tunnels, for the next round.
 KEEP_QUARANTINE_S = 86400
 
 
@@ -191,10 +193,10 @@ class Node:
             except (HypersumError, OSError) as error:
                 log.warning("%s", error)
 
-    async def listen(self, runner: web.AppRunner, host: str, port: int) -> None:
-        await web.TCPSite(
-            runner, host, port, ssl_context=self.identity.server_context, backlog=BACKLOG
-        ).start()
+    async def listen(self, runner: web.AppRunner, host: str, port: int) -> asyncio.Server:
+        assert runner.server
+        loop, context = asyncio.get_running_loop(), self.identity.server_context
+        return await loop.create_server(runner.server, host, port, ssl=context, backlog=BACKLOG)
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         own = [self.peers.watch(), self.follower.run(), self.etcd.run(), self._scrub(), self._chores()]
@@ -208,12 +210,19 @@ class Node:
         loop.set_default_executor(ThreadPoolExecutor(DISK_THREADS, "disk"))
         for number in signal.SIGTERM, signal.SIGINT:
             loop.add_signal_handler(number, self.stop.set)
-        await self.listen(runner := await start(app), listen, int(self.me.address.rpartition(":")[2]))
+        server = await self.listen(
+            runner := await start(app), listen, int(self.me.address.rpartition(":")[2])
+        )
+        # Connections inherit these. A sender that lost power would otherwise pin its draft for two hours.
+        for listener in server.sockets:
+            for option in socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL:
+                listener.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_S)
         log.info("node %s listens on %s", self.me.id, self.me.address)
         on_listening()
         async with asyncio.TaskGroup() as group:
             tasks = list(map(group.create_task, self.duties()))
             await self.stop.wait()
+            server.close()
             with suppress(TimeoutError):
                 await asyncio.wait_for(runner.cleanup(), 2)
             for task in tasks:
