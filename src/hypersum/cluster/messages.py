@@ -158,3 +158,4 @@ class Readmit(Call[int], frozen=True):
     """Count and offer again the captures that these local blobs describe. Returns how many failed."""
 
     notes: tuple[str, ...]
+    absent: frozenset[str] = frozenset()  # The restore goes on without these nodes.

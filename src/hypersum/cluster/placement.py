@@ -10,6 +10,8 @@ from collections.abc import Collection, Container, Iterable, Iterator, Sequence
 from functools import cached_property
 from itertools import islice
 
+from xxhash import xxh3_64_intdigest
+
 from hypersum.cluster.api import Member
 from hypersum.plan.bands import teams_of
 from hypersum.plan.receipt import Ref, Stored
@@ -31,6 +33,7 @@ class Layout:
     def __init__(self, members: Sequence[Member]) -> None:
         self.members = {member.id: member for member in members}
         self._partners: dict[str, list[Member]] = {}
+        self._forgotten: dict[str, list[str]] = {}
 
     @cached_property
     def ring(self) -> list[Member]:
@@ -122,7 +125,8 @@ class Layout:
 
     def _succession(self, node: str, blob: str) -> Iterator[Member]:
         """Yield a node, its heirs, and theirs. Each blob starts at another heir, to share the load."""
-        line, seen = [node], {node}
+        line = [node] if node in self.members else self._stand_ins(node)[:MAX_HEIRS]
+        seen = set(line)
         for name in line:
             if member := self.members.get(name):
                 yield member
@@ -131,6 +135,14 @@ class Layout:
                 fresh = [h for h in dict.fromkeys((*near[turn:], *member.heirs)) if h not in seen]
                 seen.update(fresh)
                 line += fresh
+
+    def _stand_ins(self, node: str) -> list[str]:
+        """Order the members for a node that a lost catalog has forgotten, along with its heirs."""
+        if node not in self._forgotten:
+            self._forgotten[node] = sorted(
+                self.members, key=lambda m: xxh3_64_intdigest(f"{node} {m}".encode())
+            )
+        return self._forgotten[node]
 
     def _padded(self, holders: Sequence[str]) -> list[str]:
         """A blob from when the cluster was tiny also belongs on the first nodes that joined."""
@@ -185,4 +197,6 @@ class Layout:
         found = {name: self.members[name] for name in (*self.homes(ref), *holders) if name in self.members}
         for holder in holders:
             found.update({member.id: member for member in self._succession(holder, ref.blob)})
+        if any(holder not in self.members for holder in holders):
+            found |= self.members  # Any of them may have been its heir.
         return sorted(found.values(), key=lambda member: member.id in absent)

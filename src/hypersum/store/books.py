@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger, Verdict, judge
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Receipt
+from hypersum.plan.receipt import Receipt, Stored
 from hypersum.store import layout
 from hypersum.store.commits import Commits
 from hypersum.store.pacing import paced
@@ -81,7 +81,7 @@ class Books:
         if not adds:
             receipt = replace(receipt, days=tuple(kept))
         verdict = judge(receipt, compared, [self.ledgers[day] for day in receipt.days])
-        others = frozenset(kept.values()) - {receipt.stored.whole.blob if receipt.stored else ""}
+        others = frozenset(stored.whole.blob for stored in kept.values() if stored != receipt.stored)
         if verdict.ack and outlived is not None and not others <= outlived:
             verdict = Verdict(kept=others)
         if verdict.ack:
@@ -90,10 +90,10 @@ class Books:
         await self.commits.flush()
         return verdict
 
-    def kept(self, receipt: Receipt) -> dict[str, str]:
-        """Return, by day, the blob that holds an earlier upload of the same capture. They must be loaded."""
+    def kept(self, receipt: Receipt) -> dict[str, Stored]:
+        """Return, by day, the copies of an earlier upload of the same capture. They must be loaded."""
         return {
-            day: stored.whole.blob
+            day: stored
             for day in receipt.days
             if (number := self.ledgers[day].number(receipt.census.digest))
             if (stored := self.ledgers[day].receipts[number - 1].stored)

@@ -72,13 +72,13 @@ async def audit(
             (blob, node) for blob, node in layout.capture_homes(stored) if node not in holders.get(blob, ())
         ]
         found.missing += len(absent)
-        if absent and _can_rebuild(whole, stripes, holders):
+        if absent and can_rebuild(whole, stripes, holders):
             for blob, node in absent:
                 if node in inventories:
                     found.capture_repairs[node].append((blob, stored))
         elif absent:
             hoped = {blob for blob, node in absent if node in silent} | (holders.keys() & {whole, *stripes})
-            if not _can_rebuild(whole, stripes, hoped):
+            if not can_rebuild(whole, stripes, hoped):
                 found.lost_captures.append(receipt)
                 found.hopeless += len(absent)
         for pack in receipt.packs:
@@ -105,5 +105,5 @@ def _copies(inventories: Mapping[str, Mapping[str, int]]) -> Iterator[tuple[str,
     return ((node, blob, size) for node, held in inventories.items() for blob, size in held.items())
 
 
-def _can_rebuild(whole: str, stripes: Sequence[str], present: Collection[str]) -> bool:
+def can_rebuild(whole: str, stripes: Sequence[str], present: Collection[str]) -> bool:
     return whole in present or (bool(stripes) and sum(stripe not in present for stripe in stripes) <= 1)

@@ -81,6 +81,9 @@ class Coordinator:
         if call.from_tap:
             self._heard(call.receipt.tap)
         if call.recovering:
+            await self.books.load(call.receipt.days)
+            if recovery := self.admin.recovery:
+                call = replace(call, receipt=recovery.with_best_copies(call.receipt))
             verdict = await self._judge(call, adds=call.receipt not in self._crossings)
         elif call.from_tap:
             verdict = await self._judge_upload(call)

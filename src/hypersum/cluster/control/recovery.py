@@ -16,22 +16,23 @@ from msgspec.structs import replace
 
 from hypersum.cluster import api
 from hypersum.cluster.bulletin import Grant
+from hypersum.cluster.control.audit import can_rebuild
 from hypersum.cluster.control.deletion import MARKER
 from hypersum.cluster.control.heartbeat import Heartbeat
 from hypersum.cluster.control.state import MEMBERS, TAPS, TOKENS, State
 from hypersum.cluster.horizon import Horizon
 from hypersum.cluster.messages import CountInService, Inventory, ListFolders, Read, Readmit
 from hypersum.cluster.peer.relay import ask_each
-from hypersum.cluster.placement import COPIES
+from hypersum.cluster.placement import COPIES, stripe_name
 from hypersum.cluster.witness import Lineage
-from hypersum.errors import Busy, Corrupt, HypersumError, NotFound
+from hypersum.errors import Busy, Corrupt, InvariantError, NotFound
 from hypersum.plan import records, snapshot
 from hypersum.plan.day import Day, Snapshot
-from hypersum.plan.manifest import Manifest, Part
-from hypersum.plan.receipt import Receipt, Ref
+from hypersum.plan.manifest import Manifest, Page, Part
+from hypersum.plan.receipt import Receipt, Ref, Stored
 from hypersum.store import layout
 from hypersum.store.blobs import TRAILER_BYTES, epoch_of, owner_of
-from hypersum.work.round import read_contents, save_parts
+from hypersum.work.round import save_parts
 
 log = logging.getLogger(__name__)
 
@@ -47,6 +48,7 @@ class Recovery:
     def __init__(self, state: State, heartbeat: Heartbeat) -> None:
         self._state, self._heartbeat = state, heartbeat
         self._blobs: dict[str, dict[str, Ref]] = {}  # By day and name, with the nodes that have each now.
+        self._absent: frozenset[str] = frozenset()  # Those that the inventory lacks altogether.
         self.readmitting = False
 
     async def run(self, backup: Mapping[str, bytes], without: int) -> None:
@@ -54,6 +56,7 @@ class Recovery:
         self._adopt_settings(backup)
         await self._heartbeat.fresh()
         await self._take_inventory(may_be_absent=max(without, COPIES - 1))
+        self._widen_heirs()
         newest = max(
             [epoch_of(owner_of(blob)) for blobs in self._blobs.values() for blob in blobs], default=0
         )
@@ -122,12 +125,39 @@ class Recovery:
                 )
             return replies
 
-        for day in {day for days in (await ask_all(ListFolders())).values() for day in days}:
+        folders = await ask_all(ListFolders())
+        self._absent = frozenset(state.members.keys() - folders.keys())
+        for day in {day for days in folders.values() for day in days}:
             blobs = self._blobs[day] = {}
             for node, inventory in (await ask_all(Inventory(day))).items():
                 for blob, size in inventory.items():
                     holders = blobs[blob].holders if blob in blobs else ()
                     blobs[blob] = Ref(blob, (*holders, node), 0, size - TRAILER_BYTES)
+
+    def _widen_heirs(self) -> None:
+        """Nodes that an old catalog has in service may have been drained since, to any other."""
+        state = self._state
+        absent = [
+            member for member in state.members.values() if member.state == "in" and member.id in state.down
+        ]
+        present, before = [node for node in state.members if node not in state.down], state.layout
+        for member in absent if len(absent) >= COPIES else ():  # Fewer leave a copy of everything.
+            heirs = dict.fromkeys((*before.heirs(member, state.down), *present))
+            state.put_member(replace(member, heirs=tuple(heirs)))
+
+    def with_best_copies(self, receipt: Receipt) -> Receipt:
+        """Of a file's uploads, keep the most complete: the others may be half deleted."""
+        blobs = self._blobs.get(receipt.days[0], {})
+
+        def merit(stored: Stored) -> tuple[bool, int, int]:
+            whole = stored.whole.blob
+            stripes = [stripe_name(whole, index) for index in range(len(stored.stripe_holders))]
+            lacking = max(0, len(stored.whole.holders) - len(blobs[whole].holders if whole in blobs else ()))
+            lacking += sum(stripe not in blobs for stripe in stripes)
+            return can_rebuild(whole, stripes, blobs), -lacking, epoch_of(owner_of(whole))
+
+        uploads = filter(None, (receipt.stored, *self._state.books.kept(receipt).values()))
+        return replace(receipt, stored=max(uploads, key=merit))
 
     def _newest_first(self, day: Day, kind: str) -> list[Ref]:
         """Return a day's blobs of one kind, from since it was deleted."""
@@ -142,6 +172,11 @@ class Recovery:
                 data = await state.follower.peers.call(state.members[node].address, Read(ref, verified=True))
                 return Part(ref, records.digest(data)), data
         raise Corrupt(f"every copy of {ref.blob} is damaged")
+
+    async def _read_part(self, day: str, part: Part) -> bytes:
+        """Ask only the nodes that have it, so that a silent one can't pass for its loss."""
+        holders = self._blobs[day][part.ref.blob].holders
+        return records.checked(part, (await self._read(replace(part.ref, holders=holders)))[1])
 
     async def _last_deletion(self, name: str, backup: Mapping[str, bytes]) -> Day:
         """Return the day with nothing in it but what outlives a deletion."""
@@ -236,7 +271,7 @@ class Recovery:
                     )
         self.readmitting = True
         replies = await ask_each(
-            state.follower, {node: Readmit(tuple(notes)) for node, notes in shares.items()}
+            state.follower, {node: Readmit(tuple(notes), self._absent) for node, notes in shares.items()}
         )
         self.readmitting = False
         if replies.keys() != shares.keys() or any(replies.values()):
@@ -261,11 +296,15 @@ class Recovery:
         receipts = {receipt.census.digest: receipt for receipt in (await state.books.ledger(name)).receipts}
         for root, manifest in published:
             try:
-                coverage = await state.storage.part(manifest.coverage)
+                coverage = await self._read_part(name, manifest.coverage)
                 digests = [coverage[at : at + DIGEST_BYTES] for at in range(0, len(coverage), DIGEST_BYTES)]
                 included = [receipts[digest] for digest in digests]
-                snapshot.check(name, (await read_contents(state.storage, root)).pages, included)
-            except (KeyError, HypersumError) as error:
+                pages = {
+                    number: records.decode(await self._read_part(name, period.page), Page)
+                    for number, period in manifest.periods.items()
+                }
+                snapshot.check(name, pages, included)
+            except (KeyError, Corrupt, InvariantError) as error:
                 log.warning("%s version %d can't be adopted: %r", name, manifest.version, error)
                 continue
             packets = sum(receipt.packets for receipt in included)

@@ -49,19 +49,30 @@ class Captures:
                     return draft
         raise failure
 
-    async def _assemble(self, stack: AsyncExitStack, stored: Stored, *, from_stripes: bool = False) -> Draft:
-        """Return a draft of the whole capture, from a whole copy or else from its stripes."""
+    async def _assemble(
+        self,
+        stack: AsyncExitStack,
+        stored: Stored,
+        absent: frozenset[str] = frozenset(),
+        *,
+        from_stripes: bool = False,
+    ) -> Draft:
+        """Return a draft of the whole capture, from a whole copy or else from its stripes.
+
+        NotFound means that every node that may have it has been asked, but for the `absent`.
+        """
         whole, layout, down = stored.whole, self._follower.layout, self._follower.down
         everyone = replace(whole, holders=whole.holders + stored.stripe_holders)
-        sources = [member for member in layout.candidates(everyone, down) if member.id not in down]
-        if len(stored.stripe_holders) < 2:
-            return await self._fetch(stack, whole.blob, sources)
-        unreached = bool(down.intersection(everyone.holders))  # Then it can't be called gone.
-        if not from_stripes:
+        candidates, striped = layout.candidates(everyone, down), len(stored.stripe_holders) > 1
+        sources = [member for member in candidates if member.id not in down]
+        unreached = any(member.id in down and member.id not in absent for member in candidates)
+        if not striped or not from_stripes:
             try:
                 return await self._fetch(stack, whole.blob, sources)
             except (NotFound, Unavailable) as error:
                 unreached |= isinstance(error, Unavailable)
+        if not striped:
+            raise (Unavailable if unreached else NotFound)(f"no copy of {whole.blob} answers")
         parts: list[Draft | None] = []
         draft = stack.enter_context(self._blobs.draft())
         async with AsyncExitStack() as scratch:
@@ -84,14 +95,16 @@ class Captures:
         return draft
 
     @asynccontextmanager
-    async def open(self, stored: Stored, *, from_stripes: bool = False) -> AsyncIterator[Payload]:
+    async def open(
+        self, stored: Stored, absent: frozenset[str] = frozenset(), *, from_stripes: bool = False
+    ) -> AsyncIterator[Payload]:
         """Yield a verified capture, from this disk or fetched. `from_stripes` spares its busy holder."""
         async with AsyncExitStack() as stack:
             try:
                 await asyncio.to_thread(self._blobs.verify, stored.whole.blob)
                 payload = self._blobs.open(stored.whole.blob)
             except (NotFound, Corrupt):
-                payload = (await self._assemble(stack, stored, from_stripes=from_stripes)).open()
+                payload = (await self._assemble(stack, stored, absent, from_stripes=from_stripes)).open()
             with payload:
                 yield payload
 

@@ -231,7 +231,7 @@ class Ingest:
             failures = 0
             for blob in notes:
                 try:
-                    await self._readmit(await asyncio.to_thread(self._read_note, blob))
+                    await self._readmit(await asyncio.to_thread(self._read_note, blob), call.absent)
                 except HypersumError as error:
                     # A damaged note has been set aside, so the next attempt asks another of its holders.
                     log.warning("can't readmit %s: %s", blob, error)
@@ -241,9 +241,9 @@ class Ingest:
         notes = iter(call.notes)
         return sum(await all_of(readmit(notes) for _ in range(self.follower.me.cores + 1)))
 
-    async def _readmit(self, note: Note) -> None:
+    async def _readmit(self, note: Note, absent: frozenset[str]) -> None:
         async with self._slot(note.tap) as (owner, _):
-            capture = _Capture(self, owner, note, recovering=True)
+            capture = _Capture(self, owner, note, recovering=True, absent=absent)
             try:
                 receipt = await capture.recount(0)
             except (NotFound, Corrupt) as error:
@@ -269,6 +269,7 @@ class _Capture:
     note: Note
     recovering: bool = False
     from_tap: bool = True
+    absent: frozenset[str] = frozenset()
 
     async def complete(self, packer: Packer, census: Census) -> Receipt:
         note, encoded = self.note, records.encode(self.note)
@@ -277,7 +278,7 @@ class _Capture:
 
     async def recount(self, skip: int) -> Receipt:
         packer = self.ingest.packer(self.owner)
-        async with self.ingest.captures.open(self.note.stored) as payload:
+        async with self.ingest.captures.open(self.note.stored, self.absent) as payload:
             census = await asyncio.wrap_future(
                 self.ingest.threads.submit(packer.count, as_stream(payload), skip=skip)
             )
