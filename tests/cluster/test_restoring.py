@@ -8,8 +8,11 @@ import pytest
 from hypersum.cluster import api
 from hypersum.cluster.config import Settings
 from hypersum.cluster.control import admin, janitor
+from hypersum.cluster.control.deletion import Crossings
 from hypersum.cluster.peer.transport import Peers
-from hypersum.errors import Refused, Unavailable
+from hypersum.errors import Busy, Refused, Unavailable
+from hypersum.plan.day import Day
+from hypersum.store.books import Books
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.restores import Restored
@@ -178,6 +181,39 @@ def test_a_capture_across_midnight_that_filled_a_deleted_day_is_restored_with_it
         assert packets(judge) == [5, 7] and not judge.broken
 
     simulate(scenario(), seed)
+
+
+def test_a_day_that_an_earlier_release_deleted_gets_its_marker():
+    def as_released(books, name):
+        books.rewrite(Day(name, last_version=books.day(name).last_version))
+
+    async def scenario():
+        cluster = await started()
+        await publish(cluster, [GROWING[9]], DAY, NEXT_DAY)
+        backup = await cluster.ask(api.Backup())
+        with patch.object(Books, "delete", as_released):
+            await delete(cluster, NEXT_DAY)
+        await asyncio.sleep(10)
+        await cluster.lose_the_catalog({})
+        assert packets(await restored(cluster, backup)) == [5, 0]
+
+    simulate(scenario(), 0)
+
+
+def test_a_capture_across_midnight_is_archived_though_its_upload_was_cut_short():
+    async def scenario():
+        cluster = await started()
+        await publish(cluster, FILES[:1], DAY)
+        await delete(cluster, DAY)
+        with patch.object(Crossings, "archive", side_effect=Busy("the coordinator has changed")):
+            assert await cluster.send_once(GROWING[9]) is None
+        await publish(cluster, [], DAY, NEXT_DAY)
+        await asyncio.sleep(10)
+        await cluster.lose_the_catalog({})
+        judge = await restored(cluster)
+        assert packets(judge) == [5, 4] and judge.day(NEXT_DAY).published == 1
+
+    simulate(scenario(), 0)
 
 
 def test_a_day_takes_no_file_and_loses_no_blob_until_its_deletion_is_marked():

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from hypersum.cluster import api
 from hypersum.cluster.control.admin import Admin
-from hypersum.cluster.control.deletion import Crossings, require_later
+from hypersum.cluster.control.deletion import Crossings, is_crossing, require_later
 from hypersum.cluster.control.heartbeat import Heartbeat
 from hypersum.cluster.control.janitor import Janitor
 from hypersum.cluster.control.rounds import Rounds
@@ -84,7 +84,7 @@ class Coordinator:
             await self.books.load(call.receipt.days)
             if recovery := self.admin.recovery:
                 call = replace(call, receipt=recovery.with_best_copies(call.receipt))
-            verdict = await self._judge(call, adds=call.receipt not in self._crossings)
+            verdict = await self._judge(call, adds=not is_crossing(self.books, call.receipt))
         elif call.from_tap:
             verdict = await self._judge_upload(call)
         else:
@@ -100,7 +100,7 @@ class Coordinator:
             # It can't be counted again, but a day that has it may be waiting for these very bytes.
             if not self.books.kept(call.receipt) or (verdict := await self._judge(call, adds=False)).ack:
                 raise
-        if verdict.ack and call.receipt in self._crossings:
+        if verdict.ack and is_crossing(self.books, call.receipt):
             await self._crossings.archive(call.receipt)
         return verdict
 

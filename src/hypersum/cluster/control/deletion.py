@@ -10,7 +10,7 @@ say. So the archives say it, and a restore adds no such capture to any day.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
@@ -21,6 +21,7 @@ from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.receipt import Receipt
 from hypersum.store.blobs import epoch_of
+from hypersum.store.books import Books
 from hypersum.work.round import save_parts
 
 MARKER = "deleted"
@@ -51,6 +52,20 @@ async def store_marker(state: State, name: str) -> None:
             state.books.put(replace(now, marker=part))
 
 
+async def adopt_old_deletion(state: State, name: str, *, unreadable: Callable[[], frozenset[str]]) -> None:
+    """Releases up to 0.2.0 left only an empty record, which a deletion now would leave too."""
+    day = state.books.days.get(name)
+    if day and not day.receipts and not day.deleted and (day.last_version or not day.signed_off):
+        await archive_neighbours(state, name, unreadable=unreadable())
+        if state.books.day(name) == day and not state.halted:
+            state.books.put(replace(day, deleted=state.commits.head.commit + 1))
+
+
+def is_crossing(books: Books, receipt: Receipt) -> bool:
+    """Whether a capture crosses midnight, into or out of a day that was once deleted."""
+    return len(receipt.days) > 1 and any(books.day(day).deleted for day in receipt.days)
+
+
 def require_later(upload: str, days: Iterable[Day]) -> None:
     for day in days:
         if day.is_unmarked or epoch_of(upload) < day.deleted:
@@ -58,14 +73,11 @@ def require_later(upload: str, days: Iterable[Day]) -> None:
 
 
 class Crossings:
-    """The captures that cross midnight into or out of a day that was once deleted."""
+    """Archives such captures before they are acknowledged."""
 
     def __init__(self, state: State) -> None:
         self._state, self._turn = state, asyncio.Lock()
         self._archived: dict[str, int] = defaultdict(int)  # How many of each day's edits are.
-
-    def __contains__(self, receipt: Receipt) -> bool:
-        return len(receipt.days) > 1 and any(self._state.books.day(day).deleted for day in receipt.days)
 
     async def archive(self, receipt: Receipt) -> None:
         """Return once its days' archives have it. Those that come together share the writes."""

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from hypersum.cluster import api
 from hypersum.cluster.control.archive import archive
 from hypersum.cluster.control.audit import Findings, audit
-from hypersum.cluster.control.deletion import store_marker
+from hypersum.cluster.control.deletion import adopt_old_deletion, is_crossing, store_marker
 from hypersum.cluster.control.heartbeat import Heartbeat
 from hypersum.cluster.control.rounds import NAMED_CAPTURES, Rounds
 from hypersum.cluster.control.state import State
@@ -179,6 +179,7 @@ class Janitor:
             }
             state.books.put(day.pruned(time.time(), **keep))
         try:
+            await adopt_old_deletion(state, name, unreadable=self.unreadable)
             await store_marker(state, name)
             await self._archive_if_due(day)
         except (Unavailable, NotFound, Corrupt) as error:
@@ -255,11 +256,15 @@ class Janitor:
         return {node: Regrow(tuple(some)) for node, some in pairs.items()}
 
     async def _archive_if_due(self, day: Day) -> None:
+        state, books = self._state, self._state.books
         # An archive that is lost can be written again while its receipts are in memory.
-        state, lost = self._state, self._has_lost_archive(day)
-        if self._may_expire(day):
+        if not (owed := self._has_lost_archive(day)) and day.archived < day.receipts:
+            # The coordinator that took such a capture may have ended before it had archived it.
+            receipts = (await books.ledger(day.day)).receipts[day.archived :]
+            owed = any(is_crossing(books, receipt) for receipt in receipts)
+        if not owed and self._may_expire(day):
             await archive(state, day.day, expire=self._expirable)
-        elif lost or (day.published - day.archived >= ARCHIVE_RECEIPTS and self._is_quiet(day)):
+        elif owed or (day.published - day.archived >= ARCHIVE_RECEIPTS and self._is_quiet(day)):
             await archive(state, day.day, expire=None)
 
     def _rest_s(self) -> float:

@@ -1,0 +1,73 @@
+# Restores and deleted days
+
+Three features were each right alone: a file may be sent while it grows, a day may be deleted, and a lost catalog may be restored from the disks.
+Two new tiers of the simulation, `losses` and `restores`, mixed them with captures that cross midnight, and found published miscounts within a few hundred seeds.
+The choices below were made by argument, not by measurement. Only the option in bold was built.
+
+## Two uploads of one file
+
+A re-send's copies replace the first ones. An upload that was held up, and had lost its copies meanwhile, could so undo a sound one.
+
+| Option | Against it |
+| --- | --- |
+| Order uploads by when they began, as 0.2.0 did | The one that began 3 s later can be the one that lost its copies. No order by start is right |
+| **Compare and swap.** The coordinator names the copies that would go. The node checks that its own still exist, and offers again | One more round trip for a re-send |
+
+## A lost early copy of a file that grew
+
+The longer file skips the packets of the shorter, so it doesn't stand in for it, though it holds the same bytes. Operators had to cut the file by hand.
+Now **a holder of the longer file uploads its first bytes to itself**. That passes every check of an upload, so there is no second way to make a receipt's copies.
+Such an upload may only replace copies, or it could bring back a deleted day.
+
+## A growing file whose other day was deleted
+
+A receipt skips the same packets in each of its days. After one day was deleted, a re-send published 9 packets for 5, or 3 for 5.
+
+| Option | Against it |
+| --- | --- |
+| A skip for each day | A new receipt format, which released nodes would misread |
+| **Refuse the file until its other day is deleted too** | A refusal, in a rare case |
+
+The first version also refused the re-send that would have healed the kept day's lost copy. Now the copies are replaced, and then the file is refused.
+
+Only a capture's first day lists all its versions. With just the second day archived, a restore admitted them in another order, and miscounted in 6 of 9 cases.
+So **an archive is written only after those of its captures' first days**.
+
+## A restore didn't know that a day was deleted
+
+It merged an old backup's receipts with those sent since, and published 14 packets for 9. An archive on a disk that had missed the deletion made a re-sent capture
+pass for expired, and it was deleted. And version numbers began again at 1.
+
+| Option | Against it |
+| --- | --- |
+| Let receipts whose blobs exist beat those whose blobs don't | A capture that is really lost looks the same, and its day must wait for it |
+| A marker with the horizon, so that an upload which began before the deletion can still commit | The horizon lags by up to an audit, so the last captures before a deletion would come back |
+| **A marker with one commit number, and 429 for an upload that began before it** | That upload is sent again |
+
+The marker is written after the commit, since one for a deletion that never committed would lose a day. In between, the day takes no upload and the janitor deletes
+nothing of it, so a restore undoes the deletion whole. Each record of a day carries the number too, so a backup's receipts count only if its number is the last.
+
+The number alone doesn't settle a capture that is kept in one day and crosses into a deleted one. Its note looks the same whether it filled that day again, only healed
+its copies, or was refused, and the right answer depends on the order of its versions. We considered a list of such captures in the marker, which leaves the order open.
+Instead **a restore adds no such capture to any day, and the archives decide**: a deletion archives the neighbours first, and such an upload is acknowledged only once it
+is archived. That costs an archive of each day for about one file a tap, in days that were once deleted.
+
+Two gaps are known. A coordinator of 0.2.0 deletes markers as garbage, and a day that has had files since then stays without. And if a restore undoes an unanswered deletion
+while the only copy of its marker is on an absent node, a second restore may believe that copy.
+
+## Silence passed for absence
+
+A restore takes whatever it doesn't adopt for garbage. So each place where "I can't read it" became "it isn't there" lost data.
+
+| What happened | Now |
+| --- | --- |
+| One holder's copy of a note was damaged, and the capture was dropped | The restore fails, and the next asks another holder |
+| One read of a capture's stripe or of a matrix's pages went unanswered, and it was dropped | Only "not here" from every node counts, but for those that the restore has already done without |
+| Copies had moved to the heirs of nodes that the catalog had forgotten | Any member may be the heir of an unknown holder, and some are picked to hold its copies |
+| A half-deleted earlier upload was admitted last, and replaced a whole one | The most complete upload in the inventory is kept |
+| An offer came after the restore had ended, and undid a re-send | It is refused |
+
+Two archives of a day could share an epoch, so a restore might believe the older, and the shorter could commit last and drop receipts. The first attempt at the marker made
+the tie common: five seeds below 100 failed. Archives are now written in turn, with a commit between.
+
+A restore still stops, and says so, if a capture must be compared with a longer one of which every copy is lost. Dropping the shorter could lose packets that are its own.
