@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 
 POLL_S = 0.5
 NOTICE_S = 4.0
+REPORT_S = 30.0
 RESTORE_PATIENCE_S = 600.0
 
 
@@ -143,11 +144,15 @@ def drain(
     """Move a node's copies to other nodes, and return when it can be switched off."""
     from hypersum.cluster import api
 
-    deadline = time.monotonic() + timeout
+    deadline, report_at = time.monotonic() + timeout, time.monotonic() + REPORT_S
     with connect(store) as cluster:
         while not cluster.call(api.Drain(node)):
             if time.monotonic() > deadline:
                 raise HypersumError(f"node {node} is still draining; leave it on, and run this again")
+            if time.monotonic() > report_at:
+                missing = sum(day.missing_copies for day in cluster.call(api.GetStatus()).usage)
+                note(f"Leave node {node} on. The last audit left {missing:,} copies to be made.")
+                report_at = time.monotonic() + REPORT_S
             time.sleep(POLL_S)
         control = [member.id for member in cluster.call(api.GetRoster()).members if member.control]
     if node in control:

@@ -247,8 +247,10 @@ class EtcdMember:
                 excused_at = time.monotonic()
             if time.monotonic() - excused_at > CATCH_UP_S:
                 return "doesn't serve, although the other members do"
-        # A kill says nothing against the disk.
-        return "" if process.returncode in (-9, -15) else f"exited with status {process.returncode}"
+        if process.returncode in (-9, -15):  # A kill says nothing against the disk.
+            log.warning("etcd was killed by signal %d", -process.returncode)
+            return ""
+        return f"exited with status {process.returncode}"
 
     async def _has_caught_up(self) -> bool:
         """A member answers a read only once it has applied all that was committed before."""
