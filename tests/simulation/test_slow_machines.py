@@ -6,6 +6,7 @@ import pytest
 
 from hypersum.cluster import api
 from hypersum.cluster.config import Settings
+from hypersum.cluster.control import rounds
 from hypersum.cluster.messages import ReserveFrom
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
@@ -52,5 +53,23 @@ def test_a_crawling_node_is_offered_no_uploads():
         await asyncio.sleep(5)
         offered = {await cluster.ask(ReserveFrom("", ())) for _ in range(12)}
         assert offered == {member.address for member in cluster.members} - {slow.me.address}
+
+    simulate(scenario(), 0)
+
+
+def test_a_background_round_waits_for_the_uploads_beside_the_first_but_not_for_ever():
+    async def scenario():
+        cluster, node = await started()
+        async with node.ingest._slot("tap"):
+            await asyncio.sleep(1)
+            await cluster.send(FILES[0])
+            await asyncio.sleep(rounds.MAX_GATHER_S - 5)
+            assert not cluster.judge.day(DAY).included
+            await asyncio.sleep(10)
+            assert cluster.judge.day(DAY).included == 1
+        await asyncio.sleep(10)
+        await cluster.send(FILES[1])
+        await asyncio.sleep(rounds.GATHER_S + 5)
+        assert cluster.judge.day(DAY).included == 2
 
     simulate(scenario(), 0)

@@ -30,8 +30,9 @@ from hypersum.work.round import Contents, Round, read_contents
 log = logging.getLogger(__name__)
 
 TICK_S = 0.5
-GATHER_S = 3.0  # A background round waits this long for the files that come with the first.
-REST_FACTOR = 5  # And this many times as long as the last one took, so rounds take a sixth of the time.
+# A background round waits for the files that come with the first, whose uploads it would slow.
+GATHER_S, MAX_GATHER_S = 3.0, 30.0
+REST_FACTOR = 5  # It also waits this many times as long as the last took, so rounds take a sixth of the time.
 RETRY_S = 1.0
 MAX_AWAITED_ROUNDS = 4
 LEAD_TRIES = 4
@@ -82,7 +83,7 @@ class Rounds:
         self.swapped = asyncio.Event()  # Set and cleared at once, whenever a pointer has been swapped.
         self._state = state
         self._running: dict[str, _Running] = {}
-        self._behind_since_s: dict[str, float] = {}
+        self._gathering: dict[str, tuple[float, set[str]]] = {}  # Since when, and for which uploads.
         self._rest_until_s = 0.0
         self._turn = asyncio.Lock()
         self._contents: dict[str, tuple[Part, Contents]] = {}
@@ -141,10 +142,9 @@ class Rounds:
             if sum(running.awaited for running in self._running.values()) >= MAX_AWAITED_ROUNDS:
                 return
         elif day.included < day.receipts or (trouble and trouble.damaged):
-            gathered = now_s - self._behind_since_s.setdefault(name, now_s) >= GATHER_S
             # Progress reports aren't worth the room that a full cluster keeps for publishing.
             if (
-                not gathered
+                not self._has_gathered(name)
                 or self._running
                 or now_s < self._rest_until_s
                 or (state.crowded and not day.publication and cutoff is None)
@@ -152,9 +152,14 @@ class Rounds:
                 return
         else:
             return
-        self._behind_since_s.pop(name, None)
+        self._gathering.pop(name, None)
         task = group.create_task(self._attempt(name))
         self._running[name] = _Running(task, day, day.awaited, rebuild, salvage=cutoff is not None)
+
+    def _has_gathered(self, day: str) -> bool:
+        under_way = set(self._state.open_ids())
+        since_s, awaited = self._gathering.setdefault(day, (monotonic(), under_way))
+        return monotonic() - since_s >= (MAX_GATHER_S if awaited & under_way else GATHER_S)
 
     async def _attempt(self, name: str) -> None:
         running, started_s = self._running[name], monotonic()
