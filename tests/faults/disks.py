@@ -11,6 +11,7 @@ from tests.faults.history import Failed
 from tests.faults.wire import as_failure
 
 TRAILER = 24  # A blob ends with its payload's XXH3-128, then eight bytes of magic.
+MARKER_BYTES = 200
 
 
 class Disks:
@@ -82,6 +83,20 @@ class Disks:
         return f"damage is still in place: {damaged[:3]}" if damaged else ""
 
     def leftovers(self):
-        left = [f"{name} on {machine.id}" for machine in self.machines for name in machine.blobs()]
+        """Each deleted day keeps one small marker, as safe as any blob, and nothing else may remain."""
+        (holders, left), days = self.survey(), set(self.load.deleted)
+        for name, nodes in holders.items():
+            if (
+                name.endswith(".deleted")
+                and name[:10] in days
+                and all(nodes - lost for lost in self._tolerated)
+            ):
+                days.remove(name[:10])
+            else:
+                left.append(f"{name} on {nodes}")
+        room = MARKER_BYTES * len(self.load.deleted)
+        left += [f"over {room} bytes on {m.id}" for m in self.machines if m.bytes_used("blobs") > room]
         left += [str(path) for machine in self.machines for path in machine.disk.glob("drafts/*")]
-        return f"{len(left)} files outlive every day, such as {left[:5]}" if left else ""
+        if left:
+            return f"{len(left)} files outlive every day, such as {left[:5]}"
+        return f"the deletion of {sorted(days)} has left no marker" if days else ""

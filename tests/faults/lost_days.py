@@ -160,3 +160,4 @@ class _Day:
         self.bring_back()
         self.episodes.recover()
         self.load.insist(lambda: self.wire.call("delete", day=self.name))
+        self.load.deleted.add(self.name)

@@ -19,7 +19,13 @@ from tests.simulation.loop import running_process, simulate
 from tests.simulation.plants import PLANTS
 
 MAX_BYTES = 3 * 2**30
-TIERS = {"rounds": rounds.run, "nodes": whole_nodes.run, "losses": losses.run, "restores": restores.run}
+TIERS = {
+    "rounds": rounds.run,
+    "nodes": whole_nodes.run,
+    "losses": losses.run,
+    "restores": restores.run,
+    "drains": restores.run_with_drains,
+}
 
 
 class _Log(logging.Handler):

@@ -272,7 +272,8 @@ class Operated(Cluster):
         if self.judge.tally["refusals after a deletion"]:
             self.judge.uneven = False
             await self.send_all_and_delete()
-        while any(disk.blobs for disk in self.disks.values()):
+        markers = sorted(f"{day}.deleted" for day in +self.judge.deletions)
+        while sorted(name[:10] + name[name.index(".") :] for name in self.judge.held()) != markers:
             await asyncio.sleep(1)
 
     async def send_all_and_delete(self):

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+from collections import Counter
 from contextlib import suppress
 
 from hypersum.cluster import api
@@ -32,24 +33,43 @@ class RestoreJudge(LossJudge):
         if not self.restoring:
             super()._check_deletions()
 
-    def on_restored(self):
+    def on_restored(self, in_doubt=()):
         self.restoring, self._days, self._ledgers, self._named = False, {}, {}, None
-        # An old catalog or backup brings back the receipts of a deleted day, though not its blobs.
-        self._deleted = {blob for blob in self._deleted if not self.deletions[blob[:10]]}
+        # A deletion that was never answered may be undone, though some of its blobs are gone.
+        self._deleted = {blob for blob in self._deleted if blob[:10] not in in_doubt}
         keys = (key.decode() for key in self._stored.sealed)
         self._committed({key: self._stored.get(key) for key in keys})
 
 
 class Restored(Operated):
+    def __init__(self, *arguments):
+        super().__init__(*arguments, judge=RestoreJudge)
+        self.confirmed = Counter()  # How many deletions of each day the operator knows of.
+        self.may_be_absent = 0
+        self.tries = []  # Each file that was sent, with each day's deletions by the time that it ended.
+
+    async def send_once(self, file, wrap=bytes):
+        self.tries.append(attempt := [file, self.judge.deletions])
+        answer = await super().send_once(file, wrap)
+        attempt[1] = self.judge.deletions.copy()
+        return answer
+
+    def check_nothing_is_back(self, day):
+        since = {file.digest for file, then in self.tries if then[day] == self.judge.deletions[day]}
+        back = [receipt.id for receipt in self.judge.receipts(day) if receipt.census.digest not in since]
+        self.judge.require(not back, "deletion", f"{back} of the deleted {day} are back")
+
     async def request(self, call, after_s):
         await asyncio.sleep(after_s)
         with suppress(HypersumError):
-            await self.ask_once(call)
+            before = self.judge.deletions[call.day]
+            if isinstance(await self.ask_once(call), api.Deletion):
+                self.confirmed[call.day] = max(self.confirmed[call.day], before + 1)
 
     async def restore(self, backup):
         while True:
             try:
-                return await self.ask(api.Restore(backup))
+                return await self.ask(api.Restore(backup, without=self.may_be_absent))
             except InvariantError:
                 raise
             except HypersumError:
@@ -67,14 +87,29 @@ class Restored(Operated):
             while not (await self.ask(api.GetStatus())).halted:
                 await asyncio.sleep(0.2)
 
-    async def schedule(self):
+    async def drain(self, member):
+        while True:
+            with suppress(HypersumError):
+                if await self.ask(api.Drain(member.id)):
+                    return
+            await asyncio.sleep(0.5)
+
+    async def retire(self, member, after_s):
+        await asyncio.sleep(after_s)
+        await self.drain(member)
+        self.host(member).kill(silent=True)
+        self.disks[member].blobs = {}
+
+    async def schedule(self, retirements):
         await self.start_all()
+        retiring = [self.members.pop(random.randrange(3, len(self.members))) for _ in range(retirements)]
         network, judge = self.network, self.judge
         network.late, network.lost, network.doubled = (random.choice([0, 0.005, 0.03]) for _ in range(3))
         files = self.files + random.choices(self.files, k=6)
         kinds = random.choices([api.Publish, api.Rebuild, api.Delete], (4, 1, random.choice([0, 4])), k=10)
         clients = [self.send(file, random.uniform(0, LOAD_S)) for file in files]
         clients += [self.request(kind(random.choice(self.days)), random.uniform(0, LOAD_S)) for kind in kinds]
+        clients += [self.retire(member, random.uniform(0, LOAD_S / 2)) for member in retiring]
         working = asyncio.gather(*clients)
         await asyncio.sleep(random.uniform(0, LOAD_S / 2))
         backup = random.choice([{}, await self.ask(api.Backup())])
@@ -89,6 +124,9 @@ class Restored(Operated):
             )
             await asyncio.sleep(LOAD_S)
             network.late = network.lost = network.doubled = 0
+            if retiring:  # Only once all the others are heard may the operator give up on so many.
+                await asyncio.sleep(10)
+                self.may_be_absent = len(retiring)
 
         storming = asyncio.ensure_future(storm())
         async with asyncio.timeout(RECOVERY_S):
@@ -96,7 +134,9 @@ class Restored(Operated):
             judge.require(
                 not records.decode(self.stored.get(HALTED), str), "restore", "it left the cluster halted"
             )
-            judge.on_restored()
+            judge.on_restored(in_doubt := judge.deletions - self.confirmed)
+            for day in judge.deletions.keys() - in_doubt.keys():
+                self.check_nothing_is_back(day)
             await storming
             for day, before in self.before.items():
                 # Nobody asks again: a day that was published must come back so.
@@ -105,14 +145,17 @@ class Restored(Operated):
                 if not judge.deletions[day]:
                     judge.on_published(day, longest(before))
             await working
-            await self.heal(may_have_lost=any(judge.deletions.values()))
+            if retiring:  # An old catalog or backup has them in service.
+                known = {member.id for member in (await self.ask(api.GetStatus())).roster.members}
+                await asyncio.gather(*(self.drain(member) for member in retiring if member.id in known))
+            await self.heal(may_have_lost=bool(in_doubt))
 
 
 def _is_unexpected(record):
     return "the catalog has gone backwards" not in record.getMessage()
 
 
-async def run():
+async def run(retirements=0):
     logging.getLogger("hypersum.cluster.control.heartbeat").addFilter(_is_unexpected)
     settings = Settings(
         keep_captures_s=random.choice([0, 3, 10**6]),
@@ -124,5 +167,10 @@ async def run():
         tile_cells=32,
     )
     files, zones = draw_files(random.randint(3, 6), midnight=True), ("abc" * 3)[: random.choice([4, 6, 7])]
-    cluster = Restored(files, zones, settings, judge=RestoreJudge)
-    return await judged(cluster, cluster.schedule())
+    zones += ("abc" * 4)[len(zones) :][:retirements]
+    cluster = Restored(files, zones, settings)
+    return await judged(cluster, cluster.schedule(retirements))
+
+
+async def run_with_drains():
+    return await run(random.randint(1, 3))

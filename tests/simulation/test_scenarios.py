@@ -4,10 +4,13 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import Mock, patch
 
+import pytest
+
 from hypersum.cluster import api
 from hypersum.cluster.config import Settings
 from hypersum.cluster.control import janitor
 from hypersum.cluster.peer import storage
+from hypersum.errors import Unavailable
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.network import CATALOG
@@ -148,5 +151,20 @@ def test_a_tile_that_its_holders_would_make_with_other_bytes_is_sent_to_them():
         tiles = [{name for name in disk.blobs if ".tile" in name} for disk in cluster.disks.values()]
         assert other_release.called and tiles[0] == tiles[1] == tiles[2]
         assert not cluster.judge.broken and cluster.judge.covered(DAY) == files
+
+    simulate(scenario(), 0)
+
+
+def test_a_node_that_is_cut_off_stops_taking_tokens_within_a_minute():
+    async def scenario():
+        cluster = Cluster(FILES, "abca", Settings())
+        await cluster.start_all()
+        *others, own = (member.address for member in cluster.members)
+        follower = cluster.network.hosts[own].node.follower
+        assert follower.token("token").role == "admin"
+        cluster.network.cut |= {link for other in others for link in ((own, other), (other, own))}
+        await asyncio.sleep(60.1)
+        with pytest.raises(Unavailable):
+            follower.token("token")
 
     simulate(scenario(), 0)

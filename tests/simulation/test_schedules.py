@@ -35,6 +35,20 @@ def test_whole_nodes_keep_the_promises(first):
     assert met <= summary["tally"].keys()
 
 
+@pytest.mark.parametrize(
+    ("tier", "met"),
+    [
+        ("losses", {"days given up", "renumberings", "salvages that leave out a capture", "crash", "pause"}),
+        ("restores", {"days deleted", "publications", "crash", "spoil_disk"}),
+        ("drains", {"days deleted", "publications"}),
+    ],
+)
+def test_operators_keep_the_promises(tier, met):
+    broken, summary = run(tier, 0, NODES)
+    assert not broken
+    assert met <= summary["tally"].keys()
+
+
 @pytest.mark.parametrize(("tier", "seed"), [("rounds", 30), ("nodes", 3)])
 def test_a_seed_replays_exactly_whatever_ran_before_it(tier, seed):
     """The trace is a digest of every write and commit, with its time."""
@@ -52,6 +66,8 @@ def test_a_seed_replays_exactly_whatever_ran_before_it(tier, seed):
         ("nodes", "deletion-without-abort", "P[13] .* is deleted"),
         ("nodes", "one-zone-holds-all", "P1 .* wouldn't survive"),
         ("nodes", "false-progress", "P5"),
+        ("losses", "give-up-unchecked", "P1 .* was given up"),
+        ("losses", "salvage-drops-receipts", "(P1|invariant) "),
     ],
 )
 def test_a_planted_bug_is_caught(tier, plant, complaint):

@@ -1,0 +1,130 @@
+"""A day is deleted, and files of it are sent again that cross into a day that is kept."""
+
+import asyncio
+
+import pytest
+
+from hypersum.cluster import api
+from hypersum.cluster.config import Settings
+from hypersum.cluster.peer.ingest import Ingest
+from tests.simulation.captures import file_of
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.losses import LossJudge
+from tests.simulation.whole_nodes import Cluster
+
+NEXT_DAY = "2027-01-05"
+GROWING = {count: file_of(0, start_s=86400 - 5, packets=count) for count in (2, 4, 7, 9)}
+
+
+async def publishes(cluster, files):
+    for file in files:
+        await cluster.send(file)
+    for name in DAY, NEXT_DAY:
+        await cluster.publish(api.Publish, name)
+
+
+async def deleting(day, files):
+    cluster = Cluster(list(GROWING.values()), "abc", Settings(audit_every_s=1), judge=LossJudge)
+    await cluster.start_all()
+    await publishes(cluster, files)
+    await cluster.ask(api.Delete(day))
+    cluster.judge.acknowledged.clear()
+    return cluster
+
+
+@pytest.mark.parametrize(
+    ("day", "before", "after"),
+    [
+        (DAY, [2, 9], [9]),
+        (DAY, [2, 9], [4, 9]),
+        (DAY, [9], [4, 9]),
+        (NEXT_DAY, [7, 9], [9]),
+        (NEXT_DAY, [9], [7]),
+    ],
+    ids=str,
+)
+def test_a_growing_file_counts_once_and_whole_in_a_day_that_was_deleted(day, before, after):
+    async def scenario():
+        cluster = await deleting(day, map(GROWING.get, before))
+        async with asyncio.timeout(60):
+            await publishes(cluster, map(GROWING.get, after))
+            if cluster.judge.tally["refusals after a deletion"]:
+                for name in filter(cluster.judge.receipts, (DAY, NEXT_DAY)):
+                    await cluster.ask(api.Delete(name))
+                cluster.judge.uneven = False
+                await publishes(cluster, map(GROWING.get, after))
+        assert not cluster.judge.broken
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("next_is_published", [True, False])
+def test_a_day_whose_receipts_are_lost_can_be_given_up_though_a_capture_crosses_midnight(next_is_published):
+    async def scenario():
+        files = [file_of(1, start_s=0, packets=5), GROWING[9]]
+        cluster = Cluster(files, "abc", Settings(audit_every_s=1), judge=LossJudge)
+        await cluster.start_all()
+        await cluster.send(files[0])
+        await cluster.publish(api.Publish, DAY)
+        await cluster.ask(api.Delete(DAY, captures_only=True))  # This moves the receipts to an archive.
+        await cluster.send(files[1])
+        if next_is_published:
+            await cluster.publish(api.Publish, NEXT_DAY)
+        for disk in cluster.disks.values():
+            disk.blobs = {name: blob for name, blob in disk.blobs.items() if not name.startswith(DAY)}
+        await cluster.blackout(None, 1)
+        await asyncio.sleep(15)
+        async with asyncio.timeout(60):
+            if not next_is_published:
+                await cluster.ask(api.Publish(NEXT_DAY))
+                await cluster.ask(api.Delete(NEXT_DAY, give_up=True))
+            await cluster.ask(api.Delete(DAY, give_up=True))
+            await cluster.all_copies_are_back()
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("day", [DAY, NEXT_DAY])
+def test_a_file_that_never_grew_fills_its_deleted_day_again(day):
+    async def scenario():
+        cluster = await deleting(day, [GROWING[9]])
+        cluster.judge.uneven = False
+        await publishes(cluster, [GROWING[9]])
+        assert not cluster.judge.broken
+
+    simulate(scenario(), 0)
+
+
+def test_a_resend_heals_a_growing_file_whose_next_day_was_deleted():
+    async def scenario():
+        files = [GROWING[7], GROWING[9]]
+        cluster = await deleting(NEXT_DAY, files)
+        for disk in cluster.disks.values():
+            disk.blobs = {name: blob for name, blob in disk.blobs.items() if ".archive" in name}
+        async with asyncio.timeout(60):
+            for file in files:
+                await cluster.send(file)
+            await cluster.publish(api.Rebuild, DAY)
+        assert not cluster.judge.broken
+
+    simulate(scenario(), 0)
+
+
+def test_an_upload_counts_whole_if_its_shorter_self_is_deleted_between_its_two_offers(monkeypatch):
+    async def scenario():
+        cluster, offer = Cluster(list(GROWING.values()), "abc", Settings(), judge=LossJudge), Ingest.offer
+
+        async def delete_first(ingest, call):
+            if call.compared and not cluster.judge.deletions[DAY]:
+                await cluster.ask(api.Delete(DAY))
+            return await offer(ingest, call)
+
+        await cluster.start_all()
+        await cluster.send(GROWING[2])
+        await cluster.publish(api.Publish, DAY)
+        monkeypatch.setattr(Ingest, "offer", delete_first)
+        await cluster.send(GROWING[4])
+        await cluster.publish(api.Publish, DAY)
+        assert cluster.judge.deletions[DAY] and not cluster.judge.broken
+
+    simulate(scenario(), 0)
