@@ -29,6 +29,7 @@ A receipt skips the same packets in each of its days. After one day was deleted,
 | **Refuse the file until its other day is deleted too** | A refusal, in a rare case |
 
 The first version also refused the re-send that would have healed the kept day's lost copy. Now the copies are replaced, and then the file is refused.
+That in turn acknowledged an early copy for the deleted day, since counted with its skip it no longer names that day. Such a copy adds nothing, so it is refused at once.
 
 Only a capture's first day lists all its versions. With just the second day archived, a restore admitted them in another order, and miscounted in 6 of 9 cases.
 So **an archive is written only after those of its captures' first days**.
@@ -65,6 +66,7 @@ A restore takes whatever it doesn't adopt for garbage. So each place where "I ca
 | One read of a capture's stripe or of a matrix's pages went unanswered, and it was dropped | Only "not here" from every node counts, but for those that the restore has already done without |
 | Copies had moved to the heirs of nodes that the catalog had forgotten | Any member may be the heir of an unknown holder, and some are picked to hold its copies |
 | A half-deleted earlier upload was admitted last, and replaced a whole one | The most complete upload in the inventory is kept |
+| Two disks were spoiled and the third holder was paused, and a published day was dropped. Only the paused node counted as absent | A disk that didn't notice the catalog's loss, or has damage, counts too |
 | An offer came after the restore had ended, and undid a re-send | It is refused |
 
 Two archives of a day could share an epoch, so a restore might believe the older, and the shorter could commit last and drop receipts. The first attempt at the marker made

@@ -10,7 +10,7 @@ from hypersum.cluster.config import Settings
 from hypersum.cluster.control import admin, janitor
 from hypersum.cluster.control.deletion import Crossings
 from hypersum.cluster.peer.transport import Peers
-from hypersum.errors import Busy, Refused, Unavailable
+from hypersum.errors import Busy, HypersumError, Refused, Unavailable
 from hypersum.plan.day import Day
 from hypersum.store.books import Books
 from tests.simulation.captures import file_of
@@ -128,6 +128,58 @@ def test_a_leftover_note_does_not_wait_for_a_node_that_is_gone(data_stripes):
         for disk, blobs in notes.items():
             disk.blobs |= blobs
         assert (await restored(cluster, backup)).day(DAY).published == 1
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("emptied", [False, True])
+def test_a_restore_waits_for_the_last_holder_when_two_disks_are_spoiled(emptied):
+    async def scenario():
+        cluster = await started("abcabc")
+        await publish(cluster, FILES[:1], DAY)
+        await cluster.ask(api.Delete(DAY, captures_only=True))
+        await asyncio.sleep(20)
+        last, *spoiled = (cluster.members[int(node)] for node in cluster.judge.day(DAY).archive.ref.holders)
+        await cluster.lose_the_catalog({})
+        for member in last, *spoiled:
+            cluster.host(member).kill(silent=False)
+        for disk in map(cluster.disks.get, spoiled):
+            disk.blobs = {
+                name: (b"?" + data[1:], end) for name, (data, end) in disk.blobs.items() if not emptied
+            }
+            disk.label = None if emptied else disk.label
+        for member in spoiled:
+            cluster.start(member)
+        await asyncio.sleep(10)
+        with pytest.raises(HypersumError, match="2 more have new, old or damaged disks"):
+            await cluster.ask(api.Restore())
+        cluster.start(last)
+        assert (await restored(cluster)).day(DAY).published == 1
+
+    simulate(scenario(), 0)
+
+
+def test_lost_pages_are_reported():
+    async def scenario():
+        cluster = await started()
+        await publish(cluster, FILES[:1], DAY)
+        await cluster.ask(api.Delete(DAY, captures_only=True))
+        for disk in cluster.disks.values():
+            disk.blobs = {name: blob for name, blob in disk.blobs.items() if ".pages" not in name}
+        await cluster.blackout(None, 1)
+        await asyncio.sleep(15)
+        [usage] = (await cluster.ask(api.GetStatus())).usage
+        assert [name.partition(".")[2] for name in usage.lost] == ["pages"]
+
+    simulate(scenario(), 0)
+
+
+def test_an_early_copy_is_not_acknowledged_for_a_day_that_was_deleted_with_its_packets():
+    async def scenario():
+        cluster = await started()
+        await publish(cluster, [GROWING[9], GROWING[7]], DAY, NEXT_DAY)
+        await delete(cluster, NEXT_DAY)
+        assert isinstance(await cluster.send_once(GROWING[7]), Refused)
 
     simulate(scenario(), 0)
 

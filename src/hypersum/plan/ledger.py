@@ -28,6 +28,9 @@ class Ledger:
     def number(self, digest: bytes) -> int | None:
         return self._numbers.get(digest)
 
+    def find(self, digest: bytes) -> Receipt | None:
+        return self.receipts[number - 1] if (number := self.number(digest)) else None
+
     def relatives(self, receipt: Receipt) -> list[Receipt]:
         """Return the tap's captures that start with the same packet, and so may be prefixes."""
         return [self.receipts[n - 1] for n in self._families.get((receipt.tap, receipt.census.head), ())]
@@ -53,8 +56,7 @@ def judge(receipt: Receipt, compared: Collection[bytes], ledgers: Sequence[Ledge
     """
     census = receipt.census
     for ledger in ledgers:
-        if number := ledger.number(census.digest):
-            first = ledger.receipts[number - 1]
+        if first := ledger.find(census.digest):
             if first.census.skipped != census.skipped:
                 return Verdict(skip=first.census.skipped)
             # An offer that is repeated because its answer was lost is still the first.
@@ -72,7 +74,7 @@ def require_whole_family(receipt: Receipt, ledgers: Sequence[Ledger]) -> None:
     A receipt skips the same packets in each of its days, so those days must agree on what they hold.
     """
     digest, skipped = receipt.census.digest, receipt.census.skipped
-    firsts = [ledger.receipts[number - 1] for ledger in ledgers if (number := ledger.number(digest))]
+    firsts = [first for ledger in ledgers if (first := ledger.find(digest))]
     family = [other for ledger in ledgers for own in (receipt, *firsts) for other in ledger.relatives(own)]
     for day, ledger in zip(receipt.days, ledgers, strict=True):
         for other in family:

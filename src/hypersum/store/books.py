@@ -95,8 +95,7 @@ class Books:
         return {
             day: stored
             for day in receipt.days
-            if (number := self.ledgers[day].number(receipt.census.digest))
-            if (stored := self.ledgers[day].receipts[number - 1].stored)
+            if (first := self.ledgers[day].find(receipt.census.digest)) and (stored := first.stored)
         }
 
     def _record(self, receipt: Receipt) -> None:

@@ -98,11 +98,16 @@ class Coordinator:
             verdict = await self._judge(call, adds=True)
         except Refused:
             # It can't be counted again, but a day that has it may be waiting for these very bytes.
-            if not self.books.kept(call.receipt) or (verdict := await self._judge(call, adds=False)).ack:
+            if not self._may_heal(call.receipt) or (verdict := await self._judge(call, adds=False)).ack:
                 raise
         if verdict.ack and is_crossing(self.books, call.receipt):
             await self._crossings.archive(call.receipt)
         return verdict
+
+    def _may_heal(self, receipt: Receipt) -> bool:
+        """Not if it skips all its packets of a day: counted so, it would be acknowledged for that day too."""
+        firsts = (self.books.ledgers[day].find(receipt.census.digest) for day in receipt.days)
+        return any(first and first.stored and first.days == receipt.days for first in firsts)
 
     async def _judge(self, call: Offer, *, adds: bool) -> Verdict:
         def check() -> None:

@@ -31,6 +31,7 @@ TEAM_PATIENCE_S = 4.0
 class Heartbeat:
     def __init__(self, state: State) -> None:
         self.ahead: dict[str, int] = {}  # Nodes that saw commits which the catalog lacks.
+        self.unaware: set[str] = set()  # Those whose disks, as of their last echo, saw none.
         self.beats = 0
         self._state = state
         self._started_s = monotonic()
@@ -123,6 +124,9 @@ class Heartbeat:
             state.disturbances += 1
         if echo.ahead and echo.ahead > state.lineage.forgotten:
             self.ahead[node] = echo.ahead
+            self.unaware.discard(node)
+        else:
+            self.unaware.add(node)
         self._is_up(node)
         if (member := state.members[node]).state == "out":
             state.put_member(replace(member, state="in"))

@@ -26,6 +26,7 @@ from hypersum.cluster.messages import Inventory, ListFolders, Regrow, Remove, Re
 from hypersum.cluster.peer.relay import ask_each
 from hypersum.cluster.peer.transport import as_error
 from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part
@@ -279,7 +280,7 @@ class Janitor:
             try:
                 refs = kept[root] = known.get(root) or (await read_contents(self._state.storage, root)).refs()
             except (Unavailable, NotFound, Corrupt):
-                refs = []
+                refs = await self._page_refs(root)
             if snapshot is day.newest:
                 needed += [root.ref, *refs]
             else:
@@ -288,6 +289,14 @@ class Janitor:
             self._owe_round(day)
         needed += [part.ref for part in (day.archive, day.marker) if part]
         return needed, lingering, len(kept) < len(day.snapshots)
+
+    async def _page_refs(self, root: Part) -> list[Ref]:
+        """Return what is known of a snapshot that can't be read, so that the audit names what is lost."""
+        try:
+            manifest = records.decode_manifest(await self._state.storage.part(root))
+        except (Unavailable, NotFound, Corrupt):
+            return []
+        return [manifest.coverage.ref, *(period.page.ref for period in manifest.periods.values())]
 
     def _owe_round(self, day: Day) -> None:
         if not day.expired and self._state.books.day(day.day).newest == day.newest:

@@ -49,13 +49,14 @@ class Recovery:
         self._state, self._heartbeat = state, heartbeat
         self._blobs: dict[str, dict[str, Ref]] = {}  # By day and name, with the nodes that have each now.
         self._absent: frozenset[str] = frozenset()  # Those that the inventory lacks altogether.
+        self._expected = self._lacking = self._without = 0  # Numbers of nodes, known to the catalog or not.
         self.readmitting = False
 
     async def run(self, backup: Mapping[str, bytes], without: int) -> None:
-        state = self._state
+        state, self._without = self._state, without
         self._adopt_settings(backup)
         await self._heartbeat.fresh()
-        await self._take_inventory(may_be_absent=max(without, COPIES - 1))
+        await self._take_inventory()
         self._widen_heirs()
         newest = max(
             [epoch_of(owner_of(blob)) for blobs in self._blobs.values() for blob in blobs], default=0
@@ -74,6 +75,8 @@ class Recovery:
         }
         await self._share_expiries()
         await self._readmit()
+        await self._heartbeat.fresh()
+        self._require_enough_disks()  # Counting may have found damage.
         for day in sorted(state.books.days):
             await self._adopt_publication(day, day in wanted)
         # Every id from before is aborted at once, now that all that can be named again has been.
@@ -107,22 +110,34 @@ class Recovery:
             for name in sorted(saved.keys() | self._state.grants.keys()):
                 self._state.put_grant(name, saved.get(name))
 
-    async def _take_inventory(self, *, may_be_absent: int) -> None:
+    def _require_enough_disks(self) -> None:
         """What isn't seen now is garbage from then on, so too many absent nodes would lose data."""
+        state, absent = self._state, self._lacking
+        # A disk that didn't notice the catalog's loss is empty or old, and no better than an absent one.
+        spoiled = sum(
+            node in self._heartbeat.unaware or bool(report.damaged)
+            for node, report in state.reports.items()
+            if node not in state.down
+        )
+        if absent > self._without and absent + spoiled >= COPIES:
+            others = f", and {spoiled} more have new, old or damaged disks" if absent < COPIES else ""
+            raise Busy(
+                f"{absent} of the cluster's {self._expected} nodes are absent{others}: start them, "
+                f"or give up for good whatever only they hold with --without {absent}"
+            )
+
+    async def _take_inventory(self) -> None:
         state = self._state
         counts = await ask_each(state.follower, dict.fromkeys(state.members, CountInService()))
-        expected = max(counts.values(), default=0)
+        self._expected = max(counts.values(), default=0)
 
         async def ask_all(call: api.Call[api.R]) -> dict[str, api.R]:
             replies = await ask_each(state.follower, dict.fromkeys(state.members, call))
             if silent := state.members.keys() - replies.keys() - state.down:
                 raise Busy(f"node {min(silent)} didn't answer: run the restore again")
             serving = sum(state.members[node].state != "draining" for node in replies)
-            if (absent := expected - serving) > may_be_absent:
-                raise Busy(
-                    f"{absent} of the cluster's {expected} nodes are absent: start them, "
-                    f"or give up for good whatever only they hold with --without {absent}"
-                )
+            self._lacking = max(self._lacking, self._expected - serving)
+            self._require_enough_disks()
             return replies
 
         folders = await ask_all(ListFolders())
@@ -171,6 +186,8 @@ class Recovery:
             with suppress(NotFound, Corrupt):
                 data = await state.follower.peers.call(state.members[node].address, Read(ref, verified=True))
                 return Part(ref, records.digest(data)), data
+        await self._heartbeat.fresh()
+        self._require_enough_disks()
         raise Corrupt(f"every copy of {ref.blob} is damaged")
 
     async def _read_part(self, day: str, part: Part) -> bytes:
@@ -240,16 +257,14 @@ class Recovery:
         for name in list(books.days):
             for receipt in books.ledgers[name].receipts:
                 if (first := receipt.days[0]) != name and first in books.days:
-                    ledger = books.ledgers[first]
-                    number = ledger.number(receipt.census.digest)
-                    if not ledger.receipts[number - 1].stored if number else books.day(first).deleted:
+                    keeper = books.ledgers[first].find(receipt.census.digest)
+                    if (keeper and not keeper.stored) or (not keeper and books.day(first).deleted):
                         books.expire_copy(name, receipt.census.digest)
 
     def _packs(self, day: str, receipt: Receipt) -> tuple[Ref, ...] | None:
         """Return where a day's copy of a receipt has its leaves, which a re-send may have changed since."""
-        ledger = self._state.books.ledgers[day]
-        number = ledger.number(receipt.census.digest)
-        return ledger.receipts[number - 1].packs if number else None
+        own = self._state.books.ledgers[day].find(receipt.census.digest)
+        return own.packs if own else None
 
     async def _readmit(self) -> None:
         state = self._state
