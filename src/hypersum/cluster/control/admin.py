@@ -127,8 +127,12 @@ class Admin:
             state.disturbances += ended
             return False
         # What is written from now on goes elsewhere, so a day may have changed since its audit.
-        usage = map(self._janitor.usage, state.books.days.values())
-        if done := all(day.audited and not day.missing_copies for day in usage):
+        usage = list(map(self._janitor.usage, days := state.books.days.values()))
+        if member.id in state.down:  # It gives nothing, so waiting won't bring what others can't.
+            done = all(map(self._janitor.has_done_its_best, days))
+        else:
+            done = all(day.audited and not day.missing_copies for day in usage)
+        if done and not any(day.lost for day in usage if day.missing_copies):  # It may have the last copy.
             state.put_member(replace(member, drained=True))
         return done
 

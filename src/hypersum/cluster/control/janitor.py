@@ -59,6 +59,7 @@ class _Audited:
     usage: api.DayUsage
     key: tuple[object, ...]  # What the catalog and the roster were at the time.
     settled: bool  # Nothing was left to delete or restore.
+    repairable: bool  # Some missing copy could be made.
     lost_captures: list[Receipt]
     lost_blobs: set[str]
     lost_leaves: set[str]
@@ -91,6 +92,11 @@ class Janitor:
         """Whether every copy of all that the day now has was seen, with no disturbance since."""
         audited = self._audits.get(day.day)
         return bool(audited and audited.clean and audited.key == self._key(day))
+
+    def has_done_its_best(self, day: Day) -> bool:
+        """Whether every copy that can be made has been, with no disturbance since."""
+        audited = self._audits.get(day.day)
+        return bool(audited and audited.key[0] == self._state.disturbances and not audited.repairable)
 
     def loss(self, name: str) -> Loss | None:
         """Return None while an audit is owed. A day's captures may lie in other days' folders."""
@@ -321,8 +327,9 @@ class Janitor:
             and len(day.snapshots) <= 1
             and day.published == day.receipts
         )
+        repairable = any((*found.blob_repairs.values(), *found.capture_repairs.values()))
         self._audits[name] = _Audited(
-            usage, key, settled, found.lost_captures, found.lost_blobs, found.lost_leaves
+            usage, key, settled, repairable, found.lost_captures, found.lost_blobs, found.lost_leaves
         )
         now = self._state.books.day(name)
         # An older version that is lost mustn't hold this up, since it is pruned only afterwards.
