@@ -40,6 +40,7 @@ async def deleting(day, files):
         (DAY, [9], [4, 9]),
         (NEXT_DAY, [7, 9], [9]),
         (NEXT_DAY, [9], [7]),
+        (NEXT_DAY, [9, 7], [7]),
     ],
     ids=str,
 )
