@@ -67,6 +67,7 @@ A restore takes whatever it doesn't adopt for garbage. So each place where "I ca
 | Copies had moved to the heirs of nodes that the catalog had forgotten | Any member may be the heir of an unknown holder, and some are picked to hold its copies |
 | A half-deleted earlier upload was admitted last, and replaced a whole one | The most complete upload in the inventory is kept |
 | Two disks were spoiled and the third holder was paused, and a published day was dropped. Only the paused node counted as absent | A disk that didn't notice the catalog's loss, or has damage, counts too |
+| Three nodes were absent, but three draining ones had joined the empty catalog and made up the number | Each disk says whether it was one of that number |
 | An offer came after the restore had ended, and undid a re-send | It is refused |
 
 Two archives of a day could share an epoch, so a restore might believe the older, and the shorter could commit last and drop receipts. The first attempt at the marker made

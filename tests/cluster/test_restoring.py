@@ -9,6 +9,8 @@ from hypersum.cluster import api
 from hypersum.cluster.config import Settings
 from hypersum.cluster.control import admin, janitor
 from hypersum.cluster.control.deletion import Crossings
+from hypersum.cluster.control.recovery import Recovery
+from hypersum.cluster.messages import Join
 from hypersum.cluster.peer.transport import Peers
 from hypersum.errors import Busy, HypersumError, Refused, Unavailable
 from hypersum.plan.day import Day
@@ -155,6 +157,45 @@ def test_a_restore_waits_for_the_last_holder_when_two_disks_are_spoiled(emptied)
             await cluster.ask(api.Restore())
         cluster.start(last)
         assert (await restored(cluster)).day(DAY).published == 1
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("finished", [False, True])
+def test_drained_nodes_that_are_still_on_do_not_hide_absent_ones(finished):
+    async def scenario():
+        cluster = await started("abc" * 3)
+        await cluster.send(FILES[0])
+        for member in cluster.members[3:6]:
+            while not await cluster.ask(api.Drain(member.id)) and finished:
+                await asyncio.sleep(0.5)
+        await asyncio.sleep(10)
+        await cluster.lose_the_catalog({})
+        for member in cluster.members[6:]:
+            cluster.host(member).kill(silent=False)
+        await asyncio.sleep(10)
+        with pytest.raises(HypersumError, match=r"3 of the cluster's \d nodes are absent"):
+            await cluster.ask(api.Restore())
+
+    simulate(scenario(), 0)
+
+
+def test_a_node_may_join_while_a_restore_takes_its_inventory():
+    async def scenario():
+        cluster, take = await started(), Recovery._take_inventory
+        await publish(cluster, FILES[:1], DAY)
+        cluster.host(late := cluster.members[3]).kill(silent=False)
+        await cluster.lose_the_catalog({})
+
+        async def join_first(recovery):
+            if cluster.host(late).process.dead:
+                recovery._heartbeat.join(Join(late, restarted=True))
+                cluster.start(late)
+            await take(recovery)
+
+        with patch.object(Recovery, "_take_inventory", join_first):
+            [status] = await cluster.ask(api.Restore())
+        assert status.published == 1
 
     simulate(scenario(), 0)
 

@@ -125,7 +125,7 @@ class HelpCount(Call[Leaves | None], frozen=True):
 
 
 class CountInService(Call[int], frozen=True):
-    """Return how many nodes were in service when this one last followed a coordinator."""
+    """Return how many nodes were in service when this one last followed a coordinator, or 0 if it wasn't."""
 
 
 class ListFolders(Call[list[str]], frozen=True):

@@ -55,8 +55,16 @@ class Recovery:
     async def run(self, backup: Mapping[str, bytes], without: int) -> None:
         state, self._without = self._state, without
         self._adopt_settings(backup)
-        await self._heartbeat.fresh()
-        await self._take_inventory()
+        while True:  # Nodes may still be joining.
+            members = len(state.members)
+            await self._heartbeat.fresh()
+            try:
+                await self._take_inventory()
+            except Busy:
+                if len(state.members) == members:
+                    raise
+            if len(state.members) == members:
+                break
         self._widen_heirs()
         newest = max(
             [epoch_of(owner_of(blob)) for blobs in self._blobs.values() for blob in blobs], default=0
@@ -129,13 +137,14 @@ class Recovery:
     async def _take_inventory(self) -> None:
         state = self._state
         counts = await ask_each(state.follower, dict.fromkeys(state.members, CountInService()))
-        self._expected = max(counts.values(), default=0)
+        self._expected, self._lacking, self._blobs = max(counts.values(), default=0), 0, {}
 
         async def ask_all(call: api.Call[api.R]) -> dict[str, api.R]:
             replies = await ask_each(state.follower, dict.fromkeys(state.members, call))
             if silent := state.members.keys() - replies.keys() - state.down:
                 raise Busy(f"node {min(silent)} didn't answer: run the restore again")
-            serving = sum(state.members[node].state != "draining" for node in replies)
+            # A drained node that is still on has joined the lost catalog anew, but stands in for nobody.
+            serving = sum(bool(counts.get(node)) for node in replies)
             self._lacking = max(self._lacking, self._expected - serving)
             self._require_enough_disks()
             return replies

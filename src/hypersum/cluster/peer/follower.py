@@ -136,8 +136,8 @@ class Follower:
     def _follow(self, pulse: Pulse, bulletin: Bulletin, *, ahead: bool) -> None:
         if bulletin is not self.bulletin:
             if not ahead:
-                in_service = sum(member.state == "in" for member in bulletin.members)
-                self.disk = replace(self.disk, in_service=in_service)
+                holders = {m.id for m in bulletin.members if m.state != "out" and not m.drained}
+                self.disk = replace(self.disk, in_service=len(holders) if self.me.id in holders else 0)
             self.bulletin, self.layout = bulletin, Layout(bulletin.members)
             self._grants = {grant.digest: grant.token for grant in bulletin.grants}
         members = self.layout.members
