@@ -24,6 +24,7 @@ from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable, from_
 from hypersum.plan import records
 
 T = TypeVar("T")
+R = TypeVar("R", bound=web.StreamResponse)
 Handlers = Mapping[type[Call[Any]], Callable[[Any], Awaitable[Any]]]
 log = logging.getLogger(__name__)
 
@@ -31,6 +32,7 @@ KEEPALIVE_S = 0.5
 SILENCE_S = 10.0
 SILENCE_IF_DOWN_S = 1.5
 BUFFER_BYTES = 2**20  # aiohttp holds up to twice this for each stream.
+POOLED_BYTES = 2**19  # Moving this much costs more than a new handshake.
 PROTOCOL_HEADER = "Hypersum-Protocol"
 _PAD = b"\xc1"  # The one byte that starts no MessagePack value.
 
@@ -151,6 +153,13 @@ class Peers:
         )
 
 
+def unpooled_if_large(request: web.Request, response: R) -> R:
+    """An idle connection keeps TLS buffers as large as its largest message, and a node has hundreds."""
+    if max(request.content.total_bytes, response.content_length or 0) > POOLED_BYTES:
+        response.force_close()
+    return response
+
+
 async def keep_alive(
     request: web.Request, work: Awaitable[bytes], *, pad: bytes, content_type: str
 ) -> web.StreamResponse:
@@ -158,8 +167,8 @@ async def keep_alive(
     task = asyncio.ensure_future(work)
     try:
         if (await asyncio.wait([task], timeout=KEEPALIVE_S))[0]:
-            return web.Response(body=task.result(), content_type=content_type)
-        response = web.StreamResponse(headers={"Content-Type": content_type})
+            return unpooled_if_large(request, web.Response(body=task.result(), content_type=content_type))
+        response = unpooled_if_large(request, web.StreamResponse(headers={"Content-Type": content_type}))
         await response.prepare(request)
         while not task.done():
             await response.write(pad)
