@@ -1,6 +1,7 @@
 """A node that is started wrongly says why, and doesn't join as something else."""
 
 import shutil
+import socket
 
 import pytest
 
@@ -37,6 +38,35 @@ def test_a_worker_may_share_a_machine_with_a_control_node():
     assert member("127.0.0.2:7400", "0.0.0.0").control
     assert not member("127.0.0.2:7500", "0.0.0.0").control
     assert not member("127.0.0.3:7400", "127.0.0.3").control
+
+
+@needs_etcd
+def test_systemd_is_told_once_that_a_node_listens_and_never_of_one_that_cannot(tmp_path, monkeypatch):
+    port, client_port, peer_port = free_ports(3)
+    ports = "--port", port, "--etcd-client-port", client_port, "--etcd-peer-port", peer_port
+    run("cluster", "init", "--dir", tmp_path, "--control", "127.0.0.1", *ports)
+    assert "Type=notify" in (tmp_path / "hypersum.service").read_text()
+    words = ["node", "--config", tmp_path / "cluster.toml", "--address", f"127.0.0.1:{port}", "--cores", 2]
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind(f"\0hypersum-{port}")
+        manager.settimeout(60)
+        monkeypatch.setenv("NOTIFY_SOCKET", f"@hypersum-{port}")
+        pid = spawn([*COMMAND, *map(str, words), "--dir", str(tmp_path / "first")], tmp_path / "log")
+        try:
+            assert manager.recv(100) == b"READY=1"
+            socket.create_connection(("127.0.0.1", port)).close()
+            run("cluster", "wait", "--store", tmp_path / "client.toml")  # etcd would have spoken by now.
+            assert "in use" in run(*words, "--dir", tmp_path / "second", code=1).err
+        finally:
+            stop([pid])
+        manager.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            manager.recv(100)
+
+
+def test_the_unit_listens_on_ipv6_for_ipv6_addresses(tmp_path):
+    run("cluster", "init", "--dir", tmp_path, "--control", "[2001:db8::1],[2001:db8::2],[2001:db8::3]")
+    assert "--listen :: " in (tmp_path / "hypersum.service").read_text()
 
 
 def test_a_wrong_secret_stops_a_node_with_one_line(cluster, tmp_path):

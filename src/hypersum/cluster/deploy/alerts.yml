@@ -6,7 +6,7 @@ groups:
         expr: absent(hypersum_coordinator == 1)
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "No node coordinates, so nothing is acknowledged. Start all the control nodes."}
+        annotations: {summary: "No coordinator can be scraped: control nodes are down, or the catalog is lost. Run hypersum health."}
       - alert: HypersumHalted
         expr: hypersum_halted == 1
         labels: {severity: critical}
