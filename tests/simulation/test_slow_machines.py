@@ -44,7 +44,7 @@ def test_a_slow_nodes_group_counts_its_captures_in_a_rebuild(data_stripes):
     simulate(scenario(), 0)
 
 
-def test_a_crawling_node_is_offered_no_uploads():
+def test_a_crawling_node_is_offered_no_uploads_and_no_copies():
     async def scenario():
         cluster, slow = await started()
         for member in cluster.members:
@@ -53,6 +53,10 @@ def test_a_crawling_node_is_offered_no_uploads():
         await asyncio.sleep(5)
         offered = {await cluster.ask(ReserveFrom("", ())) for _ in range(12)}
         assert offered == {member.address for member in cluster.members} - {slow.me.address}
+        for host in cluster.network.hosts.values():
+            if host.node is not slow:
+                saved = await cluster.on(host, host.node.storage.save(f"{DAY}/1-a.tile", b"x", durable=True))
+                assert slow.me.id not in saved.holders
 
     simulate(scenario(), 0)
 

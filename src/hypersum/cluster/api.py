@@ -83,7 +83,7 @@ class Roster(Struct, frozen=True):
 
     members: tuple[Member, ...]
     down: frozenset[str]
-    quiet: frozenset[str] = frozenset()  # Not down, but they missed the last heartbeat.
+    quiet: frozenset[str] = frozenset()  # Not down, but they missed the last heartbeat or are very slow.
 
 
 class DayUsage(Struct, frozen=True):

@@ -26,7 +26,7 @@ class Pulse(Call[Echo], frozen=True):
     via: str  # The address of a node that has that bulletin.
     down: frozenset[str]
     halted: bool
-    quiet: frozenset[str] = frozenset()  # Not down, but they missed the last pulse.
+    quiet: frozenset[str] = frozenset()  # Not down, but they missed the last pulse or are crawling.
 
 
 class PulseTeam(Call[dict[str, Echo]], frozen=True):

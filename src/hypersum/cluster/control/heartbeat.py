@@ -13,6 +13,7 @@ from time import monotonic
 
 from msgspec.structs import replace
 
+from hypersum.cluster.control.speeds import CRAWLING, slower_than
 from hypersum.cluster.control.state import State
 from hypersum.cluster.messages import Echo, Join, Pulse, PulseTeam
 from hypersum.cluster.peer.follower import ECHO_S
@@ -68,7 +69,7 @@ class Heartbeat:
         bulletin, layout, halted = state.bulletin(), state.layout, bool(state.halted)
         await state.commits.flush()
         state.follower.offer_bulletin(bulletin)
-        down, quiet = frozenset(state.down), frozenset(state.quiet)
+        down, quiet = frozenset(state.down), frozenset(state.quiet | slower_than(CRAWLING, state.reports))
         pulse = Pulse(me.address, state.witness, bulletin.id, me.address, down, halted, quiet - down)
         self._on_echo(me.id, await state.follower.on_pulse(pulse))
         # A node that has been given up on says so itself when it is back.
