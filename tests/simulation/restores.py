@@ -45,7 +45,7 @@ class Restored(Operated):
     def __init__(self, *arguments):
         super().__init__(*arguments, judge=RestoreJudge)
         self.confirmed = Counter()  # How many deletions of each day the operator knows of.
-        self.may_be_absent = 0
+        self.may_be_absent, self.restored = 0, asyncio.Event()
         self.tries = []  # Each file that was sent, with each day's deletions by the time that it ended.
 
     async def send_once(self, file, wrap=bytes):
@@ -99,6 +99,10 @@ class Restored(Operated):
         await self.drain(member)
         self.host(member).kill(silent=True)
         self.disks[member].blobs = {}
+        await self.restored.wait()
+        # An old catalog or backup has it in service, and other drains would wait for its copies.
+        if member.id in {known.id for known in (await self.ask(api.GetStatus())).roster.members}:
+            await self.drain(member)
 
     async def schedule(self, retirements):
         await self.start_all()
@@ -138,6 +142,7 @@ class Restored(Operated):
             for day in judge.deletions.keys() - in_doubt.keys():
                 self.check_nothing_is_back(day)
             await storming
+            self.restored.set()
             for day, before in self.before.items():
                 # Nobody asks again: a day that was published must come back so.
                 while not judge.deletions[day] and (not judge.day(day).publication or judge.day(day).awaited):
@@ -145,9 +150,6 @@ class Restored(Operated):
                 if not judge.deletions[day]:
                     judge.on_published(day, longest(before))
             await working
-            if retiring:  # An old catalog or backup has them in service.
-                known = {member.id for member in (await self.ask(api.GetStatus())).roster.members}
-                await asyncio.gather(*(self.drain(member) for member in retiring if member.id in known))
             await self.heal(may_have_lost=bool(in_doubt))
 
 

@@ -96,3 +96,19 @@ def test_a_day_that_can_be_added_up_again_is_not_given_up(lost):
         assert not cluster.judge.broken and cluster.judge.covered(DAY) == FILES
 
     simulate(scenario(), 0)
+
+
+def test_a_dead_machine_can_be_drained_though_a_capture_is_lost():
+    """The manual's first step after a loss."""
+
+    async def scenario():
+        cluster = Cluster(FILES, "abca", Settings(audit_every_s=1))
+        await cluster.start_all()
+        await cluster.send(FILES[0])
+        await lose_the_last_file(cluster)
+        cluster.host(dead := cluster.members[-1]).kill(silent=True)
+        async with asyncio.timeout(60):
+            while not await cluster.ask(api.Drain(dead.id)):
+                await asyncio.sleep(1)
+
+    simulate(scenario(), 0)

@@ -136,3 +136,21 @@ def test_a_growing_file_across_midnight_is_restored_when_only_its_second_day_was
         assert not cluster.judge.broken
 
     simulate(scenario(), seed)
+
+
+def test_drained_nodes_that_are_still_on_do_not_stand_in_for_absent_ones():
+    async def scenario():
+        cluster = Restored([FILE], "abc" * 3 + "a", Settings(audit_every_s=1))
+        await cluster.start_all()
+        await cluster.send(FILE)
+        await asyncio.gather(*map(cluster.drain, cluster.members[3:6]))
+        await asyncio.sleep(10)
+        await cluster.lose_the_catalog({})
+        await asyncio.sleep(5)
+        for member in cluster.members[6:9]:
+            cluster.host(member).kill(silent=False)
+        await asyncio.sleep(10)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(cluster.restore({}), 30)
+
+    simulate(scenario(), 0)
