@@ -19,7 +19,7 @@ from hypersum.cluster.messages import Echo, Join, Pulse, PulseTeam
 from hypersum.cluster.peer.follower import ECHO_S
 from hypersum.cluster.peer.relay import RELAY_TRIES
 from hypersum.cluster.peer.transport import first_answer
-from hypersum.errors import Unavailable
+from hypersum.errors import Busy, Unavailable
 from hypersum.store.pacing import paced
 
 log = logging.getLogger(__name__)
@@ -154,6 +154,11 @@ class Heartbeat:
     def join(self, call: Join) -> None:
         member, before = call.member, self._state.members.get(call.member.id)
         if before:
+            answers = member.id in self._state.reports and member.id not in self._state.quiet
+            if answers and before.address != member.address:
+                raise Busy(
+                    f"the node at {before.address} has the id {member.id}: stop it, or give another --id"
+                )
             # A drained node goes back into service when it is started again.
             draining = before.state == "draining" and not call.restarted
             member = before if draining else replace(member, heirs=before.heirs, state="in")

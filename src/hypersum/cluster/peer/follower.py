@@ -34,6 +34,7 @@ log = logging.getLogger(__name__)
 DISK_FORMAT = 1
 ECHO_S = 1.0  # How long a relay waits for each node.
 REJOIN_S = 3.0
+WARN_S = 10.0
 TRUST_BULLETIN_S = 60.0  # A node cut off for longer may have missed a revocation.
 SAVE_WITNESS_S = 5.0
 
@@ -105,14 +106,15 @@ class Follower:
         self.require_bulletin()
         return self.pulse.witness.commit if self.pulse else 0
 
-    def token(self, secret: str) -> api.Token:
+    def token(self, secret: str, role: api.Role = "read") -> api.Token:
         self.require_bulletin()
         if token := self._grants.get(token_digest(secret)):
             return token
         if self.pulse and self.pulse.halted:
-            raise Denied(
+            # A tap that is denied stops for good, and a restore may bring its token back.
+            raise (Unavailable if role == "tap" else Denied)(
                 "the token is revoked, or was lost with the catalog, which is halted: "
-                "run `hypersum cluster restore` with the cluster's first client.toml"
+                "an operator must run `hypersum cluster restore` with the cluster's first client.toml"
             )
         raise Denied("the token is unknown or revoked: ask an admin for one (`hypersum token create`)")
 
@@ -194,7 +196,7 @@ class Follower:
 
     async def run(self) -> None:
         """Join, and join again whenever the pulses stop."""
-        restarted = True
+        restarted, warn_s = True, monotonic() + WARN_S
         try:
             while True:
                 # A change of coordinator mustn't bring a large cluster's every node to the control nodes.
@@ -203,9 +205,13 @@ class Follower:
                         partial(self.peers.call, c.address, Join(self.me, restarted))
                         for c in self._config.control
                     )
-                    with suppress(Unavailable):
+                    try:
                         await first_answer(calls, patience_s=1.0)
-                        restarted = False
+                        restarted, warn_s = False, monotonic() + WARN_S
+                    except Unavailable as error:
+                        if monotonic() > warn_s:
+                            log.warning("can't join the cluster: %s", error)
+                            warn_s = monotonic() + WARN_S
                 if monotonic() - self._saved_s > SAVE_WITNESS_S:
                     await self.save()
                 await asyncio.sleep(0.2 if restarted else 1.0)

@@ -105,7 +105,7 @@ class Routes:
                     f"this node speaks protocol {PROTOCOL}, not {protocol}: upgrade the older one"
                 )
             return _NODE_TOKEN
-        token = self._node.follower.token(secret)
+        token = self._node.follower.token(secret, role)
         # Readers need the roster to find tiles, and taps to tell a dead node from a busy one.
         if token.role not in (role, "admin") and request.path != api.GetRoster.route():
             raise Denied(f"the token {token.name!r} has the role {token.role}, and this needs {role}")
@@ -153,7 +153,9 @@ class Routes:
 
     def _check_tap(self, request: web.Request, tap: str) -> None:
         if (token := request[_TOKEN]).tap not in (None, tap):
-            raise Denied(f"the token {token.name!r} is for the tap {token.tap!r}, not {tap!r}")
+            raise Denied(
+                f"the token {token.name!r} is for the tap {token.tap!r}, not {tap!r}: give --tap {token.tap}"
+            )
 
     async def _ask(self, call: api.Call[Any]) -> web.Response:
         """Most calls answer well within `CALL_S`. An operator's may wait for disks."""

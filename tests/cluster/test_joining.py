@@ -1,0 +1,56 @@
+"""Mistakes that an operator or a tap makes, on simulated nodes."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.cluster import api
+from hypersum.cluster.config import Settings
+from hypersum.cluster.messages import Join
+from hypersum.errors import Busy, Denied, HypersumError, Unavailable
+from tests.simulation.loop import simulate
+from tests.simulation.whole_nodes import Cluster
+
+
+async def started():
+    await (cluster := Cluster([], "abca", Settings())).start_all()
+    return cluster
+
+
+def test_a_node_takes_over_an_id_only_once_its_holder_is_silent():
+    async def scenario():
+        cluster = await started()
+        twin = replace(cluster.members[3], address="elsewhere:1")
+        follower = cluster.host(cluster.members[0]).node.follower
+        with pytest.raises(Busy, match="another --id"):
+            await follower.ask(Join(twin, restarted=True), 1)
+        cluster.host(cluster.members[3]).kill(silent=True)
+        await asyncio.sleep(2)
+        await follower.ask(Join(twin, restarted=True), 1)
+        assert twin in (await follower.ask(api.GetStatus(), 1)).roster.members
+
+    simulate(scenario(), 0)
+
+
+def test_a_day_far_ahead_cannot_be_signed_off():
+    async def scenario():
+        cluster = await started()
+        with pytest.raises(HypersumError, match="check the date"):
+            await cluster.ask(api.SignOff(tap="east", day="2099-01-04"))
+        assert not (await cluster.ask(api.GetStatus())).days
+
+    simulate(scenario(), 0)
+
+
+def test_a_tap_whose_token_went_with_the_catalog_is_told_to_wait():
+    async def scenario():
+        cluster = await started()
+        follower = cluster.host(cluster.members[3]).node.follower
+        with pytest.raises(Denied):
+            follower.token("unknown", "tap")
+        follower.pulse = replace(follower.pulse, halted=True)
+        with pytest.raises(Unavailable, match="restore"):
+            follower.token("unknown", "tap")
+
+    simulate(scenario(), 0)
