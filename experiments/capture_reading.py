@@ -66,7 +66,10 @@ def count(way, path, threads):
         if isinstance(way, int):
             return count_capture(file, on_leaf=id, sample_stride=4096, threads=way).packets
         spread = partial(in_order, pool, threads)
-        cutter, chunks = Cutter(id, 0), chain(way(pool, file.fileno(), path.stat().st_size), [b""])
+        cutter, chunks = (
+            Cutter(id, 0, keep_keys=True),
+            chain(way(pool, file.fileno(), path.stat().st_size), [b""]),
+        )
         windows = ahead(chain.from_iterable(map(cutter.cut, chunks)), 4)
         groups = leaves.leaf_groups(windows)
         list(spread(partial(leaves.make_leaf, sample_stride=4096), groups))

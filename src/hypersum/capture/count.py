@@ -44,7 +44,7 @@ def count_capture(
     `on_start` gets the first packet's hour as soon as it is known, in any thread. The first `skip` packets
     are in `Census.packets`, and in no hour or leaf. Raises `Refused` with the offset and the cause.
     """
-    digest, cutter, tally = xxh3_128(), Cutter(on_start, skip), _Tally()
+    digest, cutter, tally = xxh3_128(), Cutter(on_start, skip, keep_keys=threads > 1), _Tally()
     records = cutter.records
 
     def digested(chunk: Chunk) -> Chunk:

@@ -19,7 +19,9 @@ MAX_UNTIMED = 1_000_000  # Packets before the first timestamp. They wait in memo
 class Cutter:
     """The attributes describe the packets that have been read so far, skipped ones included."""
 
-    def __init__(self, on_start: Callable[[int], None], skip: int) -> None:
+    def __init__(self, on_start: Callable[[int], None], skip: int, *, keep_keys: bool) -> None:
+        """Without `keep_keys`, a window's keys last only until the next are asked for."""
+        self._keep_keys = keep_keys
         self.records = Records()
         self._on_start = on_start
         self._skip = skip
@@ -40,8 +42,8 @@ class Cutter:
         while records.ready:
             index, used = divmod(self.packets, WINDOW_PACKETS)
             to_skip = max(self._skip - self.packets, 0)
-            records.fill(window, size := min(WINDOW_PACKETS - used, to_skip or WINDOW_PACKETS))
-            if len(window) < size and not records.ended:
+            records.fill(window, min(WINDOW_PACKETS - used, to_skip or WINDOW_PACKETS))
+            if not records.ready and not records.ended:
                 return
             self.packets += len(window)
             self._find_start()
@@ -53,7 +55,7 @@ class Cutter:
                 for part in waiting:
                     yield replace(part, first_s=first_s, last_s=first_s) if part.first_s == UNTIMED else part
                 waiting.clear()
-            window.clear()
+            window.clear(keep_keys=self._keep_keys or bool(waiting))
 
     def _read_first(self) -> None:
         """Read one packet alone, so that a caller learns its hour without waiting for a whole window."""

@@ -37,7 +37,7 @@ from hypersum.native import _loops
 CHUNK_BYTES = 4 << 20  # Handing a chunk to another thread costs as much as walking 1 MB.
 FILE_CHUNK_BYTES = 8 << 20  # Where nothing is decompressed, handing over is much of the time.
 CHUNKS_AHEAD = 3
-RELAY_THREADS = 4  # More would only wait their turn, while their chunks fell out of the cache.
+RELAY_THREADS = 3  # More would only wait their turn, while their chunks fell out of the cache.
 PIECE_BYTES = 8 << 20
 MAX_PIECE_BYTES = 32 << 20
 MAX_PIECE_CONTENT = 96 << 20

@@ -35,7 +35,7 @@ DETAIL = np.dtype(
 )
 _NO_DETAILS = bytearray()
 _NOTHING = memoryview(b"")
-_PCAPS, _PCAP_HEADER_BYTES = (Format.PCAP, Format.PCAP_MODIFIED), 24
+_PCAP_HEADER_BYTES = 24
 _INTERFACE = struct.Struct("qqQq")  # Link type, snap length, ticks in a second, offset in seconds.
 
 _LINK_NAMES = {
@@ -78,6 +78,7 @@ class Stop(IntEnum):
     DEEP = auto()
 
 
+_SHORT, _HEADER = int(Stop.SHORT), int(Stop.HEADER)  # An enum's members are slow to look up.
 _CAUSES = {
     Stop.TOO_LARGE: "a record claims {size:,} bytes, over the limit of 16 MiB: the file is damaged",
     Stop.DAMAGED: "a record's lengths make no sense: the file is damaged",
@@ -99,7 +100,8 @@ class Records:
         self._split = bytearray()  # The start of a record whose end has not come yet.
         self._data_offset = 0
         self._needed = MIN_SNIFF_BYTES
-        self._format: Format | None = None
+        self._format = Format.PCAPNG
+        self._sniffed = self._begun = False  # Whether the format is known, and a pcap's header read.
         self._big_endian = False
         self._interfaces = bytearray()
         self._fed_all = False
@@ -124,29 +126,27 @@ class Records:
         self, window: Window, limit: int, details: npt.NDArray[np.void] | bytearray = _NO_DETAILS
     ) -> None:
         """Append from 0 to `limit` packets that lie together in `data`. Call again while `ready`."""
-        whole = self._gather(self._needed)
-        if not whole and not self._fed_all:
-            self.ready = False
-        elif self._format is None:
-            self._sniff()
-        elif not whole:
-            self._end(window.latest_s)
-        elif self._format in _PCAPS and not self._interfaces:
-            self._read_pcap_header()
-        else:
-            self._walk(self._format, window, limit, details)
-
-    def _walk(
-        self, format: Format, window: Window, limit: int, details: npt.NDArray[np.void] | bytearray
-    ) -> None:
+        if not (whole := self._gather(self._needed)) or not self._begun:
+            self._at_an_edge(window, whole=whole)
+            return
         stop, self.at, size, link = _loops.walk(
-            format, self._big_endian, self.at, limit, self.data, self._interfaces, details, *window.views
+            self._format,
+            self._big_endian,
+            self.at,
+            limit,
+            self.data,
+            self._interfaces,
+            details,
+            *window.views,
         )
-        self._needed = size if stop == Stop.SHORT and self.at < len(self.data) else 1
-        if stop == Stop.HEADER:
+        self._needed = size if stop == _SHORT and self.at < len(self.data) else 1
+        if stop == _SHORT and not self._rest and not self._fed_all:
+            self._split += self.data[self.at :]
+            self.data, self.ready = self.data[: self.at], False
+        elif stop == _HEADER:
             self._read_block(self.data[self.at : self.at + size])
             self.at += size
-        elif stop > Stop.HEADER:
+        elif stop > _HEADER:
             raise self.refusal(self._explain(Stop(stop), size, link))
 
     def fill(self, window: Window, packets: int) -> None:
@@ -168,22 +168,33 @@ class Records:
             self.data, self._split = memoryview(self._split), bytearray()
         return len(self.data) == size
 
+    def _at_an_edge(self, window: Window, *, whole: bool) -> None:
+        """Deal with the file's start, its end, or a chunk's."""
+        if not whole and not self._fed_all:
+            self.ready = False
+        elif not self._sniffed:
+            self._sniff()
+        elif whole:
+            self._read_pcap_header()
+        else:
+            self._end(window.latest_s)
+
     def _sniff(self) -> None:
         self._needed = sniff_size(bytes(self.data[:MIN_SNIFF_BYTES]))
         if len(self.data) < self._needed and not self._fed_all:
             return
-        self._format = format_of(head := bytes(self.data[: self._needed]))
-        if self._format is None:
+        if (format := format_of(head := bytes(self.data[: self._needed]))) is None:
             if codec_of(head):
                 raise self.refusal("it is compressed twice: decompress it once")
             raise NotACapture("offset 0: it is not a pcap, pcapng or ERF capture, or its start is damaged")
-        self._needed = _PCAP_HEADER_BYTES if self._format in _PCAPS else 1
+        self._format, self._sniffed, self._begun = format, True, format in (Format.PCAPNG, Format.ERF)
+        self._needed = 1 if self._begun else _PCAP_HEADER_BYTES
 
     def _end(self, latest_s: int) -> None:
         """Tell a record that was cut off from one whose damaged length points past the end."""
         tail = self.data[self.at :]
         self.ready, self.ended, self.cut_short = False, True, len(tail) > 0
-        if len(tail) < 16 or (self._format in _PCAPS and not self._interfaces):
+        if len(tail) < 16 or not self._begun:
             return
         order = ">" if self._big_endian else "<"
         if self._format == Format.ERF:
@@ -212,7 +223,7 @@ class Records:
             raise self.refusal(f"pcap version {major} is not supported")
         # The field's high bits describe the frame check sequence.
         self._interfaces += _INTERFACE.pack(link & 0xFFFF, snap_length, ticks_per_s, 0)
-        self.at, self._needed = _PCAP_HEADER_BYTES, 1
+        self.at, self._needed, self._begun = _PCAP_HEADER_BYTES, 1, True
 
     def _read_block(self, block: memoryview) -> None:
         """Take in a pcapng section header or interface description, whose two lengths agree."""

@@ -36,10 +36,11 @@ class Window:
         self.runs = np.empty((WINDOW_PACKETS, 4), np.int64)
         self._fill_next([np.empty((WINDOW_PACKETS, section.words), np.uint64) for section in SECTIONS])
 
-    def clear(self) -> None:
-        """Keep only the latest second, which an untimed packet would take. Views of the keys stay valid."""
-        sizes = self.filled.tolist()
-        self._fill_next([np.empty_like(keys) if sizes[at] else keys for at, keys in enumerate(self.buffers)])
+    def clear(self, *, keep_keys: bool = False) -> None:
+        """Keep only the latest second, which an untimed packet would take, and if asked, the keys' views."""
+        if keep_keys:
+            used = zip(self.buffers, self.filled.tolist(), strict=False)
+            self._fill_next([np.empty_like(keys) if size else keys for keys, size in used])
         self.filled[:4] = 0
 
     def _fill_next(self, buffers: list[Words]) -> None:
@@ -48,7 +49,8 @@ class Window:
         self.views = tuple(array.data for array in (self.filled, self.runs, *buffers))
 
     def __len__(self) -> int:
-        return sum(self.views[0][:3])
+        filled = self.views[0]
+        return filled[0] + filled[1] + filled[2]
 
     @property
     def latest_s(self) -> int:
