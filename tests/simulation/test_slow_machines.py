@@ -1,6 +1,7 @@
 """Work goes round a slow machine. Time is virtual, so these can't be upset by a busy one."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
@@ -61,13 +62,16 @@ def test_a_crawling_node_is_offered_no_uploads_and_no_copies():
     simulate(scenario(), 0)
 
 
-def test_a_background_round_waits_for_the_uploads_beside_the_first_but_not_for_ever():
+@pytest.mark.parametrize(("uploads", "wait_s"), [(1, rounds.MAX_GATHER_S), (20, rounds.BACKLOG_S)])
+def test_a_background_round_waits_for_the_uploads_beside_the_first_but_not_for_ever(uploads, wait_s):
     async def scenario():
         cluster, node = await started()
-        async with node.ingest._slot("tap"):
+        with patch.dict(
+            node.ingest._uploads, {f"{10**9}-{n}": ("tap", node.ingest.packer("")) for n in range(uploads)}
+        ):
             await asyncio.sleep(1)
             await cluster.send(FILES[0])
-            await asyncio.sleep(rounds.MAX_GATHER_S - 5)
+            await asyncio.sleep(wait_s - 5)
             assert not cluster.judge.day(DAY).included
             await asyncio.sleep(10)
             assert cluster.judge.day(DAY).included == 1

@@ -32,6 +32,8 @@ log = logging.getLogger(__name__)
 TICK_S = 0.5
 # A background round waits for the files that come with the first, whose uploads it would slow.
 GATHER_S, MAX_GATHER_S = 3.0, 30.0
+# In a backlog it waits longer, for the time when half of the cores are idle and the slowest still send.
+BACKLOG_S, BACKLOG_UPLOADS = 300.0, 16
 REST_FACTOR = 5  # It also waits this many times as long as the last took, so rounds take a sixth of the time.
 RETRY_S = 1.0
 MAX_AWAITED_ROUNDS = 4
@@ -159,6 +161,8 @@ class Rounds:
     def _has_gathered(self, day: str) -> bool:
         under_way = set(self._state.open_ids())
         since_s, awaited = self._gathering.setdefault(day, (monotonic(), under_way))
+        if len(under_way) > max(BACKLOG_UPLOADS, sum(m.cores for m in self._state.layout.ring) / 2):
+            return monotonic() - since_s >= BACKLOG_S
         return monotonic() - since_s >= (MAX_GATHER_S if awaited & under_way else GATHER_S)
 
     async def _attempt(self, name: str) -> None:
