@@ -31,6 +31,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [hash-or-range](hash-or-range.md) | Range cuts against hashing the pair |
 | [hunt](hunt.md) | What `hunt` looks at, and when it speaks |
 | [merge-growth](merge-growth.md) | Merge growth: narrowing ranges against one tree |
+| [node-cores](node-cores.md) | A node on several cores |
 | [one-key-space](one-key-space.md) | One key space, one kind of task |
 | [reading](reading.md) | Reading: one kind of scan, run beside the tiles |
 | [rebuild-against-peers](rebuild-against-peers.md) | A cluster's rebuild against Dask and Spark |

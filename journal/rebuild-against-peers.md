@@ -51,3 +51,40 @@ Counting slows with each thread in a process, though the cores are the same. The
 One node for each core avoids that.
 
 What could still reach the target is writing less: fewer copies of tiles, which can be computed again, or no second orientation for the hours. Both would change what the system promises, so we tried neither.
+
+## A second pass
+
+Nodes of several cores now count as fast as one-core nodes do ([node-cores.md](node-cores.md)). For eight one-core nodes nothing below was worth keeping.
+
+A rebuild of 2.17 s on an idle machine, where decompression alone took 1.14: counting ends at 1.50 s, and the rest takes 0.67. In it, planning, checking, writing the manifest and
+answering took under 0.1 s together on a busy machine. The nodes use 15.7 s of CPU, which is 90% of the eight cores, so overlapping the two steps could save a tenth at most.
+`perf` on the busy machine, in CPU seconds:
+
+| | Counting | Adding |
+| --- | --- | --- |
+| zstd: the captures, and the tiles' own frames | 4.4 | 0.2 |
+| Native loops, NumPy and digests | 0.9 | 0.4 |
+| The kernel, clearing new pages | 0.3 | 0.8 |
+| The rest of the kernel: files and sockets | 0.4 | 0.7 |
+| The interpreter | 0.5 | 0.6 |
+| The C library, mostly copying | 0.3 | 0.4 |
+| Ciphers | | 0.3 |
+
+`python -m experiments.rebuild_variants DIR 6` takes the attempts in turn on one cluster. Idle, median (worst), in seconds:
+
+| Attempt | Rebuild | After counting | CPU |
+| --- | --- | --- | --- |
+| As it is | 2.17 (2.35) | 0.67 | 15.7 |
+| Tiles written with `O_DIRECT` | 2.07 (2.17) | 0.59 | 14.7 |
+| An hour of one leaf added where that leaf lies | 2.18 (2.54) | 0.71 | 15.9 |
+| Copies sent in chunks of 1 MiB | 2.26 (2.91) | 0.77 | 16.2 |
+| Those three together | 2.03 (2.28) | 0.58 | 14.9 |
+| Each node pinned to a core | 2.24 (2.79) | 0.83 | 15.9 |
+| Huge pages for the heap (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`), on a cluster of its own | 2.17 (2.40) | 0.69 | 15.4 |
+| One copy of each tile, only to find the limit | 2.04 (2.34) | 0.46 | 14.2 |
+
+Only `O_DIRECT` gains, by a twentieth, and the next round and the first readers would then find no tile in memory. We had thought that fewer copies could reach the target. They can't:
+with no copying at all, counting and the rest still come to about 1.95 s.
+
+On one more idle machine, five runs each, eight nodes took 2.30 s (2.61) against Dask's 4.85 (5.53), which is 2.1 times. That is Dask being slower there than the 3.3 to 3.7 s above, and not a gain of ours,
+so the ratio depends on the machine, and we do not count the target as met. One 8-core node, which keeps one copy, took 2.09 s (2.14) against 4.67 (5.04). Spark was not run again.
