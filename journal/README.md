@@ -20,6 +20,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [control-plane](control-plane.md) | The control plane at 2,000 and 20,000 nodes |
 | [lost-captures](lost-captures.md) | A day that has lost a capture for good |
 | [etcd-gate](etcd-gate.md) | Starting etcd on a disk that may be old |
+| [etcd-growth](etcd-growth.md) | Whether etcd's files are bounded |
 | [export-formats](export-formats.md) | Exports to formats that hold less than we do |
 | [host-and-hunt-speed](host-and-hunt-speed.md) | `host` in 200 ms, and a first `hunt` in 5 s |
 | [export-speed](export-speed.md) | Exports at 20 million cells a second |
@@ -41,5 +42,6 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [teams](teams.md) | Teams: who talks to whom in a round, and what a slow machine gets |
 | [tile-codec](tile-codec.md) | The tile codec |
 | [tile-copies](tile-copies.md) | Shipping rewritten tiles, or only the round's additions |
+| [systemd](systemd.md) | Following the guide under systemd |
 | [tls](tls.md) | Who issues a node's certificate |
 | [watching-tcpdump](watching-tcpdump.md) | Knowing when tcpdump has finished with a file |
