@@ -26,7 +26,7 @@ Each figure is that of the largest member, at the end of a day.
 
 | Run | Log | Database | etcd's own memory |
 | --- | --- | --- | --- |
-| `--days 365 --history 2s --group 50`, in 73 minutes | Median 576 MB. At most 897 in the first half, and 834 in the second | 282 MB on day 3, 431 on day 11, and 464 from day 101 to the end | At most 2.0 GB, and 1.9 in the second half |
+| `--days 365 --history 2s --group 50` | Median 576 MB. At most 897 in the first half, and 834 in the second | 282 MB on day 3, 431 on day 11, and 464 from day 101 to the end | At most 2.0 GB, and 1.9 in the second half |
 | `--days 30`, with every flag as shipped | 448 MB from day 4, at most 512 | 1,172 MB on day 9, 1,468 on day 30 | At most 0.9 GB |
 
 These days last 12 and 30 s, which inflates every column. Several log files fill between two purges, and the last 10,000 entries, which
