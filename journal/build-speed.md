@@ -1,7 +1,7 @@
 # The speed of `build`
 
 The targets: three times as fast as the Graph Challenge's method, half the fastest tuned peer's time beyond decompression, 12 times as fast on
-16 cores as on one, and a small file in under half a second. The last is met, and the others are missed. [A third pass](#a-third-pass) has the latest profile and the limits.
+16 cores as on one, and a small file in under half a second. The last is met, and the others are missed. [A third pass](#a-third-pass) has the profile and the limits, and [a fourth](#a-fourth-pass) the latest attempts.
 
 Up to there, the figures come from a 32-core AMD EPYC virtual machine whose load average was between 30 and 150, where identical runs differed by up to twofold.
 [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
@@ -215,3 +215,36 @@ start-up and forking take 0.3 s, counting 2.0 s with the workers 91% busy, and t
 | No table of repeats, in case 16 of them crowd the shared cache | 2.65 (2.66) | 28.1 |
 
 None is worth keeping. The largest files now start first, which can't show on files of one size, and was not timed.
+
+## A fourth pass
+
+### Sixteen cores
+
+One build of 32 files on an idle machine, before the change, in seconds:
+
+| Imports | Forking | Counting | The hours | Between the levels | The day | Pages, commit and exit |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 0.18 to 0.25 | 0.03 | 1.75 to 1.9 | about 0.15 | 0.06 to 0.15 | about 0.18 | 0.06 |
+
+Between the levels the workers mostly waited for the hours' last fsyncs. The day needs only to read those tiles, so now only the pages that name them wait for the disk.
+The round fell from 0.42 s to 0.37, and in a second series from 0.43 to 0.40. The whole build, `python -m bench.build DIR --files 32 --cores 16 --repeats 7` with `--baseline`, took 2.48 s (worst 2.58)
+against 2.61 (2.70). An earlier series of three went the other way, 2.76 against 2.66, while one thread still counted 1.4% slower than before ([capture-threads.md](capture-threads.md#taking-turns)).
+That series gave 8.8 times one core, and decompression alone 10.7.
+
+So 12 times stays missed. Most of what is lost is in counting: equal files take up to 1.0 s where the mean is 0.75, and for the last fifth of that phase half the workers or more have nothing
+to do. A single zstd stream can't be shared out. Adding the hours meanwhile could save their 0.15 s at most, and would be a guess, since any file may hold any hour. It was not built.
+
+### A cheaper zstd, again
+
+zstandard 0.26 already carries libzstd 1.6.0, which is newer than conda-forge's. Median of 100 alternated runs, in ns a packet:
+
+| Way | Idle, without AVX-512 | Busy, with it |
+| --- | ---: | ---: |
+| **zstandard, streamed** | 88.2 | 61.3 |
+| zstandard in one call, which is the most that a stable output buffer could give | 84.3 | 59.3 |
+| zstandard in its own window, with no copy | 91.2 | |
+| The system's libzstd in one call; PyArrow's | 82.6; 86.1 | |
+| conda-forge's libzstd 1.5.7 in one call; the same without its assembly loop | | 60.7; 60.3 |
+
+The best is 6% less, needs the whole file's content in memory, and any peer could do the same. Three times the Graph Challenge's method would leave `build` 4% of decompression's time for everything else, so it stays
+out of reach. Nothing in this pass changed one core's time.

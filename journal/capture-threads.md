@@ -1,10 +1,10 @@
 # Decompression, and one capture on several cores
 
 The targets: one gzip or zstd stream within 1.2 times its decompression alone, and one uncompressed or many-framed file on all cores.
-The first is met. The second is missed: eight cores count many frames 3.6 times as fast as one, and an uncompressed file 1.9 times. Many files on many cores,
-the usual case, need none of this.
+The first is met. The second is missed: on 80 million packets, eight cores count many frames 4.5 times as fast as one, and an uncompressed file 3.0 times. Many files on many cores,
+the usual case, need none of this. [Taking turns](#taking-turns) has the latest design and its limits.
 
-Figures are ns a packet on data from `bench/plain_captures.py`, on a 32-core AMD EPYC virtual machine. It was idle for the last section. For the others it had 10 to 50
+Figures are ns a packet on data from `bench/plain_captures.py`, on a 32-core AMD EPYC virtual machine. It was idle for the last two sections, except where they say otherwise. For the others it had 10 to 50
 other runnable threads, which hurts several threads more than one.
 
 ## One core
@@ -62,7 +62,7 @@ and 9, and the reading itself 25 instead of 7.
 | The file is mapped, and the pool faults it in | 19 | 37 |
 | The digest and the walk each read it into a buffer of their own | 17 | 31 |
 
-Reading twice is kept: it won on a disk's files, needs 8 MiB where handing over needs 88, and can't be killed by a file that shrinks, as a
+Reading twice was kept for a time: it won on a disk's files, needs 8 MiB where handing over needs 88, and can't be killed by a file that shrinks, as a
 mapping can. It is about 1.5 times one thread, far from all cores. Going further needs a digest made of independent blocks, and walkers
 that guess where records start. The first changes every stored identity, and neither was built.
 
@@ -105,3 +105,63 @@ memory, and fetched from there twice. So even eight fully busy cores would give 
 Of one thread's 25 ns in a profile, reading is 7, the walk 2.5, the digest 1.4, the table of repeats 3.8, and the interpreter 3.5. The leaves, which are the part that spreads, are about 7.
 The thread that reads and walks is the limit, with the last leaf after it. Walkers that guess where records start would leave the digest's thread, which needs 7 to read and hash: at best about
 4 times, on any number of cores. At 17 ns the file is already read at 4.8 GB/s, so they were not built.
+
+## Taking turns
+
+The digest and the walk must see the bytes in order, but nothing says that one thread must run them. So the state can move in place of the bytes: each of a few threads
+reads a chunk, waits for its turn at the digest, and then for its turn at the walk. Nothing is guessed, so every input gives the same digest, windows, leaves and refusal.
+A prototype on fixed-size records, with 4 MB chunks and no leaves:
+
+| Way | ns a packet |
+| --- | ---: |
+| Three threads read, and hand chunks to a digest's thread and a walk's | 9.5 |
+| **Four threads read, and take turns at both** | 4.7 |
+| Six do, and take turns at the table of repeats too | 7.1 |
+| Six take turns at the digest, and walk side by side, as if they had guessed where records start | 5.5 |
+
+The last row settles guessing: the walk's turn is not the limit for plain records. The walk had asked for its chunks, and it now is fed them, so that any thread can go on with it.
+On 40,000 mutated captures the old and new code gave the same leaves, or the same refusal word for word.
+
+Old against new on eight threads, alternated, each run in a fresh process. Median (worst) of five:
+
+| | 20 million packets: before | After | 80 million: before | After |
+| --- | ---: | ---: | ---: | ---: |
+| Uncompressed | 20.2 (21.1) | 14.6 (15.2) | 15.4 (17.1) | 12.6 (13.0) |
+| zstd frames of 4 MiB | 35.9 (36.4) | 33.1 (35.4) | 28.4 (28.6) | 27.4 (27.7) |
+
+Over one thread, `python -m bench.one_capture DIR` gave 2.0 and 3.8 times, and with `--packets 8e7` 3.0 and 4.5. Before, it gave 1.8 to 1.9 and 3.6 to 3.9 at the smaller size, on other machines
+of the same kind. They differ by more than the gain, so only the alternated table shows it. Other shapes on eight threads, on the busy machine, with four threads taking turns:
+
+| ns a packet | IPv6 | A flood | Mixed lengths and tags | Whole packets |
+| --- | ---: | ---: | ---: | ---: |
+| One thread | 50 | 50 | 32 | 90 |
+| Eight, before | 31 | 30 | 29 | 98 |
+| Eight, after | 19 | 15 | 16 | 67 |
+| Peak MiB, before and after | 346, 427 | 344, 563 | 121, 190 | 52, 114 |
+
+| Attempt | Result |
+| --- | --- |
+| New key buffers for each window, in place of a copy during the walk's turn | Kept for several threads: 1.5 ns less, on the busy machine |
+| One native call to search for a member's start. NumPy's many small ones took 4 ns and waited 10 more for the GIL | Kept. That thread fell from 16 ns to 4, but the whole gained little, since the walk's turn was close behind |
+| Chunks of 2, 4 and 8 MiB, with three threads | 22, 15 and 17 ns when the host's memory was busy; 17, 12 and 10 on the busy machine. 8 is kept |
+| Two, three and four threads, with 8 MiB | 18, 17 and 17 ns in that first series. In another, three took 10.3 with 45 of CPU, and four 11.7 with 54. Three are kept |
+| A window's first and last second without NumPy, which gives up the GIL | No change beyond the noise |
+| For frames: decoders at a lower priority, pieces of 16 MiB, more in flight, or `malloc` keeping 1 GB | No change beyond the noise |
+
+The first version made one thread 1.4% slower, which only running both versions at once on one core showed. A further Python call for each chunk costs microseconds when zstd has just emptied the cache.
+With that call gone, and one thread reusing its key buffers, they are level.
+
+### The limit
+
+The prototype's 4.7 was a wrong guess at the whole. With leaves being made alongside, every step slows down, as it would if the chunks pushed its data out of the shared cache. CPU ns a packet, for 80 million:
+
+| | Reading | Digest | Walk | Table of repeats | Leaves |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| One thread, in cache (the prototype) | 6.2 | 1.9 | 2.9 | 4.5 | Not timed |
+| Eight threads | 8.4 | 5.2 | 6.0 | 6.6 | 15.7 |
+
+Three steps that must go in order each take 5 to 7 ns, and a turn takes 1 to 2 more to reach a sleeping thread. Smaller chunks would stay in a core's own cache, but pay that more often.
+The last leaf adds about 40 ms, whatever the file's size. Many frames are bound by their CPU time on eight cores, 160 to 190 ns against 125 on one, and by those turns on sixteen, where they took 21 to 25 ns.
+
+Going further needs all three steps split at once. XXH3 allows it, since only a sixteenth of its work chains, but that means our own copy of the hash. The table of repeats doesn't:
+what it passes on decides where a leaf ends. And chunks small enough for a core's cache would need the whole loop in C. At 10 ns the file is read at 8 GB/s, so none of it was built.

@@ -49,6 +49,21 @@ tagging, and pass tests that are stricter than the general ones. It can only acc
 traffic the walk went from 10.4 ns to 6.0, in profiles where zstd took 171 and 147. In cache, pcap went from 2.7 to 1.9, and VLAN from 6.4 to between 2.5 and 3.0.
 The fuzzer walks every input with and without the short loop, and the results must be the same.
 
+### Tags and labels
+
+An MPLS pseudowire once measured 2.2 times Ethernet, against a target of 2. Its frame takes four turns of the loop that peels tags. That loop is now inlined for Ethernet,
+tries the usual tags first, and goes down a label stack without a turn for each label. The walk alone, in cache, on an idle machine, the two builds alternated, median of 2,000:
+
+| ns a packet | Ethernet | Two VLAN tags | MPLS | Pseudowire | PPPoE | SNAP | Linux SLL | Mixed |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Before | 2.6 | 12.1 | 13.7 | 14.3 | 10.9 | 12.4 | 10.5 | 13.0 |
+| After | 2.7 | 9.4 | 9.3 | 10.6 | 9.0 | 13.3 | 10.6 | 11.0 |
+
+In a whole count the pseudowire went from 1.6 times Ethernet to 1.4, and in a second series from 1.5 to 1.3. So the 2.2 did not repeat even on the old code, and the change explains only part of
+the difference. The loop is bound by its instructions, and the same build took 7 ns and 14 within a minute on the busy machine.
+
+The short loop could take any framing, if the general one left it a mask of the bits that it had looked at. Every read would then have to be marked, for rare forms that now meet their target, so it was not built.
+
 ## From windows to a leaf
 
 The first version sorted each window and merged. Then it sorted batches, since NumPy's vector sort gains more from a larger input than it loses to the cache:
@@ -82,6 +97,8 @@ best here, and that was misleading. In a whole count zstd pushes it out of the c
 
 The short walk is in those gains too. A flood gains nothing from a table, so after a window of which over 90% missed, seven go straight to the sort.
 `python -m experiments.build_variants` still has the batches.
+
+Noting the misses in a mask of bits, so that no store's address waits for a load, took the table from 4.0 ns to 3.5 on one processor, and from 2.06 to 2.23 on a newer one. It was dropped.
 
 Groups wait by bytes as well as by windows. Otherwise a spoofed IPv6 flood would hold 64 windows of 40-byte cells, 256 MB, before its
 transposition.
