@@ -22,6 +22,8 @@ A seed fixes the sequence of faults, not their timing. A zone, or all nodes at o
 
     python -m tests.faults local --out DIR --clusters 8 --parallel 8 --count 125   # as root, with nft, strace, libfaketime
     python -m tests.faults local --out DIR --scenario power --count 60 --clusters 3  # also needs loop mounts and mkfs.ext4
+    python -m tests.faults local --out DIR --scenario flaky --count 35 --clusters 2
+    python -m tests.faults local --out DIR --scenario losses --count 14 --clusters 2
     python -m tests.faults local --out DIR --scenario growth --count 50
     python -m tests.faults local --out DIR --scenario rounds --count 300
     python -m tests.faults local --out DIR --scenario beyond --count 4 --clusters 2
@@ -166,6 +168,60 @@ would have to lose every copy, and one more re-send heals it.
 On that source, `mixed` (1,009 faults), `power` (31), `beyond` (8) and `catalog` (6) passed, as did simulated `nodes` seeds 0 to 899 and 1878. The other runs above were not repeated.
 A first start of `mixed` and `beyond` ended with its parent process after 46 s, with no failure and no verdict, and was started again unchanged.
 
+That argument was wrong. No order of beginnings is enough: the upload that began later can lose its copies and commit last, and
+`test_racing_uploads.py` failed that way with a gap of three seconds. Since 59dafc5 an upload must see its own copies after the commit of those that it replaces.
+
+## The check of 0.3.0
+
+Over 1,000 faults had passed on 0.2.0, and so did 103 more on new seeds. But every run had kept the operator's commands apart from each other and from growing files.
+No day was ever sent to after its deletion, runs with restores deleted nothing, and `salvage` and `--give-up` met no fault. Three new tiers of the simulation mix them:
+
+    python -m tests.simulation losses 0 500     # salvage, give-up and delete, with an ambush at each call or write
+    python -m tests.simulation restores 0 500   # the catalog lost or rolled back, with deletions before and faults during the restore
+    python -m tests.simulation drains 0 500     # the same, while up to three nodes are drained
+
+Their first seeds found bugs 17, 18 and 21 to 25, and later ones 26 and 31, of which several gave a wrong matrix or lost an acknowledged capture. Bug 17 needed no fault at all.
+The same commands on real processes (`--scenario losses`) found nothing: it runs about three days a minute, and its files don't grow. New mixes paid, and new seeds of old mixes didn't.
+
+On separate machines a send hung for ten minutes (bug 32). A local power loss had been a kill, which closes connections. It now destroys them behind the firewall with `ss -K`,
+so the other ends hear nothing. The first such run hung in the same way.
+
+`flaky` adds machines that stand still again and again for 0.7 to 3 s, that lose 3 to 30% of their packets, or that have one of their processes paused or killed.
+Nodes now have one, two or four cores. Before, that depended on the machine.
+
+In seeds 101 to 106 of `mixed`, every recovery of over 30 s came while a node ran under libfaketime. That makes Python's threads spin for the interpreter's lock: four
+busy threads took 3.0 s instead of 0.37 s. So a wrong clock here is also a very slow node, until its next restart. It stays so, as the harder test. It may explain the 109.5 s above.
+
+| Commit | Run | Faults | Uploads, reads of cells, versions | Recovery: median, worst | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| 49f7950 | `mixed`, seeds 101 and 102 | 103 | 3,673, 2,473, 235 | 4.5 s, 10.8 s | Passed |
+| about a3da44b | `losses`, seeds 1 to 3, 36 days | 64 | 3,157, 3,459, 313 | 2.3 s or less, 8.2 s | Passed |
+| 5763c66 | `mixed`, seeds 103 and 104 | 141 | 5,338, 2,651, 346 | 6.4 s, 49.0 s | Passed |
+| 5763c66 | `flaky`, seeds 1 and 2 | 54 | 3,292, 1,687, 217 | 5.7 s, 22.0 s | Passed |
+| 64ecadc | `flaky`, seeds 3 and 4 | 75 | 4,383, 2,341, 265 | 4.2 s, 15.9 s | Passed |
+| 64ecadc | `power`, seed 11, closing connections | 27 | 946, 695, 60 | 5.4 s, 8.9 s | Passed |
+| 64ecadc | `power`, seed 12, half open | 26 | 1,111, 331, 91 | 4.8 s, 12.2 s | **Failed**: bug 32 |
+| 84ef3b9 | `power`, seed 12, half open | 26 | 1,285, 716, 93 | 11.9 s, 19.1 s | Passed |
+| 84ef3b9 | `mixed`, seeds 105 and 106 | 122 | 5,065, 2,481, 308 | 6.9 s, 81.3 s | Passed |
+| 84ef3b9 | `beyond`, seed 11 | 3 | 668, 350, 40 | 3.1 s, 6.1 s | Passed |
+| a8a0172 | `catalog`, seed 11 | 8 | 651, 679, 59 | 8.3 s, 10.3 s | Passed |
+| a8a0172 | `growth`, seed 11 | 21 | 1,380, 762, 69 | 7.6 s, 30.9 s | Passed |
+| a8a0172 | `losses`, seed 4, 12 days | 18 | 1,468, 1,388, 127 | 2.4 s, 12.0 s | Passed |
+| 8fef9bc | `mixed` beside 49f7950 (0.2.0), seeds 107 and 108, then a rolling upgrade | 90 | 4,412, 2,180, 265 | 8.2 s, 44.2 s | Passed |
+| 8fef9bc | `flaky`, seed 5 | 25 | 2,506, 918, 159 | 11.5 s, 118.4 s | Passed |
+| f6c0934 | `catalog`, seed 12 | 7 | 951, 627, 79 | 32.2 s, 33.8 s | Passed |
+| f6c0934 | `power`, seed 13 | 25 | 2,385, 816, 140 | 30.3 s, 66.2 s | Passed |
+| f6c0934 | `mixed`, seeds 109 and 110 | 120 | 9,230, 3,191, 543 | 7.3 s, 184.2 s | Passed |
+
+The last four shared eight cores with other runs, at a load average of over 100, and recoveries took up to 184 s. `power` and `mixed` were moved to eight other cores part way. After two more recoveries each, none took over 21 s.
+
+| Commit | Simulated | Schedules | Outcome |
+| --- | --- | --- | --- |
+| 49f7950 to 5763c66 | `nodes`, seeds 6,000 to 9,499 | 3,500 | Passed |
+| 8fef9bc | `losses`, 1,000 to 1,499; `restores`, 1,300 to 1,899 | 1,100 | Passed |
+| 8fef9bc | `drains`, 500 to 899 | 400 | Seed 878 failed, as its operator drained one node at a time. It passes with the reviewed correction |
+| bac04a7 | `losses`, 1,500 to 1,699; `restores`, 1,900 to 2,099; `drains`, 900 to 1,099 | 600 | Passed |
+
 ## Bugs that the checks found
 
 | | What happened | Why |
@@ -186,8 +242,22 @@ A first start of `mixed` and `beyond` ended with its parent process after 46 s, 
 | 14 | A day whose archive of receipts had lost every copy was never reported as lost | Its audit failed before it recorded anything, and `health` ignored a day without an audit. Seen with a planted missing fsync; 4b4c39f fixes it |
 | 15 | After a power loss, sound disks counted as damaged | Partials and recounted leaves aren't synced, by design, and the scrub counted their remains. 152 power losses left 3,224, and no synced blob among them. Seen in the logs. Since 9953715 a node drops them when it starts, and 27 power losses left none |
 | 16 | After losses past the tolerated, a day waited for ever for a capture whose re-send had been acknowledged | `Books._record` let whichever upload committed last replace a receipt's copies, even one that had begun earlier and lost its own |
+| 17 | **A day that was deleted and sent again was published with packets twice, or without them** | A growing file across midnight kept the skip of its receipt in the other day. It is now refused |
+| 18 | A day with lost receipts couldn't be given up | Archiving the next day first read the lost receipts |
+| 19 | **An upload was acknowledged without its first packets** | Its shorter self was deleted between its two offers. Found by reading, then reproduced |
+| 20 | **A restore miscounted a growing file across midnight** | Only its second day was archived, and the first shared the packets out anew. Found by reading, then reproduced |
+| 21 | Neither of two days could be given up, each waiting for the other | Only the first day's audit looked at their lost capture, and its receipts were lost |
+| 22 | **A late message of a finished restore lost an acknowledged capture** | It pointed the receipt at copies that a re-send had replaced |
+| 23 | `cluster restore` said "Restored" of a halted cluster | Of two calls that waited, the first took the failure |
+| 24 | **One flipped bit during a restore lost a capture, and its day was published without it** | Each note was read on one holder, and a damaged one was taken for a leftover |
+| 25 | **A restore mixed a deleted day with the files sent since** | Nothing on the disks recorded a deletion. A marker now does |
+| 26 | A re-send that would have healed a day was refused | The fix for 17 |
+| 27 to 29 | Three more faults of a restore, two of which lost data | Found by reading. `tests/cluster/test_restoring.py` has them |
+| 30 | After a loss, `drain` of a dead machine never returned | It waited for copies that nothing could make |
+| 31 | **A restore went ahead with three nodes absent, and lost a capture** | Drained nodes that were still on were counted in their place |
+| 32 | A send waited ten minutes for a machine that had lost power and started again | Its connection was half open, and its probes reached the new process |
 
-Four of them (1, 2, 8 and 9) needed a capture that crosses midnight. Bugs 5 and 7 were invisible in every answer and in the
+Of the first 16, four (1, 2, 8 and 9) needed a capture that crosses midnight. Bugs 5 and 7 were invisible in every answer and in the
 cluster's own status, and only reading the disks showed them.
 
 ## Where the checker was wrong, or blind
@@ -199,5 +269,7 @@ cluster's own status, and only reading the disks showed them.
 - Reading the code found three bugs that no run had hit: a growing file compared with a receipt that a failover then dropped, a restore
   with most nodes absent, and a manifest that called a tap signed off without its last file. The first has a window of milliseconds,
   the second is in no scenario, and the third has no check here.
+- "No blob outlives every day" became wrong with the fix of bug 25. It now demands exactly one marker of each deleted day, small and at full redundancy, and nothing else. A separate review accepted the change.
+- The simulated disks left the trailer out of their sizes, which only a restore reads. And the new tiers first made two mistakes of an operator: `--without` while live nodes were silent, and a drain of one dead node at a time.
 - Only `power` tests fsync, and only on ext4 in memory. What a real disk does with its own cache is untested.
 - Reads that overlap the loss and restore of the whole catalog aren't judged.
