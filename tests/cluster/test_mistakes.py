@@ -9,7 +9,8 @@ from hypersum.cluster import api
 from hypersum.cluster.config import Settings
 from hypersum.cluster.messages import Join
 from hypersum.errors import Busy, Denied, HypersumError, Unavailable
-from tests.simulation.loop import simulate
+from tests.simulation.captures import file_of
+from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
 
 
@@ -52,5 +53,31 @@ def test_a_tap_whose_token_went_with_the_catalog_is_told_to_wait():
         follower.pulse = replace(follower.pulse, halted=True)
         with pytest.raises(Unavailable, match="restore"):
             follower.token("unknown", "tap")
+
+    simulate(scenario(), 0)
+
+
+def test_a_drain_waits_for_a_node_that_falls_silent_with_the_last_copy():
+    async def scenario():
+        file = file_of(0, start_s=0, packets=5)
+        cluster = Cluster([file], "abcabca", Settings(audit_every_s=1, data_stripes=1))
+        await cluster.start_all()
+        holders = ["0", "1"]
+        while sum(int(node) < 3 for node in holders) > 1:  # Two control nodes must stay.
+            await cluster.send(file)
+            whole = cluster.judge.receipts(DAY)[0].stored.whole
+            holders = sorted(whole.holders)
+        *dead, last = (cluster.members[int(node)] for node in holders)
+        await asyncio.sleep(3)
+        for member in dead:
+            cluster.host(member).kill(silent=True)
+            cluster.disks[member].blobs = {}
+        await cluster.ask(api.Drain(last.id))
+        pause = asyncio.ensure_future(cluster.pause(last, 20))
+        async with asyncio.timeout(600):
+            while not await cluster.ask(api.Drain(last.id)):
+                await asyncio.sleep(0.5)
+        assert pause.done()
+        assert sum(whole.blob in disk.blobs for disk in cluster.disks.values()) > 1
 
     simulate(scenario(), 0)
