@@ -150,4 +150,5 @@ def test_a_stalled_lane_is_passed_over_until_it_wakes(alone):
         with connect(cluster) as client:
             client.rebuild(DAY)
             day.check(client)
+            assert b"hypersum_acknowledged_packets_total" in client.metrics(node.address)
         os.kill(lane, signal.SIGCONT)

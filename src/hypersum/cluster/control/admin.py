@@ -35,6 +35,7 @@ class Admin:
         self._recovering, self._recovery_failure = False, ""
         self.recovery: Recovery | None = None
         self._losses = Losses(state, rounds, janitor)
+        self._drained_dead: set[str] = set()  # Silent ever since their drains began.
         self._drained_at: dict[str, tuple[int, bool]] = {}
         if not state.grants:
             state.put_grant(
@@ -117,6 +118,9 @@ class Admin:
             state.put_member(replace(member, state="draining", heirs=state.layout.heirs(member, state.down)))
             await self._heartbeat.fresh()
             self._drained_at.pop(member.id, None)
+            self._drained_dead.add(member.id)
+        if member.id not in state.down | state.quiet:
+            self._drained_dead.discard(member.id)
         # Uploads and rounds from before every node had heard may yet leave a copy on it, so only
         # an audit from after they have ended will do.
         heard_at, ended = self._drained_at.get(member.id, (state.commits.head.commit, False))
@@ -128,7 +132,9 @@ class Admin:
             return False
         # What is written from now on goes elsewhere, so a day may have changed since its audit.
         usage = list(map(self._janitor.usage, days := state.books.days.values()))
-        if member.id in state.down:  # It gives nothing, so waiting won't bring what others can't.
+        # A dead node gives nothing, so waiting won't bring what others can't. One that fell silent
+        # during its drain may only be rebooting, with the last copy.
+        if member.id in self._drained_dead & state.down or self._heartbeat.is_long_gone(member.id):
             done = all(map(self._janitor.has_done_its_best, days))
         else:
             done = all(day.audited and not day.missing_copies for day in usage)

@@ -23,6 +23,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.ledger import Verdict, require_whole_family
 from hypersum.plan.manifest import DayInfo, Part
 from hypersum.plan.receipt import Receipt
+from hypersum.store.blobs import epoch_of, owner_of
 
 T = TypeVar("T")
 
@@ -85,7 +86,9 @@ class Coordinator:
             await self.books.load(call.receipt.days)
             if recovery := self.admin.recovery:
                 call = replace(call, receipt=recovery.with_best_copies(call.receipt))
-            verdict = await self._judge(call, adds=not is_crossing(self.books, call.receipt))
+            # A coordinator of release 0.2.0 removes a deletion's marker, and then archives no such capture.
+            marked = any(self.books.day(day).marker for day in call.receipt.days)
+            verdict = await self._judge(call, adds=not (marked and is_crossing(self.books, call.receipt)))
         elif call.from_tap:
             verdict = await self._judge_upload(call)
         else:
@@ -119,11 +122,19 @@ class Coordinator:
             # One that comes late would point a receipt at copies that have since been replaced and deleted.
             elif not (self.admin.recovery and self.admin.recovery.readmitting):
                 raise Busy("the restore that asked for this capture has moved on")
+            if call.outlived is None and not call.recovering and self._is_overtaken(call):
+                raise Busy("a later upload of this file has overtaken this one: send the file again")
             # A recovery fills the days one capture at a time, so theirs are meant to differ.
             if adds and not call.recovering:
                 require_whole_family(call.receipt, [self.books.ledgers[day] for day in call.receipt.days])
 
         return await self.books.offer(call.receipt, call.compared, check, outlived=call.outlived, adds=adds)
+
+    def _is_overtaken(self, call: Offer) -> bool:
+        """A node of release 0.2.0 doesn't confirm its copies, so they never replace newer ones."""
+        firsts = (self.books.ledgers[day].find(call.receipt.census.digest) for day in call.receipt.days)
+        kept = (first.stored.whole.blob for first in firsts if first and first.stored)
+        return any(epoch_of(owner_of(blob)) > epoch_of(call.upload) for blob in kept)
 
     def _heard(self, name: str) -> None:
         tap = self.state.taps.get(name, api.Tap(name, listed=False, last_heard_s=0))

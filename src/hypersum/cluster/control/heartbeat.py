@@ -118,6 +118,9 @@ class Heartbeat:
     def _silence_s(self, node: str) -> float:
         return monotonic() - self._heard_s.get(node, self._started_s)
 
+    def is_long_gone(self, node: str) -> bool:
+        return node in self._state.down and self._silence_s(node) > self._state.settings.give_up_node_s
+
     def _on_echo(self, node: str, echo: Echo) -> None:
         state, report = self._state, echo.report
         before, state.reports[node] = state.reports.get(node), report
@@ -148,7 +151,7 @@ class Heartbeat:
         layout = state.layout  # Each change would otherwise have the whole ring sorted again.
         async for node in paced(list(state.down)):
             member = state.members[node]
-            if member.state == "in" and self._silence_s(node) > state.settings.give_up_node_s:
+            if member.state == "in" and self.is_long_gone(node):
                 state.put_member(replace(member, state="out", heirs=layout.heirs(member, state.down)))
 
     def join(self, call: Join) -> None:

@@ -54,7 +54,7 @@ class State:
         self.halted = under(HALTED, str).get("", "")
         self.reports: dict[str, api.NodeReport] = {}
         self.down: set[str] = set()
-        self.quiet: set[str] = set()  # Those that missed the last pulse are asked last, and that is all.
+        self.quiet: set[str] = set()  # Missed the last pulse, so they are asked last and not waited for.
         self.running: set[str] = set()  # Ids of this coordinator's own rounds.
         self.disturbances = 0  # Goes up whenever copies may have gone missing.
         self._numbers = {node: number for number, node in enumerate(self.members)}

@@ -111,7 +111,7 @@ class _Lane:
     def __init__(self, node: Node) -> None:
         self.link = _Link(node)
         self.dealing, self.dealt = socket.socketpair(type=socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
-        self.pid = self.jobs = 0
+        self.pid = self.jobs = self.acknowledged_packets = 0
         self.report: api.NodeReport | None = None
         self._unanswered_since_s = inf
 
@@ -269,8 +269,13 @@ class Front(Node):
         )
 
     async def acknowledged_packets(self) -> int:
-        counts = await all_of(lane.link.ask(CountAcknowledged()) for lane in self._lanes)
-        return self.ingest.acknowledged_packets + sum(counts)
+        async def ask(lane: _Lane) -> None:
+            with suppress(HypersumError, TimeoutError):  # A stalled lane's last count stands.
+                async with asyncio.timeout(FOLLOW_S):
+                    lane.acknowledged_packets = await lane.link.ask(CountAcknowledged())
+
+        await all_of(map(ask, self._lanes))
+        return self.ingest.acknowledged_packets + sum(lane.acknowledged_packets for lane in self._lanes)
 
     async def listen(self, runner: web.AppRunner, host: str, port: int) -> asyncio.Server:
         await web.SockSite(runner, self._link.listener, backlog=BACKLOG).start()
