@@ -12,6 +12,7 @@ from hypersum.generate.records import Compression
 from hypersum.generate.traffic import File, Traffic, late_files, plan_files
 
 LAST_MINUTES = 5
+SPARE_FROM = 500
 
 
 @cache
@@ -40,12 +41,20 @@ class Job(Struct, frozen=True):
         """Return how many the day has after so many closes."""
         return self.backlog_files + closes * self.senders
 
+    @property
+    def spared(self) -> int:
+        """In a large cluster the control machines send nothing, as their nodes take no bulk work."""
+        return self.controls * (self.machines >= SPARE_FROM)
+
     def backlog(self, machine: int) -> list[File]:
-        return plan_files(self.traffic, machine, self.machines)
+        if machine < self.spared:
+            return []
+        return plan_files(self.traffic, machine - self.spared, self.machines - self.spared)
 
     def sender(self, close: int, place: int) -> int:
         """Machines take turns, so that none has many last files to make."""
-        return _turns(self.machines)[(close * self.senders + place) % self.machines]
+        turns = _turns(self.machines - self.spared)
+        return self.spared + turns[(close * self.senders + place) % len(turns)]
 
     def last_files(self, machine: int) -> dict[int, File]:
         """Return the machine's last files, by close."""
