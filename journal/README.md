@@ -34,6 +34,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [merge-growth](merge-growth.md) | Merge growth: narrowing ranges against one tree |
 | [node-cores](node-cores.md) | A node on several cores |
 | [one-key-space](one-key-space.md) | One key space, one kind of task |
+| [quiet-nodes](quiet-nodes.md) | What a close waits for when a node is paused or slow |
 | [reading](reading.md) | Reading: one kind of scan, run beside the tiles |
 | [rebuild-against-peers](rebuild-against-peers.md) | A cluster's rebuild against Dask and Spark |
 | [restores-and-deleted-days](restores-and-deleted-days.md) | Restores and deleted days |

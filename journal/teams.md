@@ -1,6 +1,6 @@
 # Teams: who talks to whom in a round, and what a slow machine gets
 
-None of this has run on separate machines. The figures are from `bench.control_plane`, which is simulated, and from one machine.
+The figures are from `bench.control_plane`, which is simulated, and from one machine.
 
 ## A worker's peers
 
@@ -38,7 +38,7 @@ The price is a round up to 1.5 times as lopsided, and an occasional one that mov
 ## Slow machines
 
 One core counts the whole of a last file, so a machine ten times slower would hold a close for most of a minute. Each node times a small chore every two seconds.
-One that takes four times the median gets no uploads and no tasks, and uploads avoid its group. It still receives copies.
+One that takes four times the median gets no uploads and no tasks, and uploads avoid its group. It still received copies at first, which cost 64 separate machines up to 15 s in a close (quiet-nodes.md).
 A machine that slows in the middle of an upload keeps that upload: from outside it looks the same as a slow tap.
 
 A rebuild had no second attempts at all for counting. Now a node offers its last capture to each member of its group once a second, with the time that it expects to need.

@@ -27,9 +27,14 @@ With the faster addition, alternately, in 16 network namespaces with a core and 
 | Whole tiles | 1.19, 1.05, 1.20 | 1.30 | 3.5 to 3.6 GB | 16.5, 16.1, 17.5 |
 
 **Where bytes are cheap, whole tiles close sooner**, by 0.04 to 0.36 s. Additions save 21 MB a machine in each close, which on the separate machines' network would be about 0.25 s of CPU (a projection).
-So the two are about level, and the network decides. If an alternated run on separate machines doesn't favour additions, they should go, since whole tiles need less code.
+So the network decides. On two sets of 16 separate machines, alternately, with three closes in each of three runs, and every answer right:
 
-We kept additions because the only runs on separate machines leaned their way, and because they move less in every background round. Stored tiles are identical either way, so reads are the same.
+| | The level that rewrites tiles: median (range), s | Close: median (worst), s | Moved by three closes, their files included |
+| --- | --- | --- | --- |
+| Additions | 2.6 (1.9 to 3.2) | 15.9 (18.4) | 18.4 to 18.6 GB |
+| Whole tiles | 2.8 (2.6 to 3.8) | 16.2 (19.2) | 21.7 to 24.4 GB |
+
+**Additions stay.** Their gain in time is within the noise, but they save 90 MB a machine in every round, and nothing favours whole tiles there. Stored tiles are identical either way, so reads are the same.
 The scheduler had to change with it: a task that is stolen loses the benefit, so it now leaves its old tile's holders only when it has been kept waiting.
 
 ## Layers
