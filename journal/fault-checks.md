@@ -127,7 +127,7 @@ Its report now counts new captures, versions and reads in each ten seconds, and 
 It was tried twice for five minutes, on 24 nodes with a network namespace each, under kills, pauses, partitions and full and emptied disks.
 A zone was away for 65 s in each run, and in the second the cluster grew to 38. The longest gaps were 16 s for captures, 23 s for versions and 16 s for reads.
 The second passed. The first had seven violations, all import errors in the clients, because the installed build was replaced under it.
-No fault check has run on separate machines: none could be had.
+Separate machines could not be had until [0.3.0](#after-the-last-fixes-of-030).
 
 ## The check of 0.2.0
 
@@ -221,6 +221,49 @@ The last four shared eight cores with other runs, at a load average of over 100,
 | 8fef9bc | `losses`, 1,000 to 1,499; `restores`, 1,300 to 1,899 | 1,100 | Passed |
 | 8fef9bc | `drains`, 500 to 899 | 400 | Seed 878 failed, as its operator drained one node at a time. It passes with the reviewed correction |
 | bac04a7 | `losses`, 1,500 to 1,699; `restores`, 1,900 to 2,099; `drains`, 900 to 1,099 | 600 | Passed |
+
+## After the last fixes of 0.3.0
+
+Everything was run once more on an unchanged export of ca5684f, from seed 1. No run was repeated, and none broke a promise.
+
+| Run | Faults | Uploads, reads of cells, versions | Recovery: median, worst |
+| --- | --- | --- | --- |
+| `mixed`, seeds 1 to 8 | 1,009 | 41,721, 19,516, 2,678 | 7.2 s, 30.4 s |
+| `power` | 31 | 1,562, 844, 109 | 8.7 s, 12.2 s |
+| `flaky` | 36 | 1,635, 963, 97 | 2.9 s, 10.0 s |
+| `growth`, to 44 nodes | 52 | 2,261, 1,311, 166 | 5.5 s, 10.3 s |
+| `catalog` | 8 | 616, 700, 52 | 4.6 s, 5.4 s |
+| `beyond` | 4 | 1,045, 595, 54 | 4.7 s, 7.9 s |
+| `losses`, 14 days | 23 | 1,201, 1,182, 102 | 2.3 s, 9.8 s |
+| `rounds` | none | 1,012, 362, 326 | |
+
+Seeds 0 to 499 of each of the five simulated tiers passed too. Earlier runs had used those seeds, and some had led to fixes, so they mostly show that nothing came back.
+`mixed` took 19 minutes on 28 cores, at a load average of 60 to 90. No node's log has a traceback.
+
+`clients` also ran at ca5684f against 24 separate one-core virtual machines in three zones, from a 25th. Three plans of five minutes each struck one cluster in turn.
+A power loss there leaves connections open and drops unsynced writes. The histories were then judged again on another machine, with the same reports.
+
+| Faults | Uploads, reads of cells, versions | Longest gap in captures, versions, reads | Outcome |
+| --- | --- | --- | --- |
+| Power loss on nodes, on a zone and three times on all. Each control node cut off, a zone paused for 65 s, the coordinator killed, and full and emptied disks | 1,566, 917, 90 | 6.6 s, 17.5 s, 8.1 s | Passed |
+| Slow and lossy links, old disks, flipped bits, power loss on all, and two control nodes away | 1,675, 1,017, 79 | 13.0 s, 23.0 s, 10.6 s | Passed |
+| Growth to 38 nodes during faults. Wrong clocks, one-way partitions, a zone cut off for 66 s, slow, full and emptied disks, and power loss on all | 1,567, 897, 116 | 8.1 s, 23.2 s, 9.4 s | Passed |
+
+The first plan had failed at a718060, with bug 32. The second had also passed at 845ca91. At ca5684f no node logged a traceback or exited unasked.
+The two gaps of 23 s are the wait for a run's first version. These histories don't record the faults, and nobody read the disks, so redundancy at the end is the cluster's own account.
+
+`promises.md` was compared with the design, the manual and the changelog. It has all five promises, but lacks these:
+
+| Promise | Checked by |
+| --- | --- |
+| A drain waits for a node that falls silent with the last copy; a running node's id and a far-off sign-off are refused | `cluster/test_mistakes.py` |
+| A node that can't start fails its unit, and a mistaken address is refused | `ops/test_starting.py` |
+| A backup replaces no file but a backup | `ops/test_maintenance.py` |
+| Background rounds wait for uploads that are under way, but not for ever | `simulation/test_slow_machines.py` |
+| Nodes work beside those of 0.2.0 | `cluster/test_upgrading.py` imitates two differences. The last real mix was at 8fef9bc |
+| `send --watch` outlasts a lost catalog | `cluster/test_mistakes.py`, for the node's answer only. The whole was tried once by hand, and worked |
+| A worker that can't join logs why | No test. It was tried once by hand, and worked |
+| Idle connections keep no large buffers, and `cluster drain` reports its progress | No test |
 
 ## Bugs that the checks found
 
