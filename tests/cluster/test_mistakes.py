@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hypersum.cluster import api
 from hypersum.cluster.config import Settings
 from hypersum.cluster.messages import Join
-from hypersum.errors import Busy, Denied, HypersumError, Unavailable
+from hypersum.errors import Busy, Denied, Unavailable
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
@@ -30,16 +30,6 @@ def test_a_node_takes_over_an_id_only_once_its_holder_is_silent():
         await asyncio.sleep(2)
         await follower.ask(Join(twin, restarted=True), 1)
         assert twin in (await follower.ask(api.GetStatus(), 1)).roster.members
-
-    simulate(scenario(), 0)
-
-
-def test_a_day_far_ahead_cannot_be_signed_off():
-    async def scenario():
-        cluster = await started()
-        with pytest.raises(HypersumError, match="check the date"):
-            await cluster.ask(api.SignOff(tap="east", day="2099-01-04"))
-        assert not (await cluster.ask(api.GetStatus())).days
 
     simulate(scenario(), 0)
 

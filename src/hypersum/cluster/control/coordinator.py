@@ -18,7 +18,6 @@ from hypersum.cluster.control.slots import Slots
 from hypersum.cluster.control.state import State
 from hypersum.cluster.messages import Join, Offer, Offered, ReserveFrom
 from hypersum.errors import Busy, HypersumError, Refused
-from hypersum.periods import DAY_S, start_s
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Verdict, require_whole_family
 from hypersum.plan.manifest import DayInfo, Part
@@ -142,10 +141,6 @@ class Coordinator:
             self.state.put_tap(replace(tap, last_heard_s=time.time()))
 
     async def sign_off(self, call: api.SignOff) -> None:
-        if start_s(call.day) > time.time() + DAY_S and not self.books.day(call.day).receipts:
-            raise HypersumError(
-                f"{call.day} has not begun, and a sign-off can't be withdrawn: check the date"
-            )
         await self.heartbeat.fresh()
         reports = (report for node, report in self.state.reports.items() if node not in self.state.down)
         if any(up.tap == call.tap and up.day <= call.day for report in reports for up in report.uploads):
