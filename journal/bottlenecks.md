@@ -22,7 +22,7 @@ The second line changes 1 to 3 together, and sends two files at a time from each
    in preference to waiting at home. At 64 machines the day still took 122 s, so per-machine throughput held, but we can't show a gain.
 5. **A last file takes one core 4 to 6 s**: it receives 250 MB over TLS, counts it, and sends 310 MB. At 16 and 64 machines every group also receives several
    files' stripes at once. In the tail of each close a file took 9 s. Uploads now prefer idle groups, and machines that do a fixed chore fast. The first
-   change was in the last line, and can't help when 40 files meet 10 groups. The second has never run on separate machines.
+   change was in the last line, and can't help when 40 files meet 10 groups.
 6. **The round is bound by adding.** At 16 machines it had 188 tasks of up to 1.2 million cells, and each is done three times (tile-copies.md). A small day has far more
    cells for each packet than a full one: about 89 for each 1,000 packets at half a billion packets, and 35 at 60 billion.
 
@@ -34,10 +34,9 @@ The 64-machine closes were to start at a fixed time, and copying files to the ma
 40 files. The benchmark's truth assumes that every close is whole, and it marked all later answers wrong. Their totals equal 3.84 billion plus 5.2 million for each late receipt, but
 no cell of them was checked. The last line's times are from those closes, on a day that had grown to 5.7 billion packets. Only the first version at 64 machines was checked against the truth.
 
-## After the machines ran out
+## On one machine
 
-Every later request for separate machines was refused for lack of capacity: 300, 160, 64, and then 25 or fewer, down to 4. So there is no run at 300 or 1,000, none with faults or gzip files on separate
-machines, and none of today's code on them. The rest was found on one machine.
+For some time no separate machines could be had, so these were found on one.
 
 7. **The coordinator's stalls, and rosters sent whole**: control-plane.md.
 8. **Peers, moving bands and slow machines**: teams.md.
@@ -48,10 +47,32 @@ machines, and none of today's code on them. The rest was found on one machine.
 
 After the first gains in 9 and in counting, 16 namespaces closed in 7.2 to 7.7 s, against 7.0, 7.7 and 12.6 s before: no gain. That machine probably had no AVX-512, which the new loops then needed. They now have AVX2 twins.
 
-With 64 nodes on one machine, a paused coordinator and holder added about 7 s to a close, and killed ones 2.6 s. We have not looked into where a pause's extra seconds go.
+With 64 nodes on one machine, a paused coordinator and holder added about 7 s to a close, and killed ones 2.6 s. quiet-nodes.md says where those seconds went.
 From 6 to 24 namespaces took 8.6 to 11.4 s to close on another idle machine, with newer code. So these machines differ by more than our changes gained.
+
+## From 64 to 1,000 machines
+
+11. **Bytes cost more than all our own work.** Over a backlog at 64 machines, a node used about 61 s of CPU and the processes that carry its machine's network about 78 s. That run moved 396 GB and took 170 s.
+    A machine 10% slower than the median sent every file to another that was just as busy. Now a file leaves its machine only for an idle node, and the next run moved 324 GB in 148 s.
+    Its files were also on a faster disk, so the gain isn't all from that. Another 64 machines then took 182 s.
+12. **A background round began in the middle of a close**, three seconds after the first acknowledgement, and took the cores that the slowest uploads needed. It now waits for them.
+    In a backlog such a round took 37 s, and another failed when 37 of 64 nodes missed their heartbeats at once. It now waits until half of the cores are idle.
+13. **Idle connections held 1.7 MB each**, in TLS buffers that never shrink, and nodes reached 1,278 MiB. We had guessed at reference cycles, and collecting them freed nothing.
+    Closing a connection after a large message took what eight local nodes had allocated from about 180 MB to 25.
+14. **Slow machines still took stripes**: quiet-nodes.md.
+15. **A thousand workers starting with the control nodes kept them from serving.** After more than four minutes etcd had not started, and the control node that we looked at had no idle time. Workers ask every 0.2 s.
+    Started with the control nodes first, all 1,000 joined. **This is not fixed**, and its cause is only likely. We wrote a back-off, but couldn't make the collapse happen on one machine, where
+    1,000 joining loops took 11 s without it and 26 s with it. So we didn't ship it.
+16. **A whole day in one round took 78 s at 1,000 machines**: 45,898 tasks in four levels. The first attempt couldn't read a leaf, and a round starts again from nothing, which cost 25 s.
+    At 275 machines a background round had added most of the day during the backlog's tail, and the close took 15 s. At 1,000 none had finished, so the wait in 12 may have been too long. We had no second run.
+17. **A close is the slowest of 40 uploads, and then the slowest of 32 bands.** At 1,000 machines half of the files were acknowledged by 4.9 s and the last at 8.4 s. Rewriting the tiles took 4 s,
+    though the median node spent about 1 s of CPU on the whole close. The round didn't shorten from 275 machines to 1,000, as we had projected it would.
+
+Twice more a fixed timetable spoiled a series, so each close now starts from the last one's publication. And restarting workers before their control nodes were wiped rightly halted a cluster, and cost us a run.
 
 ## What we would try next
 
-- Keep a round's additions as a layer over the old tiles, which makes its adding five times cheaper (tile-copies.md).
+- Time each task of a close's round, to see whether it waits for slow holders or for uneven bands. Layers would make the holders' part five times cheaper (tile-copies.md).
+- Let a round keep its finished bands when one fails, and let a publication build on a background round that is nearly done.
 - Let the sender make the stripes, so that the counting node only receives. By the separate machines' rates that takes 1.5 s from the busiest core, but the sender then sends 560 MB.
+- Reproduce 15 on separate machines, and then back off.
