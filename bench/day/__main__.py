@@ -33,6 +33,7 @@ JOB_OPTIONS: dict[str, dict[str, Any]] = {
         "help": "in a machine's share of the backlog",
     },
     "file-packets": {"type": parse_count, "default": FILE_PACKETS, "help": "in each file, last ones too"},
+    "senders": {"type": int, "default": 40, "help": "of last files in each close, at most one a machine"},
     "seed": {"type": int, "default": 0},
     "scanner": {"default": "14", "help": "when it runs, as for `hypersum generate`"},
     "flood": {"default": "none"},
@@ -52,7 +53,6 @@ OFFER_OPTIONS: dict[str, dict[str, Any]] = {
     "spread": {"type": float, "default": 0, "help": "play the day over this many seconds"},
     "uploads": {"type": int, "default": JOBS, "help": "at a time from each machine"},
 }
-MAX_SENDERS = 40
 
 
 def _job(args: argparse.Namespace) -> Job:
@@ -61,7 +61,7 @@ def _job(args: argparse.Namespace) -> Job:
         raise HypersumError("the top fan-out is known only on a day with a scanner")
     packets = args.packets_each * args.machines
     traffic = Traffic(parse_day(args.day), packets, 40, args.seed, scanner, flood, args.file_packets)
-    senders, controls = min(MAX_SENDERS, args.machines), min(args.controls, args.machines)
+    senders, controls = min(args.senders, args.machines), min(args.controls, args.machines)
     closes = args.closes, args.gzip_closes
     return Job(
         traffic,
