@@ -5,7 +5,6 @@ from collections.abc import Collection, Iterable, Sequence
 
 from msgspec import Struct
 
-from hypersum.errors import Busy, Refused
 from hypersum.plan.receipt import Ack, Receipt
 
 
@@ -66,34 +65,6 @@ def judge(receipt: Receipt, compared: Collection[bytes], ledgers: Sequence[Ledge
     if unseen := tuple(other for digest, other in relatives.items() if digest not in compared):
         return Verdict(relatives=unseen)
     return Verdict(ack=_acknowledge(receipt, new_packets=receipt.packets))
-
-
-def require_whole_family(receipt: Receipt, ledgers: Sequence[Ledger]) -> None:
-    """Refuse a file if a deleted day has taken away part of what its other versions added.
-
-    A receipt skips the same packets in each of its days, so those days must agree on what they hold.
-    """
-    digest, skipped = receipt.census.digest, receipt.census.skipped
-    firsts = [first for ledger in ledgers if (first := ledger.find(digest))]
-    family = [other for ledger in ledgers for own in (receipt, *firsts) for other in ledger.relatives(own)]
-    for day, ledger in zip(receipt.days, ledgers, strict=True):
-        for other in family:
-            if day not in other.days or ledger.number(other.census.digest):
-                continue
-            # The file itself can fill its own gap, if none of its packets there were ever another's.
-            lacks_start = other.census.skipped and day == other.days[0]
-            if other.census.digest != digest or lacks_start or any(map(ledger.relatives, (receipt, other))):
-                kept = " and ".join(name for name in other.days if name != day)
-                raise Refused(
-                    f"it has grown, or has a longer version, and {day} was deleted with a part of that "
-                    f"(receipt {other.id}). To count it again, first delete {kept} too"
-                )
-    if (
-        skipped
-        and not firsts
-        and all(min(o.census.packets, receipt.census.packets) != skipped for o in family)
-    ):
-        raise Busy("an earlier version of the file has just been deleted: send it again")
 
 
 def _acknowledge(receipt: Receipt, *, new_packets: int) -> Ack:

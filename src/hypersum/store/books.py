@@ -90,13 +90,14 @@ class Books:
         await self.commits.flush()
         return verdict
 
+    def firsts(self, receipt: Receipt) -> dict[str, Receipt]:
+        """Return the receipt that each of its days already has of the same capture. They must be loaded."""
+        digest = receipt.census.digest
+        return {day: first for day in receipt.days if (first := self.ledgers[day].find(digest))}
+
     def kept(self, receipt: Receipt) -> dict[str, Stored]:
         """Return, by day, the copies of an earlier upload of the same capture. They must be loaded."""
-        return {
-            day: stored
-            for day in receipt.days
-            if (first := self.ledgers[day].find(receipt.census.digest)) and (stored := first.stored)
-        }
+        return {day: first.stored for day, first in self.firsts(receipt).items() if first.stored}
 
     def _record(self, receipt: Receipt) -> None:
         puts: dict[str, object] = {}

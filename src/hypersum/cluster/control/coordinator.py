@@ -10,19 +10,17 @@ from msgspec.structs import replace
 
 from hypersum.cluster import api
 from hypersum.cluster.control.admin import Admin
-from hypersum.cluster.control.deletion import Crossings, is_crossing, require_later
+from hypersum.cluster.control.admission import Admission
 from hypersum.cluster.control.heartbeat import Heartbeat
 from hypersum.cluster.control.janitor import Janitor
 from hypersum.cluster.control.rounds import Rounds
 from hypersum.cluster.control.slots import Slots
 from hypersum.cluster.control.state import State
 from hypersum.cluster.messages import Join, Offer, Offered, ReserveFrom
-from hypersum.errors import Busy, HypersumError, Refused
+from hypersum.errors import Busy, HypersumError
 from hypersum.plan.day import Day
-from hypersum.plan.ledger import Verdict, require_whole_family
 from hypersum.plan.manifest import DayInfo, Part
 from hypersum.plan.receipt import Receipt
-from hypersum.store.blobs import epoch_of, owner_of
 
 T = TypeVar("T")
 
@@ -46,7 +44,7 @@ class Coordinator:
         self.heartbeat, self.rounds, self.slots = Heartbeat(state), Rounds(state), Slots(state)
         self.janitor = Janitor(state, self.heartbeat, self.rounds)
         self.admin = Admin(state, self.heartbeat, self.rounds, self.janitor, admin_token)
-        self._crossings = Crossings(state)
+        self._admission = Admission(state, lambda: self.admin.recovery)
         self.heartbeat.join(Join(state.follower.me, restarted=False))
 
     async def run(self) -> None:
@@ -81,59 +79,10 @@ class Coordinator:
     async def offer(self, call: Offer) -> Offered:
         if call.from_tap:
             self._heard(call.receipt.tap)
-        if call.recovering:
-            await self.books.load(call.receipt.days)
-            if recovery := self.admin.recovery:
-                call = replace(call, receipt=recovery.with_best_copies(call.receipt))
-            # A coordinator of release 0.2.0 removes a deletion's marker, and then archives no such capture.
-            marked = any(self.books.day(day).marker for day in call.receipt.days)
-            verdict = await self._judge(call, adds=not (marked and is_crossing(self.books, call.receipt)))
-        elif call.from_tap:
-            verdict = await self._judge_upload(call)
-        else:
-            verdict = await self._judge(call, adds=False)
+        verdict = await self._admission.judge(call)
         if verdict.ack:
             self.slots.release(call.node, call.upload)
         return Offered(verdict, self.state.witness)
-
-    async def _judge_upload(self, call: Offer) -> Verdict:
-        try:
-            verdict = await self._judge(call, adds=True)
-        except Refused:
-            # It can't be counted again, but a day that has it may be waiting for these very bytes.
-            if not self._may_heal(call.receipt) or (verdict := await self._judge(call, adds=False)).ack:
-                raise
-        if verdict.ack and is_crossing(self.books, call.receipt):
-            await self._crossings.archive(call.receipt)
-        return verdict
-
-    def _may_heal(self, receipt: Receipt) -> bool:
-        """Not if it skips all its packets of a day: counted so, it would be acknowledged for that day too."""
-        firsts = (self.books.ledgers[day].find(receipt.census.digest) for day in receipt.days)
-        return any(first and first.stored and first.days == receipt.days for first in firsts)
-
-    async def _judge(self, call: Offer, *, adds: bool) -> Verdict:
-        def check() -> None:
-            if self.state.horizon.is_aborted(call.upload):
-                raise Busy("the upload was given up on while its node was silent: send the file again")
-            if not call.recovering:
-                require_later(call.upload, map(self.books.day, call.receipt.days))
-            # One that comes late would point a receipt at copies that have since been replaced and deleted.
-            elif not (self.admin.recovery and self.admin.recovery.readmitting):
-                raise Busy("the restore that asked for this capture has moved on")
-            if call.outlived is None and not call.recovering and self._is_overtaken(call):
-                raise Busy("a later upload of this file has overtaken this one: send the file again")
-            # A recovery fills the days one capture at a time, so theirs are meant to differ.
-            if adds and not call.recovering:
-                require_whole_family(call.receipt, [self.books.ledgers[day] for day in call.receipt.days])
-
-        return await self.books.offer(call.receipt, call.compared, check, outlived=call.outlived, adds=adds)
-
-    def _is_overtaken(self, call: Offer) -> bool:
-        """A node of release 0.2.0 doesn't confirm its copies, so they never replace newer ones."""
-        firsts = (self.books.ledgers[day].find(call.receipt.census.digest) for day in call.receipt.days)
-        kept = (first.stored.whole.blob for first in firsts if first and first.stored)
-        return any(epoch_of(owner_of(blob)) > epoch_of(call.upload) for blob in kept)
 
     def _heard(self, name: str) -> None:
         tap = self.state.taps.get(name, api.Tap(name, listed=False, last_heard_s=0))
