@@ -27,6 +27,11 @@ def stripe_name(whole: str, index: int) -> str:
     return f"{whole}-stripe{index}"
 
 
+def stripe_names(stored: Stored) -> list[str]:
+    """Return a capture's stripes in the order of their holders, with the parity last."""
+    return [stripe_name(stored.whole.blob, index) for index in range(len(stored.stripe_holders))]
+
+
 class Layout:
     """The members, arranged for placing and finding copies."""
 

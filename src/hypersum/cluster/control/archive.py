@@ -17,6 +17,14 @@ from hypersum.work.round import save_parts
 
 log = logging.getLogger(__name__)
 
+ARCHIVE = "archive"
+
+
+async def write_archive(state: State, name: str, owner: str, receipts: list[Receipt]) -> Part:
+    """Just write the blob. That is enough only for a restore: all others use `saved_receipts`."""
+    [part] = await save_parts(state.storage, f"{name}/{owner}.{ARCHIVE}", [records.encode(receipts)])
+    return part
+
 
 @asynccontextmanager
 async def saved_receipts(
@@ -39,7 +47,7 @@ async def saved_receipts(
     if books.day(name).deleted != day.deleted:  # With an id from now, these would pass for the new day's.
         raise Busy(f"{name} has just been deleted")
     with state.owner() as owner:
-        [part] = await save_parts(state.storage, f"{name}/{owner}.archive", [records.encode(receipts)])
+        part = await write_archive(state, name, owner, receipts)
         state.require_all_copies([part.ref])
         yield part
 

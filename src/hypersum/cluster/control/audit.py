@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, S
 from dataclasses import dataclass, field
 
 from hypersum.cluster.horizon import Horizon
-from hypersum.cluster.placement import Layout, stripe_name
+from hypersum.cluster.placement import Layout, stripe_names
 from hypersum.plan.receipt import Receipt, Ref, Stored
 from hypersum.store.blobs import owner_of
 from hypersum.store.pacing import paced
@@ -65,8 +65,7 @@ async def audit(
     async for receipt in paced(receipts, rest_s):
         if (stored := receipt.stored) is None:
             continue
-        whole = stored.whole.blob
-        stripes = [stripe_name(whole, index) for index in range(len(stored.stripe_holders))]
+        whole, stripes = stored.whole.blob, stripe_names(stored)
         captured.update((whole, *stripes, *(pack.blob for pack in receipt.packs)))
         absent = [
             (blob, node) for blob, node in layout.capture_homes(stored) if node not in holders.get(blob, ())

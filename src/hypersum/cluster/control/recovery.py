@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from hypersum.cluster import api
 from hypersum.cluster.bulletin import Grant
+from hypersum.cluster.control.archive import ARCHIVE, write_archive
 from hypersum.cluster.control.audit import can_rebuild
 from hypersum.cluster.control.deletion import MARKER
 from hypersum.cluster.control.heartbeat import Heartbeat
@@ -23,7 +24,7 @@ from hypersum.cluster.control.state import MEMBERS, TAPS, TOKENS, State
 from hypersum.cluster.horizon import Horizon
 from hypersum.cluster.messages import CountInService, Inventory, ListFolders, Read, Readmit
 from hypersum.cluster.peer.relay import ask_each
-from hypersum.cluster.placement import COPIES, stripe_name
+from hypersum.cluster.placement import COPIES, stripe_names
 from hypersum.cluster.witness import Lineage
 from hypersum.errors import Busy, Corrupt, InvariantError, NotFound
 from hypersum.plan import records, snapshot
@@ -32,7 +33,6 @@ from hypersum.plan.manifest import Manifest, Page, Part
 from hypersum.plan.receipt import Receipt, Ref, Stored
 from hypersum.store import layout
 from hypersum.store.blobs import TRAILER_BYTES, epoch_of, owner_of
-from hypersum.work.round import save_parts
 
 log = logging.getLogger(__name__)
 
@@ -174,8 +174,7 @@ class Recovery:
         blobs = self._blobs.get(receipt.days[0], {})
 
         def merit(stored: Stored) -> tuple[bool, int, int]:
-            whole = stored.whole.blob
-            stripes = [stripe_name(whole, index) for index in range(len(stored.stripe_holders))]
+            whole, stripes = stored.whole.blob, stripe_names(stored)
             lacking = max(0, len(stored.whole.holders) - len(blobs[whole].holders if whole in blobs else ()))
             lacking += sum(stripe not in blobs for stripe in stripes)
             return can_rebuild(whole, stripes, blobs), -lacking, epoch_of(owner_of(whole))
@@ -219,7 +218,7 @@ class Recovery:
         """Start the day again from the receipts that are left. The newest archive has the last word."""
         state, name = self._state, empty.day
         found: list[Receipt] = []
-        for ref in self._newest_first(empty, "archive"):
+        for ref in self._newest_first(empty, ARCHIVE):
             with suppress(Corrupt):
                 found += records.decode((await self._read(ref))[1], list[Receipt])
         prefix, signed_off = layout.receipts_prefix(name), tuple[str, ...]()
@@ -243,9 +242,7 @@ class Recovery:
                 state.books.rewrite(day)
             return
         with state.owner() as owner:
-            [archive] = await save_parts(
-                state.storage, f"{day.day}/{owner}.archive", [records.encode(receipts)]
-            )
+            archive = await write_archive(state, day.day, owner, receipts)
         state.books.rewrite(
             replace(
                 day,

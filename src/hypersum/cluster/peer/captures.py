@@ -15,7 +15,7 @@ from hypersum.cluster import stripes
 from hypersum.cluster.api import Member
 from hypersum.cluster.messages import DigestPrefix, Read, Repair
 from hypersum.cluster.peer.storage import Storage, receive
-from hypersum.cluster.placement import stripe_name
+from hypersum.cluster.placement import stripe_name, stripe_names
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.plan.receipt import Ref, Stored
 from hypersum.store.blobs import Draft, Payload
@@ -112,7 +112,7 @@ class Captures:
         """Raise unless every node that was given a copy or a stripe still has it."""
         whole, members = stored.whole.blob, self._follower.layout.members
         copies = [(whole, node) for node in stored.whole.holders]
-        copies += [(stripe_name(whole, index), node) for index, node in enumerate(stored.stripe_holders)]
+        copies += zip(stripe_names(stored), stored.stripe_holders, strict=True)
         await all_of(
             self._follower.peers.call(members[node].address, Read(Ref(blob, (), 0, 0)))
             for blob, node in copies
@@ -151,7 +151,7 @@ def as_stream(payload: Payload) -> BinaryIO:
 
 def _cut_stripe(whole: Draft, stored: Stored, blob: str, stripe: Draft) -> None:
     data_stripes = len(stored.stripe_holders) - 1
-    index = [stripe_name(stored.whole.blob, j) for j in range(data_stripes + 1)].index(blob)
+    index = stripe_names(stored).index(blob)
     row = 0
     while data := whole.read(*stripes.span(index, data_stripes, row)):
         stripe.write(stripes.unit_of(data))
