@@ -31,9 +31,9 @@ class Admin:
         self, state: State, heartbeat: Heartbeat, rounds: Rounds, janitor: Janitor, admin_token: str
     ) -> None:
         self._state, self._heartbeat, self._rounds, self._janitor = state, heartbeat, rounds, janitor
-        self._recoveries: asyncio.Queue[api.Restore] = asyncio.Queue()
-        self._recovering, self._recovery_failure = False, ""
-        self.recovery: Recovery | None = None
+        self._recoveries: asyncio.Queue[tuple[Recovery, api.Restore]] = asyncio.Queue()
+        self._recovery_failure = ""
+        self.recovery: Recovery | None = None  # From when it is asked for until it has ended.
         self._losses = Losses(state, rounds, janitor)
         self._drained_dead: set[str] = set()  # Silent ever since their drains began.
         self._drained_at: dict[str, tuple[int, bool]] = {}
@@ -45,25 +45,24 @@ class Admin:
     async def run(self) -> None:
         """A recovery outlasts the calls that ask for it."""
         while True:
-            call = await self._recoveries.get()
-            self.recovery = Recovery(self._state, self._heartbeat)
+            recovery, call = await self._recoveries.get()
             try:
-                await self.recovery.run(call.backup, call.without)
+                await recovery.run(call.backup, call.without)
             except Exception as error:
                 self._recovery_failure = str(as_error(error))
-            self._recovering, self.recovery = False, None
+            self.recovery = None
             self._recoveries.task_done()
 
     async def recover(self, call: api.Restore) -> None:
         await self._heartbeat.reach(1)
-        if not self._recovering and not self._recovery_failure:
+        if not self.recovery and not self._recovery_failure:
             if not self._state.halted:
                 return
-            self._recovering = True
-            self._recoveries.put_nowait(call)
+            self.recovery = Recovery(self._state, self._heartbeat)
+            self._recoveries.put_nowait((self.recovery, call))
         with suppress(TimeoutError):
             await asyncio.wait_for(self._recoveries.join(), RECOVERY_WAIT_S)
-        if self._recovering:
+        if self.recovery:
             raise Busy("the catalog is being recovered")
         # Of several callers only the first gets the reason, but none may be told of success.
         failure, self._recovery_failure = self._recovery_failure, ""
