@@ -27,7 +27,7 @@ from hypersum.capture.window import HourKeys
 from hypersum.matrix.cells import count_keys, fingerprint_keys
 from hypersum.matrix.keys import Section, reason_text
 
-__all__ = ["NotACapture", "count_capture", "digest_prefix"]
+__all__ = ["NotACapture", "count_capture", "digest_prefix", "read_prefix"]
 
 
 def count_capture(
@@ -84,10 +84,18 @@ def count_capture(
     )
 
 
+def read_prefix(stream: Stream, size: int) -> Iterator[Chunk]:
+    """Yield at most the first `size` decompressed bytes. A chunk lasts only until the next is asked for."""
+    chunks = iter(Content(stream))
+    while size and (chunk := next(chunks, b"")[:size]):
+        size -= len(chunk)
+        yield chunk
+
+
 def digest_prefix(stream: Stream, size: int) -> bytes | None:
     """The digest of a capture that holds the first `size` decompressed bytes, or None if there are fewer."""
-    digest, chunks = xxh3_128(), iter(Content(stream))
-    while size and (chunk := next(chunks, b"")[:size]):
+    digest = xxh3_128()
+    for chunk in read_prefix(stream, size):
         digest.update(chunk)
         size -= len(chunk)
     return None if size else digest.digest()

@@ -5,7 +5,7 @@ The node sends those bytes to itself, as the tap could have, so they pass every 
 
 import logging
 
-from hypersum.capture.compression import Content
+from hypersum.capture.count import read_prefix
 from hypersum.cluster.messages import DigestPrefix, Regrow
 from hypersum.cluster.peer.captures import as_stream
 from hypersum.cluster.peer.ingest import Ingest
@@ -30,13 +30,10 @@ async def regrow(ingest: Ingest, call: Regrow) -> int:
 
 async def _upload_start(ingest: Ingest, lost: Receipt, longer: Stored) -> None:
     async with ingest.captures.open(longer) as payload:
-        chunks, left = iter(Content(as_stream(payload))), lost.census.size
+        chunks = read_prefix(as_stream(payload), lost.census.size)
 
         async def read() -> bytes:
             """One chunk, of bytes that were read a moment ago, doesn't hold up the loop."""
-            nonlocal left
-            data = bytes(next(chunks, b"")[:left]) if left else b""
-            left -= len(data)
-            return data
+            return bytes(next(chunks, b""))
 
         await ingest.upload(lost.tap, lost.name, read, from_tap=False)
