@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from hypersum.cluster.control import janitor
 from hypersum.cluster.control.losses import Losses
+from hypersum.cluster.control.redundancy import Loss
 from hypersum.cluster.horizon import Horizon
 from hypersum.cluster.placement import Layout
 from hypersum.plan import snapshot
@@ -79,7 +80,7 @@ def _false_progress():
 
 def _give_up_unchecked():
     return [
-        patch.object(Losses, "_require_loss", lambda *_: janitor.Loss()),
+        patch.object(Losses, "_require_loss", lambda *_: Loss()),
         patch.object(Losses, "_require_stuck", lambda *_: None),
     ]
 

@@ -8,7 +8,7 @@ import pytest
 
 from hypersum.cluster import api
 from hypersum.cluster.config import Settings
-from hypersum.cluster.control import janitor
+from hypersum.cluster.control import expiry
 from hypersum.cluster.peer import storage
 from hypersum.errors import Unavailable
 from tests.simulation.captures import file_of
@@ -67,7 +67,7 @@ def test_a_lost_older_version_does_not_stop_housekeeping_for_ever():
 
 
 def test_receipts_leave_the_catalog_only_for_a_full_set_of_copies(monkeypatch):
-    monkeypatch.setattr(janitor, "ARCHIVE_RECEIPTS", 1)
+    monkeypatch.setattr(expiry, "ARCHIVE_RECEIPTS", 1)
 
     async def scenario():
         cluster = Cluster(FILES, "aaa", Settings(keep_versions_s=10, audit_every_s=1))

@@ -12,9 +12,9 @@ from hypersum.cluster.bulletin import Grant
 from hypersum.cluster.control.archive import archive
 from hypersum.cluster.control.deletion import archive_neighbours, store_marker
 from hypersum.cluster.control.heartbeat import Heartbeat
-from hypersum.cluster.control.janitor import Janitor
 from hypersum.cluster.control.losses import Losses
 from hypersum.cluster.control.recovery import Recovery
+from hypersum.cluster.control.redundancy import Redundancy
 from hypersum.cluster.control.rounds import Rounds
 from hypersum.cluster.control.state import State
 from hypersum.cluster.peer.follower import token_digest
@@ -28,13 +28,13 @@ RECOVERY_WAIT_S = 3.0
 
 class Admin:
     def __init__(
-        self, state: State, heartbeat: Heartbeat, rounds: Rounds, janitor: Janitor, admin_token: str
+        self, state: State, heartbeat: Heartbeat, rounds: Rounds, redundancy: Redundancy, admin_token: str
     ) -> None:
-        self._state, self._heartbeat, self._rounds, self._janitor = state, heartbeat, rounds, janitor
+        self._state, self._heartbeat, self._rounds, self._redundancy = state, heartbeat, rounds, redundancy
         self._recoveries: asyncio.Queue[tuple[Recovery, api.Restore]] = asyncio.Queue()
         self._recovery_failure = ""
         self.recovery: Recovery | None = None  # From when it is asked for until it has ended.
-        self._losses = Losses(state, rounds, janitor)
+        self._losses = Losses(state, rounds, redundancy)
         self._drained_dead: set[str] = set()  # Silent ever since their drains began.
         self._drained_at: dict[str, tuple[int, bool]] = {}
         if not state.grants:
@@ -130,11 +130,11 @@ class Admin:
             state.disturbances += ended
             return False
         # What is written from now on goes elsewhere, so a day may have changed since its audit.
-        usage = list(map(self._janitor.usage, days := state.books.days.values()))
+        usage = list(map(self._redundancy.usage, days := state.books.days.values()))
         # A dead node gives nothing, so waiting won't bring what others can't. One that fell silent
         # during its drain may only be rebooting, with the last copy.
         if member.id in self._drained_dead & state.down or self._heartbeat.is_long_gone(member.id):
-            done = all(map(self._janitor.has_done_its_best, days))
+            done = all(map(self._redundancy.has_done_its_best, days))
         else:
             done = all(day.audited and not day.missing_copies for day in usage)
         if done and not any(day.lost for day in usage if day.missing_copies):  # It may have the last copy.
@@ -162,7 +162,7 @@ class Admin:
             try:
                 await store_marker(self._state, call.day)
             finally:
-                self._janitor.hurry(call.day)
+                self._redundancy.hurry(call.day)
             await self._heartbeat.fresh()  # An upload that begins after this is of the new day.
         return deletion
 
@@ -175,14 +175,14 @@ class Admin:
                     f"{call.day} has captures that are not yet published in {other}: "
                     f"run `hypersum publish {other}` first, or `hypersum salvage {other}` if some are lost"
                 )
-        usage = self._janitor.usage(books.day(call.day))
+        usage = self._redundancy.usage(books.day(call.day))
         # Captures are what a matrix is restored from, so they wait until that is seen to be redundant.
         others = {day for receipt in kept for day in receipt.days[1:]} | (
             {call.day} if call.captures_only else set()
         )
         for other in sorted(others) if kept else ():
             if (day := books.day(other)).secured_before(math.inf) < day.receipts:
-                self._janitor.hurry(other)
+                self._redundancy.hurry(other)
                 raise Busy(f"the matrix of {other} has not yet been seen at full redundancy")
         stored = sum(receipt.stored.whole.size for receipt in kept if receipt.stored)
         deletion = api.Deletion(
@@ -194,7 +194,7 @@ class Admin:
         await archive(self._state, call.day, expire=lambda day: 0 if day.awaited else day.published)
         edits = books.edits[call.day]
         if not call.captures_only:
-            await archive_neighbours(self._state, call.day, unreadable=self._janitor.unreadable())
+            await archive_neighbours(self._state, call.day, unreadable=self._redundancy.unreadable())
         receipts, day = (await books.ledger(call.day)).receipts, books.day(call.day)
         if self._state.halted:
             raise Busy(self._state.halted)

@@ -13,6 +13,7 @@ from hypersum.cluster.control.admin import Admin
 from hypersum.cluster.control.admission import Admission
 from hypersum.cluster.control.heartbeat import Heartbeat
 from hypersum.cluster.control.janitor import Janitor
+from hypersum.cluster.control.redundancy import Redundancy
 from hypersum.cluster.control.rounds import Rounds
 from hypersum.cluster.control.slots import Slots
 from hypersum.cluster.control.state import State
@@ -42,8 +43,9 @@ class Coordinator:
     def __init__(self, state: State, admin_token: str) -> None:
         self.state, self.books = state, state.books
         self.heartbeat, self.rounds, self.slots = Heartbeat(state), Rounds(state), Slots(state)
-        self.janitor = Janitor(state, self.heartbeat, self.rounds)
-        self.admin = Admin(state, self.heartbeat, self.rounds, self.janitor, admin_token)
+        self._redundancy = Redundancy(state)
+        self.janitor = Janitor(state, self.heartbeat, self.rounds, self._redundancy)
+        self.admin = Admin(state, self.heartbeat, self.rounds, self._redundancy, admin_token)
         self._admission = Admission(state, lambda: self.admin.recovery)
         self.heartbeat.join(Join(state.follower.me, restarted=False))
 
@@ -168,7 +170,7 @@ class Coordinator:
             reports={m.id: state.reports[m.id] for m in roster.members if m.id in state.reports},
             copies=state.layout.copies,
             days=tuple(map(self._status, self._days())),
-            usage=tuple(map(self.janitor.usage, self._days())),
+            usage=tuple(map(self._redundancy.usage, self._days())),
             halted=state.halted,
         )
 

@@ -6,21 +6,19 @@ nothing can ever name it again, so it doesn't matter how late the order arrives.
 
 import asyncio
 import logging
-import math
 import time
 from collections import defaultdict, deque
 from contextlib import suppress
-from dataclasses import dataclass
 from time import monotonic
 
 from msgspec.structs import replace
 
-from hypersum.cluster import api
-from hypersum.cluster.control.archive import archive
 from hypersum.cluster.control.audit import Findings, audit
-from hypersum.cluster.control.deletion import adopt_old_deletion, is_crossing, store_marker
+from hypersum.cluster.control.deletion import adopt_old_deletion, store_marker
+from hypersum.cluster.control.expiry import Expiry
 from hypersum.cluster.control.heartbeat import Heartbeat
-from hypersum.cluster.control.rounds import NAMED_CAPTURES, Rounds
+from hypersum.cluster.control.redundancy import Redundancy
+from hypersum.cluster.control.rounds import Rounds
 from hypersum.cluster.control.state import State
 from hypersum.cluster.messages import Inventory, ListFolders, Regrow, Remove, Repair
 from hypersum.cluster.peer.relay import ask_each
@@ -41,95 +39,15 @@ REST_FACTOR = 10  # Audits take at most a tenth of the coordinator's time, unles
 YIELD_TO_CLOSE_S = 30.0
 REST_IN_CLOSE_S = 0.02  # Between the stretches of an audit that a close has overtaken.
 MILESTONES = 8  # Captures outstay their time by at most an eighth.
-ARCHIVE_RECEIPTS = 2000  # Fewer may stay in the catalog until their captures expire.
-
-
-@dataclass(frozen=True)
-class Loss:
-    """What a day has too few copies of to restore, on the nodes that are in service."""
-
-    captures: frozenset[str] = frozenset()  # Their receipts' ids.
-    uncountable: frozenset[str] = frozenset()  # Those of them that have lost leaves too.
-    snapshot: bool = False
-    receipts: bool = False
-
-
-@dataclass(frozen=True)
-class _Audited:
-    usage: api.DayUsage
-    key: tuple[object, ...]  # What the catalog and the roster were at the time.
-    settled: bool  # Nothing was left to delete or restore.
-    repairable: bool  # Some missing copy could be made.
-    lost_captures: list[Receipt]
-    lost_blobs: set[str]
-    lost_leaves: set[str]
-
-    @property
-    def clean(self) -> bool:
-        return self.usage.audited and not self.usage.missing_copies and not self.usage.lost
 
 
 class Janitor:
-    def __init__(self, state: State, heartbeat: Heartbeat, rounds: Rounds) -> None:
+    def __init__(self, state: State, heartbeat: Heartbeat, rounds: Rounds, redundancy: Redundancy) -> None:
         self._state, self._heartbeat, self._rounds = state, heartbeat, rounds
-        self._audits: dict[str, _Audited] = {}
+        self._redundancy, self._expiry = redundancy, Expiry(state, redundancy)
         self._refs: dict[str, dict[Part, list[Ref]]] = {}  # Of each kept snapshot of the days in flux.
-        self._urgent: set[str] = set()
         self._rotation: deque[str] = deque()
         self._floor: tuple[float, int] = monotonic(), state.commits.head.commit
-
-    def _key(self, day: Day) -> tuple[object, ...]:
-        return self._state.disturbances, self._state.books.edits[day.day], day.newest
-
-    def usage(self, day: Day) -> api.DayUsage:
-        if not (audited := self._audits.get(day.day)):
-            return api.DayUsage(day.day, 0, 0, 0, (), audited=False)
-        return replace(
-            audited.usage, audited=audited.usage.audited and audited.key[0] == self._state.disturbances
-        )
-
-    def is_redundant(self, day: Day) -> bool:
-        """Whether every copy of all that the day now has was seen, with no disturbance since."""
-        audited = self._audits.get(day.day)
-        return bool(audited and audited.clean and audited.key == self._key(day))
-
-    def has_done_its_best(self, day: Day) -> bool:
-        """Whether every copy that can be made has been, with no disturbance since."""
-        audited = self._audits.get(day.day)
-        return bool(audited and audited.key[0] == self._state.disturbances and not audited.repairable)
-
-    def loss(self, name: str) -> Loss | None:
-        """Return None while an audit is owed. A day's captures may lie in other days' folders."""
-        books = self._state.books
-        day, own = books.day(name), self._audits.get(name)
-        folders = {name, *(other.day for other in books.days.values() if other.expired < other.receipts)}
-        audits = [a for n in folders if (a := self._audits.get(n)) and a.key[0] == self._state.disturbances]
-        lost = [(r, a) for a in audits for r in a.lost_captures if name in r.days]
-        resent = any(a.key[1] != books.edits[a.usage.day] for _, a in lost)  # Perhaps.
-        if not own or own.key != self._key(day) or len(audits) < len(folders) or resent:
-            self.hurry(name)
-            return None
-        archive = {day.archive.ref.blob} if day.archive else set()
-        return Loss(
-            captures=frozenset(r.id for r, _ in lost),
-            uncountable=frozenset(r.id for r, a in lost if any(p.blob in a.lost_leaves for p in r.packs)),
-            snapshot=bool(own.lost_blobs - archive),
-            receipts=name in self.unreadable(),
-        )
-
-    def unreadable(self) -> frozenset[str]:
-        """Return the days whose receipts are lost."""
-        books = self._state.books
-        lost = (day.day for day in books.days.values() if self._has_lost_archive(day))
-        return frozenset(name for name in lost if name not in books.ledgers)
-
-    def _has_lost_archive(self, day: Day) -> bool:
-        audited = self._audits.get(day.day)
-        return bool(audited and day.archive and day.archive.ref.blob in audited.lost_blobs)
-
-    def hurry(self, day: str) -> None:
-        """Audit a day now, for an operator who is waiting."""
-        self._urgent.add(day)
 
     async def run(self) -> None:
         state, due_s, disturbances, hurry = self._state, 0.0, -1, False
@@ -138,7 +56,7 @@ class Janitor:
             if self._rounds.closing and monotonic() < due_s + YIELD_TO_CLOSE_S:
                 continue
             if state.halted or not (
-                hurry or self._urgent or disturbances != state.disturbances or monotonic() > due_s
+                hurry or self._redundancy.urgent or disturbances != state.disturbances or monotonic() > due_s
             ):
                 continue
             disturbances, started_s, hurry = state.disturbances, time.process_time(), False
@@ -163,10 +81,10 @@ class Janitor:
             self._rotation.extend(
                 {day for days in folders.values() for day in days} | state.books.days.keys()
             )
-        names, self._urgent = self._urgent | ({self._rotation.popleft()} if self._rotation else set()), set()
+        names = self._redundancy.urgent | ({self._rotation.popleft()} if self._rotation else set())
+        self._redundancy.urgent.clear()
         for day in state.books.days.values():
-            audited = self._audits.get(day.day)
-            if not (audited and audited.settled and self.is_redundant(day)) or self._may_expire(day):
+            if not self._redundancy.is_at_rest(day) or self._expiry.may_expire(day):
                 names.add(day.day)
         progress = False
         for name in sorted(names, reverse=True):
@@ -186,9 +104,9 @@ class Janitor:
             }
             state.books.put(day.pruned(time.time(), **keep))
         try:
-            await adopt_old_deletion(state, name, unreadable=self.unreadable)
+            await adopt_old_deletion(state, name, unreadable=self._redundancy.unreadable)
             await store_marker(state, name)
-            await self._archive_if_due(day)
+            await self._expiry.archive_if_due(day)
         except (Unavailable, NotFound, Corrupt) as error:
             log.warning("can't archive %s: %s", name, error)
 
@@ -203,7 +121,7 @@ class Janitor:
         day, horizon = state.books.day(name), state.horizon
         if ledger is None and not unlisted and day.expired < day.receipts:
             return True  # A late file has just come.
-        key = self._key(day)
+        key = self._redundancy.key(day)
         receipts = [receipt for receipt in ledger.receipts if receipt.days[0] == name] if ledger else shared
         await state.commits.flush()
         needed, lingering, unread = await self._snapshot_refs(day)
@@ -223,7 +141,7 @@ class Janitor:
             found.lost_blobs.remove(day.marker.ref.blob)
             if (now := state.books.day(name)).marker == day.marker:
                 state.books.put(replace(now, marker=None))  # The next audit writes another.
-                self.hurry(name)
+                self._redundancy.hurry(name)
         if complete := not unread and not unlisted and not day.is_unmarked:
             reign = state.commits.head.reign
             await ask_each(
@@ -261,18 +179,6 @@ class Janitor:
                     if node := next((node for node in homes if node not in self._state.down), None):
                         pairs[node].append((receipt.expired(), other.stored))
         return {node: Regrow(tuple(some)) for node, some in pairs.items()}
-
-    async def _archive_if_due(self, day: Day) -> None:
-        state, books = self._state, self._state.books
-        # An archive that is lost can be written again while its receipts are in memory.
-        if not (owed := self._has_lost_archive(day)) and day.archived < day.receipts:
-            # The coordinator that took such a capture may have ended before it had archived it.
-            receipts = (await books.ledger(day.day)).receipts[day.archived :]
-            owed = any(is_crossing(books, receipt) for receipt in receipts)
-        if not owed and self._may_expire(day):
-            await archive(state, day.day, expire=self._expirable)
-        elif owed or (day.published - day.archived >= ARCHIVE_RECEIPTS and self._is_quiet(day)):
-            await archive(state, day.day, expire=None)
 
     def _rest_s(self) -> float:
         return REST_IN_CLOSE_S if self._rounds.closing else 0
@@ -315,22 +221,7 @@ class Janitor:
             self._owe_round(day)
         if found.lost_leaves and (day.included < day.receipts or name in self._rounds.troubles):
             self._rounds.troubles[name].lost_leaves |= found.lost_leaves
-        lost = [f"{r.tap}/{r.name} (receipt {r.id})" for r in found.lost_captures]
-        lost += sorted(found.lost_blobs)[:NAMED_CAPTURES]
-        usage = api.DayUsage(
-            name, found.capture_bytes, found.matrix_bytes, found.missing, tuple(lost), complete
-        )
-        settled = (
-            not found.pending
-            and not found.lost_blobs
-            and not found.garbage
-            and len(day.snapshots) <= 1
-            and day.published == day.receipts
-        )
-        repairable = any((*found.blob_repairs.values(), *found.capture_repairs.values()))
-        self._audits[name] = _Audited(
-            usage, key, settled, repairable, found.lost_captures, found.lost_blobs, found.lost_leaves
-        )
+        settled = self._redundancy.record(day, key, found, complete=complete)
         now = self._state.books.day(name)
         # An older version that is lost mustn't hold this up, since it is pruned only afterwards.
         # Nor must a lost capture, or an operator could never delete the others.
@@ -343,20 +234,3 @@ class Janitor:
             self._refs.pop(name, None)
             if not self._rounds.is_running(name):
                 self._state.books.ledgers.pop(name, None)
-
-    def _is_quiet(self, day: Day) -> bool:
-        return time.time() - day.last_received_s > self._state.settings.keep_versions_s
-
-    def _expirable(self, day: Day) -> int:
-        """Return how many of the day's first receipts no longer need their captures."""
-        usage, state = self.usage(day), self._state
-        if not usage.audited or usage.missing_copies or usage.lost or day.rebuild > day.last_version:
-            return 0
-        keep_s = state.settings.keep_captures_s
-        if state.crowded:  # Give up the oldest day's captures, and see if that is enough.
-            kept = [d.day for d in state.books.days.values() if d.expired < d.secured_before(math.inf)]
-            keep_s = 0 if day.day <= min(kept, default="") else keep_s
-        return day.secured_before(time.time() - keep_s)
-
-    def _may_expire(self, day: Day) -> bool:
-        return day.expired < day.receipts and self._expirable(day) > 0

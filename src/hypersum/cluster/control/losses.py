@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from hypersum.cluster import api
 from hypersum.cluster.control.archive import saved_receipts
 from hypersum.cluster.control.deletion import archive_neighbours
-from hypersum.cluster.control.janitor import Janitor, Loss
+from hypersum.cluster.control.redundancy import Loss, Redundancy
 from hypersum.cluster.control.rounds import Rounds
 from hypersum.cluster.control.state import State
 from hypersum.errors import Busy, HypersumError
@@ -23,11 +23,11 @@ log = logging.getLogger(__name__)
 
 
 class Losses:
-    def __init__(self, state: State, rounds: Rounds, janitor: Janitor) -> None:
-        self._state, self._books, self._rounds, self._janitor = state, state.books, rounds, janitor
+    def __init__(self, state: State, rounds: Rounds, redundancy: Redundancy) -> None:
+        self._state, self._books, self._rounds, self._redundancy = state, state.books, rounds, redundancy
 
     def _require_loss(self, name: str) -> Loss:
-        if (loss := self._janitor.loss(name)) is None:
+        if (loss := self._redundancy.loss(name)) is None:
             raise Busy(f"the copies of {name} have not been counted since a node came or went")
         if loss == Loss():
             raise HypersumError(
@@ -68,7 +68,7 @@ class Losses:
     async def _renumber(self, before: Day, receipts: list[Receipt], *, afresh: bool) -> None:
         books, name = self._books, before.day
         edits = books.edits[name]
-        saving = saved_receipts(self._state, before, receipts, ignoring=self._janitor.unreadable())
+        saving = saved_receipts(self._state, before, receipts, ignoring=self._redundancy.unreadable())
         async with books.archiving, saving as part:
             day = books.day(name)
             if self._state.halted or (edits, before.newest) != (books.edits[name], day.newest):
@@ -88,7 +88,7 @@ class Losses:
             others = {day.day for day in books.days.values() if day.expired < day.receipts}
         else:
             others = {day for r in receipts if r.stored for day in r.days}
-        unreadable = self._janitor.unreadable()
+        unreadable = self._redundancy.unreadable()
         if (later := max(others & unreadable, default="")) > name:
             raise HypersumError(
                 f"{later} may need captures of {name}, and has lost its receipts: give it up first"
@@ -104,7 +104,7 @@ class Losses:
             raise Busy(f"{name} has just received a capture")
         self._require_stuck(name, receipts)
         shared, day = self._shared(name, others), books.day(name)
-        usage = self._janitor.usage(day)
+        usage = self._redundancy.usage(day)
         deletion = api.Deletion(day.receipts - day.expired, usage.capture_bytes, usage.matrix_bytes)
         if not dry_run:
             for other, receipt in shared:
@@ -140,7 +140,7 @@ class Losses:
                             "publish that day first, or give it up"
                         )
                     if number > secured:
-                        self._janitor.hurry(other)
+                        self._redundancy.hurry(other)
                         raise Busy(f"the matrix of {other} has not yet been seen at full redundancy")
                     shared.append((other, receipt))
         return shared
