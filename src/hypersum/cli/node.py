@@ -31,7 +31,7 @@ def node(
     from hypersum.cluster.deploy.addresses import member_at
     from hypersum.cluster.deploy.service import notify_ready
     from hypersum.cluster.server import logs
-    from hypersum.cluster.server.lanes import Front
+    from hypersum.cluster.server.front import Front
     from hypersum.cluster.server.node import Node
     from hypersum.cluster.server.routes import Routes
     from hypersum.matrix.cells import reuse_memory
