@@ -17,11 +17,9 @@ USAGE = api.DayUsage("2027-01-04", 5, 5, 0, (), True)
 TAPS = [api.Tap("east", True, NOW_S - 3600), api.Tap("retired", False, 0)]
 
 
-def status(down="", day=DAY, usage=USAGE, halted="", state="in", **reports):
-    members = tuple(
-        api.Member(node, f"{node}:1", "z", 1, control=node == "a", state=state if node == "d" else "in")
-        for node in NODES
-    )
+def status(down="", day=DAY, usage=USAGE, halted="", state="in", drained=False, **reports):
+    *others, last = (api.Member(node, f"{node}:1", "z", 1, control=node == "a") for node in NODES)
+    members = (*others, replace(last, state=state, drained=drained))
     reports = {node: replace(REPORT, **reports.get(node, {})) for node in NODES}
     return api.ClusterStatus(
         "a", 1, api.Roster(members, frozenset(down)), reports, 3, (day,), (usage,), halted
@@ -32,7 +30,9 @@ def status(down="", day=DAY, usage=USAGE, halted="", state="in", **reports):
     ("cluster", "expected"),
     [
         (status(), []),
-        (status(down="d", state="draining"), []),
+        (status(down="d", state="draining", drained=True), []),
+        (status(state="draining"), []),
+        (status(down="d", state="draining"), [(1, "lost-node")]),
         (status(down="d"), [(1, "lost-node")]),
         (status(down="d", state="out"), [(1, "lost-node")]),
         (status(down="bcd"), [(2, "lost-node")]),

@@ -1,12 +1,15 @@
 """Mistakes that an operator or a tap makes, on simulated nodes."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
+from hypersum.client import health
 from hypersum.cluster import api
 from hypersum.cluster.config import Settings
+from hypersum.cluster.control.rounds import Rounds
 from hypersum.cluster.messages import Join
 from hypersum.errors import Busy, Denied, Unavailable
 from tests.simulation.captures import file_of
@@ -69,5 +72,38 @@ def test_a_drain_waits_for_a_node_that_falls_silent_with_the_last_copy():
                 await asyncio.sleep(0.5)
         assert pause.done()
         assert sum(whole.blob in disk.blobs for disk in cluster.disks.values()) > 1
+
+    simulate(scenario(), 0)
+
+
+def test_health_names_a_node_that_is_switched_off_before_its_drain_has_ended():
+    async def scenario():
+        files = [file_of(stream, start_s=0, packets=5) for stream in range(4)]
+        await (cluster := Cluster(files, "abcab", Settings())).start_all()
+        for file in files:
+            await cluster.send(file)
+        await cluster.all_copies_are_back()
+        leaving = cluster.members[4]
+        held, staying = list(cluster.disks[leaving].blobs), [cluster.disks[m] for m in cluster.members[:4]]
+
+        def fewest_copies():
+            return min(sum(blob in disk.blobs for disk in staying) for blob in held)
+
+        async def troubles():
+            reasons = health.judge(await cluster.ask(api.GetStatus()), [], now_s=0)
+            return [(reason.kind, reason.message) for reason in reasons if reason.kind != "certificate"]
+
+        with patch.object(Rounds, "closing", True):  # A close holds up the audit that would miss the copies.
+            assert not await cluster.ask(api.Drain(leaving.id))
+            cluster.host(leaving).kill(silent=True)
+            await asyncio.sleep(15)
+            assert fewest_copies() == 2
+            assert await troubles() == [
+                ("lost-node", "no heartbeat from 4: start again, or `cluster drain` for good")
+            ]
+        async with asyncio.timeout(60):
+            while not await cluster.ask(api.Drain(leaving.id)):
+                await asyncio.sleep(0.5)
+        assert fewest_copies() == 3 and not await troubles()
 
     simulate(scenario(), 0)

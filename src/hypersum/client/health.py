@@ -99,8 +99,9 @@ def _days(status: api.ClusterStatus) -> Iterator[Reason]:
 
 
 def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
-    # A drained node is off on purpose, and the copies of one that is "out" are counted elsewhere.
-    lost = [m for m in status.roster.members if m.id in status.roster.down and m.state != "draining"]
+    # Only a drain that has ended shows that a node's copies are elsewhere. Those of one that is "out" or
+    # draining are counted by the audits, which say if any is lost.
+    lost = [m for m in status.roster.members if m.id in status.roster.down and not m.drained]
     if lost:
         level = Severity.CRITICAL if sum(m.state == "in" for m in lost) >= status.copies else Severity.WARNING
         message = f"no heartbeat from {_some([m.id for m in lost])}: start again, or `cluster drain` for good"
