@@ -3,7 +3,6 @@
 import asyncio
 import hmac
 from collections.abc import Awaitable, Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -20,11 +19,11 @@ from hypersum.cluster.peer.storage import receive
 from hypersum.cluster.peer.transport import PROTOCOL_HEADER, as_error, keep_alive, peer_route, respond
 from hypersum.cluster.server import metrics
 from hypersum.cluster.server.node import Node
+from hypersum.cluster.server.replies import Replies
 from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import day_of, parse_day
 from hypersum.plan import records
 from hypersum.plan.receipt import Ref, Stored
-from hypersum.store.blobs import Payload
 from hypersum.store.source import Scanner
 from hypersum.work.intake import Packer
 
@@ -47,8 +46,7 @@ def _error_body(error: Exception) -> tuple[dict[str, object], int]:
 class Routes:
     def __init__(self, node: Node, scanner: Scanner) -> None:
         self._node, self._scanner = node, scanner
-        # Readers get threads of their own, so that a queue of them doesn't hold up a round.
-        self._readers = ThreadPoolExecutor(node.me.cores, "reader")
+        self._replies = Replies(node.storage, node.me.cores)
 
     def application(self) -> web.Application:
         app, node = web.Application(), self._node
@@ -147,7 +145,8 @@ class Routes:
         with blobs.open(blob) as payload:
             response = web.StreamResponse()
             await response.prepare(request)
-            await _send(response, payload)
+            while chunk := await asyncio.to_thread(payload.read, SEND_BYTES):
+                await response.write(chunk)
             await response.write_eof(payload.recorded_trailer())
         return response
 
@@ -193,10 +192,7 @@ class Routes:
 
     async def _download(self, request: web.Request) -> web.StreamResponse:
         async with self._node.captures.open(await self._decode(request, Stored)) as payload:
-            response = web.StreamResponse(headers={"Content-Length": str(payload.size)})
-            await response.prepare(request)
-            await _send(response, payload)
-            return response
+            return await self._replies.stretch(request, payload, 0, payload.size)
 
     async def _recount(self, request: web.Request) -> web.StreamResponse:
         receipt = (await self._decode(request, api.Recount)).receipt
@@ -214,7 +210,7 @@ class Routes:
 
         return await keep_alive(request, outcome(), pad=b" ", content_type=JSON)
 
-    async def _read(self, request: web.Request) -> web.Response:
+    async def _read(self, request: web.Request) -> web.StreamResponse:
         query = request.query
         try:
             ref = Ref(_blob(request), (), int(query["offset"]), int(query["size"]))
@@ -223,7 +219,7 @@ class Routes:
             raise HypersumError(
                 "give offset and size as numbers, and lo and hi in hex or not at all"
             ) from None
-        return web.Response(body=await self._node.storage.on_read(Read(ref, keys)))
+        return await self._replies.read(request, Read(ref, keys))
 
     async def _scan(self, request: web.Request) -> web.StreamResponse:
         storage, loop = self._node.storage, asyncio.get_running_loop()
@@ -233,8 +229,7 @@ class Routes:
                 return storage.read_local(Read(ref, (lo, hi)))
             return asyncio.run_coroutine_threadsafe(storage.slice(ref, lo, hi), loop).result()
 
-        body = await self._body(request)
-        return web.Response(body=await asyncio.wrap_future(self._readers.submit(self._scanner, body, slicer)))
+        return await self._replies.scan(request, partial(self._scanner, await self._body(request), slicer))
 
     async def _metrics(self, _: web.Request) -> web.Response:
         return web.Response(body=await metrics.render(self._node), content_type="text/plain")
@@ -242,8 +237,3 @@ class Routes:
 
 def _blob(request: web.Request) -> str:
     return f"{request.match_info['day']}/{request.match_info['name']}"
-
-
-async def _send(response: web.StreamResponse, payload: Payload) -> None:
-    while chunk := await asyncio.to_thread(payload.read, SEND_BYTES):
-        await response.write(chunk)

@@ -1,0 +1,214 @@
+"""A node's memory, and what other callers wait, while hundreds of readers fetch the same large reply.
+
+    python -m bench.node_memory FOLDER --readers 500
+
+Each row starts a real node afresh. "Fast" readers take three replies each. "Slow" ones take 1 MB/s, and
+"stalled" ones nothing. Meanwhile one more reader, and one peer as in a round, ask for a tile in turns.
+"""
+
+import argparse
+import asyncio
+import os
+import resource
+import signal
+import socket
+import ssl
+import statistics
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import uvloop
+
+from hypersum.analysis.reductions import Take
+from hypersum.analysis.scan import Scan, pack, section_end
+from hypersum.client.cluster import Cluster
+from hypersum.cluster import api
+from hypersum.cluster.deploy import local
+from hypersum.cluster.deploy.local_processes import HOST, spawn
+from hypersum.cluster.messages import Read
+from hypersum.cluster.peer.transport import peer_route
+from hypersum.matrix.cells import count_keys
+from hypersum.matrix.keys import FIRST, LAST, Section
+from hypersum.matrix.tile import encode
+from hypersum.plan import records
+from hypersum.plan.receipt import Ref
+from hypersum.store.blobs import Blobs
+
+BLOB = f"2027-01-04/{2**60}-{'0' * 16}.tile"  # No commit is that late, so it is never taken for garbage.
+PAGE_BYTES = 2**20
+SLOW_BYTES_PER_S = 10**6
+WHOLE = Section.SRC4.prefix, section_end(Section.SRC4)
+COLUMNS = (
+    "Reply",
+    "Readers",
+    "Peak MiB",
+    "Seconds",
+    "Refused",
+    "A reader: median, worst s",
+    "A peer: the same",
+)
+
+
+def random_tile(cells: int) -> bytes:
+    return encode([count_keys(Section.SRC4, np.random.default_rng(0).integers(0, 2**56, cells, np.uint64))])
+
+
+def request(path: str, token: str, body: bytes | None = None) -> bytes:
+    head = f"{'GET' if body is None else 'POST'} {path} HTTP/1.1\r\nHost: node\r\n"
+    head += f"Authorization: Bearer {token}\r\nContent-Length: {len(body or b'')}\r\n\r\n"
+    return head.encode() + (body or b"")
+
+
+def requests(tile: Ref, token: str) -> dict[str, bytes]:
+    path = f"/v1/blobs/{tile.blob}?offset={tile.offset}&size="
+    return {
+        "page": request(f"{path}{PAGE_BYTES}", token),
+        "tile": request(f"{path}{tile.size}&lo={FIRST.hex()}&hi={LAST.hex()}", token),
+        "scan": request("/v1/scan", token, pack(Scan(Section.SRC4, (WHOLE,), ((tile,),), Take()))),
+    }
+
+
+def peak_mib(pid: int) -> int:
+    """Return the sum of the peaks of a node's processes."""
+    pids = [pid, *Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+    statuses = (Path(f"/proc/{one}/status").read_text() for one in pids)
+    return sum(int(status.partition("VmHWM:")[2].split()[0]) for status in statuses) // 1024
+
+
+class Reader:
+    """One connection. Its small window leaves what it hasn't read with the node, as a real network would."""
+
+    async def connect(self, cluster: local.LocalCluster) -> "Reader":
+        context = ssl.create_default_context(cafile=cluster.directory / cluster.config.ca_certificate)
+        (raw := socket.socket()).setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**17)
+        raw.setblocking(False)
+        port = int(cluster.nodes[0].address.rpartition(":")[2])
+        await asyncio.get_running_loop().sock_connect(raw, (HOST, port))
+        self._stream, self._writer = await asyncio.open_connection(
+            sock=raw, ssl=context, server_hostname=HOST
+        )
+        return self
+
+    async def ask(self, message: bytes) -> bool:
+        """Return whether it is granted, as soon as the reply starts."""
+        self._writer.write(message)
+        self._head = (await self._stream.readuntil(b"\r\n\r\n")).lower()
+        return self._head.split()[1] == b"200"
+
+    async def body(self, bytes_per_s: float = 0):
+        """Yield the rest of the reply."""
+        length = self._head.partition(b"content-length: ")[2].partition(b"\r")[0]
+        while size := int(length) if length else int(await self._stream.readline(), 16):
+            for at in range(0, size, 2**16):
+                yield (piece := await self._stream.readexactly(min(2**16, size - at)))
+                if bytes_per_s:
+                    await asyncio.sleep(len(piece) / bytes_per_s)
+            if length:
+                return
+            await self._stream.readline()
+        await self._stream.readline()
+
+    async def fetch(self, message: bytes, bytes_per_s: float = 0) -> int:
+        """Read a whole reply, and return how often it was refused first."""
+        refusals = 0
+        while True:
+            granted = await self.ask(message)
+            async for _ in self.body(bytes_per_s):
+                pass
+            if granted:
+                return refusals
+            refusals += 1
+            await asyncio.sleep(1)
+
+    def close(self) -> None:
+        self._writer.transport.abort()
+
+
+@contextmanager
+def fresh_node(cluster: local.LocalCluster, cores: list[int]) -> Iterator[int]:
+    [node] = cluster.nodes
+    pinned = "/usr/bin/env", "taskset", "-c", ",".join(map(str, cores))
+    pid = spawn([*pinned, *node.command, "--cores", str(len(cores))], node.log)
+    try:
+        with Cluster(cluster.client_file) as client:
+            client.call(api.ListDays())
+        yield pid
+    finally:
+        os.kill(pid, signal.SIGTERM)
+        os.waitpid(pid, 0)
+
+
+async def measure(cluster: local.LocalCluster, tile: Ref, reply: str, kind: str, count: int) -> list[str]:
+    asks = requests(tile, cluster.config.admin_token)
+    as_peer = request(peer_route(Read), cluster.config.secret, records.encode(Read(tile, (FIRST, LAST))))
+    readers = await asyncio.gather(*(Reader().connect(cluster) for _ in range(count)))
+
+    async def read(reader: Reader) -> int:
+        if kind == "stalled":
+            granted = await reader.ask(asks[reply])
+            await asyncio.sleep(3)
+            return not granted
+        if kind == "slow":
+            return await reader.fetch(asks[reply], SLOW_BYTES_PER_S)
+        return sum([await reader.fetch(asks[reply]) for _ in range(3)])
+
+    def probe(message: bytes) -> str:
+        """It has a thread and a loop of its own, so that it doesn't queue behind the crowd here too."""
+
+        async def once() -> float:
+            started_s, reader = time.monotonic(), await Reader().connect(cluster)
+            await reader.fetch(message)
+            reader.close()
+            return time.monotonic() - started_s
+
+        waits_s = []
+        while not crowd.done():
+            waits_s.append(asyncio.run(once()))
+            time.sleep(0.2)
+        return f"{statistics.median(waits_s):.2f}, {max(waits_s):.2f}"
+
+    started_s, crowd = time.monotonic(), asyncio.gather(*map(read, readers))
+    probes = asyncio.gather(*(asyncio.to_thread(probe, message) for message in (asks["tile"], as_peer)))
+    refusals, seconds = sum(await crowd), time.monotonic() - started_s
+    row = [f"{seconds:.1f}", str(refusals), *await probes]
+    for reader in readers:
+        reader.close()
+    return row
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--readers", type=int, default=500)
+    parser.add_argument("--cores", type=int, default=1, help="the node's")
+    parser.add_argument("--replies", nargs="+", default=["page", "tile", "scan"])
+    parser.add_argument("--kinds", nargs="+", default=["fast", "slow", "stalled"])
+    args, cores = parser.parse_args(), sorted(os.sched_getaffinity(0))
+    if len(cores) <= args.cores:
+        sys.exit("the readers need a core too")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    cluster, data = local.up(args.folder, 1), random_tile(2_000_000)
+    local.down(args.folder)
+    Blobs(Path(cluster.nodes[0].dir)).put(BLOB, data)
+    os.sched_setaffinity(0, cores[args.cores :])
+    print(
+        f"The tile has {len(data) / 1e6:.1f} MB.\n\n|", " | ".join(COLUMNS), "|\n|" + " --- |" * len(COLUMNS)
+    )
+    for reply in args.replies:
+        for kind in args.kinds:
+            with fresh_node(cluster, cores[: args.cores]) as pid:
+                row = uvloop.run(measure(cluster, Ref(BLOB, ("0",), 0, len(data)), reply, kind, args.readers))
+                print(
+                    "|",
+                    " | ".join([reply, f"{args.readers} {kind}", f"{peak_mib(pid):,}", *row]),
+                    "|",
+                    flush=True,
+                )
+
+
+if __name__ == "__main__":
+    main()
