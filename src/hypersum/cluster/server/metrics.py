@@ -44,7 +44,7 @@ async def render(node: Node) -> bytes:
     gauge("etcd_waiting", "1 on a control node whose etcd member isn't serving.", report.etcd_waiting)
     gauge("coordinator", "1 on the coordinator.", bool(status))
     if status and node.election and node.election.coordinator:
-        lost = [m for m in status.roster.members if m.id in status.roster.down and m.state != "draining"]
+        lost = [m for m in status.roster.members if m.id in status.roster.down and not m.drained]
         gauge("halted", "1 if the catalog has gone backwards.", bool(status.halted))
         gauge("nodes_down", "Nodes that don't answer, and weren't drained.", len(lost))
         gauge("late_days", "Days whose publication is overdue.", sum(day.late for day in status.days))
