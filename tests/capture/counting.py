@@ -53,7 +53,8 @@ def count(capture, **options):
     for leaf in leaves:
         chunks = list(decode(leaf.data))
         assert leaf.cells == sum(map(len, chunks))
-        assert leaf.cells // 16 <= len(leaf.samples) <= leaf.cells // 16 + 1
+        words = sum(chunk.keys.size for chunk in chunks)
+        assert words // 16 <= len(leaf.samples) <= words // 16 + 1
         for chunk in chunks:
             if chunk.section.by_destination:
                 transposed.update({(leaf.epoch_hour, src, dst): n for (dst, src), n in pairs(chunk)})

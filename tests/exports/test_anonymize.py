@@ -24,7 +24,7 @@ def renamed(text):
 
 @pytest.mark.parametrize("rollup", [None, "13,45"])
 def test_matches_another_implementation_and_is_sorted_again(tmp_path, monkeypatch, rollup):
-    for name, value in {"BATCH_WORDS": 24, "RUN_BATCHES": 3, "RANGE_CELLS": 40, "SAMPLE_STRIDE": 5}.items():
+    for name, value in {"BATCH_WORDS": 24, "RUN_BATCHES": 3, "RANGE_WORDS": 40, "SAMPLE_STRIDE": 5}.items():
         monkeypatch.setattr(anonymize, name, value)  # Many runs, merged in many ranges.
     view = view_of({0: random_cells(3, 500)}, rollup=rollup)
     export(view, "csv", tmp_path / "plain")

@@ -119,7 +119,8 @@ def test_any_bytes_are_a_bound(seed):
 def test_samples_run_on_across_chunks(seed):
     rng = random.Random(seed)
     matrix = random_matrix(rng, 500)
-    assert sample_keys(to_chunks(matrix, rng), 37, 20 * seed) == tuple(sorted(matrix)[20 * seed % 37 :: 37])
+    words = [key for key in sorted(matrix) for _ in range(len(key) // 8)]
+    assert sample_keys(to_chunks(matrix, rng), 37, 20 * seed) == tuple(words[20 * seed % 37 :: 37])
 
 
 def test_every_reason_has_a_name_of_its_own():

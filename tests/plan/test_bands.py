@@ -81,3 +81,15 @@ def test_a_worker_gathers_the_leaves_of_one_team_only():
     assert {piece.ref for task in tasks for piece in task.stored} == {leaf.ref for leaf in leaves}
     for task in tasks:
         assert {int(piece.ref.holders[0]) // 32 for piece in task.stored} == {int(task.near[0]) % 32}
+
+
+def test_a_band_of_ipv6_tiles_has_a_quarter_of_the_cells():
+    cuts = [FIRST, *(bytes([1, at]) for at in range(1, 80)), *(bytes([2, at]) for at in range(20)), LAST]
+    tiles = tuple(
+        TileEntry(lo, hi, Ref("day/tile", ("gone",), 0, (17 if lo >= b"\x02" else 4) * 10**6), 10**6)
+        for lo, hi in pairwise(cuts)
+    )
+    leaves, old = [LeafEntry(0, Ref("day/leaf", ("0",), 0, 1), 1, ())], {WHOLE_DAY: Page(merge([]), tiles)}
+    workers = [Worker(str(number), 1) for number in range(128)]
+    planned = plan_bands(day="day", round_id="1", old=old, leaves=leaves, workers=workers, shape=Shape())
+    assert [len(band.old[WHOLE_DAY]) for band in planned] == [40, 40, 10, 10]

@@ -28,7 +28,7 @@ Octets = NDArray[np.uint8]
 KEY_BYTES = 32
 BATCH_WORDS = 1 << 17  # With fewer, threads spend their time waiting for the interpreter's lock.
 RUN_BATCHES = 32  # A sorted run is 4 million IPv4 cells, 64 MB. A full day makes 500 runs.
-RANGE_CELLS = 1 << 19  # Merged at once, give or take one sample's stride from each run.
+RANGE_WORDS = 1 << 19  # Of the keys that are merged at once, give or take one sample's stride from each run.
 SAMPLE_STRIDE = 1 << 11
 
 _BIT = np.array([[0x80 >> bit] for bit in range(8)], np.uint8)
@@ -70,7 +70,7 @@ def anonymized(chunks: Iterable[Cells], key: bytes, rollup: Rollup) -> Iterator[
             parts = [cells for run in runs for cells in read(*run, *bounds) if len(cells)]
             return [add(parts)] if parts else []
 
-        cuts = sorted(samples)[:: RANGE_CELLS // SAMPLE_STRIDE] + [section.prefix for section in Section]
+        cuts = sorted(samples)[:: RANGE_WORDS // SAMPLE_STRIDE] + [section.prefix for section in Section]
         for merged in on_all_cores(merge, pairwise([FIRST, *sorted(cuts), LAST])):
             yield from merged
 

@@ -44,4 +44,4 @@ class Leaf(Struct, frozen=True):
     epoch_hour: int
     data: bytes
     cells: int  # Over all sections, so an addressed cell counts twice.
-    samples: tuple[bytes, ...]  # Every `sample_stride`-th key, from an offset that differs by leaf.
+    samples: tuple[bytes, ...]  # A key for every `sample_stride` words of keys, from an offset of its own.

@@ -181,11 +181,12 @@ def fingerprint_keys(section: Section, keys: Words) -> int:
 
 
 def sample_keys(cells: Sequence[Cells], stride: int, offset: int) -> tuple[bytes, ...]:
-    """Every `stride`-th key of the chunks taken as one sequence, from position `offset % stride`."""
+    """The key at every `stride`-th word of the chunks' keys taken as one sequence, from `offset % stride`."""
     samples: list[bytes] = []
     for chunk in cells:
-        samples += map(chunk.key, range(offset % stride, len(chunk), stride))
-        offset -= len(chunk)
+        words = chunk.section.words
+        samples += (chunk.key(at // words) for at in range(offset % stride, len(chunk) * words, stride))
+        offset -= len(chunk) * words
     return tuple(samples)
 
 

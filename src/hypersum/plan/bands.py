@@ -10,11 +10,11 @@ from itertools import accumulate, pairwise
 from math import isqrt
 from typing import TypeVar
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan.cuts import Mark, marks_within, overlapping, split, weight
+from hypersum.plan.cuts import Mark, marks_within, overlapping, split, tile_weight, weight
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import LeafEntry
 
@@ -55,7 +55,7 @@ class Band(Struct, frozen=True):
     leaves: tuple[LeafEntry, ...]  # With only the samples in the band; neighbours' holders are near.
     team: tuple[Worker, ...]
     shape: Shape
-    task_cells: int
+    task_weight: int = field(name="task_cells")
     alone: bool  # No other band reads these leaves.
     origins: bytes = b""  # For each leaf, how far round the cluster it lies, in 256ths.
 
@@ -85,16 +85,16 @@ def plan_bands(
     step = 1 + sum(len(leaf.samples) for leaf in leaves) // MAX_SAMPLES
     stride = 2 * shape.sample_stride * step
     marks = [(key, stride) for at, leaf in enumerate(leaves) for key in leaf.samples[at % step :: step]]
-    marks += [(tile.lo, tile.cells) for run in tiles.values() for tile in run]
+    marks += [(tile.lo, tile_weight(tile)) for run in tiles.values() for tile in run]
     marks.sort()
-    cells = weight(marks)
+    total = weight(marks)
 
     teams = [team for team in teams_of(workers, shape.fan_in) if any(worker.cores for worker in team)]
-    count = max(1, min(len(teams), cells // (4 * shape.tile_cells)))
+    count = max(1, min(len(teams), total // (4 * shape.tile_cells)))
     shares = _as_before(tiles[WHOLE_DAY], teams, marks, count) or _afresh(teams, marks, count)
     # Tasks are small enough to keep every core busy, and leave their tiles room to grow.
-    fair_share = cells // (2 * sum(worker.cores for worker in workers))
-    task_cells = max(1, shape.tile_cells // 8, min(fair_share, shape.tile_cells * 6 // 10))
+    fair_share = total // (2 * sum(worker.cores for worker in workers))
+    task_weight = max(1, shape.tile_cells // 8, min(fair_share, shape.tile_cells * 6 // 10))
 
     position = {worker.id: index for index, worker in enumerate(workers)}
     leaves = sorted(leaves, key=lambda leaf: (leaf.epoch_hour, position.get(leaf.ref.holders[0], 0)))
@@ -109,7 +109,7 @@ def plan_bands(
             leaves=tuple(_sampled_within(leaf, lo, hi) for leaf in leaves),
             team=tuple(worker for worker in team if worker.cores),
             shape=shape,
-            task_cells=task_cells,
+            task_weight=task_weight,
             alone=len(shares) == 1,
             origins=origins,
         )

@@ -1,22 +1,38 @@
-"""Where to cut a key range so that each task gets a like share of cells.
+"""Where to cut a key range so that each task gets a like share of the work.
 
 Cuts fall on whole keys, so a scanner's row or a server's column spans as many ranges as it needs.
 They only balance the work: the sum is right wherever they fall.
+
+Work is weighed in the words of the cells' keys. An IPv6 cell has four, and takes about four times the
+CPU and the bytes. Its kind lie together, so by cells alone one team would get nothing else.
 """
 
 from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+from hypersum.matrix.block import Block
+from hypersum.matrix.keys import Section
 from hypersum.plan.manifest import TileEntry
 
-Mark = tuple[bytes, int]  # A key, and about how many cells lie from there to the next mark.
+Mark = tuple[bytes, int]  # A key, and about what the cells weigh from there to the next mark.
+WORD_BYTES = 4  # About what a tile stores for each word of its keys.
 
 
 class Stretch(NamedTuple):
     lo: bytes
     hi: bytes
-    cells: int  # An estimate of the input.
+    weight: int  # An estimate of the input's.
+
+
+def block_mark(block: Block) -> Mark:
+    return block.first, block.cells * Section(block.first[0]).words
+
+
+def tile_weight(tile: TileEntry) -> int:
+    if tile.lo[:1] == tile.hi[:1]:
+        return tile.cells * Section(tile.lo[0]).words
+    return max(tile.cells, min(tile.ref.size // WORD_BYTES, tile.cells * Section.SRC6.words))
 
 
 def marks_within(marks: Sequence[Mark], lo: bytes, hi: bytes) -> Sequence[Mark]:
@@ -28,7 +44,7 @@ def weight(marks: Iterable[Mark]) -> int:
 
 
 def thin(marks: Iterable[Mark], stride: int) -> list[Mark]:
-    """Join neighbouring marks until each stands for at least `stride` cells."""
+    """Join neighbouring marks until each weighs at least `stride`."""
     joined: list[Mark] = []
     for key, cells in marks:
         if joined and joined[-1][1] < stride:
@@ -54,7 +70,11 @@ def recut(lo: bytes, hi: bytes, old: Sequence[TileEntry], new: Sequence[Mark], t
     """Keep the old tiles' cuts, but split what `new` would overfill and join what is small."""
     kept = [
         # Only the new cells are sampled, so a tile that sticks out of the range counts as half.
-        Stretch(max(lo, tile.lo), min(hi, tile.hi), tile.cells // (1 if lo <= tile.lo < tile.hi <= hi else 2))
+        Stretch(
+            max(lo, tile.lo),
+            min(hi, tile.hi),
+            tile_weight(tile) // (1 if lo <= tile.lo < tile.hi <= hi else 2),
+        )
         for tile in old
     ]
     stretches: list[Stretch] = []
@@ -62,12 +82,12 @@ def recut(lo: bytes, hi: bytes, old: Sequence[TileEntry], new: Sequence[Mark], t
         marks = marks_within(new, tile.lo, tile.hi)
         # A scanner's cells are one row, so the old cells all go to the first part or the last.
         # Counting half at each end keeps either under one and a half shares.
-        half, last = tile.cells // 2, marks[-1][0] if marks else tile.lo
-        marks = [(tile.lo, half), *marks, (last, tile.cells - half)]
+        half, last = tile.weight // 2, marks[-1][0] if marks else tile.lo
+        marks = [(tile.lo, half), *marks, (last, tile.weight - half)]
         for part in split(tile.lo, tile.hi, marks, round(weight(marks) / target)):
-            if stretches and stretches[-1].cells + part.cells <= target:
+            if stretches and stretches[-1].weight + part.weight <= target:
                 before = stretches.pop()
-                stretches.append(Stretch(before.lo, part.hi, before.cells + part.cells))
+                stretches.append(Stretch(before.lo, part.hi, before.weight + part.weight))
             else:
                 stretches.append(part)
     return stretches

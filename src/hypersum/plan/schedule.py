@@ -21,6 +21,7 @@ MAX_ATTEMPTS_AT_ONCE = 3
 MAX_FAILURES = 8
 LONG_QUEUE = 6  # A task this far back is done sooner elsewhere, though its old tile must then travel.
 REST_S = 1.0  # For a worker whose attempt failed, so that a dead one doesn't eat the queue.
+SILENT_INPUT_S = 8.0  # A loaded machine may be called down for six, and giving up costs the whole round.
 
 
 class InputLost(Unavailable):
@@ -51,6 +52,7 @@ class Schedule:
         self._failures: Counter[int] = Counter()
         self._progressed_s: dict[str, float] = {}
         self._rests_until_s: dict[str, float] = {}
+        self._silent_since_s: dict[int, float] = {}  # When each task first found a stored input silent.
         self._producers: dict[str, int] = {}  # Of every blob that was ever a result.
 
     @property
@@ -60,11 +62,11 @@ class Schedule:
     def add(self, tasks: Sequence[Task]) -> None:
         """Queue each task near its inputs, unless that would overload a worker."""
         load = dict.fromkeys(self._cores, 0.0)
-        fair = sum(task.stretch.cells for task in tasks) / sum(self._cores.values())
-        for task in sorted(tasks, key=lambda task: -task.stretch.cells):
+        fair = sum(task.stretch.weight for task in tasks) / sum(self._cores.values())
+        for task in sorted(tasks, key=lambda task: -task.stretch.weight):
             near = [worker for worker in task.near if worker in load and load[worker] <= fair]
             worker = min(near or load, key=load.__getitem__)
-            load[worker] += (task.stretch.cells + 1) / self._cores[worker]
+            load[worker] += (task.stretch.weight + 1) / self._cores[worker]
             self.tasks[task.id] = task
             self._queues[worker].append(task)
 
@@ -104,7 +106,8 @@ class Schedule:
         if producer is None or any(piece.ref == result.lost for piece in task.stored):
             # One worker may be cut off from the holders, so a second must agree.
             self._rests_until_s[attempt.worker] = now_s + REST_S
-            self._retry(task, InputLost(result.lost), cost=MAX_FAILURES // 2)
+            hoped = result.silent and now_s < self._silent_since_s.setdefault(task.id, now_s) + SILENT_INPUT_S
+            self._retry(task, InputLost(result.lost), cost=0 if hoped else MAX_FAILURES // 2)
             return
         if producer in self.results and any(t.ref == result.lost for t in self.results[producer].tiles):
             del self.results[producer]

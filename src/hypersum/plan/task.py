@@ -54,6 +54,7 @@ class Result(Struct, frozen=True):
     summary: Summary | None = None
     marks: tuple[Mark, ...] = ()
     lost: Ref | None = None  # Instead of all that: an input of which no copy answered.
+    silent: bool = False  # Some holder of it didn't answer at all, and may only be busy.
 
 
 def refuse_overlap(pieces: Sequence[Piece]) -> None:

@@ -130,7 +130,7 @@ class _Tree:
         marks = [mark for run in runs for mark in run.leaf_marks]
         marks += [mark for run in runs for task in run.tasks for mark in self.results[task.id].marks]
         tasks = []
-        for stretch in recut(band.lo, band.hi, old, sorted(marks), band.task_cells):
+        for stretch in recut(band.lo, band.hi, old, sorted(marks), band.task_weight):
             tiles = overlapping(old, stretch.lo, stretch.hi)
             tasks.append(
                 Task(

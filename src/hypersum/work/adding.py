@@ -6,7 +6,7 @@ from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.matrix.add import Tile, add_tiles
 from hypersum.matrix.summary import merge
 from hypersum.matrix.tile import block_index, decode
-from hypersum.plan.cuts import Mark, thin
+from hypersum.plan.cuts import Mark, block_mark, thin
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.task import OLD, Order, Piece, Recipe, Result, refuse_overlap
@@ -20,18 +20,18 @@ async def perform(site: Site, order: Order) -> Result:
     async def fetch(piece: Piece) -> bytes:
         try:
             return await site.slice(piece.ref, order.lo, order.hi)
-        except (Corrupt, NotFound, Unavailable):
-            raise InputLost(piece.ref) from None
+        except (Corrupt, NotFound, Unavailable) as error:
+            raise InputLost(piece.ref) from error
 
     try:
         inputs = await all_of(map(fetch, order.pieces))
     except InputLost as error:
-        return Result(lost=error.ref)
+        return Result(lost=error.ref, silent=isinstance(error.__cause__, Unavailable))
 
     def add() -> tuple[list[Tile], list[Mark], Piece | None]:
         tiles = list(add_tiles(inputs, order.lo, order.hi, max_cells=order.tile_cells, summarize=order.final))
         blocks = (block for tile in tiles for block in block_index(tile.data))
-        marks = thin(((block.first, block.cells) for block in blocks), order.sample_stride)
+        marks = thin(map(block_mark, blocks), order.sample_stride)
         return tiles, marks, _untouched(order, inputs) if len(tiles) == 1 else None
 
     tiles, marks, untouched = await site.compute(add)
