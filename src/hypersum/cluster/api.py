@@ -39,6 +39,11 @@ class Call(Struct, Generic[R], frozen=True):
     def reply(cls) -> type[R]:
         return cls.__orig_bases__[0].__args__[0]  # type: ignore[attr-defined,no-any-return]
 
+    @property
+    def hasty(self) -> bool:
+        """Whether little is lost by giving it up, so that one missed pulse is reason enough."""
+        return False
+
 
 class Member(Struct, frozen=True):
     id: str

@@ -84,11 +84,12 @@ class Add(Call[Result], frozen=True):
 
 
 class Derive(Call[None], frozen=True):
-    """Store a copy of a tile by making it again from local ones. Fails unless it comes out the same."""
+    """Store a copy of a tile by making it again from local ones. Fails unless it will come out the same."""
 
     blob: str
     recipe: Recipe
     digest: bytes
+    coder: str = ""  # All that decides the bytes besides the recipe. A node of release 0.3.0 doesn't say.
 
 
 class Read(Call[bytes], frozen=True):
@@ -97,6 +98,11 @@ class Read(Call[bytes], frozen=True):
     ref: Ref
     keys: tuple[bytes, bytes] | None = None
     verified: bool = False  # Check the whole blob first, since the caller has no digest.
+
+    @property
+    def hasty(self) -> bool:
+        """A blob with one copy can be computed again. For others, a second read starts anyway."""
+        return len(self.ref.holders) <= 1
 
 
 class DigestPrefix(Call[bytes | None], frozen=True):

@@ -35,6 +35,8 @@ GATHER_S, MAX_GATHER_S = 3.0, 30.0
 # In a backlog it waits longer, for the time when half of the cores are idle and the slowest still send.
 BACKLOG_S, BACKLOG_UPLOADS = 300.0, 16
 REST_FACTOR = 5  # It also waits this many times as long as the last took, so rounds take a sixth of the time.
+# A publication waits for one that has run this long, since adding the rest takes less than starting again.
+KEEP_AFTER_S = 5.0
 RETRY_S = 1.0
 MAX_AWAITED_ROUNDS = 4
 LEAD_TRIES = 4
@@ -72,6 +74,7 @@ class _Running:
     awaited: bool
     rebuild: bool
     salvage: bool
+    started_s: float
 
     @property
     def cutoff(self) -> int:
@@ -133,9 +136,10 @@ class Rounds:
             day = replace(day, receipts=max(cutoff, day.included), requested=0, rebuild=0)
         rebuild = day.rebuild > day.last_version
         if running := self._running.get(name):
-            # A publication doesn't queue behind a round that wouldn't satisfy it.
             if running.awaited or not day.awaited or running.cutoff >= day.requested:
                 running.awaited |= day.awaited
+                return
+            if now_s - running.started_s > KEEP_AFTER_S:
                 return
             self._running.pop(name).task.cancel()
         if trouble and now_s < trouble.retry_s:
@@ -156,7 +160,7 @@ class Rounds:
             return
         self._gathering.pop(name, None)
         task = group.create_task(self._attempt(name))
-        self._running[name] = _Running(task, day, day.awaited, rebuild, salvage=cutoff is not None)
+        self._running[name] = _Running(task, day, day.awaited, rebuild, cutoff is not None, now_s)
 
     def _has_gathered(self, day: str) -> bool:
         under_way = set(self._state.open_ids())
@@ -166,7 +170,7 @@ class Rounds:
         return monotonic() - since_s >= (MAX_GATHER_S if awaited & under_way else GATHER_S)
 
     async def _attempt(self, name: str) -> None:
-        running, started_s = self._running[name], monotonic()
+        running = self._running[name]
         try:
             with self._state.owner() as round_id:
                 await self._round(name, round_id, running)
@@ -180,7 +184,7 @@ class Rounds:
                 del self._running[name]
                 self.wake.set()
         if not running.awaited:
-            self._rest_until_s = monotonic() + REST_FACTOR * (monotonic() - started_s)
+            self._rest_until_s = monotonic() + REST_FACTOR * (monotonic() - running.started_s)
 
     async def _round(self, name: str, round_id: str, running: _Running) -> None:
         state = self._state

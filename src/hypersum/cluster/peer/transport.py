@@ -19,7 +19,7 @@ import msgspec
 from aiohttp import web
 
 from hypersum.cluster.api import Call
-from hypersum.cluster.messages import PROTOCOL, Read
+from hypersum.cluster.messages import PROTOCOL
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable, from_status
 from hypersum.plan import records
 
@@ -60,7 +60,7 @@ class Line:
     address: str
     deadline: asyncio.Timeout
     heard_s: float
-    hasty: bool  # Little is lost by giving it up, so one missed pulse is reason enough.
+    hasty: bool
 
     def heard(self) -> None:
         self.heard_s = monotonic()
@@ -130,8 +130,8 @@ class Peers:
                 yield chunk
                 line.heard()
 
-    async def post(self, address: str, route: str, body: object) -> bytes:
-        async with self.line(address, hasty=route == peer_route(Read)) as line:
+    async def post(self, address: str, route: str, body: object, *, hasty: bool = False) -> bytes:
+        async with self.line(address, hasty=hasty) as line:
             return await self.finish(line, "POST", route, body)
 
     async def finish(self, line: Line, method: str, route: str, body: object) -> bytes:
@@ -148,9 +148,8 @@ class Peers:
                 return await self._handlers[type(call)](call)  # type: ignore[no-any-return]
             except Exception as error:
                 raise as_error(error) from error
-        return records.decode(
-            await self.post(address, peer_route(type(call)), records.encode(call)), call.reply()
-        )
+        reply = await self.post(address, peer_route(type(call)), records.encode(call), hasty=call.hasty)
+        return records.decode(reply, call.reply())
 
 
 def unpooled_if_large(request: web.Request, response: R) -> R:
