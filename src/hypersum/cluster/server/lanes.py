@@ -86,6 +86,7 @@ async def _serve(node: Node, front: Link, lane: Lane, lanes: Sequence[Lane], sca
         loop.add_reader(lane.dealt, take)
         group.create_task(node.peers.watch())
         group.create_task(front.watch())
+        group.create_task(node.storage.deriver.run())
         while True:
             await asyncio.sleep(CHORE_S)
             with suppress(HypersumError, OSError):  # The front logs the same failure.
