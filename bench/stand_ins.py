@@ -29,7 +29,7 @@ from hypersum.plan.bands import Shape
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import LeafEntry, Receipt, Ref, Stored
 from hypersum.plan.task import OLD, Result
-from hypersum.store.blobs import Blobs, new_owner
+from hypersum.store.blobs import new_owner
 from hypersum.work.band import drive
 from tests.simulation.loop import DAY, Process
 from tests.simulation.network import Host, MemoryCatalog, MemoryPeers, Records
@@ -62,7 +62,7 @@ class _ControlNode(Storage):
         self.fleet, self.me, self.process, handlers = fleet, me, Process(me.address), {}
         peers = MemoryPeers(fleet.network, me.address, handlers)
         follower = Follower(fleet.config, me, Path("/nonexistent"), peers, lambda: REPORT)
-        super().__init__(Blobs(Path("/nonexistent")), follower, fleet.config.settings)
+        super().__init__(None, follower, fleet.config.settings)
         self.election = Election(MemoryCatalog(fleet.network, me.address, fleet.records), self, "token")
         handlers.update(dict.fromkeys(coordinator.CALLS, self.election.answer))
         handlers.update({GetBulletin: follower.on_get_bulletin, messages.PulseTeam: follower.on_pulse_team})

@@ -84,15 +84,14 @@ class MemoryBlobs(Blobs):
     def draft(self, cached_bytes=0):
         return nullcontext(_Draft(self.root))
 
-    def _open(self, name):
+    def open(self, name):
         if name not in self.root.blobs:
             raise NotFound(f"{name} is not here")
         return _Payload(*self.root.blobs[name])
 
     def _remove(self, name, destination):
-        if (found := self.root.blobs.pop(name, None)) and not destination:
+        if self.root.blobs.pop(name, None) and not destination:
             self.root.judge.deleted(self.root.node, name)
-        return bool(found)
 
     def days(self):
         return sorted({name[:10] for name in self.root.blobs})

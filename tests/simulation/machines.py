@@ -43,7 +43,6 @@ class Running(Host):
         self.node = node.Node(config, None, disk, member)
         super().__init__(Process(member.id, skew_s), self.node.handlers)
         duties = [self.node.peers.watch(), self.node.follower.run(), self.node._scrub()]
-        duties += [self.node.storage.deriver.run()]
         duties += [self.node.election.run()] if self.node.election else []
         self.duties = list(map(self.process.spawn, duties))
 

@@ -9,7 +9,7 @@ import pytest
 from hypersum.cluster import api
 from hypersum.cluster.config import Settings
 from hypersum.cluster.control import expiry
-from hypersum.cluster.peer import deriving
+from hypersum.cluster.peer import storage
 from hypersum.errors import Unavailable
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
@@ -142,10 +142,9 @@ def test_a_tile_that_its_holders_would_make_with_other_bytes_is_sent_to_them():
 
     async def scenario():
         cluster = Cluster(files, "abc", Settings())
-        with patch.object(deriving, "version", side_effect=["1", "2", "3"]):
-            await cluster.start_all()
+        await cluster.start_all()
         other_release = Mock(side_effect=lambda *_, **__: iter([SimpleNamespace(data=b"other bytes")]))
-        with patch.object(deriving, "add_tiles", other_release):
+        with patch.object(storage, "add_tiles", other_release):
             for file in files:
                 await cluster.send(file)
                 await cluster.publish(api.Publish, DAY)

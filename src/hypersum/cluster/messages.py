@@ -89,7 +89,6 @@ class Derive(Call[None], frozen=True):
     blob: str
     recipe: Recipe
     digest: bytes
-    coder: str = ""  # All that decides the bytes besides the recipe. A node of release 0.3.0 doesn't say.
 
 
 class Read(Call[bytes], frozen=True):

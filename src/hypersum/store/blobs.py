@@ -9,7 +9,7 @@ import io
 import os
 import re
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
@@ -146,7 +146,6 @@ class Blobs:
         self.root = root
         self.used_bytes = 0
         self.damaged = 0
-        self.on_missing: Callable[[str], None] = lambda name: None  # May yet store a blob that is asked for.
         self._folders: set[Path] = set()
         self._lock = threading.Lock()
 
@@ -188,12 +187,6 @@ class Blobs:
             draft.commit(name, synced=synced)
 
     def open(self, name: str) -> Payload:
-        with suppress(NotFound):
-            return self._open(name)
-        self.on_missing(name)
-        return self._open(name)
-
-    def _open(self, name: str) -> Payload:
         try:
             return Payload(self.path(name).open("rb", buffering=0))
         except FileNotFoundError:
@@ -233,18 +226,15 @@ class Blobs:
             self.damaged += 1
             raise Corrupt(f"{name} fails its checksum, and has been quarantined")
 
-    def delete(self, name: str) -> bool:
-        """Return whether it was there."""
-        return self._remove(name, None)
+    def delete(self, name: str) -> None:
+        self._remove(name, None)
 
-    def _remove(self, name: str, destination: Path | None) -> bool:
+    def _remove(self, name: str, destination: Path | None) -> None:
         path = self.path(name)
         with suppress(FileNotFoundError):
             size = path.stat().st_size
             path.replace(destination) if destination else path.unlink()
             self.account(-size)
-            return True
-        return False
 
     def empty_quarantine(self, before_s: float) -> None:
         for path in self.root.glob("quarantine/????-??-??_*-*.*"):

@@ -12,11 +12,11 @@ from typing import TypeVar
 from hypersum.cluster.api import Member
 from hypersum.cluster.config import Settings
 from hypersum.cluster.messages import Derive, Read
-from hypersum.cluster.peer.deriving import Deriver
 from hypersum.cluster.peer.follower import Follower
 from hypersum.cluster.peer.sending import Chunks, Copier
 from hypersum.cluster.peer.transport import first_answer
 from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
+from hypersum.matrix.add import add_tiles
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Ref
@@ -39,7 +39,6 @@ class Storage:
     def __init__(self, blobs: Blobs, follower: Follower, settings: Settings) -> None:
         self.blobs, self.follower, self.settings = blobs, follower, settings
         self.copier = Copier(follower.peers)
-        self.deriver = Deriver(self, blobs, self.read_local, settings.tile_cells)
         self.cores = ThreadPoolExecutor(follower.me.cores, "compute")
 
     def room(self) -> tuple[int, bool]:
@@ -98,27 +97,38 @@ class Storage:
         return await first_answer((partial(read, member) for member in self.sources(part.ref)), SLOW_READ_S)
 
     async def on_derive(self, call: Derive) -> None:
-        await self.deriver.take(call, has_room=not self.room()[1])
+        def derive() -> bytes:
+            lo, hi = call.recipe.lo, call.recipe.hi
+            inputs = [
+                *(self.read_local(Read(ref, (lo, hi))) for ref in call.recipe.old),
+                *call.recipe.additions,
+            ]
+            data = next(add_tiles(inputs, lo, hi, max_cells=self.settings.tile_cells, summarize=False)).data
+            if records.digest(data) != call.digest:
+                raise Corrupt(f"{call.blob} comes out differently on node {self.follower.me.id}")
+            return data
+
+        await asyncio.to_thread(self.blobs.put, call.blob, await self.compute(derive))
 
     async def spread(
         self, copies: Sequence[tuple[str, Chunks]], derive: Derive | None = None
     ) -> list[str | None]:
         layout, me = self.follower.layout, self.follower.me
+        partners = layout.live_partners(me, self.follower.down)
+        partners.sort(key=lambda member: member.id in self.follower.quiet)
         able = set.intersection(*(set(ref.holders) for ref in derive.recipe.old)) if derive else set()
-        if (
-            me.id not in able
-        ):  # Only among the old tile's own holders, or tiles would drift out of their groups.
-            able = set()
+        # Only among the old tile's own holders, or tiles would drift out of their groups.
+        if not derive or me.id not in able:
+            return await self.copier.spread(copies, partners, layout.allowance(me, len(copies)))
 
         async def shortcut(target: Member) -> bool:
-            if derive and target.id in able:
+            if target.id in able:
                 with suppress(NotFound, Corrupt):
                     await self.follower.peers.call(target.address, derive)
                     return True
             return False
 
-        partners = layout.live_partners(me, self.follower.down)
-        partners.sort(key=lambda member: (member.id in self.follower.quiet, member.id not in able))
+        partners.sort(key=lambda member: member.id not in able or member.id in self.follower.quiet)
         return await self.copier.spread(copies, partners, layout.allowance(me, len(copies)), shortcut)
 
     async def save(self, blob: str, data: bytes, *, durable: bool, recipe: Recipe | None = None) -> Ref:
@@ -132,7 +142,7 @@ class Storage:
 
         layout = self.follower.layout
         copies = layout.copies if durable else 1
-        derive = self.deriver.call(blob, data, recipe) if recipe else None
+        derive = Derive(blob, recipe, records.digest(data)) if recipe else None
         own: list[str | None] = []
         me = self.follower.me
         # A drained node may still coordinate, but a copy on it would count for nothing.

@@ -86,7 +86,6 @@ async def _serve(node: Node, front: Link, lane: Lane, lanes: Sequence[Lane], sca
         loop.add_reader(lane.dealt, take)
         group.create_task(node.peers.watch())
         group.create_task(front.watch())
-        group.create_task(node.storage.deriver.run())
         while True:
             await asyncio.sleep(CHORE_S)
             with suppress(HypersumError, OSError):  # The front logs the same failure.

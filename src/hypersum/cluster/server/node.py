@@ -127,7 +127,7 @@ class Node:
                 messages.Regrow: partial(regrow, self.ingest),
                 messages.Readmit: self.ingest.on_readmit,
                 messages.ListFolders: lambda _: asyncio.to_thread(self.blobs.days),
-                messages.Inventory: self._on_inventory,
+                messages.Inventory: lambda call: asyncio.to_thread(self.blobs.inventory, call.day),
                 messages.Remove: self._on_remove,
             }
         )
@@ -160,16 +160,10 @@ class Node:
 
         return await drive(call.band, dispatch, lambda: self.follower.down | self.follower.quiet)
 
-    async def _on_inventory(self, call: messages.Inventory) -> dict[str, int]:
-        await asyncio.to_thread(self.storage.deriver.make_all, call.day)
-        return await asyncio.to_thread(self.blobs.inventory, call.day)
-
     async def _on_remove(self, call: messages.Remove) -> None:
         # A catalog that has gone backwards takes live blobs for garbage, and this node won't follow it.
         if call.reign != self.follower.disk.witness.reign:
             raise Unavailable(f"node {self.me.id} doesn't follow that coordinator")
-        for day in sorted({blob.partition("/")[0] for blob in call.blobs}):
-            await asyncio.to_thread(self.storage.deriver.make_all, day)
         for blob in call.blobs:
             await asyncio.to_thread(self.blobs.delete, blob)
 
@@ -206,7 +200,6 @@ class Node:
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         own = [self.peers.watch(), self.follower.run(), self.etcd.run(), self._scrub(), self._chores()]
-        own.append(self.storage.deriver.run())
         return [*own, self.election.run()] if self.election else own
 
     async def run(
