@@ -2,6 +2,7 @@
 
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
 from hypersum.cluster import api
@@ -21,7 +22,8 @@ def test_unconfirmed_copies_do_not_replace_newer_ones(monkeypatch):
     racing.test_a_late_commit_of_lost_copies_does_not_undo_a_sound_upload(monkeypatch, 0, 3, False)
 
 
-def test_a_restore_keeps_a_midnight_capture_of_a_day_whose_deletion_was_forgotten():
+@pytest.mark.parametrize("seed", range(9))  # In some the forgotten marker is still on a disk.
+def test_a_restore_keeps_a_midnight_capture_of_a_day_whose_deletion_was_forgotten(seed):
     async def scenario():
         early, crossing = file_of(1, start_s=0, packets=5), file_of(0, start_s=86400 - 5, packets=9)
         cluster = Restored([early, crossing], "abca", Settings(audit_every_s=1))
@@ -41,4 +43,4 @@ def test_a_restore_keeps_a_midnight_capture_of_a_day_whose_deletion_was_forgotte
         days = [await cluster.ask(api.GetDay(day)) for day in crossing.days]
         assert [day.packets for day in days] == [10, 4]
 
-    simulate(scenario(), 0)
+    simulate(scenario(), seed)

@@ -39,7 +39,8 @@ class Admission:
             call = replace(call, receipt=recovery.with_best_copies(call.receipt))
         # A coordinator of release 0.2.0 removes a deletion's marker, and then archives no such capture.
         marked = any(books.day(day).marker for day in call.receipt.days)
-        return await self._offer(call, adds=not (marked and is_crossing(books, call.receipt)))
+        archived = marked and is_crossing(books, call.receipt) and not _is_plainly_new(books, call.receipt)
+        return await self._offer(call, adds=not archived)
 
     async def _judge_upload(self, call: Offer) -> Verdict:
         try:
@@ -79,6 +80,19 @@ class Admission:
         """A node of release 0.2.0 doesn't confirm its copies, so they never replace newer ones."""
         kept = self._books.kept(call.receipt).values()
         return any(epoch_of(owner_of(stored.whole.blob)) > epoch_of(call.upload) for stored in kept)
+
+
+def _is_plainly_new(books: Books, receipt: Receipt) -> bool:
+    """Whether a stored capture is in no day, came after their deletions, and wouldn't have been refused."""
+    if not receipt.stored or books.firsts(receipt):
+        return False
+    if any(epoch_of(owner_of(receipt.stored.whole.blob)) < books.day(day).deleted for day in receipt.days):
+        return False
+    try:
+        _require_whole_family(books, receipt)
+    except (Refused, Busy):
+        return False
+    return True
 
 
 def _require_whole_family(books: Books, receipt: Receipt) -> None:

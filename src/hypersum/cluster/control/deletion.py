@@ -5,7 +5,7 @@ no id of the new day has. A small blob, the marker, keeps that number where a re
 Until the marker is stored, the day takes no upload and loses no blob, so a restore finds it as it was.
 
 A capture that crosses midnight may be in one of its days and deleted from another, which its note doesn't
-say. So the archives say it, and a restore adds no such capture to any day.
+say. So the archives say it, and a restore adds such a capture only if it is plainly new to all its days.
 """
 
 import asyncio
