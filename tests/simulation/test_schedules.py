@@ -71,7 +71,4 @@ def test_a_seed_replays_exactly_whatever_ran_before_it(tier, seed):
     ],
 )
 def test_a_planted_bug_is_caught(tier, plant, complaint):
-    first = 0  # An earlier seed may notice the bug by another promise.
-    while not re.match(rf"seed \d+ breaks {complaint}", broken := run(tier, first, 200, "--plant", plant)[0]):
-        assert broken
-        first = int(broken.split()[1]) + 1
+    assert re.match(rf"seed \d+ breaks {complaint}", run(tier, 0, 200, "--plant", plant)[0])
