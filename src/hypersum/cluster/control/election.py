@@ -12,6 +12,8 @@ from typing import Any, TypeVar
 from hypersum.cluster.api import Call
 from hypersum.cluster.control.coordinator import Coordinator
 from hypersum.cluster.control.state import LINEAGE, State
+from hypersum.cluster.messages import Join
+from hypersum.cluster.peer.joining import Crowd
 from hypersum.cluster.peer.storage import Storage
 from hypersum.cluster.peer.transport import as_error
 from hypersum.cluster.witness import Lineage, Witness
@@ -33,10 +35,14 @@ class Election:
         self._catalog, self._storage, self._admin_token = catalog, storage, admin_token
         self._me = storage.follower.me.id
         self._term_ended: asyncio.Future[None] | None = None
+        self._crowd = Crowd()
 
     async def answer(self, call: Call[T]) -> T:
         if not self.coordinator or not self._term_ended:
-            raise Unavailable(f"node {self._me} is not the coordinator")
+            reason = f"node {self._me} is not the coordinator"
+            if isinstance(call, Join):
+                raise self._crowd.refuse(call.member.id, reason, monotonic())
+            raise Unavailable(reason)
         answering = asyncio.ensure_future(self.coordinator.answer(call))
         try:
             either: list[asyncio.Future[Any]] = [answering, self._term_ended]

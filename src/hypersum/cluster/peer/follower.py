@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 import logging
 import os
+import random
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -19,6 +20,7 @@ from hypersum.cluster import api
 from hypersum.cluster.bulletin import Bulletin
 from hypersum.cluster.config import ClusterConfig
 from hypersum.cluster.messages import CountInService, Echo, GetBulletin, Join, Pulse, PulseTeam
+from hypersum.cluster.peer.joining import ASKS_A_SECOND, ask_in_turn, crowd_in, pause_s
 from hypersum.cluster.peer.transport import Peers, first_answer
 from hypersum.cluster.placement import Layout
 from hypersum.cluster.witness import Witness
@@ -27,6 +29,7 @@ from hypersum.plan.records import Versioned
 from hypersum.store import durable
 from hypersum.store.blobs import Blobs
 from hypersum.store.folder import CATALOG_FILE
+from hypersum.work.site import all_of
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -95,6 +98,10 @@ class Follower:
         self._fetched: Bulletin | None = None
         self._pulsed_s = self._saved_s = -TRUST_BULLETIN_S
         self._saving = asyncio.Lock()
+        self._joined_s: float | None = None
+        self._warn_s = 0.0
+        self._crowds: dict[str, int] = {}  # How many nodes each control node last said were asking.
+        self._stagger = random.uniform(1, 2)  # All nodes lose the pulses at the same moment.
 
     def require_bulletin(self) -> Bulletin:
         if self.bulletin is None or monotonic() - self._pulsed_s > TRUST_BULLETIN_S:
@@ -143,6 +150,14 @@ class Follower:
             self.bulletin, self.layout = bulletin, Layout(bulletin.members)
             self._grants = {grant.digest: grant.token for grant in bulletin.grants}
         members = self.layout.members
+        # The roster is right, and the echo's `boot` tells of the restart. A join that came a long pause
+        # later would cost the coordinator a connection, and undo a drain that had begun in between.
+        if (
+            self._joined_s is None
+            and self.me.id in members
+            and replace(members[self.me.id], heirs=()) == self.me
+        ):
+            self._joined_s = monotonic()
         self.pulse, self.down, self._pulsed_s = pulse, pulse.down - {self.me.id}, monotonic()
         self.quiet = pulse.quiet - {self.me.id}
         self.peers.down, self.peers.quiet = (
@@ -195,28 +210,50 @@ class Follower:
                 self._saved, self._saved_s = disk, monotonic()
 
     async def run(self) -> None:
-        """Join, and join again whenever the pulses stop."""
-        restarted, warn_s = True, monotonic() + WARN_S
         try:
-            while True:
-                # A change of coordinator mustn't bring a large cluster's every node to the control nodes.
-                if restarted or monotonic() - self._pulsed_s > REJOIN_S + len(self.layout.members) / 100:
-                    calls = (
-                        partial(self.peers.call, c.address, Join(self.me, restarted))
-                        for c in self._config.control
-                    )
-                    try:
-                        await first_answer(calls, patience_s=1.0)
-                        restarted, warn_s = False, monotonic() + WARN_S
-                    except Unavailable as error:
-                        if monotonic() > warn_s:
-                            log.warning("can't join the cluster: %s", error)
-                            warn_s = monotonic() + WARN_S
-                if monotonic() - self._saved_s > SAVE_WITNESS_S:
-                    await self.save()
-                await asyncio.sleep(0.2 if restarted else 1.0)
+            await all_of([self._stay_joined(), self._keep_saving()])
         finally:
             await self.save()
+
+    async def _keep_saving(self) -> None:
+        while True:
+            await self.save()
+            await asyncio.sleep(SAVE_WITNESS_S)
+
+    async def _stay_joined(self) -> None:
+        """Join, and join again whenever the pulses stop."""
+        while True:
+            if self._is_adrift():
+                self._warn_s = monotonic() + WARN_S
+                await first_answer(
+                    (partial(self._join, c.address) for c in self._config.control), patience_s=0
+                )
+            await asyncio.sleep(1.0)
+
+    def _cluster_size(self) -> int:
+        """Return the most nodes that this one has heard of, or 0."""
+        known = len(self.bulletin.members) if self.bulletin else self.disk.in_service
+        return max([known, *self._crowds.values()])
+
+    def _is_adrift(self) -> bool:
+        # A change of coordinator mustn't bring a large cluster's every node to the control nodes.
+        patience_s = REJOIN_S + self._stagger * self._cluster_size() / ASKS_A_SECOND
+        # Nor must a first pulse that is late because many are joining.
+        return self._joined_s is None or monotonic() > max(self._pulsed_s, self._joined_s) + patience_s
+
+    async def _join(self, address: str) -> None:
+        """Ask one control node until it agrees, or there is no more need."""
+        while self._is_adrift():
+            call = Join(self.me, restarted=self._joined_s is None)
+            try:
+                await ask_in_turn(self.peers, address, call, self._cluster_size())
+                self._joined_s = monotonic()
+            except Unavailable as error:
+                if monotonic() > self._warn_s:
+                    log.warning("can't join the cluster: %s", error)
+                    self._warn_s = monotonic() + WARN_S
+                self._crowds[address] = crowd_in(error) or self._crowds.get(address, 0)
+                await asyncio.sleep(pause_s(self._cluster_size()))
 
     async def ask(self, call: api.Call[T], patience_s: float) -> T:
         """Return the coordinator's answer, waiting up to `patience_s` for a new one to take over."""
