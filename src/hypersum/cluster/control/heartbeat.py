@@ -6,9 +6,10 @@ Being found down costs a node only its share of new work. Nothing is ever delete
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import chain
 from time import monotonic
 
 from msgspec.structs import replace
@@ -19,7 +20,9 @@ from hypersum.cluster.messages import Echo, Join, Pulse, PulseTeam
 from hypersum.cluster.peer.follower import ECHO_S
 from hypersum.cluster.peer.relay import RELAY_TRIES
 from hypersum.cluster.peer.transport import first_answer
+from hypersum.cluster.placement import Layout
 from hypersum.errors import Busy, Unavailable
+from hypersum.plan.bands import TEAM
 from hypersum.store.pacing import paced
 
 log = logging.getLogger(__name__)
@@ -27,6 +30,33 @@ log = logging.getLogger(__name__)
 PULSE_S = 0.5
 DOWN_MISSES, DOWN_S = 2, 2.5  # Both must be passed, so that one slow relay condemns nobody.
 TEAM_PATIENCE_S = 4.0
+SETTLE_S = 5.0
+
+
+class Teams:
+    """The layout's teams, once the roster has settled. Until then newcomers form teams at the end.
+
+    Each join shifts the layout's teams. Following it would cost the coordinator a new connection to nearly
+    every relay at every beat, just when thousands of nodes are connecting to it.
+    """
+
+    def __init__(self) -> None:
+        self._teams: list[list[str]] = []
+        self._layout: Layout | None = None
+        self._changed_s = 0.0
+
+    def arrange(self, layout: Layout, nodes: Container[str], now_s: float) -> list[list[str]]:
+        if layout is not self._layout:
+            self._layout, self._changed_s = layout, now_s
+        if len(self._teams) <= 1 or now_s - self._changed_s > SETTLE_S:
+            self._teams = layout.teams(layout.members)
+        else:
+            placed = set(chain(*self._teams))
+            for node in (node for node in layout.members if node not in placed):
+                if len(self._teams[-1]) >= TEAM:
+                    self._teams.append([])
+                self._teams[-1].append(node)
+        return [some for team in self._teams if (some := [node for node in team if node in nodes])]
 
 
 class Heartbeat:
@@ -39,6 +69,7 @@ class Heartbeat:
         self._heard_s: dict[str, float] = {}
         self._misses: Counter[str] = Counter()
         self._begun = 0
+        self._teams = Teams()
         self._hurry, self._ended = asyncio.Event(), asyncio.Condition()
 
     async def fresh(self) -> None:
@@ -73,7 +104,8 @@ class Heartbeat:
         pulse = Pulse(me.address, state.witness, bulletin.id, me.address, down, halted, quiet - down)
         self._on_echo(me.id, await state.follower.on_pulse(pulse))
         # A node that has been given up on says so itself when it is back.
-        teams = layout.teams({m.id for m in bulletin.members if m.state == "in" or m.id not in state.down})
+        nodes = {m.id for m in bulletin.members if m.state == "in" or m.id not in state.down}
+        teams = self._teams.arrange(layout, nodes, monotonic())
         await asyncio.gather(*(self._pulse_team(pulse, team, direct=len(teams) == 1) for team in teams))
         if self.ahead and not state.halted:
             node, commit = max(self.ahead.items(), key=lambda pair: pair[1])
