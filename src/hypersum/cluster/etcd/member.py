@@ -32,6 +32,7 @@ log = logging.getLogger(__name__)
 
 ADVERT_ROUTE = "/peer/etcd-advert"
 ASK_S = 1.0
+QUEUE_S = 60.0  # For a slow control node to accept a connection behind all the workers'.
 WRITE_S = 5.0  # A write that a slow disk can finish.
 GATE_POLL_S = 0.1
 WATCH_POLL_S = 0.5
@@ -90,6 +91,7 @@ class EtcdMember:
         self._addresses = [etcd_process.client_address(member) for member in config.etcd_members]
         self._gateway = Gateway(identity.peer_context)
         self._silent: dict[int, str] = {}  # Why each other supervisor didn't answer.
+        self._lasting: dict[int, asyncio.Task[Advert | str]] = {}  # One request to each may outlast ASK_S.
         self._failed = False
         self._backoff_s = 0.0  # Grows with each failure, until etcd is found sound.
 
@@ -111,6 +113,8 @@ class EtcdMember:
                     await asyncio.sleep(ASK_S)
 
     async def aclose(self) -> None:
+        for request in self._lasting.values():
+            request.cancel()
         await self._gateway.close()
 
     async def _run_once(self, lock: int) -> None:
@@ -280,18 +284,38 @@ class EtcdMember:
             await catalog.close()
 
     async def _other_adverts(self) -> list[Advert | None]:
-        async def fetch(member: int) -> Advert | None:
-            url = f"https://{self._config.etcd_members[member].address}{ADVERT_ROUTE}"
-            headers = {"Authorization": f"Bearer {self._config.secret}"}
-            self._silent.pop(member, None)
-            try:
-                async with asyncio.timeout(ASK_S):
-                    return parse(await self._gateway.fetch("GET", url, None, headers), Advert)
-            except (Unavailable, TimeoutError) as error:
-                self._silent[member] = str(error) or f"{url}: no answer"
-                return None
+        return await asyncio.gather(*map(self._fresh_advert, self._others))
 
-        return await asyncio.gather(*map(fetch, self._others))
+    async def _fresh_advert(self, member: int) -> Advert | None:
+        """A late request keeps its place in the member's queue, and leaves its connection to the next.
+
+        One that starts again at the back each second must wait for the whole queue to drain. A late answer
+        is dropped, since the gate may rely only on what was asked during the present wait.
+        """
+        url = f"https://{self._config.etcd_members[member].address}{ADVERT_ROUTE}"
+        request = asyncio.create_task(self._fetch_advert(url))
+        if member not in self._lasting or self._lasting[member].done():
+            self._lasting[member] = request
+        try:
+            done, _ = await asyncio.wait([request], timeout=ASK_S)
+        finally:
+            if request is not self._lasting[member]:
+                request.cancel()
+        answer = request.result() if done else f"{url}: no answer"
+        if isinstance(answer, Advert):
+            self._silent.pop(member, None)
+            return answer
+        self._silent[member] = answer
+        return None
+
+    async def _fetch_advert(self, url: str) -> Advert | str:
+        """Return the advert, or why there is none."""
+        headers = {"Authorization": f"Bearer {self._config.secret}"}
+        try:
+            async with asyncio.timeout(QUEUE_S):
+                return parse(await self._gateway.fetch("GET", url, None, headers), Advert)
+        except (Unavailable, TimeoutError) as error:
+            return str(error) or f"{url}: no answer"
 
     async def _status(self, member: int) -> Status | None:
         with contextlib.suppress(Unavailable):
