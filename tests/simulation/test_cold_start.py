@@ -1,0 +1,210 @@
+"""A crowd of real followers must leave the control nodes time to start, and a few must not be held up."""
+
+import asyncio
+from collections import Counter
+from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import patch
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from hypersum.cluster import api
+from hypersum.cluster.config import ClusterConfig, Control, Settings
+from hypersum.cluster.control.heartbeat import SETTLE_S, Teams
+from hypersum.cluster.etcd import member as etcd_member
+from hypersum.cluster.etcd.gate import Advert
+from hypersum.cluster.messages import Join
+from hypersum.cluster.peer import follower
+from hypersum.cluster.peer.follower import Disk, Follower
+from hypersum.cluster.peer.joining import Crowd
+from hypersum.cluster.placement import Layout
+from hypersum.errors import Unavailable
+from tests.simulation.loop import Process, simulate
+from tests.simulation.network import Host, MemoryPeers, Network
+from tests.simulation.whole_nodes import Cluster
+
+REQUEST_S = 0.002  # What a request costs a slow control node.
+CONTROL = tuple(Control(str(n), f"control{n}:1", 2, 3) for n in range(3))
+CONFIG = ClusterConfig("simulated", "secret", "token", CONTROL, "etcd")
+
+
+def now_s():
+    return asyncio.get_running_loop().time()
+
+
+def worker(number):
+    return api.Member(f"w{number}", f"w{number}:1", "abc"[number % 3], 1)
+
+
+class Site:
+    """Workers, and control nodes that take one request at a time. None of those sends pulses."""
+
+    def __init__(self, count, *, remembered):
+        self.network, self.asked, self.joined = Network(), Counter(), set()
+        self.coordinator, self._free_s = None, Counter()
+        for control in CONTROL:
+            self.start(control.address)
+        patches = asyncio.get_running_loop().patches
+        patches.enter_context(patch.object(Follower, "save", lambda _: asyncio.sleep(0)))
+        label = Disk(CONFIG.name, "disk", in_service=count if remembered else 0)
+        patches.enter_context(patch.object(follower, "_read_disk", lambda *_: label))
+        process = Process("workers")
+        for number, me in enumerate(map(worker, range(count))):
+            if number % 50 == 0:  # A watch for each worker's timeouts would be most of the test's time.
+                peers = MemoryPeers(self.network, "workers", {})
+                process.spawn(peers.watch())
+            process.spawn(Follower(CONFIG, me, Path(), peers, None).run())
+
+    def start(self, address):
+        crowd = Crowd()
+
+        async def join(call):
+            self.asked[address] += 1
+            self._free_s[address] = max(self._free_s[address], now_s()) + REQUEST_S
+            await asyncio.sleep(self._free_s[address] - now_s())
+            if address != self.coordinator:
+                raise crowd.refuse(call.member.id, "not the coordinator", now_s())
+            self.joined.add(call.member.id)
+
+        self.network.hosts[address] = Host(Process(address), {Join: join})
+
+    async def busiest_share(self, seconds):
+        """Return the most that a control node spends of its time on joins, over that many seconds."""
+        self.asked.clear()
+        await asyncio.sleep(seconds)
+        return max(self.asked.values()) * REQUEST_S / seconds
+
+
+@pytest.mark.parametrize("remembered", [False, True], ids=["founding", "restart"])
+def test_two_thousand_workers_leave_the_control_nodes_half_their_time_and_then_all_join(remembered):
+    async def scenario():
+        site = Site(2000, remembered=remembered)
+        await asyncio.sleep(5)  # Each asks once at its start, whatever the others do.
+        assert await site.busiest_share(25) < 0.5
+        site.coordinator = CONTROL[2].address
+        assert await site.busiest_share(76) < 0.5
+        assert len(site.joined) == 2000
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("remembered", [False, True], ids=["founding", "restart"])
+def test_a_few_workers_join_at_once_however_long_they_have_waited(remembered):
+    async def scenario():
+        site = Site(6, remembered=remembered)
+        site.network.hosts[CONTROL[0].address].process.paused = True
+        await asyncio.sleep(120)
+        site.coordinator = CONTROL[2].address
+        await asyncio.sleep(0.35)
+        assert len(site.joined) == 6
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize(
+    ("count", "remembered", "each"),
+    [(6, False, 1), (1000, True, 1), (6, True, 4)],
+    ids=["new", "many", "few"],
+)
+def test_a_worker_keeps_its_place_in_a_queue_unless_it_knows_that_there_are_few(count, remembered, each):
+    async def scenario():
+        site, sent = Site(count, remembered=remembered), Counter()
+        site.network.note = lambda _, receiver, *__: sent.update([receiver])
+        for host in site.network.hosts.values():
+            host.process.paused = True
+        await asyncio.sleep(40)
+        assert sent == {control.address: count * each for control in CONTROL}
+
+    simulate(scenario(), 0)
+
+
+def test_a_restarted_node_that_the_roster_has_right_needs_no_join_but_a_changed_one_does():
+    async def scenario():
+        cluster = Cluster([], "abcabc", Settings())
+        await cluster.start_all()
+        same, moved = cluster.members[4], replace(cluster.members[5], zone="d")
+        cluster.disks[moved], asking = cluster.disks[cluster.members[5]], set()
+
+        async def refuse(call):
+            asking.add(call.member)
+            raise Unavailable("not now")
+
+        for control in cluster.members[:3]:
+            cluster.host(control).handlers[Join] = refuse
+        for member in same, moved:
+            cluster.host(member).kill(silent=False)
+            cluster.start(member)
+        await asyncio.sleep(2)
+        asking.clear()
+        await asyncio.sleep(5)
+        assert asking == {moved}
+
+    simulate(scenario(), 0)
+
+
+def test_nodes_that_lose_the_catalog_ask_at_a_bounded_rate_and_stop_when_it_is_back():
+    async def scenario():
+        cluster, asked = Cluster([], "abc" * 50, Settings()), Counter()
+        await cluster.start_all()
+        cluster.network.note = lambda _, to, route, __: asked.update([to] * route.endswith("/join"))
+        cluster.stored.process.paused = True
+        await asyncio.sleep(30)
+        assert 0 < asked[cluster.members[0].address] < 40 * 30
+        cluster.stored.process.resume()
+        await asyncio.sleep(8)
+        status = await cluster.ask(api.GetStatus())
+        assert len(status.reports) == 150
+        assert not status.roster.down
+        asked.clear()
+        await asyncio.sleep(5)
+        assert not asked
+
+    simulate(scenario(), 0)
+
+
+def test_joins_leave_the_relays_as_they_are_until_the_roster_has_settled():
+    teams, members = Teams(), [worker(number) for number in range(2000, 0, -1)]
+    before = teams.arrange(layout := Layout(members[:100]), layout.members, 0)
+    for beat, count in enumerate(range(200, 2001, 100), 1):
+        after = teams.arrange(layout := Layout(members[:count]), layout.members, beat)
+        assert [team[: len(old)] for old, team in zip(before, after, strict=False)] == before
+        assert sorted(node for team in after for node in team) == sorted(layout.members)
+        assert max(map(len, after)) <= 32
+        before = after
+    present = layout.members.keys() - {"w7"}
+    assert teams.arrange(layout, present, beat + SETTLE_S + 1) == layout.teams(present)
+
+
+def test_the_gate_gets_through_a_long_queue_and_takes_no_late_advert():
+    class Queued:
+        """A new connection waits 20 s to be accepted, and is lost if its request is given up."""
+
+        def __init__(self, _):
+            self._pooled = Counter()
+
+        async def fetch(self, _method, url, *_):
+            asked_s = now_s()
+            if self._pooled[url]:
+                self._pooled[url] -= 1
+            else:
+                await asyncio.sleep(20)
+            self._pooled[url] += 1
+            return msgspec.json.encode(Advert("waiting", nonce=str(asked_s)))
+
+    async def scenario():
+        with (
+            patch.object(etcd_member, "Gateway", Queued),
+            patch.object(etcd_member.etcd_process, "find_program"),
+        ):
+            member = etcd_member.EtcdMember(CONFIG, Path(), Path(), "0", SimpleNamespace(peer_context=None))
+        started_s = now_s()
+        while now_s() < started_s + 22:
+            asked_s, adverts = now_s(), await member._other_adverts()
+            assert now_s() <= asked_s + etcd_member.ASK_S
+            assert all(float(advert.nonce) >= asked_s for advert in adverts if advert)
+            await asyncio.sleep(etcd_member.GATE_POLL_S)
+        assert all(adverts)
+
+    simulate(scenario(), 0)
