@@ -7,6 +7,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | --- | --- |
 | [addition](addition.md) | Adding sorted cells |
 | [associative-array](associative-array.md) | An associative array that streams |
+| [band-weights](band-weights.md) | Weighing a round's work |
 | [baseline](baseline.md) | The baseline |
 | [bottlenecks](bottlenecks.md) | The cluster's bottlenecks, in the order that we met them |
 | [build-speed](build-speed.md) | The speed of `build` |
@@ -16,6 +17,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [capture-walk](capture-walk.md) | Walking records in C, and turning windows into leaves |
 | [catalog](catalog.md) | The catalog's interface: one compare-and-swap |
 | [client-failover](client-failover.md) | How a client gets past a failed node |
+| [cold-start](cold-start.md) | Thousands of nodes starting together |
 | [console](console.md) | The console: whose token, which version, and at what cost to the cluster |
 | [control-plane](control-plane.md) | The control plane at 2,000 and 20,000 nodes |
 | [lost-captures](lost-captures.md) | A day that has lost a capture for good |
@@ -33,6 +35,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [hunt](hunt.md) | What `hunt` looks at, and when it speaks |
 | [merge-growth](merge-growth.md) | Merge growth: narrowing ranges against one tree |
 | [node-cores](node-cores.md) | A node on several cores |
+| [node-memory](node-memory.md) | A node's memory under many readers |
 | [one-key-space](one-key-space.md) | One key space, one kind of task |
 | [quiet-nodes](quiet-nodes.md) | What a close waits for when a node is paused or slow |
 | [reading](reading.md) | Reading: one kind of scan, run beside the tiles |

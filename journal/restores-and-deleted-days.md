@@ -53,7 +53,12 @@ its copies, or was refused, and the right answer depends on the order of its ver
 Instead **a restore adds no such capture to any day, and the archives decide**: a deletion archives the neighbours first, and such an upload is acknowledged only once it
 is archived. That costs an archive of each day for about one file a tap, in days that were once deleted.
 
-Two gaps are known. A coordinator of 0.2.0 deletes markers as garbage, and a day that has had files since then stays without. And if a restore undoes an unanswered deletion
+That rule lost a capture in a mixed cluster. A coordinator of 0.2.0 forgets a deletion, and archives nothing before it acknowledges. If the marker was still on a disk, a restore believed it, and dropped the capture.
+Our test of just that case passed, at its one seed; 297 of 600 others failed. Now a restore does add a capture that is *plainly new*: in none of its days, sent after their deletions, and with no version that a deletion cut.
+For such a one the note leaves nothing open.
+
+Three gaps are known. Within those seconds of a 0.2.0 coordinator, a re-send that fills the deleted day from a capture kept in the other day is still not restored to it.
+Such a coordinator also deletes markers as garbage, and a day that has had files since then stays without. And if a restore undoes an unanswered deletion
 while the only copy of its marker is on an absent node, a second restore may believe that copy.
 
 ## Silence passed for absence

@@ -37,10 +37,26 @@ So the network decides. On two sets of 16 separate machines, alternately, with t
 **Additions stay.** Their gain in time is within the noise, but they save 90 MB a machine in every round, and nothing favours whole tiles there. Stored tiles are identical either way, so reads are the same.
 The scheduler had to change with it: a task that is stolen loses the benefit, so it now leaves its old tile's holders only when it has been kept waiting.
 
+## Owing the copies until after the round
+
+Each tile is added three times while the round waits. But a holder that has synced the additions beside its old tile has all that it needs, so it could answer at once and add later.
+We projected 1.4 s to 0.65 s for that level, and built it. On 21 separate machines, in alternate closes of one cluster, each node rewriting about 6 million cells:
+
+| | The level that rewrites tiles, s | Median |
+| --- | --- | --- |
+| Made at once | 0.77, 0.64, 0.69, 0.76, 0.77, 0.79 | 0.77 |
+| Owed | 0.49, 0.67, 0.67, 0.61, 0.65, 0.73 | 0.66 |
+
+We had counted only the adding. That was about 0.25 s on each node, and the rest was reading leaves, calls, syncs and waiting for the last task.
+
+An independent review also broke it within minutes. With the worker's disk lost and both holders full for 30 s, a published tile was gone for good: a recipe needs room to become a tile, and an audit took it for garbage.
+And nobody compared digests before the commit any more. Both could be mended, with reserved room and a check by one holder, but not for 0.1 s.
+**It was taken out before any release.** `experiments/owed_copies.py` keeps the part that can be timed.
+
 ## Layers
 
 Top lists and degrees aren't exact over layers without adding them, so a worker must still decode and add the whole tile. But it needn't encode it, and the other holders only store the additions.
 With 5% added, `python -m experiments.core.rewriting` gives 7.5 CPU ns for each old cell against 39.8 over the three holders. The tile is 4% larger, and reading it whole takes 21% longer.
 
-That is the largest gain left in a close's round, and it is not built. A tile would no longer be one sorted run, which needs a new format version, and a policy for merging layers
+It is not built, and owing the copies, which saves nearly the same work, gained little. A tile would no longer be one sorted run, which needs a new format version, and a policy for merging layers
 that never falls due in a close. It has not run on a cluster.
