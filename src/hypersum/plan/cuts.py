@@ -9,6 +9,7 @@ CPU and the bytes. Its kind lie together, so by cells alone one team would get n
 
 from bisect import bisect_left
 from collections.abc import Iterable, Sequence
+from math import ceil
 from typing import NamedTuple
 
 from hypersum.matrix.block import Block
@@ -17,6 +18,7 @@ from hypersum.plan.manifest import TileEntry
 
 Mark = tuple[bytes, int]  # A key, and about what the cells weigh from there to the next mark.
 WORD_BYTES = 4  # About what a tile stores for each word of its keys.
+SLACK = 0.25  # The part of a share that a range may have too much. At a half, a task had twice the mean.
 
 
 class Stretch(NamedTuple):
@@ -84,7 +86,7 @@ def recut(lo: bytes, hi: bytes, old: Sequence[TileEntry], new: Sequence[Mark], t
         # Counting half at each end keeps either under one and a half shares.
         half, last = tile.weight // 2, marks[-1][0] if marks else tile.lo
         marks = [(tile.lo, half), *marks, (last, tile.weight - half)]
-        for part in split(tile.lo, tile.hi, marks, round(weight(marks) / target)):
+        for part in split(tile.lo, tile.hi, marks, ceil(weight(marks) / target - SLACK)):
             if stretches and stretches[-1].weight + part.weight <= target:
                 before = stretches.pop()
                 stretches.append(Stretch(before.lo, part.hi, before.weight + part.weight))
