@@ -49,6 +49,21 @@ At 1,000 workers and five loops, taking out 2, 3 or 4 made no difference. All st
 
 The rates of 40 and 20 a second were not varied in these runs.
 
+## On separate machines
+
+Three real control nodes, and joiners on 18 more one-core machines. One founding each:
+
+| Workers | A control node's share of its core | Before | After |
+| --- | --- | --- | --- |
+| 1,008 | All | 5.4 s | Not run |
+| 2,016 | A third | 19.7 s | 83.3 s |
+| 2,016 | A tenth | No worker had joined after 100 s | About 1,900 had joined after 150 s, under two coordinators in turn |
+
+So a thousand joiners alone don't cause the collapse. On the 1,000 machines each control node's core also ran tunnels to a thousand peers, where here it has 18, and we think that is what starved it.
+Pacing makes a healthy founding four times slower, and lets a starved one go on. We couldn't afford to start 1,000 machines again.
+
+It also has a cost that we met by accident: workers that had just been told of a crowd of 2,000 by a dying control node took over half a minute to join its 21-node successor.
+
 ## What failed, and what it costs
 
 With only four cores for 2,000 joiners, the new code's founding did not settle in 120 s, and nodes were called down 1,449 times. The old code's took 59 s, with 2,942.

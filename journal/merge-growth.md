@@ -29,3 +29,4 @@ Reading them from disk would mend that, and not the time.
 
 The single tree uses less CPU in all, 145 s against 253, but it makes only the day. The planned round also writes and summarises 24 hours.
 The task with the most cells need not be the one with the most memory, since an IPv6 cell is wider. That would explain why the column wanders between 14 and 100 MB.
+It did: with IPv6 cells weighed as four (band-weights.md), it stays between 30 and 40 MB.

@@ -36,6 +36,19 @@ The planner now counts half of the old cells at each end. Keeping samples of eac
 | Late flood | 1.79 | 1.64 |
 | Six times the files in one round, no sudden skew, three days | 1.35, 1.36, 1.27 | 1.39, 1.37, 1.37 |
 
+## It missed again
+
+Weighing IPv6 cells as four (band-weights.md) made their tasks smaller in cells, which lowered the mean. In words the ratio was 1.90, but in cells 2.19, and we would rather meet the target both ways than pick the kinder one.
+This time it was the rounding:
+
+| A range is split past | Late scanner, three seeds: in cells | In words | Late flood: in cells | The day's tiles that it leaves uncut, of 200 |
+| --- | --- | --- | --- | --- |
+| 1.5 shares | 2.18 to 2.20 | 1.89 to 1.91 | 1.84 | 176 |
+| 1.35 | 2.18 to 2.20 | 1.90 to 1.91 | 1.73 | 160 |
+| **1.25** | 1.63 to 1.65 | 1.51 to 1.57 | 1.65 | 147 |
+
+A tile that is split is shipped whole. In ordinary closes that share didn't change: 6 to 7% in `experiments.band_balance`.
+
 ## A limit
 
 The ratio is a poor measure on a small day. At 100 million packets, before that change, level 1 gave 2.25 with no task above 0.92 million cells: files there span
