@@ -265,6 +265,15 @@ The two gaps of 23 s are the wait for a run's first version. These histories don
 | A worker that can't join logs why | No test. It was tried once by hand, and worked |
 | Idle connections keep no large buffers, and `cluster drain` reports its progress | No test |
 
+## The check of 0.4.0
+
+A first review found two bugs that lost data. A scenario with full disks lost a published tile whose copies were still [owed](tile-copies.md), and that feature was taken out.
+The simulation could not have shown it, since its disks never fill. And more seeds of a test that passed at its one seed showed a restore dropping a capture across midnight, which a7c2975 fixes.
+
+A second review, of cdc7be4, drew short sequences of sends of a growing file across midnight, deletions, backups and several restores. No tier of the simulation restores twice.
+In 800 sequences no deleted capture came back. In 7, a restore admitted a version of the file that had been refused, because a re-send had since filled the deleted day. Its packets counted once.
+The same sequences on 0.3.0 found bug 33, and a direct test then showed it in both. The long runs were stopped for it, unjudged.
+
 ## Bugs that the checks found
 
 | | What happened | Why |
@@ -299,6 +308,7 @@ The two gaps of 23 s are the wait for a run's first version. These histories don
 | 30 | After a loss, `drain` of a dead machine never returned | It waited for copies that nothing could make |
 | 31 | **A restore went ahead with three nodes absent, and lost a capture** | Drained nodes that were still on were counted in their place |
 | 32 | A send waited ten minutes for a machine that had lost power and started again | Its connection was half open, and its probes reached the new process |
+| 33 | **A day was published with 11 packets for 7**, after a restore without the backup and then one with it | The first shared a growing file's packets out anew, which left its early copy no receipt in the second day. The backup's receipt of it was then added there |
 
 Of the first 16, four (1, 2, 8 and 9) needed a capture that crosses midnight. Bugs 5 and 7 were invisible in every answer and in the
 cluster's own status, and only reading the disks showed them.
