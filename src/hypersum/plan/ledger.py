@@ -8,6 +8,10 @@ from msgspec import Struct
 from hypersum.plan.receipt import Ack, Receipt
 
 
+def _family(receipt: Receipt) -> tuple[str, bytes]:
+    return receipt.tap, receipt.census.head
+
+
 class Ledger:
     """Receipt n is at index n - 1."""
 
@@ -21,7 +25,7 @@ class Ledger:
     def append(self, receipt: Receipt) -> int:
         self.receipts.append(receipt)
         number = self._numbers[receipt.census.digest] = len(self.receipts)
-        self._families[receipt.tap, receipt.census.head].append(number)
+        self._families[_family(receipt)].append(number)
         return number
 
     def number(self, digest: bytes) -> int | None:
@@ -32,7 +36,25 @@ class Ledger:
 
     def relatives(self, receipt: Receipt) -> list[Receipt]:
         """Return the tap's captures that start with the same packet, and so may be prefixes."""
-        return [self.receipts[n - 1] for n in self._families.get((receipt.tap, receipt.census.head), ())]
+        return [self.receipts[n - 1] for n in self._families.get(_family(receipt), ())]
+
+
+def merge_lists(lists: Iterable[Sequence[Receipt]], skips: dict[bytes, int]) -> list[Receipt]:
+    """Join lists of one day's receipts from different times, of which the earlier have the last word.
+
+    A restore may share a growing file's packets out anew, and a mix of two such ways would count some twice.
+    So a list adds to a family only if it has all that were taken, and agrees with `skips`, which it extends.
+    """
+    taken: dict[bytes, Receipt] = {}
+    for receipts in lists:
+        own = {receipt.census.digest: receipt for receipt in receipts}
+        at_odds = {_family(receipt) for digest, receipt in taken.items() if digest not in own}
+        at_odds |= {_family(r) for d, r in own.items() if skips.get(d, r.census.skipped) != r.census.skipped}
+        for receipt in receipts:
+            if _family(receipt) not in at_odds:
+                taken.setdefault(receipt.census.digest, receipt)
+                skips[receipt.census.digest] = receipt.census.skipped
+    return list(taken.values())
 
 
 class Verdict(Struct, frozen=True):

@@ -29,6 +29,7 @@ from hypersum.cluster.witness import Lineage
 from hypersum.errors import Busy, Corrupt, InvariantError, NotFound
 from hypersum.plan import records, snapshot
 from hypersum.plan.day import Day, Snapshot
+from hypersum.plan.ledger import merge_lists
 from hypersum.plan.manifest import Manifest, Page, Part
 from hypersum.plan.receipt import Receipt, Ref, Stored
 from hypersum.store import layout
@@ -49,6 +50,7 @@ class Recovery:
         self._state, self._heartbeat = state, heartbeat
         self._blobs: dict[str, dict[str, Ref]] = {}  # By day and name, with the nodes that have each now.
         self._absent: frozenset[str] = frozenset()  # Those that the inventory lacks altogether.
+        self._skips: dict[bytes, int] = {}  # By digest. A capture must skip the same in all its days.
         self._expected = self._lacking = self._without = 0  # Numbers of nodes, known to the catalog or not.
         self.readmitting = False
 
@@ -217,23 +219,21 @@ class Recovery:
     async def _adopt_receipts(self, empty: Day, backup: Mapping[str, bytes]) -> None:
         """Start the day again from the receipts that are left. The newest archive has the last word."""
         state, name = self._state, empty.day
-        found: list[Receipt] = []
+        archives: dict[str, list[Receipt]] = {}
         for ref in self._newest_first(empty, ARCHIVE):
             with suppress(Corrupt):
-                found += records.decode((await self._read(ref))[1], list[Receipt])
+                archives[ref.blob] = records.decode((await self._read(ref))[1], list[Receipt])
+        lists = list(archives.values())
+        self._skips |= {r.census.digest: r.census.skipped for newest in lists[:1] for r in newest}
         prefix, signed_off = layout.receipts_prefix(name), tuple[str, ...]()
         catalog = await state.commits.catalog.read(prefix)
         for day, entries in (state.books.day(name), catalog), (_saved(name, backup), backup):
             if day.deleted == empty.deleted:
-                found += [
-                    records.decode(data, Receipt) for key, data in entries.items() if key.startswith(prefix)
-                ]
+                later = [records.decode(v, Receipt) for key, v in entries.items() if key.startswith(prefix)]
+                lists.append(archives.get(day.archive.ref.blob if day.archive else "", []) + later)
                 signed_off = signed_off or day.signed_off
-        receipts: dict[bytes, Receipt] = {}
-        for receipt in found:
-            # One whose capture is on no disk stays too: if it isn't published, the day must wait for it.
-            receipts.setdefault(receipt.census.digest, receipt)
-        await self._rewrite(replace(empty, signed_off=signed_off), list(receipts.values()))
+        # One whose capture is on no disk stays too: if it isn't published, the day must wait for it.
+        await self._rewrite(replace(empty, signed_off=signed_off), merge_lists(lists, self._skips))
 
     async def _rewrite(self, day: Day, receipts: list[Receipt]) -> None:
         state = self._state
