@@ -309,6 +309,22 @@ def test_a_capture_across_midnight_is_archived_though_its_upload_was_cut_short()
     simulate(scenario(), 0)
 
 
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("early", [4, 9])
+def test_an_early_copy_is_restored_with_the_unacknowledged_longer_file_that_it_rests_on(early, seed):
+    async def scenario():
+        cluster = await started()
+        await publish(cluster, [GROWING[12]], DAY, NEXT_DAY)
+        await delete(cluster, DAY)
+        with patch.object(Crossings, "archive", side_effect=Busy("the coordinator has changed")):
+            assert await cluster.send_once(GROWING[12]) is None
+        await cluster.send(GROWING[early])
+        await cluster.lose_the_catalog({})
+        assert packets(await restored(cluster)) == [5, 7]
+
+    simulate(scenario(), seed)
+
+
 def test_a_day_takes_no_file_and_loses_no_blob_until_its_deletion_is_marked():
     async def fail(state, name):
         if state.books.day(name).is_unmarked:

@@ -49,8 +49,13 @@ class Admission:
             # It can't be counted again, but a day that has it may be waiting for these very bytes.
             if not self._may_heal(call.receipt) or (verdict := await self._offer(call, adds=False)).ack:
                 raise
-        if verdict.ack and is_crossing(self._books, call.receipt):
-            await self._crossings.archive(call.receipt)
+        if verdict.ack:
+            # An early copy rests on a longer version, whose own upload may have failed before its archive.
+            books, receipt = self._books, call.receipt
+            family = [other for day in receipt.days for other in (await books.ledger(day)).relatives(receipt)]
+            for capture in (receipt, *family):
+                if is_crossing(books, capture):
+                    await self._crossings.archive(capture)
         return verdict
 
     def _may_heal(self, receipt: Receipt) -> bool:
@@ -83,16 +88,18 @@ class Admission:
 
 
 def _is_plainly_new(books: Books, receipt: Receipt) -> bool:
-    """Whether a stored capture is in no day, came after their deletions, and wouldn't have been refused."""
+    """Whether a stored capture came after its days' deletions, and no version in them crosses midnight.
+
+    With such a version, it may be one that was refused.
+    """
     if not receipt.stored or books.firsts(receipt):
         return False
-    if any(epoch_of(owner_of(receipt.stored.whole.blob)) < books.day(day).deleted for day in receipt.days):
-        return False
-    try:
-        _require_whole_family(books, receipt)
-    except (Refused, Busy):
-        return False
-    return True
+    epoch = epoch_of(owner_of(receipt.stored.whole.blob))
+    return all(
+        epoch >= books.day(day).deleted
+        and all(len(r.days) == 1 for r in books.ledgers[day].relatives(receipt))
+        for day in receipt.days
+    )
 
 
 def _require_whole_family(books: Books, receipt: Receipt) -> None:
