@@ -273,6 +273,15 @@ The simulation could not have shown it, since its disks never fill. And more see
 A second review, of cdc7be4, drew short sequences of sends of a growing file across midnight, deletions, backups and several restores. No tier of the simulation restores twice.
 In 800 sequences no deleted capture came back. In 7, a restore admitted a version of the file that had been refused, because a re-send had since filled the deleted day. Its packets counted once.
 The same sequences on 0.3.0 found bug 33, and a direct test then showed it in both. The long runs were stopped for it, unjudged.
+Further sequences, in which some uploads fail before their archive, found bug 34. bff15e4 and a14e7dd fix the two.
+
+A third review, of a14e7dd, found bugs 35 and 36 by reading, and direct tests showed both there and in 0.3.0. The long runs were stopped again, unjudged.
+It also drew 1,740 sequences in which restores fail part way and are run again, with 2,835 restores that ended and 2,444 that failed. Four sequences went wrong.
+One was bug 36. In one, a second loss of the catalog came before a restored day was published again, and that day's version 1 was given out twice.
+In two, each failed restore took longer than the last, until the schedule ran out of time. Sixty more sequences were cut off unjudged.
+
+An old disk can bring back an early copy that was refused and deleted, and a restore then gives it a receipt that adds no packet. The simulation's judge objects,
+since the catalog names a blob that was once deleted. No count changes and nothing acknowledged is lost, and 0.3.0 does the same.
 
 ## Bugs that the checks found
 
@@ -309,6 +318,9 @@ The same sequences on 0.3.0 found bug 33, and a direct test then showed it in bo
 | 31 | **A restore went ahead with three nodes absent, and lost a capture** | Drained nodes that were still on were counted in their place |
 | 32 | A send waited ten minutes for a machine that had lost power and started again | Its connection was half open, and its probes reached the new process |
 | 33 | **A day was published with 11 packets for 7**, after a restore without the backup and then one with it | The first shared a growing file's packets out anew, which left its early copy no receipt in the second day. The backup's receipt of it was then added there |
+| 34 | **A restore dropped an acknowledged early copy's packets**, in a day that had once been deleted | It was acknowledged on the strength of a longer file, whose own upload had failed before it was archived |
+| 35 | **A day was published with 21 packets for 12**, after one restore | Another tap had sent one version of a growing file again. The new copies' note named that tap, so the restore didn't compare the versions |
+| 36 | **A day was published with 9 packets for 5**, after a restore that failed part way and then one with the backup | The first admitted only an early copy that ends before midnight. The backup's receipt of the longer file was then dropped in that day but taken in the next, whose skip held for both |
 
 Of the first 16, four (1, 2, 8 and 9) needed a capture that crosses midnight. Bugs 5 and 7 were invisible in every answer and in the
 cluster's own status, and only reading the disks showed them.
