@@ -54,12 +54,39 @@ Instead **a restore adds no such capture to any day, and the archives decide**: 
 is archived. That costs an archive of each day for about one file a tap, in days that were once deleted.
 
 That rule lost a capture in a mixed cluster. A coordinator of 0.2.0 forgets a deletion, and archives nothing before it acknowledges. If the marker was still on a disk, a restore believed it, and dropped the capture.
-Our test of just that case passed, at its one seed; 297 of 600 others failed. Now a restore does add a capture that is *plainly new*: in none of its days, sent after their deletions, and with no version that a deletion cut.
-For such a one the note leaves nothing open.
+Our test of just that case passed, at its one seed; 297 of 600 others failed. Now a restore does add a capture that is *plainly new*: sent after its days' deletions, and with no version in them that crosses midnight.
+Our first form of that asked only whether it would be refused now, and admitted files that had been refused then.
+
+An early copy is acknowledged on the strength of the longer file, and skips all its packets, so it doesn't itself cross midnight. If the longer one's upload had failed before its archive, a restore dropped both.
+Now the whole family's days are archived, and a new coordinator assumes that nothing is.
 
 Three gaps are known. Within those seconds of a 0.2.0 coordinator, a re-send that fills the deleted day from a capture kept in the other day is still not restored to it.
 Such a coordinator also deletes markers as garbage, and a day that has had files since then stays without. And if a restore undoes an unanswered deletion
 while the only copy of its marker is on an absent node, a second restore may believe that copy.
+
+## One growing file, shared out in two ways
+
+A restore may admit a file's versions in another order than they came in. Each order is right alone. But a second restore joined its backup's receipts to the first one's by digest, and published 11 packets for 7.
+
+| Option | Against it |
+| --- | --- |
+| Drop a receipt whose skip differs from its first day's | Misses a version that the first restore never saw |
+| Ignore a backup that is older than the last restore | A failed restore leaves no mark, and running it again with a backup is just what an operator would try |
+| **Take a family from a list only if that has all the versions taken so far, with the same skips.** What is left out is counted afresh, in all its days | A version whose capture is lost too is then not waited for |
+
+The first form forgot "in all its days", and published 9 for 5.
+
+Versions are also found by their tap, and a re-send from another tap replaced the only note that named the first. One restore then published 21 packets for 12.
+
+| Option | Against it |
+| --- | --- |
+| Let families span taps | Changes the counting rule |
+| Compare across taps in a restore only | The tap is still wrong for a version that comes later |
+| Have the node write its note again, under the first tap | Released nodes would offer for ever |
+| **Archive the day before another tap's copies replace the first** | An archive for each burst of such re-sends |
+
+Two gaps are known here. Another tap's re-send that is stored but not yet offered when the catalog is lost may be admitted first, under its own tap.
+And if the catalog is lost a second time before a restored day is published again, a version number may be used twice, for two matrices that are each complete.
 
 ## Silence passed for absence
 

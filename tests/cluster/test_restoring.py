@@ -325,6 +325,22 @@ def test_an_early_copy_is_restored_with_the_unacknowledged_longer_file_that_it_r
     simulate(scenario(), seed)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_new_coordinator_archives_the_longer_file_in_a_day_that_the_early_copy_skips(seed):
+    async def scenario():
+        cluster = await started()
+        await publish(cluster, [GROWING[12]], DAY, NEXT_DAY)
+        await delete(cluster, NEXT_DAY)
+        with patch.object(Crossings, "archive", side_effect=Busy("the coordinator has changed")):
+            assert await cluster.send_once(GROWING[12]) is None
+        await cluster.crash(await cluster.coordinator(), 5)
+        await cluster.send(GROWING[9])
+        await cluster.lose_the_catalog({})
+        assert packets(await restored(cluster)) == [5, 7]
+
+    simulate(scenario(), seed)
+
+
 def test_a_day_takes_no_file_and_loses_no_blob_until_its_deletion_is_marked():
     async def fail(state, name):
         if state.books.day(name).is_unmarked:

@@ -39,7 +39,7 @@ class Ledger:
         return [self.receipts[n - 1] for n in self._families.get(_family(receipt), ())]
 
 
-def merge_lists(lists: Iterable[Sequence[Receipt]], skips: dict[bytes, int]) -> list[Receipt]:
+def merge_lists(lists: Sequence[Sequence[Receipt]], skips: dict[bytes, int]) -> list[Receipt]:
     """Join lists of one day's receipts from different times, of which the earlier have the last word.
 
     A restore may share a growing file's packets out anew, and a mix of two such ways would count some twice.
@@ -54,6 +54,10 @@ def merge_lists(lists: Iterable[Sequence[Receipt]], skips: dict[bytes, int]) -> 
             if _family(receipt) not in at_odds:
                 taken.setdefault(receipt.census.digest, receipt)
                 skips[receipt.census.digest] = receipt.census.skipped
+    # Another day mustn't take what this one has left out, which will be counted afresh.
+    skips.update(
+        {r.census.digest: -1 for receipts in lists for r in receipts if r.census.digest not in taken}
+    )
     return list(taken.values())
 
 

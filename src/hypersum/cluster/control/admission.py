@@ -42,7 +42,21 @@ class Admission:
         archived = marked and is_crossing(books, call.receipt) and not _is_plainly_new(books, call.receipt)
         return await self._offer(call, adds=not archived)
 
+    async def _archive_if_relayed(self, receipt: Receipt) -> None:
+        """The new copies will name another tap, and a restore needs the first to find a file's versions."""
+        books = self._books
+        while True:
+            await books.load(receipt.days)
+            if not any(
+                first.tap != receipt.tap
+                and (books.ledgers[day].number(first.census.digest) or 0) > books.day(day).archived
+                for day, first in books.firsts(receipt).items()
+            ):
+                return
+            await self._crossings.archive(receipt)
+
     async def _judge_upload(self, call: Offer) -> Verdict:
+        await self._archive_if_relayed(call.receipt)
         try:
             verdict = await self._offer(call, adds=True)
         except Refused:

@@ -73,11 +73,12 @@ def require_later(upload: str, days: Iterable[Day]) -> None:
 
 
 class Crossings:
-    """Archives such captures before they are acknowledged."""
+    """Archives such captures, and any other whose note would mislead a restore."""
 
     def __init__(self, state: State) -> None:
         self._state, self._turn = state, asyncio.Lock()
-        self._archived: dict[str, int] = defaultdict(int)  # How many of each day's edits are.
+        # How many of each day's edits are. Those of an earlier coordinator may not be.
+        self._archived: dict[str, int] = defaultdict(lambda: -1)
 
     async def archive(self, receipt: Receipt) -> None:
         """Return once its days' archives have it. Those that come together share the writes."""
@@ -85,7 +86,7 @@ class Crossings:
         wanted = {day: state.books.edits[day] for day in receipt.days}
         async with self._turn:
             for day in receipt.days:
-                while self._archived[day] < wanted[day]:
+                while self._archived[day] < wanted[day] and state.books.day(day).receipts:
                     if state.halted:
                         raise Busy(state.halted)
                     edits = state.books.edits[day]

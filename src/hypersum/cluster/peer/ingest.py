@@ -231,14 +231,17 @@ class Ingest:
             failures = 0
             for blob in notes:
                 try:
-                    await self._readmit(await asyncio.to_thread(self._read_note, blob), call.absent)
+                    # Each restore that fails leaves another copy of the notes that it read.
+                    if (note := await asyncio.to_thread(self._read_note, blob)) not in seen:
+                        seen.add(note)
+                        await self._readmit(note, call.absent)
                 except HypersumError as error:
                     # A damaged note has been set aside, so the next attempt asks another of its holders.
                     log.warning("can't readmit %s: %s", blob, error)
                     failures += not isinstance(error, Refused)
             return failures
 
-        notes = iter(call.notes)
+        notes, seen = iter(call.notes), set[Note]()
         return sum(await all_of(readmit(notes) for _ in range(self.follower.me.cores + 1)))
 
     async def _readmit(self, note: Note, absent: frozenset[str]) -> None:
