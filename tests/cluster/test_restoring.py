@@ -9,6 +9,7 @@ from hypersum.cluster import api
 from hypersum.cluster.config import Settings
 from hypersum.cluster.control import admin, janitor
 from hypersum.cluster.control.deletion import Crossings
+from hypersum.cluster.control.expiry import Expiry
 from hypersum.cluster.control.recovery import Recovery
 from hypersum.cluster.messages import Join
 from hypersum.cluster.peer.transport import Peers
@@ -326,7 +327,9 @@ def test_an_early_copy_is_restored_with_the_unacknowledged_longer_file_that_it_r
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_a_new_coordinator_archives_the_longer_file_in_a_day_that_the_early_copy_skips(seed):
+def test_a_new_coordinator_archives_the_longer_file_in_a_day_that_the_early_copy_skips(seed, monkeypatch):
+    monkeypatch.setattr(Expiry, "archive_if_due", lambda *_: asyncio.sleep(0))  # It might come first.
+
     async def scenario():
         cluster = await started()
         await publish(cluster, [GROWING[12]], DAY, NEXT_DAY)

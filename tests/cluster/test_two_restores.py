@@ -7,7 +7,8 @@ import pytest
 
 from hypersum.cluster import api
 from hypersum.cluster.control.recovery import Recovery
-from hypersum.errors import Busy, HypersumError
+from hypersum.cluster.peer.ingest import Ingest
+from hypersum.errors import Busy, HypersumError, Unavailable
 from tests.cluster.test_restoring import DAY, GROWING, NEXT_DAY, packets, publish, restored, started
 from tests.simulation.loop import simulate
 
@@ -53,3 +54,26 @@ def test_a_failed_restore_that_is_run_again_with_a_backup_counts_it_once(seed):
         assert ([judge.day(d).publication.packets for d in (DAY, NEXT_DAY)], judge.broken) == ([5, 7], [])
 
     simulate(scenario(), seed)
+
+
+def test_each_failed_restore_counts_a_capture_at_most_once_on_each_node():
+    async def scenario():
+        cluster, readmit, counted = await started(), Ingest._readmit, []
+        await publish(cluster, [GROWING[9], GROWING[12]])
+
+        async def count_and_fail(ingest, note, absent):
+            counted.append((ingest.follower.me.id, note))
+            await readmit(ingest, note, absent)
+            raise Unavailable("no answer")
+
+        await cluster.lose_the_catalog({})
+        await asyncio.sleep(5)  # Until every node has joined.
+        with patch.object(Ingest, "_readmit", count_and_fail):
+            for _ in range(5):
+                counted.clear()
+                with pytest.raises(HypersumError, match="run the restore again"):
+                    await cluster.ask(api.Restore())
+                assert len(counted) == len(set(counted))
+        assert packets(await restored(cluster)) == [5, 7]
+
+    simulate(scenario(), 0)

@@ -20,10 +20,10 @@ from hypersum.store.books import Books
 
 
 class Admission:
-    def __init__(self, state: State, recovery: Callable[[], Recovery | None]) -> None:
+    def __init__(self, state: State, recovery: Callable[[], Recovery | None], crossings: Crossings) -> None:
         """`recovery` returns the one that is under way, if any."""
         self._state, self._books, self._recovery = state, state.books, recovery
-        self._crossings = Crossings(state)
+        self._crossings = crossings
 
     async def judge(self, call: Offer) -> Verdict:
         if call.recovering:
@@ -56,6 +56,9 @@ class Admission:
             await self._crossings.archive(receipt)
 
     async def _judge_upload(self, call: Offer) -> Verdict:
+        await self._books.load(call.receipt.days)
+        if self._books.firsts(call.receipt):
+            await self._crossings.give_way()
         await self._archive_if_relayed(call.receipt)
         try:
             verdict = await self._offer(call, adds=True)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from hypersum.cluster import api
 from hypersum.cluster.control.admin import Admin
 from hypersum.cluster.control.admission import Admission
+from hypersum.cluster.control.deletion import Crossings
 from hypersum.cluster.control.heartbeat import Heartbeat
 from hypersum.cluster.control.janitor import Janitor
 from hypersum.cluster.control.redundancy import Redundancy
@@ -46,7 +47,8 @@ class Coordinator:
         self._redundancy = Redundancy(state)
         self.janitor = Janitor(state, self.heartbeat, self.rounds, self._redundancy)
         self.admin = Admin(state, self.heartbeat, self.rounds, self._redundancy, admin_token)
-        self._admission = Admission(state, lambda: self.admin.recovery)
+        crossings = Crossings(state, self._redundancy.unreadable)
+        self._admission = Admission(state, lambda: self.admin.recovery, crossings)
         self.heartbeat.join(Join(state.follower.me, restarted=False))
 
     async def run(self) -> None:

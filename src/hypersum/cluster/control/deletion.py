@@ -75,10 +75,15 @@ def require_later(upload: str, days: Iterable[Day]) -> None:
 class Crossings:
     """Archives such captures, and any other whose note would mislead a restore."""
 
-    def __init__(self, state: State) -> None:
-        self._state, self._turn = state, asyncio.Lock()
+    def __init__(self, state: State, unreadable: Callable[[], frozenset[str]]) -> None:
+        self._state, self._unreadable, self._turn = state, unreadable, asyncio.Lock()
         # How many of each day's edits are. Those of an earlier coordinator may not be.
         self._archived: dict[str, int] = defaultdict(lambda: -1)
+
+    async def give_way(self) -> None:
+        """Wait for those under way. A re-send would spoil the archive that is being written."""
+        async with self._turn:
+            pass
 
     async def archive(self, receipt: Receipt) -> None:
         """Return once its days' archives have it. Those that come together share the writes."""
@@ -90,6 +95,6 @@ class Crossings:
                     if state.halted:
                         raise Busy(state.halted)
                     edits = state.books.edits[day]
-                    if await archive(state, day, expire=None):
+                    if await archive(state, day, expire=None, ignoring=self._unreadable()):
                         self._archived[day] = edits
         await state.commits.flush()
