@@ -283,6 +283,41 @@ In two, each failed restore took longer than the last, until the schedule ran ou
 An old disk can bring back an early copy that was refused and deleted, and a restore then gives it a receipt that adds no packet. The simulation's judge objects,
 since the catalog names a blob that was once deleted. No count changes and nothing acknowledged is lost, and 0.3.0 does the same.
 
+b880ea0 fixes 35 and 36, with the third review's two tests unchanged. On a14e7dd, 30 of their 65 cases fail. It also reads each note once: a14e7dd's sixth failed restore in a row
+admitted five captures 258 times, and b880ea0's tenth admitted them 5 times.
+
+A fourth review compared new files, re-sends and another tap's re-sends in 79 simulated clusters of one to seven nodes, with up to two killed or paused. In each, all were acknowledged or none.
+It found that the archive for bug 35 could be put off for ever, which is bugs 37 and 38. a1c4fd2 fixes both, and the same tap's re-sends now wait for such an archive too.
+The test of a new coordinator had passed without its fix, since the janitor wrote the archive first. It now fails without it.
+Drawn sequences with re-sends from another tap and failed restores all passed: 5,006 on b880ea0, with 7,595 restores that ended, and 927 on a1c4fd2.
+
+### The long runs
+
+Each ran once, from seed 1, on an export whose native module the nodes' memory maps showed.
+
+| Commit | Run | Faults | Uploads, reads of cells, versions | Recovery: median, worst | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| b880ea0 | `mixed`, seeds 1 to 8 | 1,009 | 71,534, 22,433, 5,081 | 13.5 s, 232.0 s | **Failed** one check in seed 1, below. The other seeds passed |
+| b880ea0 | `power` | 31 | 3,540, 1,004, 310 | 15.3 s, 141.4 s | Passed |
+| b880ea0 | `flaky` | 36 | 2,325, 1,028, 182 | 10.3 s, 21.7 s | Passed |
+| b880ea0 | `growth`, to 44 nodes | 52 | 5,158, 1,273, 403 | 16.3 s, 113.0 s | Passed |
+| b880ea0 | `catalog` | 8 | 685, 611, 51 | 4.7 s, 7.4 s | Passed |
+| b880ea0 | `beyond` | 4 | 1,122, 391, 39 | 4.9 s, 7.6 s | Passed |
+| b880ea0 | `losses`, 14 days | 23 | 3,382, 1,635, 372 | 9.1 s, 106.3 s | Passed |
+| b880ea0 | `rounds` | none | 1,264, 380, 338 | | Passed |
+| b880ea0 | `mixed` beside 0.3.0, seeds 1 and 2, then a rolling upgrade | 88 | 6,865, 2,427, 448 | 15.0 s, 65.2 s | Passed |
+| b880ea0 | Seeds 0 to 499 of each of the five simulated tiers | | | | Passed |
+| a1c4fd2 | `mixed`, seeds 1 to 3, `--count 12` | 42 | 1,089, 1,077, 63 | 4.0 s, 8.3 s | Passed |
+
+Thirteen clusters, the simulation and the drawn sequences shared 30 cores, at a load average of up to 290. Recoveries grew with that load and shrank after it, and they include the checker's own reading of the disks.
+The one of 232 s passed because the limit of 180 s is looked at only after a probe that fails. In `rounds`, blobs less the allowance for receipts took 7.4 MB in the middle third and 6.4 MB in the last, and etcd took 26 MB.
+
+The failure came at the height of that load, with two nodes paused. The check that the rest become redundant without them ran out of its 40 s, and its last probe had timed out asking one of the paused two for the list of days.
+The coordinator had logged its repairs within 15 s of the pause, and the disks were at full redundancy after it. So that redundancy is unconfirmed, and nothing shows that it was lacking.
+The probe should ask only nodes that are up. It has not been changed, and the seed has not been run again at that length. No check of an answer failed.
+
+Two nodes logged "Session is closed" with a traceback as they were ending. One client got it, as a 503.
+
 ## Bugs that the checks found
 
 | | What happened | Why |
@@ -321,6 +356,8 @@ since the catalog names a blob that was once deleted. No count changes and nothi
 | 34 | **A restore dropped an acknowledged early copy's packets**, in a day that had once been deleted | It was acknowledged on the strength of a longer file, whose own upload had failed before it was archived |
 | 35 | **A day was published with 21 packets for 12**, after one restore | Another tap had sent one version of a growing file again. The new copies' note named that tap, so the restore didn't compare the versions |
 | 36 | **A day was published with 9 packets for 5**, after a restore that failed part way and then one with the backup | The first admitted only an early copy that ends before midnight. The backup's receipt of the longer file was then dropped in that day but taken in the next, whose skip held for both |
+| 37 | Another tap's re-send waited for as long as other files of its day were being re-sent | The fix for 35. Each of those spoiled the archive that it waited for |
+| 38 | Another tap's re-send was never acknowledged, after the day before had lost its receipts | The fix for 35. Its archive first read those receipts |
 
 Of the first 16, four (1, 2, 8 and 9) needed a capture that crosses midnight. Bugs 5 and 7 were invisible in every answer and in the
 cluster's own status, and only reading the disks showed them.
