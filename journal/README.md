@@ -41,6 +41,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [reading](reading.md) | Reading: one kind of scan, run beside the tiles |
 | [rebuild-against-peers](rebuild-against-peers.md) | A cluster's rebuild against Dask and Spark |
 | [restores-and-deleted-days](restores-and-deleted-days.md) | Restores and deleted days |
+| [retries](retries.md) | Retries: taking one attempt's result, against adding in place |
 | [simulation](simulation.md) | Simulation: real nodes on virtual time |
 | [skew](skew.md) | Skew: sampled ranges against partitioning by source |
 | [teams](teams.md) | Teams: who talks to whom in a round, and what a slow machine gets |

@@ -61,8 +61,7 @@ From 6 to 24 namespaces took 8.6 to 11.4 s to close on another idle machine, wit
     Closing a connection after a large message took what eight local nodes had allocated from about 180 MB to 25.
 14. **Slow machines still took stripes**: quiet-nodes.md.
 15. **A thousand workers starting with the control nodes kept them from serving.** After more than four minutes etcd had not started, and the control node that we looked at had no idle time. Workers ask every 0.2 s.
-    Started with the control nodes first, all 1,000 joined. **This is not fixed**, and its cause is only likely. We wrote a back-off, but couldn't make the collapse happen on one machine, where
-    1,000 joining loops took 11 s without it and 26 s with it. So we didn't ship it.
+    Started with the control nodes first, all 1,000 joined. A first back-off wasn't shipped, since we couldn't make the collapse happen. It took starved control nodes to do that: cold-start.md.
 16. **A whole day in one round took 78 s at 1,000 machines**: 45,898 tasks in four levels. The first attempt couldn't read a leaf, and a round starts again from nothing, which cost 25 s.
     At 275 machines a background round had added most of the day during the backlog's tail, and the close took 15 s. At 1,000 none had finished, so the wait in 12 may have been too long. We had no second run.
 17. **A close is the slowest of 40 uploads, and then the slowest of 32 bands.** At 1,000 machines half of the files were acknowledged by 4.9 s and the last at 8.4 s. Rewriting the tiles took 4 s,
@@ -70,9 +69,50 @@ From 6 to 24 namespaces took 8.6 to 11.4 s to close on another idle machine, wit
 
 Twice more a fixed timetable spoiled a series, so each close now starts from the last one's publication. And restarting workers before their control nodes were wiped rightly halted a cluster, and cost us a run.
 
+## After the 1,000 machines
+
+Another run of that size was out of reach, so these were found on 21 machines and checked on 240.
+
+18. **IPv6 made a few bands four times as heavy**, which only a cluster of many bands shows: band-weights.md.
+19. **A long round was thrown away twice over** (16). One leaf whose busy holders were silent for a moment failed it, and a request to publish cancelled it. It now waits 8 s for such holders, and a publication builds on a round that has run for 5 s.
+    At 240 machines a background round added 95% of the files during the backlog's tail, and the close after it took 17.8 s. That had worked at 275 before, so the 86 s at 1,000 is not shown to be gone.
+20. **Readers' replies took the memory**: node-memory.md. At 240 machines no node passed 535 MiB, though all tiles were read at once. It was 556 at 275 before, so this too is not shown at 1,000.
+21. **Making a tile three times is not what a round waits for.** We built the way round it, and gained 0.1 s: tile-copies.md.
+22. **The machines themselves changed twofold from one day to the next.** A lone upload took a median of 5.2 s on 21 machines, and 2.6 s on another 21 with the same upload code. So we compared the two versions on one set of 240, by restarting all nodes:
+
+| In order | Close: median (range), s | Its level of tiles, s | Rebuild: counting, adding, s |
+| --- | --- | --- | --- |
+| New code | | | 20.9, 15.4 |
+| 0.3.0 | 11.5 (10.3 to 12.1), of 4 | 2.7 to 2.8 | 22.7, 22.1 |
+| New code, on a day 6% larger | 11.7 (9.6 to 14.0), its first 4 without faults | 2.1 to 2.3 | 26.7, 19.8 |
+
+**The round got half a second faster, and the close didn't**: the slowest upload varies by more than that. With eight bands we had expected no more. The 32 bands of 1,000 machines should gain more, which is a projection.
+By the last close the day had grown by a third, and that level took 3.6 s.
+
+23. **What is left is the slowest of 40 uploads**: 8.4 s of an 11.8 s close. The 560 uploads of the 14 closes without faults, in seconds from the first byte:
+
+| The upload's node | Other uploads in its group | Uploads | Median | 90th percentile | Worst |
+| --- | --- | --- | --- | --- | --- |
+| On the sender's machine | 0 | 203 | 4.4 | 5.8 | 9.0 |
+| | 1 | 212 | 5.1 | 6.8 | 10.4 |
+| | 2 | 108 | 5.9 | 7.8 | 9.6 |
+| On another | 0 or 1 | 37 | 6.3 | | 10.6 |
+
+Each neighbour's stripe costs 0.7 s, and moving a file away 1.9 s, so the rule of staying home with up to two neighbours is about right. Even a file that has its group to itself can take twice the median.
+Its core is never idle. On the slower 21 machines the node took 3.0 s of it, the sender 0.4 s, and the machine's tunnels and its host 2.0 s.
+
+| What we considered | Why not |
+| --- | --- |
+| Writing with `O_DIRECT`, or syncing less often | Measured: writing 250 MB costs about 0.2 s either way |
+| Trimming the node's Python and copies | By the profile, a tenth at most |
+| Counting on another machine, or letting the sender make the stripes | The bytes would cross the network twice, and receiving 250 MB costs more than counting them |
+| Handing a file to the sender's own node without TLS | Helps only a tap that is also a node, and the targets are with TLS on |
+| Stripes outside a busy group | Saves 0.7 s for each neighbour, but more sets of three failures would lose a capture |
+
+The same sum bounds a backlog: a machine sends, counts and holds stripes for twelve files. At 240 machines half had finished by 123 s.
+
 ## What we would try next
 
-- Time each task of a close's round, to see whether it waits for slow holders or for uneven bands. Layers would make the holders' part five times cheaper (tile-copies.md).
-- Let a round keep its finished bands when one fails, and let a publication build on a background round that is nearly done.
-- Let the sender make the stripes, so that the counting node only receives. By the separate machines' rates that takes 1.5 s from the busiest core, but the sender then sends 560 MB.
-- Reproduce 15 on separate machines, and then back off.
+- Count a file before its stripes have gone, and run the round on its leaves meanwhile. That could hide most of the round, but it plans on receipts that may never commit.
+- Let a round keep its finished bands when one fails.
+- Measure on machines whose network doesn't run on their one core. Over loopback a close of full-size files takes 3 s.
