@@ -27,8 +27,9 @@ class Disks:
     def needed(self):
         """Return each kept capture and each blob of the newest snapshots, with its number of stripes."""
         client, blobs = self.load.client, {}
+        address = self.load.wire.pick({machine.address for machine in self.machines})  # Others may be paused.
         with as_failure():
-            for day in self.load.wire.call("get-status")["days"]:
+            for day in self.load.wire.call("get-status", address)["days"]:
                 for receipt in client.receipts(day["day"]):
                     if receipt.stored:
                         blobs[receipt.stored.whole.blob] = len(receipt.stored.stripe_holders)

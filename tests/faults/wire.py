@@ -41,10 +41,11 @@ class Wire:
         self._tls = ssl.create_default_context(cadata=config["ca_certificate"])
         self._silent = {}  # When each address last failed to answer.
 
-    def pick(self):
+    def pick(self, among=None):
         """Any node takes any call. Like a user, avoid for a while one that didn't answer."""
         recent = time.monotonic() - 5
-        return random.choice([a for a in self.addresses if self._silent.get(a, 0) < recent] or self.addresses)
+        addresses = [a for a in self.addresses if among is None or a in among]
+        return random.choice([a for a in addresses if self._silent.get(a, 0) < recent] or addresses)
 
     def request(self, method, path, body, *, address=None, size=None, token=None, timeout_s=ANSWER_S):
         address = address or self.pick()
