@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `fd20fd8`: the first version in which a cluster took a day from captures to a checked publication.
+What we call `baseline` is commit `fd20fd8`: the first version in which a cluster took a day from captures to a checked publication.
 
 | Measure | At `baseline` |
 | --- | --- |
