@@ -314,9 +314,17 @@ The one of 232 s passed because the limit of 180 s is looked at only after a pro
 
 The failure came at the height of that load, with two nodes paused. The check that the rest become redundant without them ran out of its 40 s, and its last probe had timed out asking one of the paused two for the list of days.
 The coordinator had logged its repairs within 15 s of the pause, and the disks were at full redundancy after it. So that redundancy is unconfirmed, and nothing shows that it was lacking.
-The probe should ask only nodes that are up. It has not been changed, and the seed has not been run again at that length. No check of an answer failed.
+No check of an answer failed.
 
 Two nodes logged "Session is closed" with a traceback as they were ending. One client got it, as a 503.
+
+### The changed probe
+
+6867d2f has the probe ask only the nodes whose disks it surveys. A separate review accepted the change. The address that timed out was that of paused node 2, and every node
+gives the coordinator's list of days, so the same blobs are demanded. The limits, timing, workload and seeds are unchanged.
+The history explains only the last probe. That ended 12 s past the limit, so it had probably read the disks and failed in its second listing. What any earlier probes said isn't recorded.
+
+The review also found an older hole, which is still open: the check of a drain passes if its one probe can't list the blobs. One of the ten at b880ea0 passed so.
 
 ## Bugs that the checks found
 
