@@ -326,6 +326,24 @@ The history explains only the last probe. That ended 12 s past the limit, so it 
 
 The review also found an older hole, which is still open: the check of a drain passes if its one probe can't list the blobs. One of the ten at b880ea0 passed so.
 
+### The runs at 6867d2f
+
+The same commands ran once more, on an export whose native module the nodes' memory maps showed. They shared 30 cores at a load average of up to about 185.
+
+| Run | Faults | Uploads, reads of cells, versions | Recovery: median, worst | Outcome |
+| --- | --- | --- | --- | --- |
+| `power` | 31 | 3,290, 1,024, 256 | 20.5 s, 78.1 s | Passed |
+| `flaky` | 36 | 3,183, 1,070, 251 | 18.6 s, 49.6 s | Passed |
+| `growth`, to 44 nodes | 52 | 7,411, 1,698, 541 | 41.7 s, 102.6 s | Passed |
+| `losses`, 14 days | 23 | 3,238, 1,691, 354 | 13.3 s, 63.7 s | Passed |
+| `rounds` | none | 1,954, 436, 360 | | Passed |
+| Seeds 0 to 499 of the simulated `rounds` and `nodes` | | | | Passed |
+| `mixed`, seeds 1 to 8 | 914 so far | | | **Not yet judged** |
+| `catalog`, `beyond`, and the simulated `losses`, `restores` and `drains` | | | | **Not yet judged** |
+
+So far in `mixed` no check of disks or deadlines has failed, and the changed probe has passed in 16 long outages, one of them in seed 1. One recovery took 195 s, and passed as that of 232 s did.
+In `rounds`, blobs less the allowance for receipts took 5.2 MB in the middle third and 5.9 MB in the last, and etcd took 22 MB.
+
 ## Bugs that the checks found
 
 | | What happened | Why |
