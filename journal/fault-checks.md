@@ -337,11 +337,13 @@ The same commands ran once more, on an export whose native module the nodes' mem
 | `growth`, to 44 nodes | 52 | 7,411, 1,698, 541 | 41.7 s, 102.6 s | Passed |
 | `losses`, 14 days | 23 | 3,238, 1,691, 354 | 13.3 s, 63.7 s | Passed |
 | `rounds` | none | 1,954, 436, 360 | | Passed |
-| Seeds 0 to 499 of the simulated `rounds` and `nodes` | | | | Passed |
-| `mixed`, seeds 1 to 8 | 914 so far | | | **Not yet judged** |
-| `catalog`, `beyond`, and the simulated `losses`, `restores` and `drains` | | | | **Not yet judged** |
+| Seeds 0 to 499 of each of the five simulated tiers | | | | Passed |
+| `mixed`, seeds 1 to 8 | 1,009 | 78,596, 23,582, 5,421 | 19.3 s, 195.1 s | Passed |
+| `catalog` | 8 | 609, 671, 53 | 2.5 s, 2.6 s | Passed |
+| `beyond` | 4 | 957, 405, 45 | 4.1 s, 7.1 s | Passed |
 
-So far in `mixed` no check of disks or deadlines has failed, and the changed probe has passed in 16 long outages, one of them in seed 1. One recovery took 195 s, and passed as that of 232 s did.
+The recovery of 195 s passed as that of 232 s did. Recoveries were several times as long as 0.3.0's, at twice the load. The two runs that came after the load had fallen were no slower, but we haven't compared the rest on an idle machine.
+`clients` passed on 24 separate machines at cdc7be4 and at b880ea0, under one plan of faults.
 In `rounds`, blobs less the allowance for receipts took 5.2 MB in the middle third and 5.9 MB in the last, and etcd took 22 MB.
 
 ## Bugs that the checks found
