@@ -310,15 +310,21 @@ def test_a_capture_across_midnight_is_archived_though_its_upload_was_cut_short()
     simulate(scenario(), 0)
 
 
+async def refilled_but_not_archived(day):
+    """Return a cluster in which the longest version has filled a deleted day, and its upload then failed."""
+    cluster = await started()
+    await publish(cluster, [GROWING[12]], DAY, NEXT_DAY)
+    await delete(cluster, day)
+    with patch.object(Crossings, "archive", side_effect=Busy("the coordinator has changed")):
+        assert await cluster.send_once(GROWING[12]) is None
+    return cluster
+
+
 @pytest.mark.parametrize("seed", range(5))
 @pytest.mark.parametrize("early", [4, 9])
 def test_an_early_copy_is_restored_with_the_unacknowledged_longer_file_that_it_rests_on(early, seed):
     async def scenario():
-        cluster = await started()
-        await publish(cluster, [GROWING[12]], DAY, NEXT_DAY)
-        await delete(cluster, DAY)
-        with patch.object(Crossings, "archive", side_effect=Busy("the coordinator has changed")):
-            assert await cluster.send_once(GROWING[12]) is None
+        cluster = await refilled_but_not_archived(DAY)
         await cluster.send(GROWING[early])
         await cluster.lose_the_catalog({})
         assert packets(await restored(cluster)) == [5, 7]
@@ -331,11 +337,7 @@ def test_a_new_coordinator_archives_the_longer_file_in_a_day_that_the_early_copy
     monkeypatch.setattr(Expiry, "archive_if_due", lambda *_: asyncio.sleep(0))  # It might come first.
 
     async def scenario():
-        cluster = await started()
-        await publish(cluster, [GROWING[12]], DAY, NEXT_DAY)
-        await delete(cluster, NEXT_DAY)
-        with patch.object(Crossings, "archive", side_effect=Busy("the coordinator has changed")):
-            assert await cluster.send_once(GROWING[12]) is None
+        cluster = await refilled_but_not_archived(NEXT_DAY)
         await cluster.crash(await cluster.coordinator(), 5)
         await cluster.send(GROWING[9])
         await cluster.lose_the_catalog({})
