@@ -51,7 +51,7 @@ We had counted only the adding. That was about 0.25 s on each node, and the rest
 
 An independent review also broke it within minutes. With the worker's disk lost and both holders full for 30 s, a published tile was gone for good: a recipe needs room to become a tile, and an audit took it for garbage.
 And nobody compared digests before the commit any more. Both could be mended, with reserved room and a check by one holder, but not for 0.1 s.
-**It was taken out before any release.** `experiments/owed_copies.py` keeps the part that can be timed.
+**It was taken out before any release.** The times above are of `898e60d`. `experiments/owed_copies.py` is a shorter rewrite of the part that can be timed.
 
 ## Layers
 
