@@ -33,19 +33,19 @@ import uvloop
 from aiohttp import web
 
 from bench.stand_ins import REPORT
-from hypersum.cluster import api, messages
-from hypersum.cluster.bulletin import Bulletin
-from hypersum.cluster.config import ClusterConfig, Control, Settings, load
-from hypersum.cluster.deploy import setup
-from hypersum.cluster.deploy.local_processes import HOST, free_ports, spawn
-from hypersum.cluster.peer import follower as following
-from hypersum.cluster.peer import relay
-from hypersum.cluster.peer.follower import SAVE_WITNESS_S, Follower
-from hypersum.cluster.peer.transport import Peers, first_answer, peer_route, respond
-from hypersum.cluster.server.node import BACKLOG, start
-from hypersum.cluster.tls import Identity
+from hypersum.deploy import setup
+from hypersum.deploy.local_processes import HOST, free_ports, spawn
 from hypersum.errors import Unavailable
+from hypersum.node import follower as following
+from hypersum.node import relay
+from hypersum.node.follower import SAVE_WITNESS_S, Follower
+from hypersum.node.transport import Peers, first_answer, peer_route, respond
 from hypersum.plan import records
+from hypersum.protocol import api, messages
+from hypersum.protocol.bulletin import Bulletin
+from hypersum.protocol.config import ClusterConfig, Control, Settings, load
+from hypersum.protocol.tls import Identity
+from hypersum.server.node import BACKLOG, start
 
 _forking = multiprocessing.get_context("fork")
 TALLIES = "listening", "asked", "joined"

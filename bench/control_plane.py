@@ -16,9 +16,9 @@ from collections import Counter, defaultdict
 from contextlib import contextmanager
 
 from bench.stand_ins import Fleet
-from hypersum.cluster import api
-from hypersum.cluster.control import janitor
-from hypersum.cluster.messages import Join, Offer, ReserveFrom
+from hypersum.control import janitor
+from hypersum.protocol import api
+from hypersum.protocol.messages import Join, Offer, ReserveFrom
 from tests.simulation.loop import DAY, Loop, process_of, simulate
 from tests.simulation.network import CATALOG, Network
 

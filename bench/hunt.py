@@ -13,7 +13,7 @@ from itertools import count
 
 import numpy as np
 
-from hypersum.analysis.hunt import hunt
+from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
 from hypersum.periods import HOURS

@@ -24,7 +24,7 @@ from pathlib import Path
 from bench.build import DAY, captures, check, true_cells
 from hypersum.client.cluster import Cluster
 from hypersum.client.sending import Sender, send
-from hypersum.cluster.deploy import local
+from hypersum.deploy import local
 
 STEPS = "uploads", "rebuild", "counting", "adding", "close"
 

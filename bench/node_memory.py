@@ -26,16 +26,16 @@ import uvloop
 from hypersum.analysis.reductions import Take
 from hypersum.analysis.scan import Scan, pack, section_end
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api
-from hypersum.cluster.deploy import local
-from hypersum.cluster.deploy.local_processes import HOST, spawn
-from hypersum.cluster.messages import Read
-from hypersum.cluster.peer.transport import peer_route
+from hypersum.deploy import local
+from hypersum.deploy.local_processes import HOST, spawn
 from hypersum.matrix.cells import count_keys
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.tile import encode
+from hypersum.node.transport import peer_route
 from hypersum.plan import records
 from hypersum.plan.receipt import Ref
+from hypersum.protocol import api
+from hypersum.protocol.messages import Read
 from hypersum.store.blobs import Blobs
 
 BLOB = f"2027-01-04/{2**60}-{'0' * 16}.tile"  # No commit is that late, so it is never taken for garbage.

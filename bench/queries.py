@@ -26,18 +26,18 @@ import numpy as np
 from msgspec.structs import astuple
 
 from bench import queries_day as day
-from hypersum.analysis.host import host
-from hypersum.analysis.hunt import hunt
+from hypersum.analysis.hunt.search import hunt
+from hypersum.analysis.query.host import host
+from hypersum.analysis.query.stats import stats
+from hypersum.analysis.query.top import top
 from hypersum.analysis.selection import Selection
-from hypersum.analysis.stats import stats
 from hypersum.analysis.store import open_source
-from hypersum.analysis.top import top
 from hypersum.analysis.view import View
 from hypersum.build import build
 from hypersum.client.cluster import Cluster
-from hypersum.cluster.config import Settings
-from hypersum.cluster.deploy import local
+from hypersum.deploy import local
 from hypersum.matrix.cells import reuse_memory
+from hypersum.protocol.config import Settings
 
 BY_ADDRESS = ("row", "column", "host")
 QUERIES = (*BY_ADDRESS, "top", "stats")

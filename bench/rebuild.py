@@ -20,7 +20,7 @@ from bench import peers
 from bench.build import DAY, captures, check, decompress, output_of, true_cells
 from hypersum.client.cluster import Cluster
 from hypersum.client.sending import Sender, send
-from hypersum.cluster.deploy import local
+from hypersum.deploy import local
 
 
 def compare(args: argparse.Namespace, files: list[Path], client_file: Path) -> dict[str, list[float]]:

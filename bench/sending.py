@@ -20,9 +20,9 @@ import numpy as np
 
 from hypersum.client.bodies import CHUNK_BYTES, Body
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api
-from hypersum.cluster.deploy import local
+from hypersum.deploy import local
 from hypersum.periods import day_of
+from hypersum.protocol import api
 from tests.capture.forms import bulk
 
 NOON_S = (int(time.time()) // 86400 + 1) * 86400 + 43200

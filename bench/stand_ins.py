@@ -12,23 +12,23 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hypersum.capture.census import Census, HourCount
-from hypersum.cluster import api, messages
-from hypersum.cluster.config import ClusterConfig, Control
-from hypersum.cluster.control import coordinator
-from hypersum.cluster.control.election import Election
-from hypersum.cluster.messages import GetBulletin
-from hypersum.cluster.peer.follower import ECHO_S, Follower
-from hypersum.cluster.peer.storage import Storage
-from hypersum.cluster.peer.transport import peer_route
-from hypersum.cluster.placement import GROUP, stripe_name
+from hypersum.control import coordinator
+from hypersum.control.election import Election
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summary import TOP, Row, Rows, SectionSummary, Summary
+from hypersum.node.follower import ECHO_S, Follower
+from hypersum.node.storage import Storage
+from hypersum.node.transport import peer_route
 from hypersum.periods import start_s
 from hypersum.plan import records, snapshot
 from hypersum.plan.bands import Shape
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import LeafEntry, Receipt, Ref, Stored
 from hypersum.plan.task import OLD, Result
+from hypersum.protocol import api, messages
+from hypersum.protocol.config import ClusterConfig, Control
+from hypersum.protocol.messages import GetBulletin
+from hypersum.protocol.placement import GROUP, stripe_name
 from hypersum.store.blobs import new_owner
 from hypersum.work.band import drive
 from tests.simulation.loop import DAY, Process

@@ -11,9 +11,9 @@ import time
 from pathlib import Path
 
 from hypersum.analysis.folder_workers import ParallelFolder
+from hypersum.analysis.query.stats import stats
 from hypersum.analysis.scan import answer
 from hypersum.analysis.selection import Selection
-from hypersum.analysis.stats import stats
 from hypersum.analysis.view import View
 from hypersum.matrix.cells import reuse_memory
 from hypersum.store.folder import Folder

@@ -5,10 +5,10 @@ import contextlib
 import sys
 from pathlib import Path
 
-from hypersum.cluster.etcd.gate import Start
-from hypersum.cluster.etcd.member import PROBE, WRITE_S, Answer, EtcdMember
-from hypersum.cluster.etcd.process import peer_url
 from hypersum.errors import Unavailable
+from hypersum.etcd.gate import Start
+from hypersum.etcd.member import PROBE, WRITE_S, Answer, EtcdMember
+from hypersum.etcd.process import peer_url
 from tests.ops.etcd_rig import supervise
 
 

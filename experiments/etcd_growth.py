@@ -14,8 +14,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-from hypersum.cluster.etcd import process
 from hypersum.errors import Unavailable
+from hypersum.etcd import process
 from hypersum.store import layout
 from tests.ops.etcd_rig import Rig, supervise
 

@@ -16,8 +16,11 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 
-from hypersum.analysis import export, export_arrow, export_parquet, export_text
-from hypersum.analysis.export_workers import batches, on_all_cores
+from hypersum.analysis.export import arrow as export_arrow
+from hypersum.analysis.export import files as export
+from hypersum.analysis.export import parquet as export_parquet
+from hypersum.analysis.export import text as export_text
+from hypersum.analysis.export.workers import batches, on_all_cores
 from hypersum.analysis.selection import Rollup, Selection
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View

@@ -10,9 +10,9 @@ import asyncio
 from time import monotonic
 
 from hypersum.cli.main import main
-from hypersum.cluster.messages import Read
-from hypersum.cluster.peer.storage import Storage
+from hypersum.node.storage import Storage
 from hypersum.plan import records
+from hypersum.protocol.messages import Read
 
 CALM_S = 2.0  # Without a new recipe, after which the round has probably ended.
 make, owed, calm_s = Storage.on_derive, set(), 0.0

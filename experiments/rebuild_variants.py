@@ -22,11 +22,11 @@ from bench.node_cores import cpu_s
 from hypersum.cli.main import main as hypersum
 from hypersum.client.cluster import Cluster
 from hypersum.client.sending import Sender, send
-from hypersum.cluster import api
-from hypersum.cluster.deploy import local
-from hypersum.cluster.deploy.local_processes import spawn
-from hypersum.cluster.peer import storage
+from hypersum.deploy import local
+from hypersum.deploy.local_processes import spawn
+from hypersum.node import storage
 from hypersum.plan import tree
+from hypersum.protocol import api
 from hypersum.store.blobs import Draft
 
 VARIANTS = "none", "direct", "near", "chunks", "pinned", "direct+near+chunks", "one-copy"

@@ -13,12 +13,12 @@ from itertools import count
 from pyeclib.ec_iface import ECDriver
 
 from hypersum.cli.main import main
-from hypersum.cluster import stripes
-from hypersum.cluster.control import janitor
-from hypersum.cluster.peer import captures, ingest, recounting
-from hypersum.cluster.placement import stripe_name
+from hypersum.control import janitor
 from hypersum.errors import Unavailable
+from hypersum.node import captures, ingest, recounting
 from hypersum.plan.receipt import Ref, Stored
+from hypersum.protocol import stripes
+from hypersum.protocol.placement import stripe_name
 from hypersum.work.site import all_of
 
 DATA, PARITY = 4, 2

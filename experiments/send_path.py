@@ -21,8 +21,8 @@ import uvloop
 from hypersum.client.bodies import file_body
 from hypersum.client.transport import Transport
 from hypersum.client.upload import Transfer
-from hypersum.cluster.config import ClientConfig
-from hypersum.cluster.tls_issue import Authority
+from hypersum.protocol.config import ClientConfig
+from hypersum.protocol.tls_issue import Authority
 
 REPEATS = 9
 

@@ -17,9 +17,9 @@ from collections import deque
 from pathlib import Path
 
 from hypersum.cli.main import main
-from hypersum.cluster import messages
-from hypersum.cluster.peer import ingest, sending, storage, transport
-from hypersum.cluster.server import node
+from hypersum.node import ingest, sending, storage, transport
+from hypersum.protocol import messages
+from hypersum.server import node
 from hypersum.store import blobs
 
 SAMPLE_S = 0.25

@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
-from hypersum.cluster.config import Settings
-from hypersum.cluster.deploy import local
+from hypersum.deploy import local
+from hypersum.protocol.config import Settings
 
 
 def _clusters(folder):

@@ -9,7 +9,8 @@ import hypersum
 
 ROOT = Path(hypersum.__file__).parent
 LAYERS = [
-    *("errors", "periods", "native", "matrix", "capture", "plan", "store", "work", "cluster", "client"),
+    *("errors", "periods", "native", "matrix", "capture", "plan", "store", "work", "protocol", "client"),
+    *("node", "etcd", "control", "server", "deploy"),
     *("analysis", "build", "generate", "console", "__init__", "cli", "__main__"),
 ]
 IO_MODULES = {"aiohttp", "asyncio", "os", "pathlib", "random", "socket", "sqlite3", "subprocess", "time"}

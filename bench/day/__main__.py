@@ -16,12 +16,12 @@ from hypersum.cli.common import print_json
 from hypersum.cli.generate import parse_count
 from hypersum.client.cluster import Cluster
 from hypersum.client.sending import JOBS
-from hypersum.cluster import api
-from hypersum.cluster.config import MAX_CONTROL
-from hypersum.cluster.deploy import local as local_cluster
+from hypersum.deploy import local as local_cluster
 from hypersum.errors import HypersumError
 from hypersum.generate.traffic import FILE_PACKETS, Traffic, parse_minutes, plan_files
 from hypersum.periods import parse_day
+from hypersum.protocol import api
+from hypersum.protocol.config import MAX_CONTROL
 
 # The options that describe a run, which `prepare` and `local` share.
 JOB_OPTIONS: dict[str, dict[str, Any]] = {

@@ -13,10 +13,10 @@ from bench.day.job import Machine
 from bench.day.steps import ask, publish, recording_failure, send, sleep_until, together
 from hypersum.client.bodies import file_body
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.generate.folder import path_of
 from hypersum.generate.traffic import File
+from hypersum.protocol import api
 
 LOOK_AHEAD_S = 2.0  # Before a close, when machines ask who coordinates.
 POLL_S = 2.0

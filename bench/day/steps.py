@@ -14,7 +14,6 @@ from bench.day.reports import BACKLOG
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.generate import check
 from hypersum.generate.flows import Network
@@ -22,6 +21,7 @@ from hypersum.generate.folder import path_of, write_files
 from hypersum.generate.records import Compression, stream
 from hypersum.generate.traffic import File
 from hypersum.generate.truth import truth_of
+from hypersum.protocol import api
 
 JUDGE_POLL_S = 0.05
 SENDER_POLL_S = 0.25  # Forty ask, all on the same tick, so that they start together.

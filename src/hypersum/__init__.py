@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 from hypersum.errors import HypersumError
 
 if TYPE_CHECKING:
-    from hypersum.analysis.assoc_day import Store
+    from hypersum.analysis.algebra.day import Store
 
 __all__ = ["HypersumError", "open"]
 
@@ -19,6 +19,6 @@ def open(store: str | PathLike[str], *, max_cells: int = 50_000_000) -> "Store":
 
     An operation that must hold more than `max_cells` cells at once, at up to 100 bytes each, is refused.
     """
-    from hypersum.analysis.assoc_day import Store
+    from hypersum.analysis.algebra.day import Store
 
     return Store(store, max_cells)

@@ -9,15 +9,15 @@ from collections import Counter
 import pytest
 from msgspec.structs import asdict, astuple, replace
 
-from hypersum.analysis import diff, listing, stats
 from hypersum.analysis.addresses import packed
-from hypersum.analysis.host import host
-from hypersum.analysis.packets import write_packets
+from hypersum.analysis.query import diff, listing, stats
+from hypersum.analysis.query.host import host
+from hypersum.analysis.query.packets import write_packets
+from hypersum.analysis.query.top import top
+from hypersum.analysis.query.verify import verify
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
 from hypersum.analysis.sweep import Clustered
-from hypersum.analysis.top import top
-from hypersum.analysis.verify import verify
 from hypersum.analysis.view import View
 from hypersum.errors import Corrupt
 from tests.analysis import oracle

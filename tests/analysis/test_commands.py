@@ -10,10 +10,10 @@ import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
+from hypersum.analysis.query.taps import taps
+from hypersum.analysis.query.verify import verify
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
-from hypersum.analysis.taps import taps
-from hypersum.analysis.verify import verify
 from hypersum.analysis.view import View
 from hypersum.build import build
 from hypersum.cli.main import make_app

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from hypersum.analysis.hunt import hunt
+from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
 from hypersum.matrix.cells import count_keys

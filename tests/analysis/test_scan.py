@@ -8,15 +8,15 @@ import numpy as np
 import pytest
 
 from hypersum.analysis import scan, sweep
-from hypersum.analysis.host import host
+from hypersum.analysis.hunt.signals import MIN_PEERS, Rules, Survey
+from hypersum.analysis.query.host import host
+from hypersum.analysis.query.stats import fit_zipf_mandelbrot, stats
+from hypersum.analysis.query.top import top
 from hypersum.analysis.reductions import Compare, Summarize, Tabulate, Take, Tally
 from hypersum.analysis.rows import look_up
 from hypersum.analysis.scan import Scan, Together, answer, pack
 from hypersum.analysis.selection import Selection
-from hypersum.analysis.signals import MIN_PEERS, Rules, Survey
-from hypersum.analysis.stats import fit_zipf_mandelbrot, stats
 from hypersum.analysis.store import open_source
-from hypersum.analysis.top import top
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError, NotFound
 from hypersum.matrix.cells import Cells, add, concatenate, count_keys

@@ -6,7 +6,7 @@ import pytest
 
 from hypersum.analysis.store import open_source
 from hypersum.build import build
-from hypersum.cluster.deploy import local
+from hypersum.deploy import local
 from hypersum.work.crew import Crew
 from tests.client.commands import Traffic, cells_of, run, write
 

@@ -9,10 +9,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import msgspec
 
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api
-from hypersum.cluster.config import ClientConfig, to_toml
-from hypersum.cluster.tls_issue import Authority
 from hypersum.plan.receipt import Ack
+from hypersum.protocol import api
+from hypersum.protocol.config import ClientConfig, to_toml
+from hypersum.protocol.tls_issue import Authority
 
 
 class Request(BaseHTTPRequestHandler):

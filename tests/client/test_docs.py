@@ -18,7 +18,7 @@ import typer
 
 from hypersum.cli.main import make_app
 from hypersum.client.cluster import Cluster
-from hypersum.cluster.deploy import local
+from hypersum.deploy import local
 from hypersum.periods import parse_day
 from tests.client.commands import run
 

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api
+from hypersum.protocol import api
 from tests.client.commands import Traffic, cells_of, run, wait_for, write
 
 TAPS, FILES = 3, 40

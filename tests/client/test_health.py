@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from hypersum.client import health
 from hypersum.client.health import judge
-from hypersum.cluster import api
 from hypersum.errors import Unavailable
+from hypersum.protocol import api
 
 NOW_S = 1.8e9
 NODES = "abcd"

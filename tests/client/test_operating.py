@@ -11,7 +11,7 @@ from hypersum.cli.main import COMMANDS, make_app
 from hypersum.cli.status import usage_row
 from hypersum.client.cluster import Cluster
 from hypersum.client.windows import progress
-from hypersum.cluster import api
+from hypersum.protocol import api
 from hypersum.store.folder import Folder
 from tests.client.commands import COMMAND, Traffic, json_lines, run, wait_for, write
 

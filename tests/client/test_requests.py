@@ -8,12 +8,12 @@ import pytest
 from hypersum.client.cluster import Cluster
 from hypersum.client.race import Race, Suspects
 from hypersum.client.transport import Unreachable, Untrusted
-from hypersum.cluster import api
-from hypersum.cluster.tls_issue import Authority
 from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Unavailable
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Part
 from hypersum.plan.receipt import Receipt, Ref, Stored
+from hypersum.protocol import api
+from hypersum.protocol.tls_issue import Authority
 from tests.client.fakes import Request, answer, fail, in_turn
 
 DAYS = [DayInfo("2027-01-04", 1, 5)]

@@ -12,8 +12,8 @@ import pytest
 from hypersum.client.bodies import Body
 from hypersum.client.cluster import Cluster
 from hypersum.client.upload import Transfer
-from hypersum.cluster import api
 from hypersum.errors import NotFound, Unavailable
+from hypersum.protocol import api
 from tests.client.commands import COMMAND, Traffic, cells_of, json_lines, run, wait_for, write
 
 

@@ -12,8 +12,8 @@ from contextlib import ExitStack, contextmanager
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api
-from hypersum.cluster.deploy import local
+from hypersum.deploy import local
+from hypersum.protocol import api
 from tests.client.commands import COMMAND, Traffic, cells_of, wait_for, write
 
 PACKETS = 2400

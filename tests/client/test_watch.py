@@ -10,10 +10,10 @@ from hypersum.capture.count import count_capture
 from hypersum.client import tapfiles, watch
 from hypersum.client.sending import Sender
 from hypersum.client.tapfiles import Stamp
-from hypersum.cluster.config import ClientConfig
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.periods import day_of, start_s
 from hypersum.plan.receipt import Ack
+from hypersum.protocol.config import ClientConfig
 from tests.client.commands import Traffic, write
 
 MONDAY, TUESDAY, WEDNESDAY = "2027-01-04", "2027-01-05", "2027-01-06"

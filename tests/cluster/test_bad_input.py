@@ -6,11 +6,11 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from hypersum.cluster.config import Settings
-from hypersum.cluster.deploy import local
-from hypersum.cluster.peer.captures import _join_stripes
-from hypersum.cluster.stripes import UNIT_BYTES
+from hypersum.deploy import local
 from hypersum.errors import Corrupt, HypersumError, NotFound
+from hypersum.node.captures import _join_stripes
+from hypersum.protocol.config import Settings
+from hypersum.protocol.stripes import UNIT_BYTES
 from hypersum.store.blobs import Blobs
 from tests.client.commands import Traffic, run, write
 from tests.ops.days import connect

@@ -3,14 +3,14 @@
 import pytest
 from msgspec import json
 
-from hypersum.cluster.api import Member
-from hypersum.cluster.config import ClusterConfig, Control
-from hypersum.cluster.horizon import Horizon
-from hypersum.cluster.peer.follower import DISK_FORMAT, Disk, Follower
-from hypersum.cluster.witness import KEPT_REIGNS, Lineage, Witness
 from hypersum.errors import HypersumError
+from hypersum.node.follower import DISK_FORMAT, Disk, Follower
 from hypersum.plan import records
 from hypersum.plan.manifest import FORMAT_VERSION
+from hypersum.protocol.api import Member
+from hypersum.protocol.config import ClusterConfig, Control
+from hypersum.protocol.horizon import Horizon
+from hypersum.protocol.witness import KEPT_REIGNS, Lineage, Witness
 from hypersum.store import layout
 from hypersum.store.commits import CATALOG_FORMAT, decode_head
 

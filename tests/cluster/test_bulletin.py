@@ -5,12 +5,12 @@ import random
 import pytest
 from msgspec import Struct
 
-from hypersum.cluster.api import Member
-from hypersum.cluster.bulletin import Bulletin, Grant
-from hypersum.cluster.messages import GetBulletin, Pulse
-from hypersum.cluster.peer.transport import peer_route
-from hypersum.cluster.witness import Lineage, Witness
+from hypersum.node.transport import peer_route
 from hypersum.plan import records
+from hypersum.protocol.api import Member
+from hypersum.protocol.bulletin import Bulletin, Grant
+from hypersum.protocol.messages import GetBulletin, Pulse
+from hypersum.protocol.witness import Lineage, Witness
 
 
 class ReleasedBulletin(Struct):

@@ -12,10 +12,10 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api
-from hypersum.cluster.deploy import local
-from hypersum.cluster.deploy.local_processes import find_nodes, has_ended, spawn
+from hypersum.deploy import local
+from hypersum.deploy.local_processes import find_nodes, has_ended, spawn
 from hypersum.errors import Denied
+from hypersum.protocol import api
 from hypersum.store.blobs import Blobs
 from tests.client.commands import Traffic, wait_for
 from tests.ops.days import Day, connect, end

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from hypersum.cluster import api
 from hypersum.periods import start_s
+from hypersum.protocol import api
 from tests.capture.forms import bulk, bulk_cells
 from tests.client.commands import cells_of, run, wait_for
 from tests.ops.days import connect

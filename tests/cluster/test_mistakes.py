@@ -7,11 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.client import health
-from hypersum.cluster import api
-from hypersum.cluster.config import Settings
-from hypersum.cluster.control.rounds import Rounds
-from hypersum.cluster.messages import Join
+from hypersum.control.rounds import Rounds
 from hypersum.errors import Busy, Denied, Unavailable
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+from hypersum.protocol.messages import Join
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster

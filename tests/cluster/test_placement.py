@@ -9,12 +9,12 @@ from itertools import combinations
 import pytest
 from msgspec.structs import replace
 
-from hypersum.cluster import stripes
-from hypersum.cluster.api import Member
-from hypersum.cluster.peer.captures import _cut_stripe, _join_stripes
-from hypersum.cluster.peer.sending import Copier
-from hypersum.cluster.placement import GROUP, Layout, stripe_name
+from hypersum.node.captures import _cut_stripe, _join_stripes
+from hypersum.node.sending import Copier
 from hypersum.plan.receipt import Ref, Stored
+from hypersum.protocol import stripes
+from hypersum.protocol.api import Member
+from hypersum.protocol.placement import GROUP, Layout, stripe_name
 from hypersum.store.blobs import Blobs
 
 BLOB = "2027-01-04/1-0123456789abcdef.capture"

@@ -13,12 +13,12 @@ from bench.node_memory import BLOB, WHOLE, Reader, fresh_node, peak_mib, random_
 from hypersum.analysis.reductions import Take
 from hypersum.analysis.scan import Scan, pack, unpack
 from hypersum.client.cluster import Cluster, _blob_path
-from hypersum.cluster.deploy import local
-from hypersum.cluster.server import replies
+from hypersum.deploy import local
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.tile import block_index
 from hypersum.plan.receipt import Ref
+from hypersum.server import replies
 from hypersum.store.blobs import Blobs
 
 READERS = 200

@@ -7,8 +7,8 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.cluster.config import Settings
-from hypersum.cluster.control import archive
+from hypersum.control import archive
+from hypersum.protocol.config import Settings
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.restores import Restored

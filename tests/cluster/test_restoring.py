@@ -5,16 +5,16 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.cluster import api
-from hypersum.cluster.config import Settings
-from hypersum.cluster.control import admin, janitor
-from hypersum.cluster.control.deletion import Crossings
-from hypersum.cluster.control.expiry import Expiry
-from hypersum.cluster.control.recovery import Recovery
-from hypersum.cluster.messages import Join
-from hypersum.cluster.peer.transport import Peers
+from hypersum.control import admin, janitor
+from hypersum.control.deletion import Crossings
+from hypersum.control.expiry import Expiry
+from hypersum.control.recovery import Recovery
 from hypersum.errors import Busy, HypersumError, Refused, Unavailable
+from hypersum.node.transport import Peers
 from hypersum.plan.day import Day
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+from hypersum.protocol.messages import Join
 from hypersum.store.books import Books
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate

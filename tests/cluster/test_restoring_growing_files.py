@@ -6,10 +6,10 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.cluster import api
-from hypersum.cluster.config import Settings
-from hypersum.cluster.peer.ingest import Ingest
 from hypersum.errors import HypersumError, Unavailable
+from hypersum.node.ingest import Ingest
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
 from tests.cluster.test_restoring import DAY, GROWING, NEXT_DAY, publish, restored, started
 from tests.simulation.captures import file_of
 from tests.simulation.loop import simulate

@@ -5,14 +5,14 @@ import ssl
 
 import pytest
 
-from hypersum.cluster import api
-from hypersum.cluster.messages import GetBulletin
-from hypersum.cluster.peer import transport
 from hypersum.errors import Unavailable
 from hypersum.matrix.tile import decode
+from hypersum.node import transport
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
 from hypersum.plan.manifest import Page
+from hypersum.protocol import api
+from hypersum.protocol.messages import GetBulletin
 from tests.matrix.oracle import items
 from tests.ops.days import Day, connect
 from tests.simulation.captures import SCANNER_ROW, file_of, truth

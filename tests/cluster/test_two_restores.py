@@ -5,10 +5,10 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.cluster import api
-from hypersum.cluster.control.recovery import Recovery
-from hypersum.cluster.peer.ingest import Ingest
+from hypersum.control.recovery import Recovery
 from hypersum.errors import Busy, HypersumError, Unavailable
+from hypersum.node.ingest import Ingest
+from hypersum.protocol import api
 from tests.cluster.test_restoring import DAY, GROWING, NEXT_DAY, packets, publish, restored, started
 from tests.simulation.loop import simulate
 

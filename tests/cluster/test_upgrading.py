@@ -5,9 +5,9 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hypersum.cluster import api
-from hypersum.cluster.config import Settings
-from hypersum.cluster.peer.ingest import Ingest
+from hypersum.node.ingest import Ingest
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
 from tests.simulation import test_racing_uploads as racing
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate

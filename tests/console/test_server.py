@@ -10,11 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api
 from hypersum.console.filling import FollowedCluster
 from hypersum.console.panels import PANELS
 from hypersum.console.server import Recent
 from hypersum.periods import start_s
+from hypersum.protocol import api
 from tests.analysis.stores import ARP, pcap, publish
 from tests.console.browsing import console
 from tests.exports.samples import DAY, hypersum

@@ -3,8 +3,8 @@ import ipaddress
 import pytest
 from yacryptopan import CryptoPAn
 
-from hypersum.analysis import anonymize
-from hypersum.analysis.export import export
+from hypersum.analysis.export import anonymize
+from hypersum.analysis.export.files import export
 from hypersum.errors import HypersumError
 from tests.exports.samples import in_order, random_cells, spell, view_of
 from tests.exports.test_formats import read_csv, read_grb

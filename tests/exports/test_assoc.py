@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import hypersum
-from hypersum.analysis.assoc_day import Day
+from hypersum.analysis.algebra.day import Day
 from tests.analysis.stores import publish, write_captures
 from tests.exports.samples import DAY, in_order, random_cells, view_of
 from tests.exports.samples import hypersum as run

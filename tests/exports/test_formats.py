@@ -13,9 +13,10 @@ import pyarrow.parquet
 import pytest
 import scipy.io
 
-from hypersum.analysis import export as exporting
-from hypersum.analysis import export_grb, export_text
-from hypersum.analysis.export import export
+from hypersum.analysis.export import files as exporting
+from hypersum.analysis.export import grb as export_grb
+from hypersum.analysis.export import text as export_text
+from hypersum.analysis.export.files import export
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.matrix.keys import Section
 from hypersum.native import _loops

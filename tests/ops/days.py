@@ -4,13 +4,13 @@ import os
 import signal
 
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api
-from hypersum.cluster.deploy.local_processes import has_ended
+from hypersum.deploy.local_processes import has_ended
 from hypersum.generate.check import compare_cells
 from hypersum.generate.flows import Network
 from hypersum.generate.records import stream
 from hypersum.generate.traffic import Traffic, plan_files
 from hypersum.generate.truth import truth_of
+from hypersum.protocol import api
 from tests.client.commands import wait_for
 
 

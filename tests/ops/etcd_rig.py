@@ -12,13 +12,13 @@ from pathlib import Path
 import pytest
 from aiohttp import web
 
-from hypersum.cluster.config import ClusterConfig, Control, Settings, load
-from hypersum.cluster.deploy import setup
-from hypersum.cluster.deploy.local_processes import HOST, free_ports, spawn
-from hypersum.cluster.etcd.member import ADVERT_ROUTE, EtcdMember, Status, open_catalog
-from hypersum.cluster.etcd.process import client_address
-from hypersum.cluster.tls import Identity
+from hypersum.deploy import setup
+from hypersum.deploy.local_processes import HOST, free_ports, spawn
 from hypersum.errors import Unavailable
+from hypersum.etcd.member import ADVERT_ROUTE, EtcdMember, Status, open_catalog
+from hypersum.etcd.process import client_address
+from hypersum.protocol.config import ClusterConfig, Control, Settings, load
+from hypersum.protocol.tls import Identity
 from hypersum.store.catalog import HEAD
 from hypersum.store.etcd import EtcdCatalog, Gateway, parse
 

@@ -11,10 +11,10 @@ import pytest
 import yaml
 from prometheus_client.parser import text_string_to_metric_families
 
-from hypersum.cluster import api
-from hypersum.cluster.deploy.setup import ALERTS
-from hypersum.cluster.server.node import Node
-from hypersum.cluster.server.routes import Routes
+from hypersum.deploy.setup import ALERTS
+from hypersum.protocol import api
+from hypersum.server.node import Node
+from hypersum.server.routes import Routes
 from tests.client.commands import run
 from tests.ops.days import connect
 

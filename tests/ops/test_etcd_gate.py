@@ -4,8 +4,8 @@ import itertools
 
 from msgspec.structs import replace
 
-from hypersum.cluster.etcd.gate import PATIENCE_S, Advert, Start, Wait, cold_start, should_stop
-from hypersum.cluster.etcd.log import EMPTY
+from hypersum.etcd.gate import PATIENCE_S, Advert, Start, Wait, cold_start, should_stop
+from hypersum.etcd.log import EMPTY
 
 TAILS = [EMPTY, (1, 3), (2, 5), (2, 9), (3, 7)]
 

@@ -11,12 +11,12 @@ import ssl
 import pytest
 from msgspec.structs import replace
 
-from hypersum.cluster.config import Control
-from hypersum.cluster.deploy import setup
-from hypersum.cluster.deploy.local_processes import free_ports
-from hypersum.cluster.etcd.log import EMPTY, read_tail
-from hypersum.cluster.etcd.process import client_address
+from hypersum.deploy import setup
+from hypersum.deploy.local_processes import free_ports
 from hypersum.errors import Corrupt, Unavailable
+from hypersum.etcd.log import EMPTY, read_tail
+from hypersum.etcd.process import client_address
+from hypersum.protocol.config import Control
 from hypersum.store.etcd import EtcdCatalog
 from tests.ops.etcd_rig import Rig, Writer, needs_etcd
 

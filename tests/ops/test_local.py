@@ -13,9 +13,9 @@ from pathlib import Path
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api
-from hypersum.cluster.deploy import local
-from hypersum.cluster.deploy.local_processes import find_nodes, free_ports, has_ended, spawn, stop
+from hypersum.deploy import local
+from hypersum.deploy.local_processes import find_nodes, free_ports, has_ended, spawn, stop
+from hypersum.protocol import api
 from tests.client.commands import COMMAND, run, wait_for
 from tests.ops.days import Day, end
 from tests.ops.etcd_rig import needs_etcd

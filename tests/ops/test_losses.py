@@ -6,13 +6,13 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from hypersum.cluster import api
-from hypersum.cluster.deploy import local
+from hypersum.deploy import local
 from hypersum.errors import Unavailable
 from hypersum.generate.check import compare_cells
 from hypersum.generate.records import stream
 from hypersum.generate.truth import truth_of
 from hypersum.periods import start_s
+from hypersum.protocol import api
 from hypersum.store.blobs import owner_of
 from tests.capture.forms import bulk, bulk_cells
 from tests.client.commands import cells_of, run, wait_for

@@ -9,10 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api, tls
-from hypersum.cluster.deploy import local
-from hypersum.cluster.deploy.local_processes import spawn
+from hypersum.deploy import local
+from hypersum.deploy.local_processes import spawn
 from hypersum.errors import Denied
+from hypersum.protocol import api, tls
 from tests.client.commands import run, wait_for
 from tests.ops.days import Day, connect, end, wait_for_all_copies
 from tests.ops.etcd_rig import needs_etcd

@@ -5,10 +5,10 @@ import socket
 
 import pytest
 
-from hypersum.cluster.config import ClusterConfig, Control
-from hypersum.cluster.deploy.addresses import member_at
-from hypersum.cluster.deploy.local_processes import free_ports, spawn, stop
+from hypersum.deploy.addresses import member_at
+from hypersum.deploy.local_processes import free_ports, spawn, stop
 from hypersum.errors import HypersumError
+from hypersum.protocol.config import ClusterConfig, Control
 from tests.client.commands import COMMAND, run, wait_for
 from tests.ops.etcd_rig import needs_etcd
 

@@ -8,11 +8,11 @@ import time
 import pytest
 from cryptography import x509
 
-from hypersum.cluster import tls
-from hypersum.cluster.config import Control, Settings
-from hypersum.cluster.deploy import setup
-from hypersum.cluster.tls import DAY_S, Identity
+from hypersum.deploy import setup
 from hypersum.errors import HypersumError
+from hypersum.protocol import tls
+from hypersum.protocol.config import Control, Settings
+from hypersum.protocol.tls import DAY_S, Identity
 
 
 def new_identity(directory, host="127.0.0.1"):
@@ -91,8 +91,8 @@ def test_a_start_issues_only_when_it_must(tmp_path):
     config, identity = new_identity(tmp_path)
     script = """
 import pathlib, sys
-from hypersum.cluster import config
-from hypersum.cluster import tls
+from hypersum.protocol import config
+from hypersum.protocol import tls
 path = pathlib.Path(sys.argv[1])
 tls.Identity(config.load(path / "cluster.toml", config.ClusterConfig), path, path / "data", "127.0.0.1")
 assert "cryptography" not in sys.modules

@@ -4,8 +4,8 @@ import shutil
 
 from msgspec.structs import replace
 
-from hypersum.cluster.config import Settings
-from hypersum.cluster.deploy import local, setup
+from hypersum.deploy import local, setup
+from hypersum.protocol.config import Settings
 
 DAY, NEXT_DAY = "2027-01-04", "2027-01-05"
 # `build` records where it read each capture. This spelling names no machine's folders, and still

@@ -12,9 +12,9 @@ from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api
-from hypersum.cluster.deploy import backups, local
+from hypersum.deploy import backups, local
 from hypersum.periods import HOURS, start_s
+from hypersum.protocol import api
 from tests.capture.counting import pairs
 from tests.client.commands import json_lines, run
 from tests.releases.stores import DAY, NEXT_DAY, make_blank_cluster

@@ -21,10 +21,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hypersum.build import build
-from hypersum.cluster import api
-from hypersum.cluster.control.state import MEMBERS, shape_of
-from hypersum.cluster.deploy import local
+from hypersum.control.state import MEMBERS, shape_of
+from hypersum.deploy import local
 from hypersum.plan import records
+from hypersum.protocol import api
 from hypersum.store.catalog import HEAD
 from hypersum.store.sqlite import SqliteCatalog
 from tests.capture import forms

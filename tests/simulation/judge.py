@@ -9,13 +9,13 @@ from itertools import combinations
 
 import xxhash
 
-from hypersum.cluster.placement import stripe_name
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.tile import decode
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Page
+from hypersum.protocol.placement import stripe_name
 from hypersum.store import layout
 from tests.matrix.oracle import items
 from tests.simulation.captures import longest, truth

@@ -14,7 +14,7 @@ from concurrent.futures import Executor, Future
 from contextlib import ExitStack
 from unittest.mock import patch
 
-from hypersum.cluster.peer import transport
+from hypersum.node import transport
 from hypersum.periods import start_s
 
 DAY = "2027-01-04"

@@ -10,11 +10,11 @@ from collections import Counter
 from contextlib import suppress
 from dataclasses import replace
 
-from hypersum.cluster import api
-from hypersum.cluster.config import Settings
 from hypersum.errors import HypersumError, InvariantError, NotFound
 from hypersum.plan import records
 from hypersum.plan.receipt import Ack
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
 from hypersum.store.blobs import owner_of
 from tests.simulation.captures import draw_files, truth
 from tests.simulation.judge import Judge, capture_blobs

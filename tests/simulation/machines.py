@@ -5,10 +5,10 @@ from contextlib import ExitStack, contextmanager
 from types import SimpleNamespace
 from unittest.mock import patch
 
-from hypersum.cluster.peer import follower
-from hypersum.cluster.peer.storage import receive
-from hypersum.cluster.server import node
+from hypersum.node import follower
+from hypersum.node.storage import receive
 from hypersum.plan import records
+from hypersum.server import node
 from tests.simulation import disks
 from tests.simulation.loop import Process
 from tests.simulation.network import Host, MemoryCatalog, MemoryPeers

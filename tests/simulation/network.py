@@ -7,8 +7,8 @@ from types import SimpleNamespace
 
 from aiohttp import ClientConnectionError
 
-from hypersum.cluster.peer.transport import KEEPALIVE_S, Peers, as_error, peer_route
 from hypersum.errors import Unavailable
+from hypersum.node.transport import KEEPALIVE_S, Peers, as_error, peer_route
 from hypersum.plan import records
 from hypersum.store.catalog import HEAD, sealed_puts, unseal
 

@@ -4,14 +4,14 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from hypersum.cluster.control import janitor
-from hypersum.cluster.control.losses import Losses
-from hypersum.cluster.control.redundancy import Loss
-from hypersum.cluster.horizon import Horizon
-from hypersum.cluster.placement import Layout
+from hypersum.control import janitor
+from hypersum.control.losses import Losses
+from hypersum.control.redundancy import Loss
 from hypersum.plan import snapshot
 from hypersum.plan.day import Day
 from hypersum.plan.schedule import Schedule
+from hypersum.protocol.horizon import Horizon
+from hypersum.protocol.placement import Layout
 from hypersum.store.commits import Commits
 from hypersum.work import intake
 from hypersum.work.round import Round

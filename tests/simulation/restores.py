@@ -6,11 +6,11 @@ import random
 from collections import Counter
 from contextlib import suppress
 
-from hypersum.cluster import api
-from hypersum.cluster.config import Settings
-from hypersum.cluster.control.state import HALTED
+from hypersum.control.state import HALTED
 from hypersum.errors import HypersumError, InvariantError
 from hypersum.plan import records
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
 from tests.simulation.captures import draw_files, longest
 from tests.simulation.losses import LossJudge, Operated
 from tests.simulation.whole_nodes import RECOVERY_S, judged
@@ -158,7 +158,7 @@ def _is_unexpected(record):
 
 
 async def run(retirements=0):
-    logging.getLogger("hypersum.cluster.control.heartbeat").addFilter(_is_unexpected)
+    logging.getLogger("hypersum.control.heartbeat").addFilter(_is_unexpected)
     settings = Settings(
         keep_captures_s=random.choice([0, 3, 10**6]),
         keep_versions_s=random.choice([0, 5]),

@@ -10,17 +10,17 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from hypersum.cluster import api
-from hypersum.cluster.config import ClusterConfig, Control, Settings
-from hypersum.cluster.control.heartbeat import SETTLE_S, Teams
-from hypersum.cluster.etcd import member as etcd_member
-from hypersum.cluster.etcd.gate import Advert
-from hypersum.cluster.messages import Join
-from hypersum.cluster.peer import follower
-from hypersum.cluster.peer.follower import Disk, Follower
-from hypersum.cluster.peer.joining import Crowd
-from hypersum.cluster.placement import Layout
+from hypersum.control.heartbeat import SETTLE_S, Teams
 from hypersum.errors import Unavailable
+from hypersum.etcd import member as etcd_member
+from hypersum.etcd.gate import Advert
+from hypersum.node import follower
+from hypersum.node.follower import Disk, Follower
+from hypersum.node.joining import Crowd
+from hypersum.protocol import api
+from hypersum.protocol.config import ClusterConfig, Control, Settings
+from hypersum.protocol.messages import Join
+from hypersum.protocol.placement import Layout
 from tests.simulation.loop import Process, simulate
 from tests.simulation.network import Host, MemoryPeers, Network
 from tests.simulation.whole_nodes import Cluster

@@ -4,13 +4,13 @@ import asyncio
 
 import pytest
 
-from hypersum.cluster import api
-from hypersum.cluster.config import Settings
-from hypersum.cluster.control import rounds
-from hypersum.cluster.messages import Add
+from hypersum.control import rounds
 from hypersum.errors import NotFound, Unavailable
 from hypersum.plan.bands import Shape, Worker
 from hypersum.plan.schedule import SILENT_INPUT_S, InputLost
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+from hypersum.protocol.messages import Add
 from hypersum.work.adding import perform
 from hypersum.work.band import drive
 from hypersum.work.round import Contents, Round

@@ -5,11 +5,11 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.cluster import api
-from hypersum.cluster.config import Settings
-from hypersum.cluster.control.rounds import Rounds
-from hypersum.cluster.control.state import State
+from hypersum.control.rounds import Rounds
+from hypersum.control.state import State
 from hypersum.errors import HypersumError, Unavailable
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
 from hypersum.store.blobs import owner_of
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate

@@ -6,8 +6,8 @@ from dataclasses import replace
 
 import pytest
 
-from hypersum.cluster import api
-from hypersum.cluster.config import Settings
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
 from tests.faults.captures import FILE_HEADER
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate

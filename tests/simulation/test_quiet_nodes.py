@@ -2,10 +2,10 @@
 
 import asyncio
 
-from hypersum.cluster import api
-from hypersum.cluster.config import Settings
-from hypersum.cluster.messages import ReserveFrom
 from hypersum.plan.receipt import Ref
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+from hypersum.protocol.messages import ReserveFrom
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
 

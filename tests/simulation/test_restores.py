@@ -5,11 +5,11 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.cluster import api
-from hypersum.cluster.config import Settings
-from hypersum.cluster.control.recovery import Recovery
-from hypersum.cluster.peer.ingest import Ingest
+from hypersum.control.recovery import Recovery
 from hypersum.errors import Busy, HypersumError
+from hypersum.node.ingest import Ingest
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.restores import Restored

@@ -6,11 +6,11 @@ from unittest.mock import Mock, patch
 
 import pytest
 
-from hypersum.cluster import api
-from hypersum.cluster.config import Settings
-from hypersum.cluster.control import expiry
-from hypersum.cluster.peer import storage
+from hypersum.control import expiry
 from hypersum.errors import Unavailable
+from hypersum.node import storage
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.network import CATALOG

@@ -5,10 +5,10 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.cluster import api
-from hypersum.cluster.config import Settings
-from hypersum.cluster.control import rounds
-from hypersum.cluster.messages import ReserveFrom
+from hypersum.control import rounds
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+from hypersum.protocol.messages import ReserveFrom
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster

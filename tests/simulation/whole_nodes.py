@@ -4,10 +4,10 @@ import asyncio
 import random
 from contextlib import suppress
 
-from hypersum.cluster import api
-from hypersum.cluster.config import ClusterConfig, Control, Settings
-from hypersum.cluster.messages import ReserveFrom
 from hypersum.errors import HypersumError, InvariantError, Refused, Unavailable
+from hypersum.protocol import api
+from hypersum.protocol.config import ClusterConfig, Control, Settings
+from hypersum.protocol.messages import ReserveFrom
 from tests.simulation.captures import draw_files
 from tests.simulation.disks import Disk
 from tests.simulation.judge import Judge

@@ -17,10 +17,10 @@ import msgspec
 import numpy as np
 from msgspec import Meta, Struct
 
+from hypersum.analysis.hunt.signals import Survey
 from hypersum.analysis.reductions import Compare, Piece, Reduction, Summarize, Tabulate, Take, Tally
 from hypersum.analysis.rows import filtered, rolled_up
 from hypersum.analysis.selection import Count, Filter, Rollup
-from hypersum.analysis.signals import Survey
 from hypersum.errors import Corrupt, HypersumError
 from hypersum.matrix.add import sum_tiles
 from hypersum.matrix.block import Block

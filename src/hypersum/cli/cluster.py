@@ -14,7 +14,7 @@ from hypersum.cli.common import Json, Store, connect, note, print_json, print_ta
 from hypersum.errors import HypersumError, Unavailable
 
 if TYPE_CHECKING:
-    from hypersum.cluster.deploy.local import LocalCluster
+    from hypersum.deploy.local import LocalCluster
 
 POLL_S = 0.5
 NOTICE_S = 4.0
@@ -41,9 +41,9 @@ def up(
     changes: Changes = None,
 ) -> None:
     """Start a cluster on this machine, or the folder's cluster again. Writes DIR/client.toml."""
-    from hypersum.cluster.deploy import local
-    from hypersum.cluster.deploy.local_processes import find_nodes
-    from hypersum.cluster.deploy.setup import CONFIG_FILE
+    from hypersum.deploy import local
+    from hypersum.deploy.local_processes import find_nodes
+    from hypersum.deploy.setup import CONFIG_FILE
 
     for stop_signal in (signal.SIGTERM, signal.SIGHUP):
         if signal.getsignal(stop_signal) is not signal.SIG_IGN:  # As under nohup.
@@ -76,7 +76,7 @@ def _describe(cluster: "LocalCluster") -> None:
 
 def down(directory: Directory) -> None:
     """Stop a cluster that `cluster up` started. Its data stays."""
-    from hypersum.cluster.deploy import local
+    from hypersum.deploy import local
 
     count = local.down(directory)
     note(f"Stopped {count} node{'' if count == 1 else 's'}.")
@@ -96,8 +96,8 @@ def init(
     changes: Changes = None,
 ) -> None:
     """Write the config, certificates, tokens and systemd unit for a cluster of several machines."""
-    from hypersum.cluster.config import Settings
-    from hypersum.cluster.deploy import setup
+    from hypersum.deploy import setup
+    from hypersum.protocol.config import Settings
 
     program = program or str(Path(sys.executable).with_name("hypersum"))
     setup.init(
@@ -124,7 +124,7 @@ def wait(
 ) -> None:
     """Return when nodes are in service, so that the next one can be restarted."""
     from hypersum.client.health import wait_for_nodes
-    from hypersum.cluster import api
+    from hypersum.protocol import api
 
     with connect(store) as cluster:
         with suppress(Unavailable):
@@ -142,7 +142,7 @@ def drain(
     timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait.")] = 86400,
 ) -> None:
     """Move a node's copies to other nodes, and return when it can be switched off."""
-    from hypersum.cluster import api
+    from hypersum.protocol import api
 
     deadline, report_at = time.monotonic() + timeout, time.monotonic() + REPORT_S
     with connect(store) as cluster:
@@ -164,8 +164,8 @@ def backup(
     out: Annotated[Path, typer.Argument(metavar="FILE", help="Where to write it.")], store: Store
 ) -> None:
     """Save the catalog: receipts, pointers, nodes, taps and tokens. Matrices and captures aren't in it."""
-    from hypersum.cluster import api
-    from hypersum.cluster.deploy import backups
+    from hypersum.deploy import backups
+    from hypersum.protocol import api
 
     require_folder_for(out)
     with connect(store) as cluster:
@@ -189,8 +189,8 @@ def restore(
     as_json: Json = False,
 ) -> None:
     """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
-    from hypersum.cluster import api
-    from hypersum.cluster.deploy import backups
+    from hypersum.deploy import backups
+    from hypersum.protocol import api
 
     with connect(store) as cluster:
         records = backups.read(source, cluster.config.ca_certificate) if source else {}

@@ -36,7 +36,7 @@ def _run(folder: Path, packets: int, nodes: int) -> None:
     from hypersum.analysis.view import View
     from hypersum.client.cluster import Cluster
     from hypersum.client.sending import Sender, send
-    from hypersum.cluster.deploy import local
+    from hypersum.deploy import local
     from hypersum.generate.check import compare_cells
     from hypersum.generate.folder import write_files
     from hypersum.generate.traffic import Traffic, plan_files
@@ -69,8 +69,8 @@ def _run(folder: Path, packets: int, nodes: int) -> None:
 def _show_scanner(view: "View") -> None:
     from msgspec.structs import astuple
 
+    from hypersum.analysis.query.top import top
     from hypersum.analysis.selection import Selection
-    from hypersum.analysis.top import top
 
     (day,), totals = view.selection.days, view.totals()
     print(f"{day} has {totals.packets:,} packets in {totals.cells:,} cells. Its widest sources are:\n")

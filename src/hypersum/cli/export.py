@@ -34,7 +34,7 @@ def export(
     ] = None,
 ) -> None:
     """Write the selected cells for other tools."""
-    from hypersum.analysis import export
+    from hypersum.analysis.export import files as export
     from hypersum.matrix.cells import reuse_memory
 
     path = None if out in ("-", "/dev/stdout") else Path(out)
@@ -46,7 +46,7 @@ def export(
         raise HypersumError(f"{out}: no format has that ending: use .{', .'.join(Format)}, or give --format")
     key = None
     if anonymize is not None:
-        from hypersum.analysis.anonymize import read_key
+        from hypersum.analysis.export.anonymize import read_key
 
         key = read_key(anonymize)
         if path and path.exists() and path.samefile(anonymize):

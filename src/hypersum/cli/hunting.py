@@ -30,7 +30,7 @@ def host(
     as_json: Json = False,
 ) -> None:
     """Show an address's packets and peers, both ways, hour by hour."""
-    from hypersum.analysis.host import host as profile
+    from hypersum.analysis.query.host import host as profile
 
     found = profile(view, address, n)
     if as_json:
@@ -60,8 +60,8 @@ def diff(
     as_json: Json = False,
 ) -> None:
     """List the links whose packets differ between two days, in order of source."""
-    from hypersum.analysis import listing
-    from hypersum.analysis.diff import changes, largest_changes
+    from hypersum.analysis.query import listing
+    from hypersum.analysis.query.diff import changes, largest_changes
     from hypersum.analysis.selection import parse_days, parse_hours
     from hypersum.analysis.view import View
 
@@ -102,8 +102,8 @@ def hunt(
 ) -> None:
     """Find scans, floods, hourly beacons, changed subnets and quiet taps."""
     from hypersum.analysis.addresses import Addresses
-    from hypersum.analysis.hunt import hunt as search
-    from hypersum.analysis.hunt import parse_baseline
+    from hypersum.analysis.hunt.search import hunt as search
+    from hypersum.analysis.hunt.search import parse_baseline
     from hypersum.analysis.selection import hours_text
 
     if ignore:
@@ -138,7 +138,7 @@ def hunt(
 @selects(without=CELL_OPTIONS)
 def taps(view: "View", as_json: Json = False) -> None:
     """Show each tap's packets by hour, its gaps and its clock skew."""
-    from hypersum.analysis.taps import taps as report
+    from hypersum.analysis.query.taps import taps as report
 
     reports = report(view)
     if as_json:
@@ -165,7 +165,7 @@ def packets(
     view: "View", out: Annotated[Path, typer.Option(metavar="FILE.pcapng", help="Or - for standard output.")]
 ) -> None:
     """Write the selected packets themselves, while their captures are kept."""
-    from hypersum.analysis.packets import write_packets
+    from hypersum.analysis.query.packets import write_packets
     from hypersum.store import durable
 
     with nullcontext(sys.stdout.buffer) if str(out) == "-" else durable.writing(out) as file:

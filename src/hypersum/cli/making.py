@@ -13,8 +13,8 @@ from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
 
 if TYPE_CHECKING:
-    from hypersum.cluster.api import DayStatus
     from hypersum.plan.receipt import Ack
+    from hypersum.protocol.api import DayStatus
 
 LARGE_UNADDRESSED_SHARE = 0.05  # ARP, STP and the like are well under 1% of a busy link.
 REASONS_SHOWN = 4

@@ -27,14 +27,14 @@ def node(
     import uvloop
 
     from hypersum.analysis.scan import RememberingScanner
-    from hypersum.cluster.config import ClusterConfig, host_of, load
-    from hypersum.cluster.deploy.addresses import member_at
-    from hypersum.cluster.deploy.service import notify_ready
-    from hypersum.cluster.server import logs
-    from hypersum.cluster.server.front import Front
-    from hypersum.cluster.server.node import Node
-    from hypersum.cluster.server.routes import Routes
+    from hypersum.deploy.addresses import member_at
+    from hypersum.deploy.service import notify_ready
     from hypersum.matrix.cells import reuse_memory
+    from hypersum.protocol.config import ClusterConfig, host_of, load
+    from hypersum.server import logs
+    from hypersum.server.front import Front
+    from hypersum.server.node import Node
+    from hypersum.server.routes import Routes
 
     cluster = load(config, ClusterConfig)
     host, cores = (listen or host_of(address)).strip("[]"), cores or len(os.sched_getaffinity(0))

@@ -36,7 +36,7 @@ class Role(StrEnum):
 
 def add_taps(names: Taps, store: Store) -> None:
     """List taps. A day is published as soon as every listed tap has signed it off."""
-    from hypersum.cluster import api
+    from hypersum.protocol import api
 
     if paths := [name for name in names if "/" in name]:
         raise HypersumError(f"{paths[0]}: give a tap's name, which has no slash, and not its folder")
@@ -47,7 +47,7 @@ def add_taps(names: Taps, store: Store) -> None:
 
 def retire_taps(names: Taps, store: Store) -> None:
     """Stop waiting for taps. What they have sent stays, and they can still send."""
-    from hypersum.cluster import api
+    from hypersum.protocol import api
 
     cluster = connect(store)
     for name in names:
@@ -56,7 +56,7 @@ def retire_taps(names: Taps, store: Store) -> None:
 
 def list_taps(store: Store, as_json: Json = False) -> None:
     """Show the taps, and when each was last heard."""
-    from hypersum.cluster import api
+    from hypersum.protocol import api
 
     taps = connect(store).call(api.ListTaps())
     if as_json:
@@ -96,7 +96,7 @@ def create_token(
 
 def list_tokens(store: Store, as_json: Json = False) -> None:
     """Show the tokens, without their secrets."""
-    from hypersum.cluster import api
+    from hypersum.protocol import api
 
     tokens = connect(store).call(api.ListTokens())
     if as_json:
@@ -109,7 +109,7 @@ def list_tokens(store: Store, as_json: Json = False) -> None:
 
 def revoke_token(name: Name, store: Store) -> None:
     """Revoke a token on every node."""
-    from hypersum.cluster import api
+    from hypersum.protocol import api
 
     connect(store).call(api.RevokeToken(name))
 
@@ -125,7 +125,7 @@ def delete(
     as_json: Json = False,
 ) -> None:
     """Delete a published day from a cluster. Refuses while any of it is unpublished."""
-    from hypersum.cluster import api
+    from hypersum.protocol import api
 
     day = parse_day(day)
     gone = connect(store).call(api.Delete(day, captures, dry_run, give_up), busy_s=120)
@@ -140,7 +140,7 @@ def delete(
 
 def salvage(day: Day, store: Store, as_json: Json = False) -> None:
     """Add up what is left of a day that has lost captures, for --so-far. It isn't published."""
-    from hypersum.cluster import api
+    from hypersum.protocol import api
 
     day = parse_day(day)
     result = connect(store).call(api.Salvage(day), busy_s=SALVAGE_PATIENCE_S)

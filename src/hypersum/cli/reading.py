@@ -12,7 +12,7 @@ from hypersum.cli.selection import CELL_OPTIONS, Length, selects
 from hypersum.errors import Corrupt, HypersumError
 
 if TYPE_CHECKING:
-    from hypersum.analysis.stats import Distribution
+    from hypersum.analysis.query.stats import Distribution
     from hypersum.analysis.view import View
 
 
@@ -43,7 +43,7 @@ def days(store: Store, as_json: Json = False) -> None:
 @selects(without=("hour", *CELL_OPTIONS))
 def manifest(view: "View", as_json: Json = False) -> None:
     """Show a day's version, its totals, and those of each hour."""
-    from hypersum.analysis.overview import overview
+    from hypersum.analysis.query.overview import overview
 
     for day in view.manifests:
         shown = overview(view, day)
@@ -64,7 +64,7 @@ def verify(
     as_json: Json = False,
 ) -> None:
     """Read every tile again, and check it against the manifest and the receipts."""
-    from hypersum.analysis.verify import verify as check
+    from hypersum.analysis.query.verify import verify as check
 
     problems = []
     for day in view.manifests:
@@ -93,7 +93,7 @@ def query(
     as_json: Json = False,
 ) -> None:
     """Print the selected cells, in order of source and then destination."""
-    from hypersum.analysis import listing
+    from hypersum.analysis.query import listing
 
     chunks = view.cells() if limit is None else listing.first(view.cells(), limit)
     parts = (listing.as_json if as_json else listing.as_table)(
@@ -110,7 +110,7 @@ def top(
     as_json: Json = False,
 ) -> None:
     """Rank sources, destinations or links."""
-    from hypersum.analysis.top import top as rank
+    from hypersum.analysis.query.top import top as rank
 
     ranking = rank(view, by.value, n)
     if as_json:
@@ -132,7 +132,7 @@ def stats(
     as_json: Json = False,
 ) -> None:
     """Print the Graph Challenge's nine quantities, over addressed packets."""
-    from hypersum.analysis import stats as measures
+    from hypersum.analysis.query import stats as measures
 
     if tsv and (as_json or degrees):
         raise HypersumError("stats.tsv has a fixed form: use --tsv without --json and --degrees")

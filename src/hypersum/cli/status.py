@@ -11,7 +11,7 @@ from hypersum.periods import parse_day
 
 if TYPE_CHECKING:
     from hypersum.client.windows import Progress
-    from hypersum.cluster.api import ClusterStatus, DayStatus, DayUsage
+    from hypersum.protocol.api import ClusterStatus, DayStatus, DayUsage
 
 NODES_SHOWN = 40  # Of a larger cluster, only those that need attention are listed.
 HEALTH_PATIENCE_S = 8.0  # Monitoring systems commonly give a check ten seconds.
@@ -29,7 +29,7 @@ def status(
     from hypersum.analysis.store import open_source
     from hypersum.client.cluster import Cluster
     from hypersum.client.windows import progress
-    from hypersum.cluster import api
+    from hypersum.protocol import api
 
     day = parse_day(day) if day is not None else None
     source = open_source(store)
@@ -153,7 +153,7 @@ def health(store: Store, as_json: Json = False) -> None:
 
 def usage(store: Store, as_json: Json = False) -> None:
     """Show the space that each day takes in a cluster, with all its copies, and the space left."""
-    from hypersum.cluster import api
+    from hypersum.protocol import api
 
     cluster = connect(store).call(api.GetStatus())
     live = [report for node, report in cluster.reports.items() if node not in cluster.roster.down]

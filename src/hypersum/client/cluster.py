@@ -25,12 +25,12 @@ from hypersum.client.download import Download
 from hypersum.client.race import Ask, Race, Sign, Suspects, pause_s
 from hypersum.client.transport import Failure, Transport, Untrusted
 from hypersum.client.upload import Transfer
-from hypersum.cluster import api, placement
-from hypersum.cluster.config import ClientConfig, load
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable, from_status
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Manifest, Part
 from hypersum.plan.receipt import Ack, Receipt, Ref, Stored
+from hypersum.protocol import api, placement
+from hypersum.protocol.config import ClientConfig, load
 
 T = TypeVar("T")
 

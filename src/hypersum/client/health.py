@@ -7,9 +7,9 @@ from enum import IntEnum
 from msgspec import Struct
 
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.periods import DAY_S
+from hypersum.protocol import api
 
 SILENT_TAP_S = 2 * 3600  # Two of the longest usual rotations.
 FILLING_SHARE = 0.85

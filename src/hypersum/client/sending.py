@@ -23,9 +23,9 @@ from hypersum.client.bodies import file_body, stream_body
 from hypersum.client.cluster import UPLOAD_PATIENCE_S, Cluster
 from hypersum.client.tapfiles import Stamp
 from hypersum.client.transport import Untrusted
-from hypersum.cluster import api
 from hypersum.errors import Denied, HypersumError, Unavailable
 from hypersum.plan.receipt import Ack
+from hypersum.protocol import api
 
 JOBS = 8
 STDIN = Path("-")

@@ -7,9 +7,9 @@ from typing import Literal
 import msgspec
 
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api
-from hypersum.cluster.config import save_secret, to_toml
 from hypersum.errors import HypersumError, Unavailable
+from hypersum.protocol import api
+from hypersum.protocol.config import save_secret, to_toml
 
 
 def create(

@@ -9,8 +9,8 @@ from http.client import HTTPException, HTTPResponse, HTTPSConnection, Incomplete
 
 import msgspec
 
-from hypersum.cluster.config import ClientConfig, host_of
 from hypersum.errors import Denied, HypersumError, Unavailable, from_status
+from hypersum.protocol.config import ClientConfig, host_of
 
 READ_BYTES = 1 << 20
 

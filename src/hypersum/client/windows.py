@@ -4,8 +4,8 @@ from msgspec import Struct
 
 from hypersum.capture.census import WINDOW_PACKETS
 from hypersum.client.cluster import Cluster
-from hypersum.cluster import api
 from hypersum.plan.receipt import Receipt
+from hypersum.protocol import api
 from hypersum.store.source import Source
 
 Runs = tuple[tuple[int, int], ...]  # Half-open runs of window indexes.

@@ -5,11 +5,11 @@ from collections import defaultdict
 from hypersum.client.cluster import Cluster
 from hypersum.client.health import check
 from hypersum.client.windows import progress, runs_text
-from hypersum.cluster import api
 from hypersum.errors import NotFound
 from hypersum.periods import HOURS
 from hypersum.plan.manifest import Manifest
 from hypersum.plan.receipt import Receipt
+from hypersum.protocol import api
 from hypersum.store.source import Source
 
 FILES_SHOWN = 50

@@ -7,8 +7,9 @@ from typing import get_args
 
 import numpy as np
 
-from hypersum.analysis import host, hunt, stats, top
 from hypersum.analysis.addresses import Addresses, Words, packed
+from hypersum.analysis.hunt import search as hunt
+from hypersum.analysis.query import host, stats, top
 from hypersum.analysis.reductions import Tabulate
 from hypersum.analysis.rows import column_of, row_of
 from hypersum.analysis.selection import Rollup

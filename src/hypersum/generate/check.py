@@ -11,8 +11,8 @@ import xxhash
 from msgspec import Struct
 from msgspec.structs import astuple
 
+from hypersum.analysis.query.top import top
 from hypersum.analysis.selection import Selection
-from hypersum.analysis.top import top
 from hypersum.analysis.view import View, each
 from hypersum.errors import InvariantError
 from hypersum.generate.flows import Network

@@ -1,0 +1,1 @@
+"""Cells written out in other programs' formats."""

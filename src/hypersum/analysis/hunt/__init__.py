@@ -1,0 +1,1 @@
+"""Scans, floods, beacons and changes, found against a baseline."""

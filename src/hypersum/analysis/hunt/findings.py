@@ -1,0 +1,231 @@
+"""Turns what stands out into findings: why each fired, how it ranks, and the command that shows it."""
+
+import shlex
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from math import log, log10
+from typing import Literal
+
+import numpy as np
+from msgspec import Struct
+
+from hypersum.analysis.addresses import Words, packed, parse_range
+from hypersum.analysis.hunt.signals import MIN_PEERS, SUBNET, Marks, Rules
+from hypersum.analysis.rows import Rows
+from hypersum.analysis.selection import Rollup, hours_text
+from hypersum.matrix.keys import Section
+from hypersum.periods import HOURS, WHOLE_DAY
+from hypersum.plan.manifest import Manifest
+
+Kind = Literal["scan", "flood", "beacon", "change", "quiet-tap"]
+
+RECURRING_RATIO = 2  # An event recurs if the earlier days' totals are within this factor.
+QUIET_RATIO = 4
+QUIET_PACKETS = 100  # Expected in an hour. With fewer, a silence may be chance.
+
+
+class Finding(Struct, frozen=True, kw_only=True):
+    kind: Kind
+    address: str  # Or a prefix, or a tap's name.
+    hours: list[int]
+    value: int
+    baseline: int  # In the same unit, which `why` names.
+    why: str
+    command: str
+    day: str
+    score: float  # Orders of magnitude: of the event over its baseline, plus over the least that fires.
+    recurring: bool = False  # Earlier days had it too, so it ranks below all that are new.
+    peer: str | None = None  # A beacon's destination.
+
+
+@dataclass(frozen=True)
+class Judge:
+    day: str
+    rules: Rules
+    options: Sequence[str]  # What each command needs in order to read the same cells.
+
+    def hosts(self, section: Section, rows: Rows) -> list[Finding]:
+        findings = []
+        for at in range(len(rows)):
+            row, address = rows[at : at + 1], Rollup().text(packed(rows.addresses[at]))
+            kind: Kind = "flood" if section.by_destination else "scan"
+            did = "heard from {:,} sources" if section.by_destination else "reached {:,} destinations"
+            found = self._rise(kind, address, row.degree, MIN_PEERS, did)
+            # A flood has a rate: a trickle that only adds up over the day is a change of its subnet.
+            if section.by_destination and row.packets[0, :WHOLE_DAY].max() >= (
+                least := self.rules.min_packets
+            ):
+                found = found or self._rise(kind, address, row.packets, least, "received {:,} packets")
+            found = found or self._thin(kind, address, row, did)
+            findings += [found] if found else []
+        return findings
+
+    def subnets(self, section: Section, rows: Rows, hosts: Sequence[Finding]) -> list[Finding]:
+        """A rise that a host's own finding explains is not reported again."""
+        explained = {
+            (SUBNET.text(parse_range(host.address)[0]), hour) for host in hosts for hour in host.hours
+        }
+        did = "received {:,} packets" if section.by_destination else "sent {:,} packets"
+        findings = []
+        for at in range(len(rows)):
+            packets, prefix = rows.packets[at : at + 1], SUBNET.text(packed(rows.addresses[at]))
+            found = self._rise("change", prefix, packets, self.rules.min_packets, did)
+            if found and all((prefix, hour) in explained for hour in found.hours):
+                continue
+            if found := found or self._fall(prefix, packets, did):
+                findings.append(found)
+        return findings
+
+    def beacon(self, src: str, dst: str, packets: Words, log_chance: float, before: int) -> Finding:
+        """`before` is the pair's packets on an ordinary earlier day."""
+        hours, value = _hours(packets > 0), int(self.rules.median(packets[None])[0])
+        why = f"sent {dst} a steady {value:,} packet{'s' * (value != 1)} an hour, in {len(hours)} hours"
+        if self.rules.growth:
+            why += f"; {before:,} in all on an earlier day" if before else "; new since the earlier days"
+        return Finding(
+            kind="beacon",
+            address=src,
+            peer=dst,
+            hours=hours,
+            value=value,
+            baseline=round(before / len(HOURS)),
+            why=why,
+            command=_command("host", src, self.day, "--dst", dst, *self.options),
+            day=self.day,
+            score=round(log10(1 + (log(self.rules.beacon_chance) - log_chance) / log(10)) + 1, 2),
+            recurring=RECURRING_RATIO * before >= int(packets.sum()),
+        )
+
+    def _rise(self, kind: Kind, address: str, values: Words, least: int, did: str) -> Finding | None:
+        rules = self.rules
+        if hours := _hours(rules.surges(values, least)[0]):
+            peak = max(hours, key=lambda hour: int(values[0, hour]))
+            value, usual = int(values[0, peak]), int(rules.usual(values)[0])
+            why = f"{did.format(value)} in hour {peak}, against {usual:,} in its quiet hours"
+            return self._finding(kind, address, hours, value, usual, why, least, values)
+        if rules.rose(values, least)[0]:
+            return self._by_day(kind, address, values, least, did)
+        return None
+
+    def _fall(self, prefix: str, values: Words, did: str) -> Finding | None:
+        rules = self.rules
+        if hours := _hours(rules.slumps(values)[0]):
+            low = min(hours, key=lambda hour: int(values[0, hour]))
+            value, usual = int(values[0, low]), int(rules.median(values)[0])
+            why = f"{did.format(value)} in hour {low}, against {usual:,} in its median hour"
+            return self._finding("change", prefix, hours, value, usual, why, rules.min_packets, None)
+        if rules.fell(values)[0]:
+            return self._by_day("change", prefix, values, rules.min_packets, did)
+        return None
+
+    def _thin(self, kind: Kind, address: str, row: Rows, did: str) -> Finding | None:
+        fresh = _hours(self.rules.fresh(row)[0])
+        if not (hours := fresh or _hours(self.rules.thin(row)[0])):
+            return None
+        peak = max(hours, key=lambda hour: int(row.degree[0, hour]))
+        value, usual = int(row.degree[0, peak]), int(self.rules.usual(row.degree)[0])
+        each = row.packets[0, peak] / value
+        why = f"{did.format(value)} in hour {peak}, with only {each:.1f} packets for each"
+        why += ", and new ones every hour" if fresh else ""
+        return self._finding(kind, address, hours, value, usual, why, MIN_PEERS, row.degree)
+
+    def _by_day(self, kind: Kind, address: str, values: Words, least: int, did: str) -> Finding:
+        value, before = int(values[0, WHOLE_DAY]), _before(values)
+        hours = _hours(values[0, :WHOLE_DAY] > 0) if value > before else list(self.rules.full_hours)
+        why = f"{did.format(value)} in the day, against {before:,} on an earlier day"
+        return self._finding(kind, address, hours, value, before, why, least, None)
+
+    def _finding(
+        self,
+        kind: Kind,
+        address: str,
+        hours: list[int],
+        value: int,
+        baseline: int,
+        why: str,
+        least: int,
+        history: Words | None,
+    ) -> Finding:
+        recurring = False
+        if history is not None and self.rules.growth:
+            # A busy host's whole day may hide the event, so ask whether the earlier days lack its excess.
+            today, before = int(history[0, WHOLE_DAY]), _before(history)
+            recurring = RECURRING_RATIO * (today - before) < value - min(baseline, value // RECURRING_RATIO)
+            why += f"; {today:,} in the day, against {before:,} on an earlier day"
+        low, high = sorted([value, baseline])
+        rollup = ["--rollup", f"{SUBNET.v4},{SUBNET.v6}"] if kind == "change" else []
+        return Finding(
+            kind=kind,
+            address=address,
+            hours=hours,
+            value=value,
+            baseline=baseline,
+            why=why,
+            command=_command("host", address, self.day, *rollup, *self.options),
+            day=self.day,
+            score=_score(high, low, least),
+            recurring=recurring,
+        )
+
+
+def quiet_taps(
+    manifest: Manifest, earlier: Sequence[Manifest], options: Sequence[str], *, so_far: bool
+) -> Iterator[Finding]:
+    """Find the hours in which a tap saw far less than it usually does, given what the others saw."""
+    usual = {tap: _busy_hour(seen.packets) for old in reversed(earlier) for tap, seen in old.taps.items()}
+    # A tap that has been gone since before the latest earlier day was reported then.
+    usual = {tap: packets for tap, packets in usual.items() if tap in earlier[0].taps}
+    usual |= {tap: _busy_hour(seen.packets) for tap, seen in manifest.taps.items() if any(seen.packets)}
+    names = sorted({*usual, *manifest.unsigned_taps})
+    busy = sorted(hour for hour in manifest.periods if hour != WHOLE_DAY)
+    if not busy or not names:
+        return
+    seen = np.array(
+        [manifest.taps[tap].packets if tap in manifest.taps else [0] * len(HOURS) for tap in names]
+    )
+    rates = np.array([usual.get(tap, 0) for tap in names])[:, None]
+    # The median tap that was heard sets each hour's level, so a flood on one can't make the rest look quiet.
+    shares = (seen / np.maximum(rates, 1)).T
+    expected = rates * [min(np.median(hour[hour > 0]), 1) if hour.any() else 1 for hour in shares]
+    # The newest hour of a snapshot is still arriving. Without earlier days, a day may simply be short.
+    first, last = (0, HOURS[-1]) if earlier else (busy[0], busy[-1])
+    watched = np.isin(HOURS, range(first, busy[-1] if so_far else last + 1))
+    quiet = (QUIET_RATIO * seen < expected) & (expected >= QUIET_PACKETS) & watched
+    for tap, packets, due, marks in zip(names, seen, expected, quiet, strict=True):
+        if not packets.any() and tap in manifest.unsigned_taps:
+            marks = watched
+        if hours := _hours(marks):
+            value, baseline = int(packets[hours].sum()), round(due[hours].sum())
+            why = f"saw {value:,} packets in hours {hours_text(hours)}, "
+            yield Finding(
+                kind="quiet-tap",
+                address=tap,
+                hours=hours,
+                value=value,
+                baseline=baseline,
+                why=why + (f"where {baseline:,} were expected" if baseline else "and has not signed off"),
+                command=_command("taps", manifest.day, *options),
+                day=manifest.day,
+                score=_score(max(baseline, QUIET_PACKETS), value, QUIET_PACKETS),
+            )
+
+
+def _busy_hour(packets: Sequence[int]) -> float:
+    return float(np.median([count for count in packets if count] or [0]))
+
+
+def _before(values: Words) -> int:
+    return int(np.median(values[0, WHOLE_DAY + 1 :]))
+
+
+def _score(high: int, low: int, least: int) -> float:
+    # A baseline far below the least that fires is as good as none.
+    return round(log10(high / max(low, least / 10)) + log10(high / least), 2)
+
+
+def _hours(marks: Marks) -> list[int]:
+    return [int(hour) for hour in np.flatnonzero(marks)]
+
+
+def _command(*words: str) -> str:
+    return shlex.join(["hypersum", *words])

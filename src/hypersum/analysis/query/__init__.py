@@ -1,0 +1,1 @@
+"""One module for each question that a reader can ask of a view."""

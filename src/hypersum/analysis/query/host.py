@@ -1,0 +1,77 @@
+"""One address: its packets and peers, both ways, hour by hour."""
+
+from itertools import groupby
+from operator import itemgetter
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from hypersum.analysis.addresses import V4, Addresses, parse_range
+from hypersum.analysis.query.top import Ranked, check_length, top_cells
+from hypersum.analysis.reductions import Tabulate, Take
+from hypersum.analysis.rows import joined
+from hypersum.analysis.sweep import Group, Job, by_holder, sweep_together
+from hypersum.analysis.view import View, each, pages_of
+from hypersum.errors import HypersumError
+from hypersum.matrix.keys import addressed_sections
+from hypersum.periods import HOURS
+
+
+class Traffic(Struct, frozen=True):
+    """In a total, peers are counted once however many hours they appear in, and there is no day or hour."""
+
+    day: str | None
+    hour: int | None
+    sent: int
+    destinations: int
+    received: int
+    sources: int
+
+
+class Host(Struct, frozen=True):
+    address: str
+    total: Traffic
+    hours: list[Traffic]
+    top_destinations: list[Ranked]
+    top_sources: list[Ranked]
+
+
+def host(view: View, address: str, n: int = 10) -> Host:
+    """With a roll-up, the host is the prefix that holds `address`, and so is each peer."""
+    check_length(n)
+    chosen = view.selection
+    first, last = parse_range(address)
+    name = chosen.rollup.text(first)
+    only = Addresses.parse([name])
+    if chosen.rollup.text(last) != name:
+        raise HypersumError(f"{address!r} is more than one host: for a /24, say, add --rollup 24")
+    periods = [(day, hour) for day in chosen.days for hour in chosen.hours]
+    layers = [view, *(view.where(days=(day,), hours=(hour,)) for day, hour in periods)]
+    pages = pages_of(layers)
+    sections = [addressed_sections(by_destination)[len(first) != V4] for by_destination in (False, True)]
+    own = [replace(chosen, filter=chosen.filter.within(**{end: only})) for end in ("src", "dst")]
+    packets, peers = np.zeros((2, len(sections), len(layers)), np.uint64)
+    ranked: list[list[Ranked]] = [[], []]
+
+    def fill(group: Group) -> None:
+        """Ask one node about all that it holds, both ways. A request costs more than its slices."""
+        node, places = group
+        held = {side: [at for _, at in pairs] for side, pairs in groupby(places, itemgetter(0))}
+        tops = [side for side in held if 0 in held[side]]
+        jobs = [Job([pages[at] for at in held[side]], sections[side], own[side], Tabulate()) for side in held]
+        jobs += (Job(pages[:1], sections[side], own[side], Take(n)) for side in tops)
+        results = sweep_together(view.source, node, jobs)
+        for side, tables in zip(held, results, strict=False):
+            for row in joined(tables):
+                packets[side, held[side]], peers[side, held[side]] = row.packets[0], row.degree[0]
+        for side, pieces in zip(tops, results[len(held) :], strict=True):
+            ranked[side] = [Ranked(chosen.rollup.ends(key)[1], value) for key, value in top_cells(pieces, n)]
+
+    groups = by_holder(view.source, pages, [section.prefix + first for section in sections])
+    each(fill, groups, workers=len(HOURS) + 1)
+    columns = np.stack([packets[0], peers[0], packets[1], peers[1]]).tolist()
+    total, *hours = (
+        Traffic(*period, *values) for period, *values in zip([(None, None), *periods], *columns, strict=True)
+    )
+    return Host(name, total, hours, *ranked)

@@ -1,1 +1,0 @@
-"""Nodes: transport, ingest, rounds, the coordinator and repair."""

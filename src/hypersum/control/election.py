@@ -1,0 +1,109 @@
+"""A control node's watch on the catalog. When the head stops moving, it takes over as coordinator.
+
+Timing decides only who tries. The compare-and-swap on the head decides who may write.
+"""
+
+import asyncio
+import logging
+import random
+from time import monotonic
+from typing import Any, TypeVar
+
+from hypersum.control.coordinator import Coordinator
+from hypersum.control.state import LINEAGE, State
+from hypersum.errors import Unavailable
+from hypersum.node.joining import Crowd
+from hypersum.node.storage import Storage
+from hypersum.node.transport import as_error
+from hypersum.plan import records
+from hypersum.protocol.api import Call
+from hypersum.protocol.messages import Join
+from hypersum.protocol.witness import Lineage, Witness
+from hypersum.store.catalog import HEAD, Catalog
+from hypersum.store.commits import Commits, decode_head
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+POLL_S = 0.25
+STALE_S = 2.0  # Four missed commits.
+
+
+class Election:
+    def __init__(self, catalog: Catalog, storage: Storage, admin_token: str) -> None:
+        self.coordinator: Coordinator | None = None
+        self._catalog, self._storage, self._admin_token = catalog, storage, admin_token
+        self._me = storage.follower.me.id
+        self._term_ended: asyncio.Future[None] | None = None
+        self._crowd = Crowd()
+
+    async def answer(self, call: Call[T]) -> T:
+        if not self.coordinator or not self._term_ended:
+            reason = f"node {self._me} is not the coordinator"
+            if isinstance(call, Join):
+                raise self._crowd.refuse(call.member.id, reason, monotonic())
+            raise Unavailable(reason)
+        answering = asyncio.ensure_future(self.coordinator.answer(call))
+        try:
+            either: list[asyncio.Future[Any]] = [answering, self._term_ended]
+            await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+            if answering.done():
+                return answering.result()
+            raise Unavailable(f"node {self._me} is no longer the coordinator")
+        finally:
+            answering.cancel()
+            answering.add_done_callback(lambda task: task.cancelled() or task.exception())
+
+    async def run(self) -> None:
+        try:
+            while True:
+                try:
+                    await self._reign(await self._vacancy())
+                except* Exception as failure:
+                    error: BaseException = failure
+                    while isinstance(error, BaseExceptionGroup):
+                        error = error.exceptions[0]
+                    assert isinstance(error, Exception)
+                    log.warning("not coordinating: %s", as_error(error))
+                await asyncio.sleep(POLL_S)
+        finally:
+            await self._catalog.close()
+
+    async def _vacancy(self) -> bytes | None:
+        """Return the head once its writer seems to be gone."""
+        seen, changed_s, reads = b"", monotonic(), 0
+        while True:
+            try:
+                head = (await self._catalog.read(HEAD)).get(HEAD)
+            except Unavailable:
+                reads = 0  # The coordinator couldn't commit either, and gets a moment to.
+            else:
+                if head is None or decode_head(head).writer == self._me:
+                    return head
+                if head != seen:
+                    seen, changed_s = head, monotonic()
+                if (reads := reads + 1) > 2 and monotonic() - changed_s > STALE_S:
+                    return head
+            await asyncio.sleep(POLL_S * random.uniform(0.5, 1))
+
+    async def _reign(self, old_head: bytes | None) -> None:
+        stored = (await self._catalog.read(LINEAGE)).get(LINEAGE)
+        lineage = records.decode(stored, Lineage) if stored else Lineage()
+        if before := decode_head(old_head) if old_head else None:
+            lineage = lineage.after(Witness(before.reign, before.commit))
+        commits = await Commits.take_over(
+            self._catalog, old_head, self._me, {LINEAGE: records.encode(lineage)}
+        )
+        log.info("coordinating term %d", commits.head.term)
+        self._term_ended = asyncio.get_running_loop().create_future()
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(commits.run())
+                state = await State.load(self._storage, commits)
+                if before and before.writer != self._me and before.writer in state.members:
+                    state.down.add(before.writer)  # So that nobody waits for it, until it answers.
+                self.coordinator = Coordinator(state, self._admin_token)
+                await self.coordinator.run()
+        finally:
+            self.coordinator = None
+            self._term_ended.set_result(None)

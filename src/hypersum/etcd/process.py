@@ -1,0 +1,149 @@
+"""Running the etcd program: its flags, and a process that can't outlive its node."""
+
+import asyncio
+import contextlib
+import fcntl
+import ipaddress
+import logging
+import os
+import shutil
+import subprocess
+import sys
+import threading
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import IO
+
+from hypersum.errors import HypersumError
+from hypersum.protocol.config import ClusterConfig, Control, host_of
+from hypersum.protocol.tls import Identity
+from hypersum.store.catalog import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
+
+log = logging.getLogger(__name__)
+
+HEARTBEAT_MS = 100
+# A follower stands after one to two of these, which is within a standby coordinator's own wait.
+# An election needs two syncs in a row, so a shorter one fails on slow disks.
+ELECTION_MS = 1000
+STOP_S = 1.0  # Time for a leader to hand over and close its files. After that it only waits for its peers.
+POLL_S = 0.02
+
+# Asks the kernel for SIGKILL when the parent dies, checks that it hasn't already, and becomes etcd.
+# A `preexec_fn` could do it, but isn't safe in a process with threads.
+TETHER = """
+import ctypes, os, signal, sys
+PR_SET_PDEATHSIG = 1
+if ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL) == 0 and os.getppid() == int(sys.argv[1]):
+    os.execv(sys.argv[2], sys.argv[2:])
+"""
+
+
+def find_program(config: ClusterConfig, config_dir: Path) -> str:
+    """A bare name is looked for on PATH, and then beside Python."""
+    name = config.etcd_program
+    path = os.pathsep.join([*os.get_exec_path(), str(Path(sys.executable).parent)])
+    if found := shutil.which(config_dir / name if "/" in name else name, path=path):
+        return str(found)
+    raise HypersumError(f"{name}: no such program; install etcd 3.4 or 3.5, or set etcd_program")
+
+
+def client_address(member: Control) -> str:
+    return f"{host_of(member.address)}:{member.etcd_client_port}"
+
+
+def peer_url(member: Control) -> str:
+    return f"https://{host_of(member.address)}:{member.etcd_peer_port}"
+
+
+def flags(config: ClusterConfig, me: int, folder: Path, identity: Identity, *, founding: str) -> list[str]:
+    members = config.etcd_members
+    peer_urls = [peer_url(member) for member in members]
+    # etcd binds only to addresses, and a machine's own name often resolves to loopback.
+    listen = host_of(members[me].address)
+    try:
+        ipaddress.ip_address(identity.host)
+    except ValueError:
+        listen = listen if listen == "localhost" else "0.0.0.0"
+    values: dict[str, object] = {
+        "name": f"m{me}",
+        "data-dir": folder,
+        "listen-client-urls": f"https://{listen}:{members[me].etcd_client_port}",
+        "listen-peer-urls": f"https://{listen}:{members[me].etcd_peer_port}",
+        "advertise-client-urls": f"https://{client_address(members[me])}",
+        "initial-advertise-peer-urls": peer_urls[me],
+        "initial-cluster": ",".join(f"m{i}={url}" for i, url in enumerate(peer_urls)),
+        "initial-cluster-token": founding or config.name,  # Only a founding reads it.
+        "initial-cluster-state": "new" if founding else "existing",
+        "heartbeat-interval": HEARTBEAT_MS,
+        "election-timeout": ELECTION_MS,
+        "pre-vote": "true",
+        "max-txn-ops": MAX_COMMIT_KEYS + 1,  # And the head.
+        "max-request-bytes": MAX_COMMIT_BYTES + 2**20,  # And checksums and framing.
+        "quota-backend-bytes": 8 * 2**30,
+        "auto-compaction-mode": "periodic",
+        "auto-compaction-retention": "2m",  # A read's pages share one revision, and take seconds.
+        "snapshot-count": 5000,  # Entries stay in memory until the next snapshot.
+        # A machine with several addresses may dial from one that its certificate doesn't name.
+        "experimental-peer-skip-client-san-verification": "true",
+        "logger": "zap",
+        "log-outputs": "stderr",
+        "log-level": "error",
+    }
+    for side in ("", "peer-"):
+        values[side + "cert-file"] = values[side + "key-file"] = identity.path
+        values[side + "trusted-ca-file"] = identity.ca_path
+        values[side + "client-cert-auth"] = "true"
+    return [f"--{name}={value}" for name, value in values.items()]
+
+
+@contextlib.asynccontextmanager
+async def locked(path: Path) -> AsyncIterator[int]:
+    """Wait until no earlier etcd of this node is left. Each inherits the lock's descriptor."""
+    with path.open("a") as file:
+        while True:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                await asyncio.sleep(POLL_S)
+        yield file.fileno()
+
+
+@contextlib.asynccontextmanager
+async def running(command: list[str], lock: int) -> AsyncIterator[subprocess.Popen[bytes]]:
+    """Run etcd in this process group. The signal at death follows the calling thread: use the main one."""
+    # etcd would take settings from other ETCD variables. 3.4 won't start on Arm without this one.
+    environment = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if os.uname().machine == "aarch64" else {}
+    environment |= {name: value for name, value in os.environ.items() if not name.startswith("ETCD")}
+    process = subprocess.Popen(
+        [sys.executable, "-I", "-S", "-c", TETHER, str(os.getpid()), *command],
+        env=environment,
+        stdin=subprocess.DEVNULL,
+        stderr=subprocess.PIPE,
+        pass_fds=[lock],
+    )
+    threading.Thread(target=_relay_log, args=[process.stderr], daemon=True).start()
+    try:
+        yield process
+    finally:
+        process.terminate()
+        try:
+            await asyncio.wait_for(_exited(process), STOP_S)
+        except TimeoutError:
+            pass
+        finally:
+            process.kill()
+        await _exited(process)
+
+
+def _relay_log(pipe: IO[bytes]) -> None:
+    with pipe:
+        for line in pipe:
+            # etcd 3.4 lets gRPC warn of every request that is given up, as hedged ones are.
+            if not line.startswith(b"WARNING: "):
+                log.warning("etcd: %s", line.decode(errors="replace").rstrip())
+
+
+async def _exited(process: subprocess.Popen[bytes]) -> None:
+    while process.poll() is None:
+        await asyncio.sleep(POLL_S)

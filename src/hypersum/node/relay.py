@@ -1,0 +1,50 @@
+"""One call each to many nodes, through relays, so that the caller has few peers."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+from functools import partial
+from typing import TypeVar
+
+from hypersum.errors import HypersumError, Unavailable
+from hypersum.node.follower import Follower
+from hypersum.node.transport import Peers, first_answer, peer_route
+from hypersum.plan import records
+from hypersum.protocol.api import Call
+from hypersum.protocol.messages import Relay
+from hypersum.store.pacing import paced
+
+T = TypeVar("T")
+RELAY_TRIES = 3
+ENCODED_A_TURN = 50  # A call may list thousands of captures to repair.
+
+
+async def pass_on(peers: Peers, relay: Relay) -> list[bytes | None]:
+    async def make(address: str, route: str, body: bytes) -> bytes | None:
+        try:
+            return bytes(await peers.post(address, route, body))
+        except HypersumError:
+            return None
+
+    return await asyncio.gather(*(make(*call) for call in relay.calls))
+
+
+async def ask_each(follower: Follower, calls: Mapping[str, Call[T]]) -> dict[str, T]:
+    """Return the replies of the nodes that gave one, by id."""
+    members, replies = follower.layout.members, {}
+    teams = follower.layout.teams(calls.keys() - follower.down)
+    bodies = {node: records.encode(call) async for node, call in paced(calls.items(), stride=ENCODED_A_TURN)}
+
+    async def ask(team: Sequence[str]) -> None:
+        relay = Relay(tuple((members[n].address, peer_route(type(calls[n])), bodies[n]) for n in team))
+        relays = [members[n].address for n in team[:RELAY_TRIES]] if len(teams) > 1 else [follower.me.address]
+        try:
+            # A relay that is merely slow is waiting for slow work, which another would only repeat.
+            answers = await first_answer((partial(follower.peers.call, a, relay) for a in relays), None)
+        except Unavailable:
+            return
+        for node, answer in zip(team, answers, strict=True):
+            if answer is not None:
+                replies[node] = records.decode(answer, calls[node].reply())
+
+    await asyncio.gather(*map(ask, teams))
+    return replies

@@ -1,0 +1,216 @@
+"""Calls between nodes, over pooled TLS connections. Every call ends, with a reply or an error.
+
+A slow handler sends a byte now and then, so silence means a paused node or a cut link, however
+long the work takes. Silence from a node that heartbeats have found down is given up on sooner.
+"""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+from functools import cached_property
+from time import monotonic
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable, from_status
+from hypersum.plan import records
+from hypersum.protocol.api import Call
+from hypersum.protocol.messages import PROTOCOL
+
+T = TypeVar("T")
+R = TypeVar("R", bound=web.StreamResponse)
+Handlers = Mapping[type[Call[Any]], Callable[[Any], Awaitable[Any]]]
+log = logging.getLogger(__name__)
+
+KEEPALIVE_S = 0.5
+SILENCE_S = 10.0
+SILENCE_IF_DOWN_S = 1.5
+BUFFER_BYTES = 2**20  # aiohttp holds up to twice this for each stream.
+POOLED_BYTES = 2**19  # Moving this much costs more than a new handshake.
+PROTOCOL_HEADER = "Hypersum-Protocol"
+_PAD = b"\xc1"  # The one byte that starts no MessagePack value.
+
+
+def peer_route(kind: type[Call[Any]]) -> str:
+    return "/peer" + kind.route().removeprefix("/v1")
+
+
+def as_error(error: Exception) -> HypersumError:
+    """Say what an exception means to the caller."""
+    if isinstance(error, HypersumError):
+        return error
+    if isinstance(error, msgspec.DecodeError):
+        return HypersumError(f"the request is malformed: {error}")
+    if isinstance(error, OSError | aiohttp.ClientError | aiohttp.http.HttpProcessingError):
+        return Unavailable(f"{type(error).__name__}: {error}")
+    log.error("unexpected error", exc_info=error)
+    return Unavailable(f"the node failed unexpectedly, and has logged why: {error!r}")
+
+
+@dataclass(eq=False)
+class Line:
+    """A request under way."""
+
+    address: str
+    deadline: asyncio.Timeout
+    heard_s: float
+    hasty: bool
+
+    def heard(self) -> None:
+        self.heard_s = monotonic()
+
+
+class Peers:
+    def __init__(self, address: str, secret: str, context: ssl.SSLContext, handlers: Handlers) -> None:
+        self.down: frozenset[str] = frozenset()  # Addresses.
+        self.quiet: frozenset[str] = frozenset()
+        self._address, self._secret, self._context, self._handlers = address, secret, context, handlers
+        self._lines: set[Line] = set()
+
+    @cached_property
+    def _session(self) -> aiohttp.ClientSession:
+        """Made at the first call, so that a node which can't start has nothing to close."""
+        return aiohttp.ClientSession(
+            connector=self._connector(),
+            headers={"Authorization": f"Bearer {self._secret}", PROTOCOL_HEADER: str(PROTOCOL)},
+            skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            timeout=aiohttp.ClientTimeout(),
+            read_bufsize=BUFFER_BYTES,
+        )
+
+    def _connector(self) -> aiohttp.BaseConnector:
+        return aiohttp.TCPConnector(ssl=self._context, limit=0, keepalive_timeout=300, ttl_dns_cache=300)
+
+    async def watch(self) -> None:
+        """End the requests that have been silent too long."""
+        try:
+            while True:
+                slept_s = monotonic()
+                await asyncio.sleep(KEEPALIVE_S / 2)
+                if (now_s := monotonic()) - slept_s > 2 * KEEPALIVE_S:
+                    continue  # It was this node that stood still, and replies may be waiting.
+                for line in self._lines:
+                    doubted = line.address in self.down or (line.hasty and line.address in self.quiet)
+                    limit_s = SILENCE_IF_DOWN_S if doubted else SILENCE_S
+                    if now_s - line.heard_s > limit_s and not line.deadline.expired():
+                        line.deadline.reschedule(0)
+        finally:
+            await self._session.close()
+
+    @asynccontextmanager
+    async def line(self, address: str, *, hasty: bool = False) -> AsyncIterator[Line]:
+        try:
+            async with asyncio.timeout(None) as deadline:
+                self._lines.add(line := Line(address, deadline, monotonic(), hasty))
+                try:
+                    yield line
+                finally:
+                    self._lines.remove(line)
+        except TimeoutError:
+            raise Unavailable(f"{address} doesn't answer") from None
+        except aiohttp.ClientError as error:
+            raise Unavailable(f"{address} can't be reached: {error}") from error
+
+    async def exchange(
+        self, line: Line, method: str, route: str, body: object = None
+    ) -> AsyncGenerator[bytes, None]:
+        """Yield the body of a successful response as it comes."""
+        async with self._session.request(method, f"https://{line.address}{route}", data=body) as response:
+            if response.status != 200:
+                raise from_status(response.status, f"{line.address}: {await response.text()}")
+            async for chunk in response.content.iter_any():
+                line.heard()
+                yield chunk
+                line.heard()
+
+    async def post(self, address: str, route: str, body: object, *, hasty: bool = False) -> bytes:
+        async with self.line(address, hasty=hasty) as line:
+            return await self.finish(line, "POST", route, body)
+
+    async def finish(self, line: Line, method: str, route: str, body: object) -> bytes:
+        """Return the encoded reply to a request whose handler answers through `respond`."""
+        data = b"".join([chunk async for chunk in self.exchange(line, method, route, body)])
+        status, reply = records.decode(data.lstrip(_PAD), tuple[int, msgspec.Raw])
+        if status != 200:
+            raise from_status(status, msgspec.msgpack.decode(reply, type=str))
+        return reply
+
+    async def call(self, address: str, call: Call[T]) -> T:
+        if address == self._address:
+            try:
+                return await self._handlers[type(call)](call)  # type: ignore[no-any-return]
+            except Exception as error:
+                raise as_error(error) from error
+        reply = await self.post(address, peer_route(type(call)), records.encode(call), hasty=call.hasty)
+        return records.decode(reply, call.reply())
+
+
+def unpooled_if_large(request: web.Request, response: R) -> R:
+    """An idle connection keeps TLS buffers as large as its largest message, and a node has hundreds."""
+    if max(request.content.total_bytes, response.content_length or 0) > POOLED_BYTES:
+        response.force_close()
+    return response
+
+
+async def keep_alive(
+    request: web.Request, work: Awaitable[bytes], *, pad: bytes, content_type: str
+) -> web.StreamResponse:
+    """Respond with what `work` returns, and send `pad` now and then until it does."""
+    task = asyncio.ensure_future(work)
+    try:
+        if (await asyncio.wait([task], timeout=KEEPALIVE_S))[0]:
+            return unpooled_if_large(request, web.Response(body=task.result(), content_type=content_type))
+        response = unpooled_if_large(request, web.StreamResponse(headers={"Content-Type": content_type}))
+        await response.prepare(request)
+        while not task.done():
+            await response.write(pad)
+            await asyncio.wait([task], timeout=KEEPALIVE_S)
+        await response.write_eof(task.result())
+        return response
+    finally:
+        task.cancel()
+
+
+async def respond(request: web.Request, work: Callable[[], Awaitable[object]]) -> web.StreamResponse:
+    """Answer a peer. The status is in the body, since an error may come after the headers."""
+
+    async def outcome() -> bytes:
+        try:
+            return records.encode((200, await work()))
+        except Exception as error:
+            failure = as_error(error)
+            return records.encode((failure.status, str(failure)))
+
+    return await keep_alive(request, outcome(), pad=_PAD, content_type="application/msgpack")
+
+
+async def first_answer(attempts: Iterable[Callable[[], Awaitable[T]]], patience_s: float | None) -> T:
+    """Return the first success. The next attempt starts when one fails or has taken `patience_s`."""
+    waiting, running = iter(attempts), set[asyncio.Future[T]]()
+    failure: HypersumError | None = None
+    try:
+        while True:
+            if attempt := next(waiting, None):
+                running.add(asyncio.ensure_future(attempt()))
+            elif not running:
+                raise failure or Unavailable("no node is there to ask")
+            timeout_s = patience_s if attempt else None
+            done, running = await asyncio.wait(
+                running, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
+            )
+            for future in sorted(done, key=lambda future: future.exception() is not None):
+                try:
+                    return future.result()
+                except (Unavailable, NotFound, Corrupt) as error:
+                    # Only if every node says so is a thing known to be gone.
+                    failure = failure if isinstance(failure, Unavailable) else error
+    finally:
+        for future in running:
+            future.cancel()

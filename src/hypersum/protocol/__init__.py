@@ -1,0 +1,1 @@
+"""The typed calls, settings, placement and TLS that clients and nodes share."""

@@ -1,0 +1,115 @@
+"""A lane: a forked copy of a node, which serves the connections that it is dealt and does the bulk work.
+
+What a node may do only once, it passes on to the front. It never outlives the front.
+"""
+
+import asyncio
+import ctypes
+import logging
+import os
+import signal
+import socket
+import zlib
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import uvloop
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from msgspec.structs import replace
+
+from hypersum.errors import HypersumError
+from hypersum.etcd.member import ADVERT_ROUTE
+from hypersum.node.recounting import Count
+from hypersum.node.transport import peer_route
+from hypersum.protocol import api, messages
+from hypersum.server.links import CountAcknowledged, Lane, Link, LinkedFollower
+from hypersum.server.node import BACKLOG, CHORE_S, DISK_THREADS, Node, start
+from hypersum.server.routes import Routes
+from hypersum.store.source import Scanner
+
+log = logging.getLogger(__name__)
+
+JOBS = messages.Add, messages.Derive, messages.DigestPrefix, Count  # Each goes to the least busy lane.
+PR_SET_PDEATHSIG = 1
+
+
+def fork_lanes(node: Node, front: Link, scanner: Scanner) -> list[Lane]:
+    """Start one for each core. Only the front returns from this."""
+    front_pid, lanes = os.getpid(), [Lane(node) for _ in range(node.me.cores)]
+    for lane in lanes:
+        lane.pid = os.fork()
+        if not lane.pid:
+            try:
+                _tether(front_pid)
+                uvloop.run(_serve(node, front, lane, lanes, scanner))
+            except BaseException:
+                log.exception("a lane failed")
+            finally:
+                os._exit(1)
+    return lanes
+
+
+def _tether(front_pid: int) -> None:
+    """However the front ends, no lane goes on writing to its disk. It alone hears a request to stop."""
+    if ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL) or os.getppid() != front_pid:
+        os._exit(1)
+    for number in signal.SIGTERM, signal.SIGINT:
+        signal.signal(number, signal.SIG_IGN)
+
+
+async def _serve(node: Node, front: Link, lane: Lane, lanes: Sequence[Lane], scanner: Scanner) -> None:
+    """Turn this process's copy of the node into a lane."""
+    loop = asyncio.get_running_loop()
+    loop.set_default_executor(ThreadPoolExecutor(DISK_THREADS, "disk"))
+    node.me, node.storage.cores = replace(node.me, cores=1), ThreadPoolExecutor(1, "compute")
+    assert isinstance(node.follower, LinkedFollower)
+    node.follower.front = front
+    fronts = node.handlers.keys() - {*JOBS, messages.Read, messages.Pulse}
+    node.handlers.update(dict.fromkeys(fronts, front.ask))
+    public = await start(_LaneRoutes(node, scanner, front, lanes).application())
+    node.handlers[CountAcknowledged] = lambda _: node.acknowledged_packets()
+    private = await start(Routes(node, scanner).application())  # Unreferenced, it would stop listening.
+    await web.SockSite(private, lane.link.listener, backlog=BACKLOG).start()
+
+    async def greet(connection: socket.socket) -> None:
+        assert public.server
+        with suppress(OSError):  # The handshake failed.
+            await loop.connect_accepted_socket(public.server, connection, ssl=node.identity.server_context)
+
+    def take() -> None:
+        for connection in lane.take_dealt():
+            group.create_task(greet(connection))
+
+    async with asyncio.TaskGroup() as group:
+        loop.add_reader(lane.dealt, take)
+        group.create_task(node.peers.watch())
+        group.create_task(front.watch())
+        while True:
+            await asyncio.sleep(CHORE_S)
+            with suppress(HypersumError, OSError):  # The front logs the same failure.
+                node.identity.renew_if_due()
+
+
+class _LaneRoutes(Routes):
+    """Those of the connections that a lane is dealt."""
+
+    def __init__(self, node: Node, scanner: Scanner, front: Link, lanes: Sequence[Lane]) -> None:
+        super().__init__(node, scanner)
+        self._front, self._lanes = front, lanes
+        calls = (peer_route(kind) for kind in node.handlers if kind is not messages.Read)
+        self._fronts = {ADVERT_ROUTE, "/v1/metrics", *calls}
+
+    def _guarded(self, role: api.Role, handler: Handler) -> Handler:
+        async def either(request: web.Request) -> web.StreamResponse:
+            if request.path in self._fronts:
+                return await self._front.pass_on(request, await self._body(request))
+            return await handler(request)
+
+        return super()._guarded(role, either)
+
+    async def _scan(self, request: web.Request) -> web.StreamResponse:
+        """The same question goes to the same lane, which may remember the answer."""
+        body = await self._body(request)
+        return await self._lanes[zlib.crc32(body) % len(self._lanes)].link.pass_on(request, body)

@@ -1,0 +1,163 @@
+"""How a node's front and its lanes reach each other, and the little memory that they share.
+
+All of it is made before they fork, so that every process has it.
+"""
+
+import asyncio
+import multiprocessing
+import os
+import socket
+import tempfile
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from math import inf
+from pathlib import Path
+from time import monotonic
+from typing import Literal, TypeVar
+
+import aiohttp
+from aiohttp import web
+from msgspec.structs import replace
+
+from hypersum.errors import HypersumError
+from hypersum.node.follower import Follower
+from hypersum.node.transport import PROTOCOL_HEADER, Peers
+from hypersum.protocol import api, messages
+from hypersum.protocol.witness import Witness
+from hypersum.server.node import BACKLOG, Node
+from hypersum.store.blobs import Blobs
+
+T = TypeVar("T")
+_forking = multiprocessing.get_context("fork")
+
+FOLLOW_S = 0.7  # How long an echo waits for the lanes' reports. A late lane's last one stands.
+STALL_S = 2.5  # A lane that leaves a pulse unanswered for longer is passed over.
+POLL_S = 0.02
+PASSED_HEADERS = "Authorization", PROTOCOL_HEADER
+
+
+class Remember(api.Call[None], frozen=True):
+    witness: Witness
+
+
+class CountAcknowledged(api.Call[int], frozen=True):
+    """Return the packets that a lane has acknowledged."""
+
+
+class Link(Peers):
+    """Calls to one of this node's processes, over a socket that is bound before they fork."""
+
+    def __init__(self, node: Node) -> None:
+        super().__init__("", node.config.secret, node.identity.peer_context, {})
+        self.listener = socket.socket(socket.AF_UNIX)
+        # Its name goes at once, so only these processes can reach it, and a crash leaves nothing behind.
+        with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:  # A full disk mustn't stop a start.
+            self.listener.bind(f"{folder}/link")
+            self._path = f"/proc/self/fd/{os.open(f'{folder}/link', os.O_PATH)}"
+        self.listener.listen(BACKLOG)
+        self.address = node.me.address
+
+    def _connector(self) -> aiohttp.BaseConnector:
+        return aiohttp.UnixConnector(self._path, limit=0, keepalive_timeout=300)
+
+    async def ask(self, call: api.Call[T]) -> T:
+        return await self.call(self.address, call)
+
+    async def pass_on(self, request: web.Request, body: bytes) -> web.StreamResponse:
+        """Relay the reply as it comes, so that the caller hears a stalled process's silence."""
+        url = request.rel_url.raw_path
+        headers = {name: request.headers[name] for name in PASSED_HEADERS if name in request.headers}
+        async with self._session.request(
+            request.method, f"http://node{url}", data=body, headers=headers
+        ) as reply:
+            kind = {"Content-Type": reply.headers["Content-Type"]}
+            if reply.content_length is not None:
+                return web.Response(status=reply.status, headers=kind, body=await reply.read())
+            response = web.StreamResponse(status=reply.status, headers=kind)
+            await response.prepare(request)
+            async for chunk in reply.content.iter_any():
+                await response.write(chunk)
+            return response
+
+
+class Lane:
+    """The front's view of a lane."""
+
+    def __init__(self, node: Node) -> None:
+        self.link = Link(node)
+        self.dealing, self.dealt = socket.socketpair(type=socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
+        self.pid = self.jobs = self.acknowledged_packets = 0
+        self.report: api.NodeReport | None = None
+        self._unanswered_since_s = inf
+
+    @property
+    def stalled(self) -> bool:
+        return monotonic() - self._unanswered_since_s > STALL_S
+
+    @property
+    def uploads(self) -> tuple[api.Upload, ...]:
+        return self.report.uploads if self.report and not self.stalled else ()
+
+    def take_dealt(self) -> Iterator[socket.socket]:
+        with suppress(BlockingIOError):
+            while descriptors := socket.recv_fds(self.dealt, 1, 1)[1]:
+                yield socket.socket(fileno=descriptors[0])
+
+    async def follow(self, pulse: messages.Pulse) -> None:
+        self._unanswered_since_s = min(self._unanswered_since_s, monotonic())
+        with suppress(HypersumError):
+            self.report, self._unanswered_since_s = (await self.link.ask(pulse)).report, inf
+
+
+def awake(lanes: Sequence[Lane]) -> Sequence[Lane]:
+    """If all seem stalled, all are tried, or no pulse could come in to show otherwise."""
+    return [lane for lane in lanes if not lane.stalled] or lanes
+
+
+class LinkedFollower(Follower):
+    """The front's passes each pulse on to the lanes'. Only the front's writes the disk's label."""
+
+    lanes: Sequence[Lane] = ()
+    front: Link | None = None
+
+    async def on_pulse(self, pulse: messages.Pulse) -> messages.Echo:
+        echo = await super().on_pulse(pulse)
+        if not self.lanes or self.pulse is not pulse:
+            return echo
+        pulse = replace(pulse, via=self.me.address)
+        tasks = {lane: asyncio.create_task(lane.follow(pulse)) for lane in self.lanes}
+        await asyncio.wait([tasks[lane] for lane in awake(self.lanes)], timeout=FOLLOW_S)
+        return replace(echo, report=self._report())
+
+    async def remember(self, witness: Witness) -> None:
+        await (self.front.ask(Remember(witness)) if self.front else super().remember(witness))
+
+
+class SharedBlobs(Blobs):
+    def __init__(self, root: Path) -> None:
+        self._used = _forking.RawValue("q")
+        super().__init__(root)
+        self._lock = _forking.Lock()  # type: ignore[assignment]
+
+    @property
+    def used_bytes(self) -> int:
+        return int(self._used.value)
+
+    @used_bytes.setter
+    def used_bytes(self, size: int) -> None:
+        self._used.value = size
+
+
+class SharedSlots(asyncio.Semaphore):
+    def __init__(self, count: int) -> None:
+        super().__init__()
+        self._free, self._queue = _forking.Semaphore(count), asyncio.Lock()
+
+    async def acquire(self) -> Literal[True]:
+        async with self._queue:
+            while not self._free.acquire(block=False):
+                await asyncio.sleep(POLL_S)
+        return True
+
+    def release(self) -> None:
+        self._free.release()

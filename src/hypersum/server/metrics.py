@@ -1,0 +1,59 @@
+"""Prometheus metrics: every node's own, and on the coordinator the cluster's. `alerts.yml` uses them."""
+
+from contextlib import suppress
+
+from hypersum.errors import Unavailable
+from hypersum.protocol import api
+from hypersum.server.node import Node
+
+
+async def render(node: Node) -> bytes:
+    from prometheus_client import (
+        CollectorRegistry,
+        Counter,
+        Gauge,
+        ProcessCollector,
+        disable_created_metrics,
+        generate_latest,
+    )
+
+    disable_created_metrics()  # type: ignore[no-untyped-call]
+    registry = CollectorRegistry()
+    ProcessCollector(registry=registry)
+
+    def gauge(name: str, meaning: str, value: float) -> None:
+        Gauge(f"hypersum_{name}", meaning, registry=registry).set(value)
+
+    def counter(name: str, meaning: str, value: float) -> None:
+        Counter(f"hypersum_{name}", meaning, registry=registry).inc(value)
+
+    status = None
+    if node.election:
+        with suppress(Unavailable):  # It isn't the coordinator.
+            status = await node.election.answer(api.GetStatus())
+    report = node.report()
+    gauge("disk_used_bytes", "Size of this node's blobs.", report.used_bytes)
+    gauge("disk_free_bytes", "Room left on this node.", report.free_bytes)
+    gauge("disk_full", "1 if this node refuses uploads.", report.full)
+    gauge("uploads", "Uploads under way on this node.", len(report.uploads))
+    counter(
+        "acknowledged_packets", "Packets that this node has acknowledged.", await node.acknowledged_packets()
+    )
+    counter("damaged_blobs", "Blobs that this node has quarantined.", report.damaged)
+    gauge("certificate_expiry_seconds", "When its certificate expires.", report.certificate_expires_s)
+    gauge("etcd_waiting", "1 on a control node whose etcd member isn't serving.", report.etcd_waiting)
+    gauge("coordinator", "1 on the coordinator.", bool(status))
+    if status and node.election and node.election.coordinator:
+        lost = [m for m in status.roster.members if m.id in status.roster.down and not m.drained]
+        gauge("halted", "1 if the catalog has gone backwards.", bool(status.halted))
+        gauge("nodes_down", "Nodes that don't answer, and weren't drained.", len(lost))
+        gauge("late_days", "Days whose publication is overdue.", sum(day.late for day in status.days))
+        gauge("missing_copies", "Copies yet to be restored.", sum(day.missing_copies for day in status.usage))
+        gauge("lost_blobs", "Captures and tiles beyond repair.", sum(len(day.lost) for day in status.usage))
+        heard = Gauge(
+            "hypersum_tap_heard_seconds", "When a listed tap last sent.", ["tap"], registry=registry
+        )
+        for tap in node.election.coordinator.state.taps.values():
+            if tap.listed:
+                heard.labels(tap.name).set(tap.last_heard_s)
+    return generate_latest(registry)

@@ -1,0 +1,229 @@
+"""One node: the same program on every machine. It stores, counts and adds, and may coordinate."""
+
+import asyncio
+import fcntl
+import logging
+import os
+import random
+import resource
+import signal
+import socket
+import statistics
+import time
+import zlib
+from collections import deque
+from collections.abc import Awaitable, Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from aiohttp import web
+
+from hypersum.control import coordinator
+from hypersum.control.election import Election
+from hypersum.control.state import shape_of
+from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.etcd.member import EtcdMember, open_catalog
+from hypersum.node import relay
+from hypersum.node.captures import Captures
+from hypersum.node.follower import Follower
+from hypersum.node.ingest import Ingest
+from hypersum.node.recounting import Count, Recounter
+from hypersum.node.regrowing import regrow
+from hypersum.node.storage import Storage
+from hypersum.node.transport import BUFFER_BYTES, Peers
+from hypersum.plan.snapshot import BandResult
+from hypersum.plan.task import Order, Result
+from hypersum.protocol import api, messages
+from hypersum.protocol.config import ClusterConfig, host_of
+from hypersum.protocol.tls import Identity
+from hypersum.store.blobs import Blobs
+from hypersum.work.adding import perform
+from hypersum.work.band import drive
+
+log = logging.getLogger(__name__)
+
+DISK_THREADS = 16
+BACKLOG = 2048
+CHORE_S = 2.0
+KEEPALIVE_S = 20  # Also keeps an idle path open through firewalls and tunnels, for the next round.
+KEEP_QUARANTINE_S = 86400
+
+
+def _time_a_chore() -> float:
+    """Time some milliseconds of work, which tells a slow machine from a fast one."""
+    data, started_s = random.Random(0).randbytes(2**17).hex().encode(), time.monotonic()
+    zlib.compress(data, 1)
+    return time.monotonic() - started_s
+
+
+async def start(app: web.Application) -> web.AppRunner:
+    """Return what serves `app` once it is given connections."""
+    runner = web.AppRunner(
+        app,
+        access_log=None,
+        handler_cancellation=True,
+        shutdown_timeout=0.5,
+        auto_decompress=False,
+        read_bufsize=BUFFER_BYTES,
+    )
+    await runner.setup()
+    return runner
+
+
+class Node:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        config_dir: Path,
+        folder: Path,
+        me: api.Member,
+        follower: type[Follower] = Follower,
+        blobs: type[Blobs] | None = None,
+    ) -> None:
+        self.config, self.me = config, me
+        self.stop = asyncio.Event()
+        self.identity = Identity(config, config_dir, folder, host_of(me.address))
+        self._lock = (folder / "lock").open("a")
+        try:
+            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise HypersumError(f"{folder} is in use by another node: stop that one first") from None
+        self._chores_s = deque([_time_a_chore()], maxlen=5)
+        self._boot = os.urandom(8).hex()
+        self.handlers: dict[type[api.Call[Any]], Callable[[Any], Awaitable[Any]]] = {}
+        self.peers = Peers(me.address, config.secret, self.identity.peer_context, self.handlers)
+        self.follower = follower(config, me, folder, self.peers, self.report)
+        self.blobs = (blobs or Blobs)(folder)
+        self.blobs.prepare()
+        self.storage = Storage(self.blobs, self.follower, config.settings)
+        self.captures = Captures(self.storage)
+        self.recounter = Recounter(self.storage, self.captures, shape_of(config.settings))
+        self.ingest = Ingest(self.storage, self.captures, shape_of(config.settings))
+        self.etcd = EtcdMember(config, config_dir, folder, me.id, self.identity)
+        self.election: Election | None = None
+        if me.control:
+            catalog = open_catalog(config, config_dir, self.identity)
+            self.election = Election(catalog, self.storage, config.admin_token)
+            self.handlers.update(dict.fromkeys(coordinator.CALLS, self.election.answer))
+        self.handlers.update(
+            {
+                messages.Pulse: self.follower.on_pulse,
+                messages.PulseTeam: self.follower.on_pulse_team,
+                messages.GetBulletin: self.follower.on_get_bulletin,
+                messages.CountInService: self.follower.on_count_in_service,
+                messages.Relay: partial(relay.pass_on, self.peers),
+                messages.Lead: self._on_lead,
+                messages.Add: lambda call: perform(self.storage, call.order),
+                messages.Derive: self.storage.on_derive,
+                messages.Read: self.storage.on_read,
+                messages.DigestPrefix: self.captures.on_digest_prefix,
+                messages.CountAgain: self.recounter.on_count_again,
+                Count: self.recounter.on_count,
+                messages.HelpCount: self.recounter.on_help_count,
+                messages.Repair: self.captures.on_repair,
+                messages.Regrow: partial(regrow, self.ingest),
+                messages.Readmit: self.ingest.on_readmit,
+                messages.ListFolders: lambda _: asyncio.to_thread(self.blobs.days),
+                messages.Inventory: lambda call: asyncio.to_thread(self.blobs.inventory, call.day),
+                messages.Remove: self._on_remove,
+            }
+        )
+
+    def report(self) -> api.NodeReport:
+        (free_bytes, full), used = self.storage.room(), resource.getrusage(resource.RUSAGE_SELF)
+        return api.NodeReport(
+            disk=self.follower.disk.incarnation,
+            boot=self._boot,
+            used_bytes=self.blobs.used_bytes,
+            free_bytes=free_bytes,
+            full=full,
+            uploads=self.ingest.under_way(),
+            damaged=self.blobs.damaged,
+            certificate_expires_s=self.identity.expires_s,
+            memory_bytes=used.ru_maxrss * 1024,
+            cpu_s=used.ru_utime + used.ru_stime,
+            etcd_waiting=self.etcd.waiting,
+            chore_s=statistics.median(self._chores_s),
+        )
+
+    async def acknowledged_packets(self) -> int:
+        return self.ingest.acknowledged_packets
+
+    async def _on_lead(self, call: messages.Lead) -> BandResult:
+        async def dispatch(worker: str, order: Order) -> Result:
+            if not (member := self.follower.layout.members.get(worker)):
+                raise Unavailable(f"node {self.me.id} hasn't heard of node {worker} yet")
+            return await self.peers.call(member.address, messages.Add(order))
+
+        return await drive(call.band, dispatch, lambda: self.follower.down | self.follower.quiet)
+
+    async def _on_remove(self, call: messages.Remove) -> None:
+        # A catalog that has gone backwards takes live blobs for garbage, and this node won't follow it.
+        if call.reign != self.follower.disk.witness.reign:
+            raise Unavailable(f"node {self.me.id} doesn't follow that coordinator")
+        for blob in call.blobs:
+            await asyncio.to_thread(self.blobs.delete, blob)
+
+    async def _scrub(self) -> None:
+        """Read every blob again, slowly, starting anywhere so that restarts don't starve the last ones."""
+        while True:
+            await asyncio.sleep(CHORE_S)
+            days = await asyncio.to_thread(self.blobs.days)
+            for day in random.sample(days, len(days)):
+                for blob, size in (await asyncio.to_thread(self.blobs.inventory, day)).items():
+                    await asyncio.sleep(size / self.config.settings.scrub_bytes_per_s)
+                    try:
+                        await asyncio.to_thread(self.blobs.verify, blob)
+                    except (Corrupt, OSError) as error:
+                        log.warning("%s", error)
+                    except NotFound:
+                        pass
+
+    async def _chores(self) -> None:
+        while True:
+            await asyncio.sleep(CHORE_S)
+            if not self.report().uploads:
+                self._chores_s.append(await self.storage.compute(_time_a_chore))
+            try:
+                self.identity.renew_if_due()
+                await asyncio.to_thread(self.blobs.empty_quarantine, time.time() - KEEP_QUARANTINE_S)
+            except (HypersumError, OSError) as error:
+                log.warning("%s", error)
+
+    async def listen(self, runner: web.AppRunner, host: str, port: int) -> asyncio.Server:
+        assert runner.server
+        loop, context = asyncio.get_running_loop(), self.identity.server_context
+        return await loop.create_server(runner.server, host, port, ssl=context, backlog=BACKLOG)
+
+    def duties(self) -> list[Coroutine[Any, Any, None]]:
+        own = [self.peers.watch(), self.follower.run(), self.etcd.run(), self._scrub(), self._chores()]
+        return [*own, self.election.run()] if self.election else own
+
+    async def run(
+        self, app: web.Application, listen: str, on_listening: Callable[[], None] = lambda: None
+    ) -> None:
+        """Serve `app` until SIGTERM or SIGINT."""
+        loop = asyncio.get_running_loop()
+        loop.set_default_executor(ThreadPoolExecutor(DISK_THREADS, "disk"))
+        for number in signal.SIGTERM, signal.SIGINT:
+            loop.add_signal_handler(number, self.stop.set)
+        server = await self.listen(
+            runner := await start(app), listen, int(self.me.address.rpartition(":")[2])
+        )
+        # Connections inherit these. A sender that lost power would otherwise pin its draft for two hours.
+        for listener in server.sockets:
+            for option in socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL:
+                listener.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_S)
+        log.info("node %s listens on %s", self.me.id, self.me.address)
+        on_listening()
+        async with asyncio.TaskGroup() as group:
+            tasks = list(map(group.create_task, self.duties()))
+            await self.stop.wait()
+            server.close()
+            with suppress(TimeoutError):
+                await asyncio.wait_for(runner.cleanup(), 2)
+            for task in tasks:
+                task.cancel()

@@ -1,0 +1,194 @@
+"""Replies to readers, in bounded memory however many readers there are and however slowly they read.
+
+A large reply is sent from a file, a piece at a time. So a reader that stalls holds a piece and a file,
+and nothing that another reader or a round waits for. The limits are for each process.
+"""
+
+import asyncio
+import socket
+import tempfile
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from functools import partial
+from math import inf
+from time import monotonic
+from typing import TypeVar
+
+from aiohttp import web
+from msgspec.structs import replace
+
+from hypersum.errors import Corrupt, Unavailable
+from hypersum.matrix.tile import block_index, slice_tile
+from hypersum.node.storage import MAX_READ_BYTES, Storage
+from hypersum.plan.receipt import Ref
+from hypersum.protocol.messages import Read
+from hypersum.store.blobs import Payload
+
+T = TypeVar("T")
+ReadAt = Callable[[int, int], bytes | memoryview]  # (offset, size)
+
+# A connection keeps TLS buffers of a few writes, even when idle. A reply of one write is never held back.
+WRITE_BYTES = 2**16
+MAX_PIECE_BYTES = 2**20
+PIECES_BYTES = 2**23  # Shared by the replies under way, down to one write each.
+MAX_REPLIES = 1024  # Each costs about 0.3 MiB while it is stalled.
+HELD_BYTES = 2**26  # Of scans' answers. The rest are spooled to files.
+SPOOLED_BYTES = 2**31
+STALL_S = 2.0  # When there is no room, a reply that hasn't moved for this long gives up its place.
+READ_THREADS = 4
+LARGE_TILE_BYTES = 2**24  # A slice takes twice its size to verify, so larger tiles take turns with scans.
+
+
+@dataclass(eq=False)
+class _Reply:
+    request: web.Request
+    answer_bytes: int = 0  # Of a scan, which has no blob to be read from.
+    spooled: bool = False  # That is in a file, and not in memory.
+    blocked_s: float = inf  # Since when it has waited for its reader.
+
+    async def start(self, response: web.StreamResponse, head: bytes) -> None:
+        if transport := self.request.transport:
+            transport.set_write_buffer_limits(WRITE_BYTES)
+            # The kernel would otherwise take megabytes for each reader that has stopped.
+            if (connection := transport.get_extra_info("socket")).family != socket.AF_UNIX:
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 2 * WRITE_BYTES)
+        await response.prepare(self.request)
+        await self.write(response, head)
+
+    async def write(self, response: web.StreamResponse, piece: bytes | memoryview) -> None:
+        for at in range(0, len(piece), WRITE_BYTES):
+            self.blocked_s = monotonic()
+            await response.write(_part_of(piece, at, WRITE_BYTES))
+        self.blocked_s = inf
+
+
+class Replies:
+    def __init__(self, storage: Storage, cores: int) -> None:
+        self._storage = storage
+        # Readers get threads of their own, so that a queue of them doesn't hold up a round.
+        self._scanners = ThreadPoolExecutor(cores, "scan")
+        self._readers = ThreadPoolExecutor(READ_THREADS, "read")
+        self._senders = ThreadPoolExecutor(READ_THREADS, "send")  # Ending replies comes before starting more.
+        self._answers = asyncio.Semaphore(cores + 1)  # Those being worked out or spooled.
+        self._under_way: set[_Reply] = set()
+
+    async def read(self, request: web.Request, call: Read) -> web.StreamResponse:
+        large = call.keys and call.ref.size > LARGE_TILE_BYTES
+        head, rest = await _on(self._scanners if large else self._readers, partial(self._locate, call))
+        if not rest:
+            return web.Response(body=head)
+        with self._storage.blobs.open(rest.blob) as payload:
+            return await self.stretch(request, payload, rest.offset, rest.size, head)
+
+    def _locate(self, call: Read) -> tuple[bytes, Ref | None]:
+        """Return how a reply starts, and the stretch of the blob that is the rest of it."""
+        ref = call.ref
+        if call.keys is None:
+            if not WRITE_BYTES < ref.size <= MAX_READ_BYTES:
+                return self._storage.read_local(call), None
+            return self._storage.read_local(Read(replace(ref, size=0))), ref  # That checks the request.
+        tile = self._storage.read_local(call)
+        if len(tile) <= WRITE_BYTES:
+            return tile, None
+        blocks = block_index(tile)
+        size = sum(block.size for block in blocks)
+        with self._storage.blobs.open(ref.blob) as payload:
+            return tile[:-size], replace(ref, offset=_offset_of(blocks[0].first, ref, payload), size=size)
+
+    async def stretch(
+        self, request: web.Request, payload: Payload, offset: int, size: int, head: bytes = b""
+    ) -> web.StreamResponse:
+        """Send `head`, and then what the payload has of that stretch."""
+        size = max(0, min(size, payload.size - offset))
+        with self._place(reply := _Reply(request)):
+            response = web.StreamResponse(headers={"Content-Length": str(len(head) + size)})
+            await reply.start(response, head)
+            return await self._send(reply, response, payload.at, offset, size)
+
+    async def scan(self, request: web.Request, work: Callable[[], bytes]) -> web.StreamResponse:
+        with ExitStack() as stack:
+            async with self._answers:
+                answer = await _on(self._scanners, work)
+                if (size := len(answer)) <= WRITE_BYTES:
+                    return web.Response(body=answer)
+                reply = _Reply(request, answer_bytes=size)
+                # What is left of a full disk is for publication.
+                reply.spooled = bool(self._rivals(reply)) and not self._storage.room()[1]
+                stack.enter_context(self._place(reply))
+                read_at: ReadAt = partial(_part_of, answer)
+                if reply.spooled:
+                    read_at = stack.enter_context(await _on(self._senders, partial(self._spool, answer))).at
+                del answer
+            # It states no length, so that a lane which passes it on doesn't wait to have it whole.
+            await reply.start(response := web.StreamResponse(), b"")
+            return await self._send(reply, response, read_at, 0, size)
+
+    def _spool(self, answer: bytes) -> Payload:
+        """The file has no name and is never synced, so a crash leaves nothing."""
+        with ExitStack() as unless_written:
+            file = unless_written.enter_context(tempfile.TemporaryFile(dir=self._storage.blobs.root))
+            file.write(answer)
+            file.flush()
+            unless_written.pop_all()
+        return Payload(file, trailer_bytes=0)
+
+    def _rivals(self, reply: _Reply) -> list[_Reply]:
+        """Return the replies that leave no room for this one."""
+        if len(self._under_way) >= MAX_REPLIES:
+            return list(self._under_way)
+        if not reply.answer_bytes:
+            return []
+        alike = [other for other in self._under_way if other.answer_bytes and other.spooled == reply.spooled]
+        total = sum(one.answer_bytes for one in (reply, *alike))
+        return alike if total > (SPOOLED_BYTES if reply.spooled else HELD_BYTES) else []
+
+    @contextmanager
+    def _place(self, reply: _Reply) -> Iterator[None]:
+        """Count a reply as under way, in the place of those that have stalled longest if need be."""
+        while rivals := self._rivals(reply):
+            slowest = min(rivals, key=lambda other: other.blocked_s)
+            if monotonic() - slowest.blocked_s < STALL_S:
+                raise Unavailable(f"node {self._storage.follower.me.id} has too many readers: try again")
+            self._under_way.remove(slowest)
+            if transport := slowest.request.transport:
+                transport.abort()
+        self._under_way.add(reply)
+        try:
+            yield
+        finally:
+            self._under_way.discard(reply)
+
+    async def _send(
+        self, reply: _Reply, response: web.StreamResponse, read_at: ReadAt, offset: int, size: int
+    ) -> web.StreamResponse:
+        end = offset + size
+        while offset < end:
+            share = min(max(WRITE_BYTES, PIECES_BYTES // (len(self._under_way) or 1)), MAX_PIECE_BYTES)
+            piece = await _on(self._senders, partial(read_at, offset, min(share, end - offset)))
+            if not piece:
+                raise Corrupt("a blob has been cut short while it was read")
+            await reply.write(response, piece)
+            offset += len(piece)
+        return response
+
+
+async def _on(threads: ThreadPoolExecutor, work: Callable[[], T]) -> T:
+    return await asyncio.wrap_future(threads.submit(work))
+
+
+def _part_of(data: bytes | memoryview, offset: int, size: int) -> memoryview:
+    return memoryview(data)[offset : offset + size]
+
+
+def _offset_of(key: bytes, tile: Ref, payload: Payload) -> int:
+    """Return where in its blob the block starts that holds `key`. A slice reads its blocks last."""
+    offsets = []
+
+    def read(at: int, size: int) -> bytes:
+        offsets.append(tile.offset + at)
+        return payload.at(tile.offset + at, size)
+
+    slice_tile(read, tile.size, key, key + b"\0")
+    return offsets[-1]

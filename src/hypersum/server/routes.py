@@ -1,0 +1,239 @@
+"""A node's HTTP endpoints. Each needs a token of the right role, and nothing in a request is trusted."""
+
+import asyncio
+import hmac
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from hypersum.control import coordinator
+from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Refused, Unavailable
+from hypersum.etcd.member import ADVERT_ROUTE
+from hypersum.node.storage import receive
+from hypersum.node.transport import PROTOCOL_HEADER, as_error, keep_alive, peer_route, respond
+from hypersum.periods import day_of, parse_day
+from hypersum.plan import records
+from hypersum.plan.receipt import Ref, Stored
+from hypersum.protocol import api
+from hypersum.protocol.messages import PROTOCOL, Read, ReserveFrom
+from hypersum.server import metrics
+from hypersum.server.node import Node
+from hypersum.server.replies import Replies
+from hypersum.store.source import Scanner
+from hypersum.work.intake import Packer
+
+SEND_BYTES = 2**20
+MAX_BODY_BYTES = {"tap": 2**16, "read": 2**26, "admin": 2**30, "node": 2**30}
+JSON = "application/json"
+_TOKEN = web.RequestKey("token", api.Token)
+_NODE_TOKEN = api.Token("node", "node", None, 0)
+
+
+def _json(value: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type=JSON)
+
+
+def _error_body(error: Exception) -> tuple[dict[str, object], int]:
+    failure = as_error(error)
+    return {"error": str(failure), "status": failure.status}, failure.status
+
+
+class Routes:
+    def __init__(self, node: Node, scanner: Scanner) -> None:
+        self._node, self._scanner = node, scanner
+        self._replies = Replies(node.storage, node.me.cores)
+
+    def application(self) -> web.Application:
+        app, node = web.Application(), self._node
+
+        def add(method: str, path: str, role: api.Role, handler: Handler) -> None:
+            app.router.add_route(method, path, self._guarded(role, handler))
+
+        for kind, handler in node.handlers.items():
+            add("POST", peer_route(kind), "node", partial(self._peer_call, kind, handler))
+        add("PUT", "/peer/blobs/{day}/{name}", "node", self._put_blob)
+        add("GET", "/peer/blobs/{day}/{name}", "node", self._get_blob)
+        add("GET", ADVERT_ROUTE, "node", self._advert)
+        for kind in coordinator.CALLS:
+            if kind.__module__ == api.__name__:
+                add("POST", kind.route(), kind.role, partial(self._forward, kind))
+        add("POST", api.Reserve.route(), "tap", self._reserve)
+        add("POST", api.GetRoster.route(), "tap", self._roster)
+        add("POST", api.Recount.route(), "read", self._recount)
+        # aiohttp's own pattern for a part of a path leaves out braces.
+        add("PUT", "/v1/captures/{tap:[^/]+}/{file:[^/]+}", "tap", self._upload)
+        add("POST", "/v1/captures", "read", self._download)
+        add("GET", "/v1/blobs/{day}/{name}", "read", self._read)
+        add("POST", "/v1/scan", "read", self._scan)
+        add("GET", "/v1/metrics", "read", self._metrics)
+        add("*", "/{anything:.*}", "read", self._unknown)
+        return app
+
+    def _guarded(self, role: api.Role, handler: Handler) -> Handler:
+        async def guarded(request: web.Request) -> web.StreamResponse:
+            try:
+                request[_TOKEN] = self._authorise(request, role)
+                return await handler(request)
+            except Exception as error:
+                if request.writer.output_size:
+                    raise asyncio.CancelledError from error  # Too late for a status: cut the reply short.
+                response = _json(*_error_body(error))
+                if not request.content.at_eof():
+                    response.force_close()
+                return response
+
+        return guarded
+
+    def _authorise(self, request: web.Request, role: api.Role) -> api.Token:
+        scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
+        if scheme.lower() != "bearer" or not secret:
+            raise Denied("the request has no token: send `Authorization: Bearer <token>`")
+        is_node = hmac.compare_digest(secret.encode(errors="replace"), self._node.config.secret.encode())
+        # `cluster up` asks for the status this way, since any other token may have been revoked.
+        if role == "node" or (is_node and request.path == api.GetStatus.route()):
+            if not is_node:
+                raise Denied("only the cluster's nodes may ask this")
+            if (protocol := request.headers.get(PROTOCOL_HEADER, str(PROTOCOL))) != str(PROTOCOL):
+                raise Unavailable(
+                    f"this node speaks protocol {PROTOCOL}, not {protocol}: upgrade the older one"
+                )
+            return _NODE_TOKEN
+        token = self._node.follower.token(secret, role)
+        # Readers need the roster to find tiles, and taps to tell a dead node from a busy one.
+        if token.role not in (role, "admin") and request.path != api.GetRoster.route():
+            raise Denied(f"the token {token.name!r} has the role {token.role}, and this needs {role}")
+        return token
+
+    async def _body(self, request: web.Request) -> bytes:
+        chunks, room = [], MAX_BODY_BYTES[request[_TOKEN].role]
+        async for chunk in request.content.iter_any():
+            if (room := room - len(chunk)) < 0:
+                raise HypersumError(f"the request is over {MAX_BODY_BYTES[request[_TOKEN].role]} bytes")
+            chunks.append(chunk)
+        return b"".join(chunks)
+
+    async def _decode(self, request: web.Request, kind: type[api.R]) -> api.R:
+        return msgspec.json.decode(await self._body(request) or b"{}", type=kind)
+
+    async def _unknown(self, request: web.Request) -> web.Response:
+        raise NotFound(f"this node has no {request.method} {request.path[:100]}: see docs/http-api.md")
+
+    async def _advert(self, _: web.Request) -> web.Response:
+        return web.Response(body=self._node.etcd.advert())
+
+    async def _peer_call(
+        self, kind: type[api.Call[Any]], handler: Callable[[Any], Awaitable[Any]], request: web.Request
+    ) -> web.StreamResponse:
+        call = records.decode(await self._body(request), kind)
+        return await respond(request, partial(handler, call))
+
+    async def _put_blob(self, request: web.Request) -> web.StreamResponse:
+        blob, blobs = _blob(request), self._node.blobs
+        if ".capture" in blob:
+            self._node.storage.require_room()
+        with blobs.draft() as draft:
+            await receive(draft, request.content.iter_any())
+            return await respond(request, partial(asyncio.to_thread, draft.commit, blob))
+
+    async def _get_blob(self, request: web.Request) -> web.StreamResponse:
+        blob, blobs = _blob(request), self._node.blobs
+        with blobs.open(blob) as payload:
+            response = web.StreamResponse()
+            await response.prepare(request)
+            while chunk := await asyncio.to_thread(payload.read, SEND_BYTES):
+                await response.write(chunk)
+            await response.write_eof(payload.recorded_trailer())
+        return response
+
+    def _check_tap(self, request: web.Request, tap: str) -> None:
+        if (token := request[_TOKEN]).tap not in (None, tap):
+            raise Denied(
+                f"the token {token.name!r} is for the tap {token.tap!r}, not {tap!r}: give --tap {token.tap}"
+            )
+
+    async def _ask(self, call: api.Call[Any]) -> web.Response:
+        """Most calls answer well within `CALL_S`. An operator's may wait for disks."""
+        slow = isinstance(call, api.Backup | api.Delete | api.ListReceipts | api.Restore)
+        try:
+            async with asyncio.timeout(None if slow else api.CALL_S):
+                return _json(await self._node.follower.ask(call, patience_s=api.CALL_S - 1))
+        except TimeoutError:
+            raise Unavailable("the coordinator doesn't answer: another takes over within seconds") from None
+
+    async def _forward(self, kind: type[api.Call[Any]], request: web.Request) -> web.Response:
+        call = await self._decode(request, kind)
+        if day := getattr(call, "day", None):
+            parse_day(day)
+        if isinstance(call, api.SignOff):
+            self._check_tap(request, call.tap)
+        return await self._ask(call)
+
+    async def _reserve(self, request: web.Request) -> web.Response:
+        return await self._ask(
+            ReserveFrom(request.remote or "", (await self._decode(request, api.Reserve)).avoid)
+        )
+
+    async def _roster(self, _: web.Request) -> web.Response:
+        follower = self._node.follower
+        return _json(api.Roster(follower.require_bulletin().members, follower.down, follower.quiet))
+
+    async def _upload(self, request: web.Request) -> web.Response:
+        tap, name = (msgspec.convert(request.match_info[part], api.Name) for part in ("tap", "file"))
+        self._check_tap(request, tap)
+        try:
+            return _json(await self._node.ingest.upload(tap, name, request.content.readany))
+        except Refused as error:
+            raise Refused(f"{name}: {error}") from error
+
+    async def _download(self, request: web.Request) -> web.StreamResponse:
+        async with self._node.captures.open(await self._decode(request, Stored)) as payload:
+            return await self._replies.stretch(request, payload, 0, payload.size)
+
+    async def _recount(self, request: web.Request) -> web.StreamResponse:
+        receipt = (await self._decode(request, api.Recount)).receipt
+
+        async def discard(blob: str, data: bytes) -> Ref:
+            return Ref(blob, (), 0, len(data))
+
+        async def outcome() -> bytes:
+            try:
+                day = day_of(receipt.census.hours[0].epoch_hour) if receipt.census.hours else None
+                await self._node.recounter.verify(receipt, day, Packer("0", discard, sample_stride=2**30))
+            except Exception as error:
+                return msgspec.json.encode(_error_body(error)[0])
+            return b"null"
+
+        return await keep_alive(request, outcome(), pad=b" ", content_type=JSON)
+
+    async def _read(self, request: web.Request) -> web.StreamResponse:
+        query = request.query
+        try:
+            ref = Ref(_blob(request), (), int(query["offset"]), int(query["size"]))
+            keys = (bytes.fromhex(query["lo"]), bytes.fromhex(query["hi"])) if "lo" in query else None
+        except (KeyError, ValueError):
+            raise HypersumError(
+                "give offset and size as numbers, and lo and hi in hex or not at all"
+            ) from None
+        return await self._replies.read(request, Read(ref, keys))
+
+    async def _scan(self, request: web.Request) -> web.StreamResponse:
+        storage, loop = self._node.storage, asyncio.get_running_loop()
+
+        def slicer(ref: Ref, lo: bytes, hi: bytes) -> bytes:
+            with suppress(NotFound, Corrupt):
+                return storage.read_local(Read(ref, (lo, hi)))
+            return asyncio.run_coroutine_threadsafe(storage.slice(ref, lo, hi), loop).result()
+
+        return await self._replies.scan(request, partial(self._scanner, await self._body(request), slicer))
+
+    async def _metrics(self, _: web.Request) -> web.Response:
+        return web.Response(body=await metrics.render(self._node), content_type="text/plain")
+
+
+def _blob(request: web.Request) -> str:
+    return f"{request.match_info['day']}/{request.match_info['name']}"
