@@ -1,21 +1,27 @@
-"""Receipts: the catalog's record of each acknowledged capture, and of where its bytes are.
+"""The records of acknowledged captures: a segment says what was sent, and a receipt what a day adds of it.
 
-They can't form cycles, and are hidden from the garbage collector: each of its passes over a day's
-receipts would stop the coordinator for most of a second.
+All are immutable. They can't form cycles, and are hidden from the garbage collector: each of its passes
+over a day's receipts would stop the coordinator for most of a second.
 """
+
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Iterable
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.capture.census import Census
+from hypersum.capture.census import WINDOW_PACKETS, HourCount, PieceCensus
 from hypersum.periods import day_of
+
+CAPTURES = "captures"  # The folder of every blob of an upload, since those belong to no one day.
 
 
 class Ref(Struct, frozen=True, array_like=True, gc=False):
-    """A stretch of an immutable blob, and the nodes that it was first written to."""
+    """A stretch of an immutable blob, and where its copies are."""
 
-    blob: str  # `<day>/<owner>.<part>`. The owner is the id of an upload or a round.
-    holders: tuple[str, ...]
+    blob: str  # `<folder>/<owner>.<part>`. The owner is the id of an upload or a round.
+    holders: tuple[str, ...]  # Slots of one placement group, or the one node of a blob that can be remade.
     offset: int
     size: int
 
@@ -27,30 +33,109 @@ class LeafEntry(Struct, frozen=True, array_like=True, gc=False):
     samples: tuple[bytes, ...]
 
 
+class Stripe(Struct, frozen=True, array_like=True, gc=False):
+    """A run of a file's bytes, as data shards and their parity. With one data shard, the rest are copies."""
+
+    blob: str
+    holders: tuple[str, ...]  # The slot of each shard, data first. Any `len(sizes)` of them give the bytes.
+    sizes: tuple[int, ...]  # Of the data shards.
+    checksums: tuple[bytes, ...]  # Of every shard.
+
+    def shard(self, index: int) -> str:
+        return f"{self.blob}-{index}" if len(self.sizes) > 1 else self.blob
+
+
 class Stored(Struct, frozen=True, gc=False):
-    """A capture as it was sent: three whole copies, or one and the stripes that can replace it."""
+    """A capture as it was sent."""
 
-    whole: Ref
-    checksum: bytes
-    stripe_holders: tuple[str, ...] = ()  # All but any one of them rebuild the file.
+    stripes: tuple[Stripe, ...]
+
+    @property
+    def size(self) -> int:
+        return sum(sum(stripe.sizes) for stripe in self.stripes)
 
 
-class Receipt(Struct, frozen=True, gc=False):
-    """One capture. Each of its `days` has a copy that holds only that day's hours and leaves."""
+class Piece(Struct, frozen=True, array_like=True, gc=False):
+    """A run of a file's bytes that is counted by itself: a data shard, or a file that can't be cut."""
 
+    offset: int
+    size: int
+    census: PieceCensus
+    leaves: tuple[LeafEntry, ...]
+    carry: Ref | None = None  # What it starts from. If that is lost, the pieces before it give it again.
+    skip: int = 0  # Its hours and leaves leave out the capture's packets before this one.
+
+    def within(self, day: str) -> "Piece":
+        hours = tuple(hour for hour in self.census.hours if day_of(hour.epoch_hour) == day)
+        leaves = tuple(leaf for leaf in self.leaves if day_of(leaf.epoch_hour) == day)
+        return replace(self, census=replace(self.census, hours=hours), leaves=leaves)
+
+
+class Comparison(Struct, frozen=True, array_like=True, gc=False):
+    """A fact about two contents, which is true for ever."""
+
+    other: str  # The upload that this segment was compared with.
+    shared: int  # Their first so many packets are the same. 0 if they part before their ranges meet.
+
+
+class Parent(Struct, frozen=True, gc=False):
+    """The beginning of a capture that a live append continues."""
+
+    head: bytes
+    start: bytes
+    packets: int
+    identity: bytes
+    latest_s: int
+
+
+class OldDigest(Struct, frozen=True, gc=False):
+    """How format 1 knew a capture: by its decompressed bytes. It stands in for a missing identity."""
+
+    digest: bytes
+    size: int
+    head: bytes
+
+
+class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
+    """A file, or one live append. Tap and name are labels, on which no count depends."""
+
+    upload: str  # The owner of its blobs.
     tap: str
-    name: str  # For people only: taps reuse names.
+    name: str
     received_s: float
-    census: Census
-    leaves: tuple[LeafEntry, ...]  # Empty once the capture has expired.
-    stored: Stored | None = None  # None in a `build` folder, and once the capture has expired.
+    pieces: tuple[Piece, ...]
+    stored: Stored | None = None  # None in a `build` folder.
     path: bytes | None = None  # Where `build` read it. A path needn't be UTF-8.
-    packs: tuple[Ref, ...] = ()  # The blobs that hold its leaves, of all days.
-    days: tuple[str, ...] = ()  # First the day of its first packet, whose folder holds its blobs.
+    parent: Parent | None = None
+    comparisons: tuple[Comparison, ...] = ()  # With each relative that came before it.
+    trimmed: tuple[Piece, ...] = ()  # Pieces counted again with a skip, so that a close needn't.
+    old: OldDigest | None = None
+
+    @property
+    def first(self) -> int:
+        return self.pieces[0].census.first
+
+    @property
+    def end(self) -> int:
+        return self.pieces[-1].census.end
+
+    @property
+    def identity(self) -> bytes:
+        return self.old.digest if self.old else self.pieces[-1].census.identity
+
+    @property
+    def head(self) -> bytes:
+        """The identity after one packet."""
+        return self.parent.head if self.parent else b"".join(piece.census.head for piece in self.pieces)
+
+    @property
+    def start(self) -> bytes:
+        """The identity after `SHARED_START` packets, or nothing if it has fewer."""
+        return self.parent.start if self.parent else b"".join(piece.census.start for piece in self.pieces)
 
     @property
     def id(self) -> str:
-        return self.census.digest.hex()
+        return self.identity.hex()
 
     @property
     def origin(self) -> str:
@@ -58,18 +143,56 @@ class Receipt(Struct, frozen=True, gc=False):
         return self.path.decode(errors="replace") if self.path else f"{self.tap}/{self.name}"
 
     @property
+    def days(self) -> tuple[str, ...]:
+        """Those of its hours. A day's own copy has only that day's."""
+        hours = (hour.epoch_hour for piece in self.pieces for hour in piece.census.hours)
+        return tuple(map(day_of, (24 * day for day in sorted({hour // 24 for hour in hours}))))
+
+    @property
+    def cut_short(self) -> bool:
+        return self.pieces[-1].census.cut_short
+
+    @property
+    def windows(self) -> int:
+        return -(-self.end // WINDOW_PACKETS)
+
+    def piece_reaching(self, packets: int) -> int:
+        """Return the index of the first piece by whose end so many packets have been read."""
+        return bisect_left(self.pieces, packets, key=lambda piece: piece.census.end)
+
+    def within(self, day: str) -> "Segment":
+        """Return it with only one day's hours and leaves."""
+        return replace(
+            self,
+            pieces=tuple(piece.within(day) for piece in self.pieces),
+            trimmed=tuple(piece.within(day) for piece in self.trimmed),
+        )
+
+
+class Receipt(Struct, frozen=True, gc=False):
+    """A segment in one day, and what that day adds of it. A snapshot's own list has the last word."""
+
+    segment: Segment  # With only this day's hours and leaves.
+    epoch: int  # The commit that took it in. A later deletion of the day ends it.
+    first: int  # The capture's packets before this one are added by other receipts.
+    hours: tuple[HourCount, ...]  # Of the packets that it adds.
+    rules: tuple[int, ...]  # The counting rules that gave those.
+
+    @property
+    def id(self) -> str:
+        return self.segment.id
+
+    @property
+    def tap(self) -> str:
+        return self.segment.tap
+
+    @property
+    def name(self) -> str:
+        return self.segment.name
+
+    @property
     def packets(self) -> int:
-        """The packets that this receipt adds."""
-        return sum(hour.packets for hour in self.census.hours)
-
-    def expired(self) -> "Receipt":
-        """Return what is remembered of a capture that is no longer kept."""
-        return replace(self, leaves=(), packs=(), stored=None)
-
-    def within(self, day: str) -> "Receipt":
-        hours = tuple(hour for hour in self.census.hours if day_of(hour.epoch_hour) == day)
-        leaves = tuple(leaf for leaf in self.leaves if day_of(leaf.epoch_hour) == day)
-        return replace(self, census=replace(self.census, hours=hours), leaves=leaves)
+        return sum(hour.packets for hour in self.hours)
 
 
 class Ack(Struct, frozen=True):
@@ -84,3 +207,42 @@ class Ack(Struct, frozen=True):
     cut_short: bool
     unaddressed: dict[str, int]
     days: tuple[str, ...]
+    tunnelled: dict[str, int] = {}
+    overlaps: tuple[str, ...] = ()  # The tap's other files that cover the same time with other packets.
+
+    @classmethod
+    def of(cls, segment: Segment, new_packets: int, overlaps: Iterable[str] = ()) -> "Ack":
+        censuses = [piece.census for piece in segment.pieces]
+        return cls(
+            file=segment.name,
+            receipt=segment.id,
+            packets=segment.end,
+            new_packets=new_packets,
+            windows=segment.windows,
+            duplicate=segment.end > 0 and not new_packets,
+            cut_short=segment.cut_short,
+            unaddressed=dict(sum((Counter(census.unaddressed) for census in censuses), Counter())),
+            days=segment.days,
+            tunnelled=dict(sum((Counter(census.tunnelled) for census in censuses), Counter())),
+            overlaps=tuple(overlaps),
+        )
+
+
+def join_hours(hours: Iterable[HourCount]) -> tuple[HourCount, ...]:
+    """Add up the counts of neighbouring pieces, which come in the capture's order."""
+    joined: dict[int, HourCount] = {}
+    for hour in hours:
+        if before := joined.get(hour.epoch_hour):
+            *earlier, (lo, hi) = before.windows
+            (next_lo, next_hi), *later = hour.windows
+            middle = [(lo, next_hi)] if next_lo <= hi else [(lo, hi), (next_lo, next_hi)]
+            hour = HourCount(
+                hour.epoch_hour,
+                before.packets + hour.packets,
+                (before.fingerprint + hour.fingerprint) % 2**64,
+                (*earlier, *middle, *later),
+                min(before.first_s, hour.first_s),
+                max(before.last_s, hour.last_s),
+            )
+        joined[hour.epoch_hour] = hour
+    return tuple(hour for _, hour in sorted(joined.items()))

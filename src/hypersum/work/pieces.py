@@ -1,0 +1,69 @@
+"""What comparing and adding need of stored captures, wherever they lie, and how a piece's leaves are kept."""
+
+import asyncio
+import os
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Protocol
+
+from msgspec import Struct
+
+from hypersum.capture.census import Leaf
+from hypersum.plan.receipt import LeafEntry, Piece, Ref, Segment
+
+PACK_BYTES = 16 * 2**20  # Leaves share blobs of about this size, which bounds memory and fsyncs.
+
+
+class Recount(Struct, frozen=True):
+    """The job of counting one piece again, without the capture's packets before `skip`."""
+
+    segment: Segment
+    index: int
+    skip: int = 0
+
+
+class Pieces(Protocol):
+    async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
+        """Return each piece with new leaves, or None if it can't be read or no longer has its identity.
+
+        The leaves go in blobs whose names start with `prefix`, which is `<folder>/<owner>`. With no
+        prefix they are dropped. The pieces have the hours of all their days.
+        """
+
+    async def identities(self, segment: Segment, index: int, after: Sequence[int]) -> list[bytes]:
+        """Return the identity after each of these packet counts, which lie in one piece.
+
+        Raises NotFound if its bytes are gone for good, and Unavailable if they may yet come back.
+        """
+
+    async def is_whole(self, segment: Segment) -> bool:
+        """Whether every copy or shard of it is there now."""
+
+
+class Packer:
+    """Stores the leaves that a thread makes, as they come."""
+
+    def __init__(self, prefix: str, save: Callable[[str, bytes], Awaitable[Ref]]) -> None:
+        self._prefix, self._save = prefix, save
+        self._loop = asyncio.get_running_loop()
+        self._waiting: list[Leaf] = []
+        self._entries: list[LeafEntry] = []
+
+    def on_leaf(self, leaf: Leaf) -> None:
+        """Call this from any thread but the event loop's."""
+        if sum(len(waiting.data) for waiting in self._waiting) >= PACK_BYTES:
+            asyncio.run_coroutine_threadsafe(self._store(), self._loop).result()
+        self._waiting.append(leaf)
+
+    async def _store(self) -> None:
+        leaves, self._waiting, offset = self._waiting, [], 0
+        blob = f"{self._prefix}.leaves-{os.urandom(6).hex()}"
+        pack = await self._save(blob, b"".join(leaf.data for leaf in leaves))
+        for leaf in leaves:
+            ref = Ref(pack.blob, pack.holders, offset, len(leaf.data))
+            self._entries.append(LeafEntry(leaf.epoch_hour, ref, leaf.cells, leaf.samples))
+            offset += ref.size
+
+    async def finish(self) -> tuple[LeafEntry, ...]:
+        if self._waiting:
+            await self._store()
+        return tuple(self._entries)
