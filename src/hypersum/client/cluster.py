@@ -54,7 +54,7 @@ class _Map(NamedTuple):
 
     @classmethod
     def of(cls, roster: api.Roster) -> "_Map":
-        return cls(placement.Layout(roster.members), roster.down)
+        return cls(placement.Layout(roster.members, roster.groups), roster.down)
 
 
 class Cluster:

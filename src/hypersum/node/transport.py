@@ -2,6 +2,7 @@
 
 A slow handler sends a byte now and then, so silence means a paused node or a cut link, however
 long the work takes. Silence from a node that heartbeats have found down is given up on sooner.
+Wherever an address is taken, `Member.endpoint` is better: then no other disk can answer in its place.
 """
 
 import asyncio
@@ -20,7 +21,7 @@ from aiohttp import web
 
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable, from_status
 from hypersum.plan import records
-from hypersum.protocol.api import Call
+from hypersum.protocol.api import DISK_HEADER, Call
 from hypersum.protocol.messages import PROTOCOL
 
 T = TypeVar("T")
@@ -61,6 +62,7 @@ class Line:
     deadline: asyncio.Timeout
     heard_s: float
     hasty: bool
+    disk: str = ""  # The label that must answer.
 
     def heard(self) -> None:
         self.heard_s = monotonic()
@@ -70,6 +72,7 @@ class Peers:
     def __init__(self, address: str, secret: str, context: ssl.SSLContext, handlers: Handlers) -> None:
         self.down: frozenset[str] = frozenset()  # Addresses.
         self.quiet: frozenset[str] = frozenset()
+        self.disk = ""  # This node's label.
         self._address, self._secret, self._context, self._handlers = address, secret, context, handlers
         self._lines: set[Line] = set()
 
@@ -106,9 +109,10 @@ class Peers:
 
     @asynccontextmanager
     async def line(self, address: str, *, hasty: bool = False) -> AsyncIterator[Line]:
+        disk, _, address = address.rpartition("@")
         try:
             async with asyncio.timeout(None) as deadline:
-                self._lines.add(line := Line(address, deadline, monotonic(), hasty))
+                self._lines.add(line := Line(address, deadline, monotonic(), hasty, disk))
                 try:
                     yield line
                 finally:
@@ -122,7 +126,8 @@ class Peers:
         self, line: Line, method: str, route: str, body: object = None
     ) -> AsyncGenerator[bytes, None]:
         """Yield the body of a successful response as it comes."""
-        async with self._session.request(method, f"https://{line.address}{route}", data=body) as response:
+        url, headers = f"https://{line.address}{route}", {DISK_HEADER: line.disk} if line.disk else None
+        async with self._session.request(method, url, data=body, headers=headers) as response:
             if response.status != 200:
                 raise from_status(response.status, f"{line.address}: {await response.text()}")
             async for chunk in response.content.iter_any():
@@ -143,7 +148,7 @@ class Peers:
         return reply
 
     async def call(self, address: str, call: Call[T]) -> T:
-        if address == self._address:
+        if address in (self._address, f"{self.disk}@{self._address}"):
             try:
                 return await self._handlers[type(call)](call)  # type: ignore[no-any-return]
             except Exception as error:

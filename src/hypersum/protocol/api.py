@@ -21,6 +21,7 @@ from hypersum.plan.receipt import Receipt
 R = TypeVar("R")
 
 CALL_S = 5.0
+DISK_HEADER = "Hypersum-Disk"  # A request with `Member.disk` here is refused by any other disk.
 Role = Literal["tap", "read", "admin", "node"]
 Day = Annotated[str, Meta(pattern=r"\A[0-9]{4}-[0-9]{2}-[0-9]{2}\Z")]
 Name = Annotated[str, Meta(pattern=r"\A[^/\x00-\x1f\x7f]{1,255}\Z")]
@@ -52,10 +53,25 @@ class Member(Struct, frozen=True):
     cores: int
     control: bool = False
     ip: str = ""  # What its host's name resolves to, by which a sender on the same machine is known.
-    # "in" takes new work. The copies of a "draining" or "out" node belong with its heirs.
+    disk: str = ""  # Its disk's label.
+    # "in" takes new work. A "draining" or "out" node loses its slots to others.
     state: Literal["in", "draining", "out"] = "in"
-    heirs: tuple[str, ...] = ()
     drained: bool = False  # Its draining has ended, so nothing depends on it.
+    changed: int = 0  # The number of the cluster view that last changed it.
+
+    @property
+    def endpoint(self) -> str:
+        """What to call, so that only this disk answers: another may have taken over the address."""
+        return f"{self.disk}@{self.address}" if self.disk else self.address
+
+
+class Group(Struct, frozen=True, array_like=True, gc=False):
+    """A placement group: numbered slots, each on a different node. See `placement.py`."""
+
+    id: str  # Drawn at random, so that no history of the catalog can use one twice.
+    nodes: tuple[str, ...]  # By slot. Empty where no node can take one.
+    leaving: tuple[str, ...] = ()  # Other nodes that may still have copies.
+    changed: int = 0  # The number of the cluster view that last changed it.
 
 
 class Upload(Struct, frozen=True):
@@ -69,7 +85,7 @@ class Upload(Struct, frozen=True):
 class NodeReport(Struct, frozen=True):
     """What a node says of itself in each heartbeat."""
 
-    disk: str  # The incarnation id of its disk.
+    disk: str  # Its disk's label.
     boot: str  # New at each start.
     used_bytes: int
     free_bytes: int
@@ -89,6 +105,8 @@ class Roster(Struct, frozen=True):
     members: tuple[Member, ...]
     down: frozenset[str]
     quiet: frozenset[str] = frozenset()  # Not down, but they missed the last heartbeat or are very slow.
+    groups: tuple[Group, ...] = ()
+    full: frozenset[str] = frozenset()  # They take no uploads, for lack of room or a disk that fails.
 
 
 class DayUsage(Struct, frozen=True):

@@ -75,9 +75,13 @@ class Routes:
         return app
 
     def _guarded(self, role: api.Role, handler: Handler) -> Handler:
+        me = self._node.follower.me
+
         async def guarded(request: web.Request) -> web.StreamResponse:
             try:
                 request[_TOKEN] = self._authorise(request, role)
+                if request.headers.get(api.DISK_HEADER, me.disk) != me.disk:
+                    raise Unavailable(f"{me.address} is now node {me.id}, with another disk")
                 return await handler(request)
             except Exception as error:
                 if request.writer.output_size:
@@ -179,8 +183,7 @@ class Routes:
         )
 
     async def _roster(self, _: web.Request) -> web.Response:
-        follower = self._node.follower
-        return _json(api.Roster(follower.require_bulletin().members, follower.down, follower.quiet))
+        return _json(self._node.follower.roster())
 
     async def _upload(self, request: web.Request) -> web.Response:
         tap, name = (msgspec.convert(request.match_info[part], api.Name) for part in ("tap", "file"))

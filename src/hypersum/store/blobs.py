@@ -1,6 +1,7 @@
 """One disk's immutable blobs. A blob is its payload, then a trailer with the payload's checksum.
 
-A name is `<day>/<owner>.<part>` and is never reused, so a blob that is there is the right one.
+A name is `<folder>/<owner>.<part>` and is never reused, so a blob that is there is the right one.
+The folder is a day, `captures` or `journal`.
 Every method blocks, and may be called from any thread.
 """
 
@@ -18,7 +19,7 @@ import xxhash
 
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.matrix.tile import slice_tile
-from hypersum.plan.receipt import Ref
+from hypersum.plan.receipt import CAPTURES, Ref
 from hypersum.store import durable
 
 MAGIC = b"hsblob01"
@@ -27,7 +28,9 @@ CHUNK_BYTES = 2**18
 SYNC_BYTES = 2**24
 DRAFT_SUFFIX = ".hypersum-draft"  # The root may be a folder of the user's, with drafts of their own.
 PARTIAL = "partial"  # Starts the part of a blob that has one copy, and lasts only for its round.
-_NAME = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}/[0-9]{1,19}-[0-9a-f]{16}\.[a-z0-9-]{1,40}")
+JOURNAL = "journal"
+_FOLDER = re.compile(rf"[0-9]{{4}}-[0-9]{{2}}-[0-9]{{2}}|{CAPTURES}|{JOURNAL}")
+_NAME = re.compile(f"(?:{_FOLDER.pattern})" r"/[0-9]{1,19}-[0-9a-f]{16}\.[a-z0-9-]{1,40}")
 
 
 def new_owner(epoch: int) -> str:
@@ -35,8 +38,12 @@ def new_owner(epoch: int) -> str:
     return f"{epoch}-{os.urandom(8).hex()}"
 
 
+def folder_of(blob: str) -> str:
+    return blob[: blob.index("/")]
+
+
 def owner_of(blob: str) -> str:
-    return blob[11 : blob.index(".")]
+    return blob[blob.index("/") + 1 : blob.index(".")]
 
 
 def epoch_of(owner: str) -> int:
@@ -156,7 +163,7 @@ class Blobs:
             path.unlink()
         durable.make_folder(self.root / "drafts")
         durable.make_folder(self.root / "blobs")
-        self.used_bytes = sum(sum(self.inventory(day).values()) for day in self.days())
+        self.used_bytes = sum(sum(self.inventory(folder).values()) for folder in self.folders())
 
     def path(self, name: str) -> Path:
         if not _NAME.fullmatch(name):
@@ -237,19 +244,21 @@ class Blobs:
             self.account(-size)
 
     def empty_quarantine(self, before_s: float) -> None:
-        for path in self.root.glob("quarantine/????-??-??_*-*.*"):
+        for path in self.root.glob("quarantine/*_*-????????????????.*"):
             if path.stat().st_ctime < before_s:
                 path.unlink()
 
-    def days(self) -> list[str]:
-        return sorted(path.name for path in self.root.glob("blobs/????-??-??") if any(path.iterdir()))
+    def folders(self) -> list[str]:
+        """Return those that hold anything."""
+        paths = (path for path in self.root.glob("blobs/*") if _FOLDER.fullmatch(path.name))
+        return sorted(path.name for path in paths if any(path.iterdir()))
 
-    def inventory(self, day: str) -> dict[str, int]:
-        """Return the size of each of a day's blobs."""
+    def inventory(self, folder: str) -> dict[str, int]:
+        """Return the size of each of a folder's blobs."""
         sizes = {}
-        with suppress(FileNotFoundError), os.scandir(self.root / "blobs" / day) as entries:
+        with suppress(FileNotFoundError), os.scandir(self.root / "blobs" / folder) as entries:
             for entry in entries:
                 with suppress(FileNotFoundError):
-                    if _NAME.fullmatch(name := f"{day}/{entry.name}"):
+                    if _NAME.fullmatch(name := f"{folder}/{entry.name}"):
                         sizes[name] = entry.stat().st_size
         return sizes
