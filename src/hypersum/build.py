@@ -7,7 +7,7 @@ import shutil
 import sys
 import time
 from collections.abc import Callable, Sequence
-from contextlib import closing, nullcontext
+from contextlib import closing, nullcontext, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from tempfile import NamedTemporaryFile
@@ -16,20 +16,21 @@ from typing import IO
 from msgspec.structs import replace
 
 from hypersum.capture import names
-from hypersum.capture.count import digest_prefix
+from hypersum.capture.census import COUNTING_RULE
 from hypersum.capture.files import find_captures
-from hypersum.errors import HypersumError, NotFound, Refused
+from hypersum.errors import HypersumError, NotFound, Refused, Unavailable
 from hypersum.matrix.cells import reuse_memory
 from hypersum.plan.bands import Shape, Worker
-from hypersum.plan.ledger import Verdict
+from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo
-from hypersum.plan.receipt import Ack, Receipt
+from hypersum.plan.receipt import CAPTURES, Ack
 from hypersum.store import durable, layout
 from hypersum.store.blobs import DRAFT_SUFFIX, Blobs, new_owner
-from hypersum.store.books import Books
+from hypersum.store.index import DayIndex
+from hypersum.work.gathering import CapturesMissing, gather
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits
-from hypersum.store.folder import CATALOG_FILE, open_original
+from hypersum.store.folder import CATALOG_FILE
 from hypersum.store.sqlite import SqliteCatalog
 from hypersum.work.band import drive
 from hypersum.work.crew import HERE, Counting, Crew
@@ -73,7 +74,7 @@ def build(
     with (out / "lock").open("a") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         processes = 0 if _is_small(captures, out) else jobs or len(os.sched_getaffinity(0))
-        with closing(Crew(out, processes)) as crew:
+        with closing(Crew(out, processes, shape.sample_stride)) as crew:
             crew.blobs.prepare()
             builder = _Builder(crew, max(1, processes), shape, BuildResult(skipped=skipped))
             return asyncio.run(builder.run(captures, tap, skip_refused, on_file))
@@ -111,38 +112,8 @@ def _copy(pipe: Path, spool: IO[bytes]) -> None:
     spool.flush()
 
 
-@dataclass
-class _File:
-    """The `Intake` of one file."""
-
-    builder: "_Builder"
-    job: Counting
-
-    async def recount(self, skip: int) -> Receipt:
-        return await self.builder.crew.count(self.job, skip)
-
-    async def offer(self, receipt: Receipt, compared: Sequence[bytes]) -> Verdict:
-        return await self.builder.books.offer(receipt, compared, check=lambda: None)
-
-    async def digest_prefix(self, receipt: Receipt, size: int) -> bytes | None:
-        def digest(size: int) -> bytes | None:
-            with open_original(receipt) as file:
-                return digest_prefix(file, size)
-
-        def of_unchanged_file() -> bytes | None:
-            # A tap may have reused the name since, and another file's start proves nothing.
-            try:
-                if digest(receipt.census.size) == receipt.census.digest:
-                    return digest(size)
-            except Refused:
-                pass
-            raise NotFound(f"{receipt.origin} has changed since `build` read it")
-
-        return await asyncio.to_thread(of_unchanged_file)
-
-
 class _Builder:
-    books: Books
+    index: DayIndex
 
     def __init__(self, crew: Crew, jobs: int, shape: Shape, result: BuildResult) -> None:
         self.crew, self.out, self.jobs, self.shape, self.result = crew, crew.blobs.root, jobs, shape, result
@@ -156,7 +127,7 @@ class _Builder:
     ) -> BuildResult:
         catalog = SqliteCatalog(self.out / CATALOG_FILE, shared=False)
         commits = await Commits.take_over(catalog, (await catalog.read(HEAD)).get(HEAD), HERE, {})
-        self.books = Books(commits, layout.days(await catalog.read(layout.DAYS)), self.crew.part)
+        self.index = await DayIndex.load(commits, self.crew.part)
         committing = asyncio.create_task(commits.run())
         try:
             days = await self._count_all(captures, tap, on_file)
@@ -164,9 +135,8 @@ class _Builder:
                 for day in sorted(days):
                     await self._publish(day)
                 await commits.flush()
-                for day in sorted(days):
-                    await self._sweep(day)
-                self.result.days = [info for day in sorted(days) if (info := self.books.day(day).info())]
+                await self._sweep(days)
+                self.result.days = [info for day in sorted(days) if (info := self.index.day(day).info())]
         finally:
             committing.cancel()
             await catalog.close()
@@ -182,8 +152,13 @@ class _Builder:
         async def count_file(path: Path, tap: str, name: str) -> Ack:
             # A file that is much of the input gets as much of the cores.
             threads = max(1, min(self.jobs, self.jobs * _size(path) // max(1, all_bytes)))
-            file = _File(self, Counting(path.absolute(), tap, name, self.shape.sample_stride, threads))
-            return await admit(file, await file.recount(0))
+            job = Counting(path.absolute(), tap, name, self.shape.sample_stride, threads)
+            try:
+                ack = await admit(await self.crew.read(job), self.crew, self.index.offer)
+            except (NotFound, Unavailable) as error:
+                raise Refused("it changed while it was read: try again") from error
+            await self.index.commits.flush()
+            return ack
 
         async def count(path: Path) -> Ack:
             if path != STDIN and path.is_file():
@@ -208,26 +183,42 @@ class _Builder:
         return days
 
     async def _publish(self, name: str) -> None:
-        day, receipts = self.books.day(name), (await self.books.ledger(name)).receipts
-        if day.published == day.receipts:
-            return
-        base = await read_contents(self.crew, day.newest.manifest) if day.newest else Contents()
-        round_ = Round(self.crew, day=name, round_id=new_owner(0), receipts=receipts, shape=self.shape)
+        day = self.index.day(name)
+        if day.has_old_rule(COUNTING_RULE):
+            with suppress(CapturesMissing):  # Then it keeps its rule, and its manifest says so.
+                return await self._round(day, Contents(), recount=True)
+        if day.published < day.receipts:
+            base = await read_contents(self.crew, day.newest.manifest) if day.newest else Contents()
+            await self._round(day, base, recount=False)
+
+    async def _round(self, day: Day, base: Contents, *, recount: bool) -> None:
+        ledger = await self.index.ledger(day.day)
+        round_ = Round(self.crew, day=day.day, round_id=new_owner(0), shape=self.shape)
+        new = await gather(
+            self.crew, day, ledger, start=base.cutoff, prefix=round_.prefix, distrusts=lambda _: recount
+        )
         contents = await round_.add(
             base,
-            [leaf for receipt in receipts[base.cutoff :] for leaf in receipt.leaves],
+            ledger.receipts[: base.cutoff],
+            new,
             [Worker(HERE, self.jobs)],
             lambda band: drive(band, lambda _, order: self.crew.perform(order), down=tuple),
         )
-        pointer, _ = await round_.write(contents, version=day.last_version + 1, unsigned_taps=())
-        day = day.pointed_at(pointer).pruned(time.time(), keep_versions_s=KEEP_VERSIONS_S, keep_snapshots_s=0)
-        self.books.put(day)
+        pointer, _ = await round_.write(contents, version=day.last_version + 1)
+        self.index.point(day.day, pointer, new.receipts)
+        day = self.index.day(day.day)
+        self.index.put(day.pruned(time.time(), keep_versions_s=KEEP_VERSIONS_S, keep_snapshots_s=0))
 
-    async def _sweep(self, day: str) -> None:
+    async def _sweep(self, days: set[str]) -> None:
         """Delete what the catalog doesn't name. The folder's lock keeps every other writer out."""
-        live = {pack.blob for receipt in (await self.books.ledger(day)).receipts for pack in receipt.packs}
-        for snapshot in self.books.day(day).snapshots:
-            contents = await read_contents(self.crew, snapshot.manifest)
-            live.update(ref.blob for ref in (snapshot.manifest.ref, *contents.refs()))
-        for blob in self.crew.blobs.inventory(day).keys() - live:
-            self.crew.blobs.delete(blob)
+        blobs, live = self.crew.blobs, set[str]()
+        for name, day in self.index.days.items():
+            for receipt in (await self.index.ledger(name)).receipts:
+                pieces = (*receipt.segment.pieces, *receipt.segment.trimmed)
+                live.update(leaf.ref.blob for piece in pieces for leaf in piece.leaves)
+            for snapshot in day.snapshots if name in days else ():
+                contents = await read_contents(self.crew, snapshot.manifest)
+                live.update(ref.blob for ref in (snapshot.manifest.ref, *contents.refs()))
+        for folder in CAPTURES, *days:
+            for blob in blobs.inventory(folder).keys() - live:
+                blobs.delete(blob)

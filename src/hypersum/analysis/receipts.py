@@ -1,11 +1,15 @@
 """The receipts of a pinned snapshot, and the way to their captures, which can move while it is read."""
 
+import math
 import threading
 from collections.abc import Callable
 from time import monotonic
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from hypersum.errors import Corrupt, HypersumError, NotFound
+from hypersum.plan import records
 from hypersum.plan.manifest import Manifest
 from hypersum.plan.receipt import Receipt
 from hypersum.store.source import Source
@@ -18,18 +22,24 @@ class NotKept(NotFound):
 
 
 class Receipts:
-    """`included` has those that the snapshot covers, checked against its own list of them."""
+    """`included` has those that the snapshot adds, as its own lists give them."""
 
     def __init__(self, source: Source, manifest: Manifest) -> None:
         self._source, self._day, self._lock = source, manifest.day, threading.Lock()
-        self.included = self._list()[: manifest.cutoff]
-        if b"".join(receipt.census.digest for receipt in self.included) != source.part(manifest.coverage):
-            raise Corrupt(f"{self._day}: its first {manifest.cutoff} receipts are not those of its manifest")
+        self._known: dict[str, Receipt] = {}
+        self._listed_s = -math.inf
+        listed = [r for run in manifest.lists for r in records.decode(source.part(run.part), list[Receipt])]
+        if len(listed) != manifest.cutoff:
+            raise Corrupt(f"{self._day}: its manifest lists {len(listed)} receipts, not {manifest.cutoff}")
+        self.included = [r for number, r in enumerate(listed, 1) if number not in manifest.left_out]
 
     def use(self, receipt: Receipt, action: Callable[[Receipt], T]) -> T:
         """Act on a capture. A re-send replaces its copies, and expiry ends them, at any moment."""
+        receipt = self._current(receipt, since_s=0)
         while True:
             try:
+                if not (receipt.segment.stored or receipt.segment.path):
+                    raise NotFound(f"{receipt.segment.origin}: the capture is no longer kept")
                 return action(receipt)
             except HypersumError as error:
                 if receipt.stored is None:
@@ -40,15 +50,11 @@ class Receipts:
                 receipt = current
 
     def _current(self, receipt: Receipt, since_s: float) -> Receipt:
+        """Return it with its bytes where they are now."""
         with self._lock:
             # When a whole day expires at once, one new list serves every capture.
-            known = self._known.get(receipt.id, receipt)
+            known = self._known.get(key := receipt.segment.key, receipt)
             if known.stored == receipt.stored and self._listed_s < since_s:
-                self._list()
-            return self._known.get(receipt.id, receipt)
-
-    def _list(self) -> list[Receipt]:
-        self._listed_s = monotonic()
-        receipts = self._source.receipts(self._day)
-        self._known = {receipt.id: receipt for receipt in receipts}
-        return receipts
+                self._listed_s = monotonic()
+                self._known = {other.segment.key: other for other in self._source.receipts(self._day)}
+            return replace(receipt, segment=self._known.get(key, receipt).segment)

@@ -27,6 +27,7 @@ class ReceiptWindows(Struct, frozen=True):
     # may fill the first part of this receipt's first window.
     skipped_packets: int
     other_days: tuple[str, ...]
+    packet_range: tuple[int, int]  # Half-open. It adds those of these packets that fall in the day.
 
 
 class Progress(Struct, frozen=True):
@@ -42,12 +43,12 @@ class Progress(Struct, frozen=True):
 
 def progress(source: Source, day: str) -> Progress:
     # Cutoffs only grow, so reading them before the receipts means that each names receipts we have.
-    version, published, included = _cutoffs(source, day)
+    version, published, included, left_out = _cutoffs(source, day)
     receipts = [
-        _describe(receipt, day, number, included=number <= included, published=number <= published)
+        _describe(receipt, number, included=number <= included and number not in left_out, published=number <= published)
         for number, receipt in enumerate(source.receipts(day), 1)
     ]
-    inside, outside = receipts[:included], receipts[included:]
+    inside, outside = [r for r in receipts if r.included], [r for r in receipts if not r.included]
     return Progress(
         day=day,
         version=version,
@@ -65,19 +66,19 @@ def runs_text(runs: Runs) -> str:
     return ",".join(f"{start}-{end - 1}" if end - start > 1 else str(start) for start, end in runs)
 
 
-def _cutoffs(source: Source, day: str) -> tuple[int, int, int]:
-    """Return the version, and how many receipts are published and included."""
+def _cutoffs(source: Source, day: str) -> tuple[int, int, int, tuple[int, ...]]:
+    """Return the version, how many receipts are published and included, and those that a salvage left out."""
     if isinstance(source, Cluster):  # The catalog knows, even while the manifest's holders are down.
         status = source.call(api.GetDay(day))
-        return status.version, status.published, status.included
+        return status.version, status.published, status.included, status.left_out
     if day not in {info.day for info in source.days()}:
-        return 0, 0, 0
+        return 0, 0, 0, ()
     manifest = source.manifest(day)  # A folder's only snapshots are its publications.
-    return manifest.version, manifest.cutoff, manifest.cutoff
+    return manifest.version, manifest.cutoff, manifest.cutoff, ()
 
 
-def _describe(receipt: Receipt, day: str, number: int, *, included: bool, published: bool) -> ReceiptWindows:
-    hours = receipt.census.hours
+def _describe(receipt: Receipt, number: int, *, included: bool, published: bool) -> ReceiptWindows:
+    hours = receipt.hours
     return ReceiptWindows(
         number=number,
         receipt=receipt.id,
@@ -88,8 +89,9 @@ def _describe(receipt: Receipt, day: str, number: int, *, included: bool, publis
         packets=receipt.packets,
         windows=_union([run for hour in hours for run in hour.windows]),
         hours={hour.epoch_hour % 24: hour.windows for hour in hours},
-        skipped_packets=receipt.census.skipped,
-        other_days=tuple(sorted(set(receipt.days) - {day})),
+        skipped_packets=receipt.first,
+        other_days=receipt.other_days,
+        packet_range=(receipt.first, receipt.segment.end),
     )
 
 

@@ -25,7 +25,7 @@ class FollowedCluster(Cluster):
         receipts = list(known) if known_day == day else []
         # The last one is read again, to see that the day has not been deleted and begun anew.
         page = self.call(api.ListReceipts(day, max(len(receipts) - 1, 0)))
-        if receipts and not (page and page[0].received_s == receipts.pop().received_s):
+        if receipts and not (page and page[0].epoch == receipts.pop().epoch):
             receipts, page = [], self.call(api.ListReceipts(day))
         while page:
             receipts += page
@@ -48,14 +48,18 @@ def filling(source: Source, day: str) -> object:
     snapshot = _manifest(source, day, so_far=True) or published
     receipts = progress(source, day).receipts
     cutoff = snapshot.cutoff if snapshot else 0
+
+    def is_included(number: int) -> bool:
+        return bool(snapshot and number <= cutoff and number not in snapshot.left_out)
+
     totals = {state: {"files": 0, "windows": 0, "packets": 0} for state in ("included", "pending")}
     pending: dict[str, list[int]] = defaultdict(lambda: [0] * len(HOURS))
     for receipt in receipts:
-        total = totals["included" if receipt.number <= cutoff else "pending"]
+        total = totals["included" if is_included(receipt.number) else "pending"]
         total["files"] += 1
         total["packets"] += receipt.packets
         total["windows"] += sum(end - start for start, end in receipt.windows)
-        for hour, runs in receipt.hours.items() if receipt.number > cutoff else ():
+        for hour, runs in receipt.hours.items() if not is_included(receipt.number) else ():
             pending[receipt.tap][hour] += sum(end - start for start, end in runs)
 
     status = source.call(api.GetStatus()) if isinstance(source, Cluster) else None
@@ -85,7 +89,7 @@ def filling(source: Source, day: str) -> object:
                 "name": receipt.file,
                 "packets": receipt.packets,
                 "windows": runs_text(receipt.windows),
-                "included": receipt.number <= cutoff,
+                "included": is_included(receipt.number),
             }
             for receipt in reversed(receipts[-FILES_SHOWN:])
         ],

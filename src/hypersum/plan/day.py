@@ -6,11 +6,12 @@ from collections.abc import Collection, Iterable
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.errors import InvariantError, NotFound
+from hypersum.errors import HypersumError, InvariantError, NotFound
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.manifest import DayInfo, Part
 
 MAX_SECURED = 16
+CLOCK_ALLOWANCE_S = 3600
 
 
 class Snapshot(Struct, frozen=True):
@@ -19,6 +20,8 @@ class Snapshot(Struct, frozen=True):
     cutoff: int
     packets: int
     committed_s: float
+    rules: tuple[int, ...] = ()
+    left_out: tuple[int, ...] = ()
 
 
 class Day(Struct, frozen=True, omit_defaults=True):
@@ -36,11 +39,10 @@ class Day(Struct, frozen=True, omit_defaults=True):
     signed_off: tuple[str, ...] = ()
     # Each (cutoff, time) says that an audit then found a publication of that cutoff at full redundancy.
     secured: tuple[tuple[int, float], ...] = ()
-    archive: Part | None = None  # Receipts that have left the catalog for the blob store.
-    archived: int = 0
-    expired: int = 0  # Receipts whose captures and leaves are no longer kept.
-    deleted: int = 0  # If it ever was: uploads and rounds with a lower epoch than this are of the old day.
-    marker: Part | None = None  # A blob that says so, in case the catalog is lost.
+    archived: int = 0  # Its first so many receipts have left the catalog: the newest snapshot lists them.
+    expired: int = 0  # It no longer keeps the captures of its first so many receipts.
+    deleted: int = 0  # The tombstone: receipts with a lower epoch than this are of a day that was deleted.
+    recounted_for: int = 0  # The newest counting rule for which it has been rebuilt unasked.
 
     @property
     def newest(self) -> Snapshot | None:
@@ -64,8 +66,9 @@ class Day(Struct, frozen=True, omit_defaults=True):
         return self.requested > self.published or self.rebuild > self.last_version
 
     @property
-    def is_unmarked(self) -> bool:
-        return bool(self.deleted) and not self.marker
+    def is_behind(self) -> bool:
+        """Whether the newest snapshot lacks a receipt."""
+        return self.included < self.receipts or bool(self.newest and self.newest.left_out)
 
     def info(self) -> DayInfo | None:
         found = self.publication
@@ -102,6 +105,28 @@ class Day(Struct, frozen=True, omit_defaults=True):
             raise NotFound(f"{self.day} has no captures to publish: send some, or check the date")
         return replace(self, requested=self.receipts, requested_s=self.requested_s if self.awaited else now_s)
 
+    def request_rebuild(self, now_s: float) -> "Day":
+        """Ask for a version that is counted again from the captures."""
+        day = self.request(now_s)
+        if day.expired:
+            raise HypersumError(f"{day.day} can't be rebuilt: {day.expired} of its captures are no longer kept")
+        return replace(day, rebuild=day.last_version + 1)
+
+    def has_old_rule(self, rule: int) -> bool:
+        """Whether an earlier parser counted some of it, and all its captures are kept to count again."""
+        older = self.publication and min(self.publication.rules, default=rule) < rule
+        return bool(older) and not self.expired and self.recounted_for < rule
+
+    def signed(self, tap: str, now_s: float) -> "Day":
+        if start_s(self.day) > now_s + CLOCK_ALLOWANCE_S:
+            raise HypersumError(
+                f"{self.day} hasn't begun, so {tap} can't sign it off: check the date and the tap's clock"
+            )
+        return replace(self, signed_off=tuple(sorted({*self.signed_off, tap})))
+
+    def withdrawn(self, tap: str) -> "Day":
+        return replace(self, signed_off=tuple(other for other in self.signed_off if other != tap))
+
     def is_due(self, listed_taps: Collection[str], now_s: float, publish_after_s: float) -> bool:
         """Whether the day should be published though nobody asked."""
         if not self.receipts or self.requested or self.publication:
@@ -126,6 +151,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
             raise InvariantError(f"{self.day}: cutoff {snapshot.cutoff} can't follow {self.included}")
         if snapshot.version != self.last_version + 1 and (snapshot.version or self.publication):
             raise InvariantError(f"{self.day}: version {snapshot.version} can't follow {self.last_version}")
+        if snapshot.version and snapshot.left_out:
+            raise InvariantError(f"{self.day}: a snapshot that leaves captures out can't be published")
         version = snapshot.version or self.last_version
         return replace(self, snapshots=(*self.snapshots, snapshot), last_version=version)
 

@@ -1,108 +1,127 @@
-"""A day's receipts in order, and the rule that counts a capture once however it is sent."""
+"""A day's receipts, and the one rule that makes the day a function of its set of captures.
+
+    Of a day's captures, drop each that is a proper prefix of another, and add up the rest.
+    A beginning of 100 packets or more that several of them share is added once.
+
+Whatever order captures are taken in, each adds its packets from some first one on, and the sum is the
+rule's. So nothing is ever subtracted, and a round may choose the order that needs no lost capture.
+"""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Container, Iterable, Mapping
 
-from msgspec import Struct
+from hypersum.capture.pieces import SHARED_START
+from hypersum.plan.receipt import Receipt, Segment
 
-from hypersum.plan.receipt import Ack, Receipt
-
-
-def _family(receipt: Receipt) -> tuple[str, bytes]:
-    return receipt.tap, receipt.census.head
+ROTATION_S = 2  # A tap's consecutive files may share this much time.
+MAX_OVERLAPS = 3  # Named in one receipt.
 
 
 class Ledger:
-    """Receipt n is at index n - 1."""
+    """Receipt n is at index n - 1. Any two of them that are relatives have been compared."""
 
     def __init__(self, receipts: Iterable[Receipt] = ()) -> None:
         self.receipts: list[Receipt] = []
-        self._numbers: dict[bytes, int] = {}
-        self._families: dict[tuple[str, bytes], list[int]] = defaultdict(list)
+        self._indexes: dict[str, int] = {}
+        self._families: dict[bytes, list[int]] = defaultdict(list)
+        self._shared: dict[str, dict[str, int]] = {}  # The comparisons, by key and both ways round.
+        self._by_hour: dict[tuple[str, int], list[tuple[int, int, int]]] = defaultdict(list)
         for receipt in receipts:
             self.append(receipt)
 
-    def append(self, receipt: Receipt) -> int:
+    def append(self, receipt: Receipt) -> None:
+        segment, index = receipt.segment, len(self.receipts)
         self.receipts.append(receipt)
-        number = self._numbers[receipt.census.digest] = len(self.receipts)
-        self._families[_family(receipt)].append(number)
-        return number
+        self._indexes[key := segment.key] = index
+        self._families[segment.head].append(index)
+        for fact in segment.comparisons:
+            if fact.shared and fact.other != key:
+                self._shared.setdefault(key, {})[fact.other] = fact.shared
+                self._shared.setdefault(fact.other, {})[key] = fact.shared
+        for hour in receipt.hours:
+            self._by_hour[segment.tap, hour.epoch_hour].append((hour.first_s, hour.last_s, index))
 
-    def number(self, digest: bytes) -> int | None:
-        return self._numbers.get(digest)
+    def index_of(self, key: str) -> int | None:
+        return self._indexes.get(key)
 
-    def find(self, digest: bytes) -> Receipt | None:
-        return self.receipts[number - 1] if (number := self.number(digest)) else None
+    def relatives(self, segment: Segment) -> list[int]:
+        """Return the indexes of the receipts that may hold some of a segment's packets."""
+        first, end, start = segment.first, segment.end, segment.start
+        family = ((index, self.receipts[index].segment) for index in self._families.get(segment.head, ()))
+        return [
+            index
+            for index, other in family
+            if other.end > first and other.first < end
+            if not start or other.start in (start, b"")
+        ]
 
-    def relatives(self, receipt: Receipt) -> list[Receipt]:
-        """Return the tap's captures that start with the same packet, and so may be prefixes."""
-        return [self.receipts[n - 1] for n in self._families.get(_family(receipt), ())]
+    def first_new(self, segment: Segment) -> int:
+        """Return where the own packets begin of a segment that comes after all these."""
+        shared = {fact.other: fact.shared for fact in segment.comparisons}
+        return self._first_new(segment, shared, range(len(self.receipts)))
+
+    def _first_new(self, segment: Segment, shared: Mapping[str, int], counted: Container[int]) -> int:
+        def ends(facts: Mapping[str, int]) -> list[tuple[str, int, int]]:
+            """For each counted one: its key, the packets in common, and its length."""
+            found = ((key, packets, self._indexes.get(key)) for key, packets in facts.items())
+            return [
+                (key, packets, self.receipts[index].segment.end)
+                for key, packets, index in found
+                if index is not None and index in counted
+            ]
+
+        def is_continued(key: str, end: int) -> bool:
+            """A short prefix is the start of just one of the captures that go on from it in other ways."""
+            return any(packets == end < other_end for _, packets, other_end in ends(self._shared.get(key, {})))
+
+        first = segment.first
+        for key, packets, end in ends(shared):
+            if packets >= min(SHARED_START, segment.end) or (packets == end and not is_continued(key, end)):
+                first = max(first, packets)
+        return first
+
+    def share_out(self, start: int, cutoff: int, last: Collection[int], *, adds_last: bool) -> dict[int, int]:
+        """Return, by index, the first packet that each receipt from `start` adds to those before `start`.
+
+        Those in `last` come last, with the appends that may continue them. Unless it `adds_last`, each of
+        these is judged as if the others weren't there.
+        """
+        counted, firsts = _Counted(start), dict[int, int]()
+        late = self.with_appends(last, cutoff)
+        for index in sorted(range(start, cutoff), key=late.__contains__):
+            segment = self.receipts[index].segment
+            firsts[index] = self._first_new(segment, self._shared.get(segment.key, {}), counted)
+            if adds_last or index not in late:
+                counted.more.add(index)
+        return firsts
+
+    def with_appends(self, indexes: Collection[int], cutoff: int) -> set[int]:
+        """An append counts as evidence of all the packets before it, so it can't precede its parent."""
+        found = set(indexes)
+        for index in indexes:
+            segment = self.receipts[index].segment
+            family = (other for other in self._families[segment.head] if index < other < cutoff)
+            found.update(other for other in family if self.receipts[other].segment.first >= segment.end)
+        return found
+
+    def overlaps(self, receipt: Receipt) -> tuple[str, ...]:
+        """Name the tap's files whose packets fall in the same time, which rotation can't explain."""
+        indexes = (
+            index
+            for hour in receipt.hours
+            for first_s, last_s, index in self._by_hour.get((receipt.tap, hour.epoch_hour), ())
+            if min(last_s, hour.last_s) - max(first_s, hour.first_s) > ROTATION_S
+        )
+        others = (self.receipts[index].segment for index in indexes)
+        names = (other.name for other in others if other.head != receipt.segment.head)
+        return tuple(dict.fromkeys(names))[:MAX_OVERLAPS]
 
 
-def merge_lists(lists: Sequence[Sequence[Receipt]], skips: dict[bytes, int]) -> list[Receipt]:
-    """Join lists of one day's receipts from different times, of which the earlier have the last word.
+class _Counted:
+    """The indexes below `start`, and some more."""
 
-    A restore may share a growing file's packets out anew, and a mix of two such ways would count some twice.
-    So a list adds to a family only if it has all that were taken, and agrees with `skips`, which it extends.
-    """
-    taken: dict[bytes, Receipt] = {}
-    for receipts in lists:
-        own = {receipt.census.digest: receipt for receipt in receipts}
-        at_odds = {_family(receipt) for digest, receipt in taken.items() if digest not in own}
-        at_odds |= {_family(r) for d, r in own.items() if skips.get(d, r.census.skipped) != r.census.skipped}
-        for receipt in receipts:
-            if _family(receipt) not in at_odds:
-                taken.setdefault(receipt.census.digest, receipt)
-                skips[receipt.census.digest] = receipt.census.skipped
-    # Another day mustn't take what this one has left out, which will be counted afresh.
-    skips.update(
-        {r.census.digest: -1 for receipts in lists for r in receipts if r.census.digest not in taken}
-    )
-    return list(taken.values())
+    def __init__(self, start: int) -> None:
+        self._start, self.more = start, set[int]()
 
-
-class Verdict(Struct, frozen=True):
-    """One of four answers to an offered receipt."""
-
-    ack: Ack | None = None
-    relatives: tuple[Receipt, ...] = ()  # Compare the file with these, and offer it again.
-    skip: int | None = None  # Count it again without this many leading packets, and offer it again.
-    kept: frozenset[str] = (
-        frozenset()
-    )  # It would replace these blobs: see that its own exist, and offer it again.
-
-
-def judge(receipt: Receipt, compared: Collection[bytes], ledgers: Sequence[Ledger]) -> Verdict:
-    """Decide on a receipt whose `skipped` reflects a comparison with the `compared` digests.
-
-    Judging and recording happen with no other receipt in between, and an offer stands only if
-    it was compared with every relative. So two versions of a growing file can't both add their
-    common packets, even when they arrive together.
-    """
-    census = receipt.census
-    for ledger in ledgers:
-        if first := ledger.find(census.digest):
-            if first.census.skipped != census.skipped:
-                return Verdict(skip=first.census.skipped)
-            # An offer that is repeated because its answer was lost is still the first.
-            repeated = (first.tap, first.received_s) == (receipt.tap, receipt.received_s)
-            return Verdict(ack=_acknowledge(receipt, new_packets=receipt.packets if repeated else 0))
-    relatives = {other.census.digest: other for ledger in ledgers for other in ledger.relatives(receipt)}
-    if unseen := tuple(other for digest, other in relatives.items() if digest not in compared):
-        return Verdict(relatives=unseen)
-    return Verdict(ack=_acknowledge(receipt, new_packets=receipt.packets))
-
-
-def _acknowledge(receipt: Receipt, *, new_packets: int) -> Ack:
-    census = receipt.census
-    return Ack(
-        file=receipt.name,
-        receipt=receipt.id,
-        packets=census.packets,
-        new_packets=new_packets,
-        windows=census.windows,
-        duplicate=census.packets > 0 and not new_packets,
-        cut_short=census.cut_short,
-        unaddressed=census.unaddressed,
-        days=receipt.days,
-    )
+    def __contains__(self, index: object) -> bool:
+        return index in range(self._start) or index in self.more

@@ -5,7 +5,7 @@ from msgspec import Struct
 from hypersum.matrix.summary import Summary
 from hypersum.plan.receipt import Ref
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 class TileEntry(Struct, frozen=True, array_like=True):
@@ -43,6 +43,21 @@ class TapHours(Struct, frozen=True):
     files: int
 
 
+class ReceiptList(Struct, frozen=True, array_like=True):
+    """A run of a snapshot's receipts, each with the first packet that it added."""
+
+    part: Part
+    count: int
+
+
+class Overlap(Struct, frozen=True):
+    """Two files of a tap that cover the same time. Unless it saw two links, packets are counted twice."""
+
+    tap: str
+    file: str
+    other: str
+
+
 class Manifest(Struct, frozen=True):
     """A snapshot of the day's receipts 1 to `cutoff`."""
 
@@ -51,10 +66,15 @@ class Manifest(Struct, frozen=True):
     cutoff: int
     created_s: float
     periods: dict[int, Period]  # Hours with packets, and `periods.WHOLE_DAY`.
-    coverage: Part  # The included receipts' digests, joined in order.
+    lists: tuple[ReceiptList, ...]  # Those receipts, in order. The tiles are the sum of what they add.
     taps: dict[str, TapHours]
     unsigned_taps: tuple[str, ...]  # Listed taps that had not signed the day off.
     timeline: dict[str, float]  # Seconds from the request to the end of each step.
+    signed_off: tuple[str, ...] = ()  # The taps that had.
+    rules: tuple[int, ...] = ()  # The counting rules of its packets.
+    overlaps: tuple[Overlap, ...] = ()
+    left_out: tuple[int, ...] = ()  # The numbers of lost receipts. A publication has none.
+    doubtful: bool = False  # Never stored: a cluster's reader sets it after a restore that was overridden.
     format: int = FORMAT_VERSION
 
 

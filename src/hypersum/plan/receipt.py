@@ -6,7 +6,7 @@ over a day's receipts would stop the coordinator for most of a second.
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -74,7 +74,7 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
 class Comparison(Struct, frozen=True, array_like=True, gc=False):
     """A fact about two contents, which is true for ever."""
 
-    other: str  # The upload that this segment was compared with.
+    other: str  # The key of the segment that this one was compared with.
     shared: int  # Their first so many packets are the same. 0 if they part before their ranges meet.
 
 
@@ -138,6 +138,11 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         return self.identity.hex()
 
     @property
+    def key(self) -> str:
+        """Equal segments have the same key, and a day has one receipt for them."""
+        return f"{self.id}+{self.first}" if self.parent else self.id
+
+    @property
     def origin(self) -> str:
         """Where it came from, for messages."""
         return self.path.decode(errors="replace") if self.path else f"{self.tap}/{self.name}"
@@ -160,6 +165,24 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         """Return the index of the first piece by whose end so many packets have been read."""
         return bisect_left(self.pieces, packets, key=lambda piece: piece.census.end)
 
+    def added_from(self, first: int) -> list[tuple[int, int]]:
+        """Return the index and the skip of each piece that has hours, and packets from `first` on."""
+        return [
+            (index, first if first > piece.census.first else 0)
+            for index, piece in enumerate(self.pieces)
+            if piece.census.hours and piece.census.end > first
+        ]
+
+    def counted(self, index: int, skip: int) -> Piece | None:
+        """Return a piece as it counts with this skip, if it has been counted so."""
+        piece = self.pieces[index]
+        return next((p for p in (piece, *self.trimmed) if (p.offset, p.skip) == (piece.offset, skip)), None)
+
+    def expired(self) -> "Segment":
+        """Return what is remembered of a capture that is no longer kept."""
+        pieces = tuple(replace(piece, leaves=(), carry=None) for piece in self.pieces)
+        return replace(self, pieces=pieces, trimmed=(), stored=None, path=None)
+
     def within(self, day: str) -> "Segment":
         """Return it with only one day's hours and leaves."""
         return replace(
@@ -167,6 +190,14 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
             pieces=tuple(piece.within(day) for piece in self.pieces),
             trimmed=tuple(piece.within(day) for piece in self.trimmed),
         )
+
+
+class Recount(Struct, frozen=True):
+    """The job of counting one piece again, without the capture's packets before `skip`."""
+
+    segment: Segment
+    index: int
+    skip: int = 0
 
 
 class Receipt(Struct, frozen=True, gc=False):
@@ -177,6 +208,8 @@ class Receipt(Struct, frozen=True, gc=False):
     first: int  # The capture's packets before this one are added by other receipts.
     hours: tuple[HourCount, ...]  # Of the packets that it adds.
     rules: tuple[int, ...]  # The counting rules that gave those.
+    other_days: tuple[str, ...] = ()
+    overlaps: tuple[str, ...] = ()  # The tap's earlier files that cover the same time with other packets.
 
     @property
     def id(self) -> str:
@@ -191,8 +224,23 @@ class Receipt(Struct, frozen=True, gc=False):
         return self.segment.name
 
     @property
+    def stored(self) -> Stored | None:
+        return self.segment.stored
+
+    @property
     def packets(self) -> int:
         return sum(hour.packets for hour in self.hours)
+
+    def adding(self, first: int, pieces: Sequence[Piece]) -> "Receipt":
+        """Return it as adding these pieces, which hold the day's packets from `first` on."""
+        hours = join_hours(hour for piece in pieces for hour in piece.census.hours)
+        return replace(self, first=first, hours=hours, rules=tuple(sorted({p.census.rule for p in pieces})))
+
+    def relocated(self, copy: Segment) -> "Receipt":
+        """Return it with the bytes of a later upload of the same packets. Its labels and facts stay."""
+        own = self.segment
+        labels = {"tap": own.tap, "name": own.name, "received_s": own.received_s}
+        return replace(self, segment=replace(copy, comparisons=own.comparisons, **labels))
 
 
 class Ack(Struct, frozen=True):

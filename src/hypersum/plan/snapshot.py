@@ -38,20 +38,24 @@ def join_pages(parts: Iterable[tuple[int, Page]]) -> dict[int, Page]:
     }
 
 
-def expected_totals(receipts: Iterable[Receipt]) -> dict[int, tuple[int, int]]:
+def expected_totals(receipts: Iterable[Receipt], base: Mapping[int, Page]) -> dict[int, tuple[int, int]]:
     """Return the packets and the fingerprint that each period must have."""
-    packets, fingerprints = Counter({WHOLE_DAY: 0}), Counter[int]()
+    packets, fingerprints = Counter[int](), Counter[int]()
+    for period, page in base.items():
+        packets[period], fingerprints[period] = page.summary.total(False)
     for receipt in receipts:
-        for hour in receipt.census.hours:
+        for hour in receipt.hours:
             for period in hour.epoch_hour % 24, WHOLE_DAY:
                 packets[period] += hour.packets
                 fingerprints[period] += hour.fingerprint
     return {period: (packets[period], fingerprints[period] % 2**64) for period in packets if packets[period]}
 
 
-def check(day: str, pages: Mapping[int, Page], receipts: Iterable[Receipt]) -> None:
-    """Raise unless every period is whole, and holds just the receipts' packets in both orientations."""
-    expected = expected_totals(receipts)
+def check(
+    day: str, pages: Mapping[int, Page], receipts: Iterable[Receipt], base: Mapping[int, Page] = {}
+) -> None:
+    """Raise unless every period is whole, and holds just `base` and the receipts, in both orientations."""
+    expected = expected_totals(receipts, base)
     if expected.keys() != pages.keys():
         raise InvariantError(f"{day}: receipts have periods {sorted(expected)}, and tiles {sorted(pages)}")
     for period, page in pages.items():
@@ -66,11 +70,12 @@ def check(day: str, pages: Mapping[int, Page], receipts: Iterable[Receipt]) -> N
                 )
 
 
-def tap_hours(receipts: Sequence[Receipt]) -> dict[str, TapHours]:
-    packets: dict[str, list[int]] = defaultdict(lambda: [0] * 24)
+def tap_hours(receipts: Iterable[Receipt], base: Mapping[str, TapHours] = {}) -> dict[str, TapHours]:
+    packets = defaultdict(lambda: [0] * 24, {tap: list(hours.packets) for tap, hours in base.items()})
+    files = Counter({tap: hours.files for tap, hours in base.items()})
     for receipt in receipts:
+        files[receipt.tap] += receipt.segment.parent is None
         hours = packets[receipt.tap]
-        for hour in receipt.census.hours:
+        for hour in receipt.hours:
             hours[hour.epoch_hour % 24] += hour.packets
-    files = Counter(receipt.tap for receipt in receipts)
     return {tap: TapHours(tuple(packets[tap]), files[tap]) for tap in sorted(packets)}

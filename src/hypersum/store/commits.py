@@ -9,6 +9,7 @@ import os
 from collections import deque
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from typing import Protocol
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -17,7 +18,7 @@ from hypersum.errors import HypersumError, Unavailable
 from hypersum.plan import records
 from hypersum.store.catalog import HEAD, MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, Catalog
 
-CATALOG_FORMAT = 1
+CATALOG_FORMAT = 2
 BEAT_S = 0.5  # An idle writer commits this often, to show that it is alive.
 PATIENCE_S = 6.0
 
@@ -40,6 +41,14 @@ def decode_head(data: bytes) -> Head:
     return records.decode(data, Head)
 
 
+class Observer(Protocol):
+    def before(self, commit: int, puts: Mapping[str, bytes], deletes: Sequence[str]) -> Mapping[str, bytes]:
+        """Return more to put in a commit that is about to be tried."""
+
+    def after(self, commit: int, puts: Mapping[str, bytes], deletes: Sequence[str]) -> None:
+        """Learn that it is durable, before anyone who waits for it does."""
+
+
 class Commits:
     def __init__(self, catalog: Catalog, head: Head) -> None:
         self.catalog, self.head = catalog, head
@@ -48,6 +57,7 @@ class Commits:
         self._staged_count = self._committed_count = self._jump = 0
         self._wake = asyncio.Event()
         self._deposed = False
+        self.observer: Observer | None = None
 
     @classmethod
     async def take_over(
@@ -62,7 +72,10 @@ class Commits:
 
     def stage(self, puts: Mapping[str, object], deletes: Sequence[str] = ()) -> None:
         """Queue one all-or-nothing change."""
-        self._staged.append(({key: records.encode(value) for key, value in puts.items()}, deletes))
+        self.stage_encoded({key: records.encode(value) for key, value in puts.items()}, deletes)
+
+    def stage_encoded(self, puts: Mapping[str, bytes], deletes: Sequence[str] = ()) -> None:
+        self._staged.append((puts, deletes))
         self._staged_count += 1
         self._wake.set()
 
@@ -103,7 +116,7 @@ class Commits:
             size += sum(map(len, more.values()))
             # A deleted prefix may match a neighbour's put, so such a change goes alone.
             if count and (
-                deletes or size > MAX_COMMIT_BYTES // 8 or len(puts) + len(more) >= MAX_COMMIT_KEYS
+                deletes or size > MAX_COMMIT_BYTES // 8 or len(puts) + len(more) >= MAX_COMMIT_KEYS // 2
             ):
                 return puts, (), count
             self._staged.popleft()
@@ -117,6 +130,8 @@ class Commits:
     async def _commit(self, puts: dict[str, bytes], deletes: Sequence[str], count: int) -> None:
         head = replace(self.head, commit=max(self.head.commit, self._jump) + 1)
         old, new = records.encode(self.head), records.encode(head)
+        observer = self.observer
+        puts |= observer.before(head.commit, puts, deletes) if observer else {}
         give_up_s = asyncio.get_running_loop().time() + PATIENCE_S
         while True:
             try:
@@ -131,3 +146,5 @@ class Commits:
                 await asyncio.sleep(0.05)
         self.head = head
         self._committed_count += count
+        if observer:
+            observer.after(head.commit, puts, deletes)

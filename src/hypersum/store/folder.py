@@ -11,17 +11,11 @@ from hypersum.plan.manifest import DayInfo, Manifest, Part
 from hypersum.plan.receipt import Receipt, Ref
 from hypersum.store import layout
 from hypersum.store.blobs import Blobs
+from hypersum.store.originals import open_original
 from hypersum.store.source import Scanner
 from hypersum.store.sqlite import read_file
 
 CATALOG_FILE = "catalog.sqlite"
-
-
-def open_original(receipt: Receipt) -> BinaryIO:
-    """Open the file that `build` read. It keeps no copy of its own."""
-    if receipt.path is None or not (path := Path(os.fsdecode(receipt.path))).is_file():
-        raise NotFound(f"{receipt.origin} is no longer where `build` read it")
-    return path.open("rb")
 
 
 class Folder:
@@ -46,10 +40,17 @@ class Folder:
         return self._scanner(request, self.slice)
 
     def receipts(self, day: str) -> list[Receipt]:
-        return layout.receipts(self._day(day), None, read_file(self._catalog, layout.receipts_prefix(day)))
+        # The record first: a `build` that runs meanwhile then only adds to what it names.
+        record = self._day(day)
+        entries = read_file(self._catalog, layout.receipts_prefix(day))
+        entries |= read_file(self._catalog, layout.resent_prefix(day))
+        if record.archived != self._day(day).archived:
+            return self.receipts(day)
+        lists = self.manifest(day, so_far=True).lists if record.archived else ()
+        return list(layout.each_receipt(record, [self.part(run.part) for run in lists], entries))
 
     def capture(self, receipt: Receipt) -> BinaryIO:
-        return open_original(receipt)
+        return open_original(receipt.segment)
 
     def _days(self) -> dict[str, Day]:
         return layout.days(read_file(self._catalog, layout.DAYS))

@@ -1,15 +1,16 @@
 """Where days and receipts are in the catalog."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
 
 from hypersum.errors import InvariantError
 from hypersum.plan import records
 from hypersum.plan.day import Day
-from hypersum.plan.receipt import Receipt
+from hypersum.plan.receipt import Receipt, Segment
 
-DAYS = "day/"
+DAYS, RECEIPTS = "day/", "receipt/"
+RESENT = "resent/"  # The bytes of a re-send that stand in for a receipt's own, until the day has let them go.
 
 
 def day_key(day: str) -> str:
@@ -17,11 +18,19 @@ def day_key(day: str) -> str:
 
 
 def receipts_prefix(day: str) -> str:
-    return f"receipt/{day}/"
+    return f"{RECEIPTS}{day}/"
 
 
 def receipt_key(day: str, number: int) -> str:
     return f"{receipts_prefix(day)}{number:09}"
+
+
+def resent_prefix(day: str) -> str:
+    return f"{RESENT}{day}/"
+
+
+def resent_key(day: str, number: int) -> str:
+    return f"{resent_prefix(day)}{number:09}"
 
 
 def prefixes_up_to(day: str, last: int) -> list[str]:
@@ -31,18 +40,16 @@ def prefixes_up_to(day: str, last: int) -> list[str]:
 
 
 def days(entries: Mapping[str, bytes]) -> dict[str, Day]:
-    return {key.removeprefix(DAYS): records.decode(entries[key], Day) for key in sorted(entries)}
+    keys = sorted(key for key in entries if key.startswith(DAYS))
+    return {key.removeprefix(DAYS): records.decode(entries[key], Day) for key in keys}
 
 
-def receipts(day: Day, archive: bytes | None, entries: Mapping[str, bytes]) -> list[Receipt]:
-    return list(each_receipt(day, archive, entries))
-
-
-def each_receipt(day: Day, archive: bytes | None, entries: Mapping[str, bytes]) -> Iterator[Receipt]:
-    """Decode the archived receipts one by one, overlaid with those that the catalog has."""
-    archived = records.decode(archive, list[msgspec.Raw]) if archive else []
+def each_receipt(day: Day, lists: Sequence[bytes], entries: Mapping[str, bytes]) -> Iterator[Receipt]:
+    """Decode a day's receipts one by one: the archived from its snapshot's `lists`, then the catalog's."""
+    listed = [raw for data in lists for raw in records.decode(data, list[msgspec.Raw])][: day.archived]
     for number in range(1, day.receipts + 1):
-        data = entries.get(receipt_key(day.day, number))
-        if data is None and number > len(archived):
+        data = listed[number - 1] if number <= len(listed) else entries.get(receipt_key(day.day, number))
+        if data is None:
             raise InvariantError(f"{day.day}: the catalog has lost receipt {number}")
-        yield records.decode(archived[number - 1] if data is None else data, Receipt)
+        receipt, resent = records.decode(data, Receipt), entries.get(resent_key(day.day, number))
+        yield receipt.relocated(records.decode(resent, Segment)) if resent else receipt

@@ -13,7 +13,7 @@ import os
 import signal
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import BrokenExecutor, Executor, Future, ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -21,15 +21,19 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import TypeVar
 
-from hypersum.errors import HypersumError
+from msgspec.structs import replace
+
+from hypersum.capture.pieces import count_piece
+from hypersum.errors import HypersumError, NotFound
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Receipt, Ref
+from hypersum.plan.receipt import CAPTURES, Piece, Ref, Segment
 from hypersum.plan.task import Order, Result
 from hypersum.store import durable
 from hypersum.store.blobs import Blobs, new_owner
 from hypersum.work.adding import perform
-from hypersum.work.intake import Packer
+from hypersum.store.originals import count_again, identities_of, open_start
+from hypersum.work.pieces import Packer, Recount
 from hypersum.work.site import all_of
 
 T = TypeVar("T")
@@ -69,11 +73,12 @@ class _WorkerSite:
 
 
 class Crew(_WorkerSite):
-    """The `Site` of a folder. Make it before starting any thread, since it forks."""
+    """The `Site` and the `Pieces` of a folder. Make it before starting any thread, since it forks."""
 
-    def __init__(self, root: Path, processes: int) -> None:
+    def __init__(self, root: Path, processes: int, sample_stride: int) -> None:
         """With no processes, one thread does the work."""
         super().__init__(root)
+        self._sample_stride, self._uploads = sample_stride, set[str]()
         self._disk = ThreadPoolExecutor()
         self._syncing: list[Future[None]] = []
         self._lifeline = multiprocessing.Pipe(duplex=False)
@@ -84,11 +89,29 @@ class Crew(_WorkerSite):
             self._pool = ProcessPoolExecutor(processes, context, _start_process, (root, *self._lifeline))
             self._pool.submit(int)  # The first job starts them all.
 
-    async def count(self, job: Counting, skip: int) -> Receipt:
-        """Count a capture and store its leaves."""
-        receipt = await self._run(partial(_count, job, skip))
-        await asyncio.wrap_future(self._disk.submit(self._sync, [pack.blob for pack in receipt.packs]))
-        return receipt
+    async def read(self, job: Counting) -> Segment:
+        """Count a file and store its leaves."""
+        segment = await self._run(partial(_read, job))
+        self._uploads.add(segment.upload)
+        await self._sync_leaves(segment.pieces)
+        return segment
+
+    async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
+        assert prefix
+        pieces = await all_of(self._run(partial(_recount, job, prefix, self._sample_stride)) for job in jobs)
+        await self._sync_leaves(filter(None, pieces))
+        return pieces
+
+    async def identities(self, segment: Segment, index: int, after: Sequence[int]) -> list[bytes]:
+        return await self._run(partial(identities_of, segment, after))
+
+    async def is_whole(self, segment: Segment) -> bool:
+        """Only a file that has just been read is known to be there, so its path replaces an older one."""
+        return segment.upload in self._uploads
+
+    async def _sync_leaves(self, pieces: Iterable[Piece]) -> None:
+        blobs = {leaf.ref.blob for piece in pieces for leaf in piece.leaves}
+        await asyncio.wrap_future(self._disk.submit(self._sync, blobs))
 
     async def perform(self, order: Order) -> Result:
         result = await self._run(partial(_perform, order))
@@ -143,14 +166,33 @@ def _start_process(root: Path, lifeline: Connection, parents_end: Connection) ->
     _settle_in(root)
 
 
-def _count(job: Counting, skip: int) -> Receipt:
-    async def count() -> Receipt:
-        packer = Packer(new_owner(0), partial(_own.site.save, durable=True), job.sample_stride)
-        with job.path.open("rb") as file:
-            census = await asyncio.to_thread(packer.count, file, skip=skip, threads=job.threads)
-        return await packer.finish(Receipt(job.tap, job.name, time.time(), census, (), path=bytes(job.path)))
+def _read(job: Counting) -> Segment:
+    async def count(size: int, *, may_grow: bool) -> Segment:
+        packer = Packer(f"{CAPTURES}/{(upload := new_owner(0))}", partial(_own.site.save, durable=True))
+        options = {"sample_stride": job.sample_stride, "threads": job.threads}
+        with open_start(job.path, size, may_grow=may_grow) as file:
+            census = await asyncio.to_thread(
+                lambda: count_piece(file, None, last=True, on_leaf=packer.on_leaf, **options)
+            )
+        piece = Piece(0, size, census, await packer.finish())
+        return Segment(upload, job.tap, job.name, time.time(), (piece,), path=bytes(job.path))
 
-    return asyncio.run(count())
+    segment = asyncio.run(count(size := job.path.stat().st_size, may_grow=False))
+    if size != (size := job.path.stat().st_size):  # Its tap is writing, so say exactly what is counted.
+        return asyncio.run(count(size, may_grow=True))
+    return segment
+
+
+def _recount(job: Recount, prefix: str, sample_stride: int) -> Piece | None:
+    async def count() -> Piece:
+        packer = Packer(prefix, partial(_own.site.save, durable=True))
+        piece = await asyncio.to_thread(count_again, job, packer.on_leaf, sample_stride)
+        return replace(piece, leaves=await packer.finish())
+
+    try:
+        return asyncio.run(count())
+    except NotFound:
+        return None
 
 
 def _perform(order: Order) -> Result:

@@ -8,17 +8,11 @@ from typing import Protocol
 from msgspec import Struct
 
 from hypersum.capture.census import Leaf
-from hypersum.plan.receipt import LeafEntry, Piece, Ref, Segment
+from hypersum.plan.receipt import LeafEntry, Piece, Recount, Ref, Segment
+
+__all__ = ["Packer", "Pieces", "Recount"]
 
 PACK_BYTES = 16 * 2**20  # Leaves share blobs of about this size, which bounds memory and fsyncs.
-
-
-class Recount(Struct, frozen=True):
-    """The job of counting one piece again, without the capture's packets before `skip`."""
-
-    segment: Segment
-    index: int
-    skip: int = 0
 
 
 class Pieces(Protocol):

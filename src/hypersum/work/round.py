@@ -1,4 +1,4 @@
-"""One round: add new leaves to a snapshot, check the sum, and write the next snapshot.
+"""One round: add new receipts to a snapshot, check the sum, and write the next snapshot.
 
 Tiles land before the pages that name them, and pages before the manifest. The caller then makes
 all of it count, or none, by swapping one pointer.
@@ -7,16 +7,20 @@ all of it count, or none, by swapping one pointer.
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from hypersum.plan import records, snapshot
 from hypersum.plan.bands import Band, Shape, Worker, plan_bands
 from hypersum.plan.day import Snapshot
-from hypersum.plan.manifest import Manifest, Page, Part, Period
-from hypersum.plan.receipt import LeafEntry, Receipt, Ref
+from hypersum.plan.manifest import Manifest, Overlap, Page, Part, Period, ReceiptList, TapHours
+from hypersum.plan.receipt import Receipt, Ref
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
+from hypersum.work.gathering import Gathered
 from hypersum.work.site import Site, all_of
+
+LIST_RECEIPTS = 256  # Shorter lists are joined, and a round writes no more old receipts than this again.
+MAX_OVERLAPS = 100
 
 
 @dataclass(frozen=True)
@@ -26,23 +30,32 @@ class Contents:
     cutoff: int = 0
     pages: Mapping[int, Page] = field(default_factory=dict)
     parts: Mapping[int, Part] = field(default_factory=dict)  # Of the pages that are already stored.
-    coverage: Part | None = None
+    lists: tuple[ReceiptList, ...] = ()
+    taps: Mapping[str, TapHours] = field(default_factory=dict)
+    rules: tuple[int, ...] = ()
+    overlaps: tuple[Overlap, ...] = ()
+    left_out: tuple[int, ...] = ()
 
     def refs(self) -> list[Ref]:
-        parts = [*self.parts.values(), *([self.coverage] if self.coverage else [])]
+        parts = [*self.parts.values(), *(run.part for run in self.lists)]
         return [part.ref for part in parts] + [
             tile.ref for page in self.pages.values() for tile in page.tiles
         ]
 
 
 async def read_contents(site: Site, root: Part) -> Contents:
-    manifest = records.decode_manifest(await site.part(root))
-    parts = {number: period.page for number, period in manifest.periods.items()}
-    pages = [records.decode(data, Page) for data in await all_of(map(site.part, parts.values()))]
-    return Contents(manifest.cutoff, dict(zip(parts, pages, strict=True)), parts, manifest.coverage)
+    found = records.decode_manifest(await site.part(root))
+    parts = {number: period.page for number, period in found.periods.items()}
+    encoded = await all_of(map(site.part, parts.values()))
+    pages = {number: records.decode(data, Page) for number, data in zip(parts, encoded, strict=True)}
+    return Contents(
+        found.cutoff, pages, parts, found.lists, found.taps, found.rules, found.overlaps, found.left_out
+    )
 
 
 async def save_parts(site: Site, blob: str, encoded: Sequence[bytes]) -> list[Part]:
+    if not encoded:
+        return []
     holders, offset, parts = (await site.save(blob, b"".join(encoded), durable=True)).holders, 0, []
     for data in encoded:
         parts.append(Part(Ref(blob, holders, offset, len(data)), records.digest(data)))
@@ -51,11 +64,9 @@ async def save_parts(site: Site, blob: str, encoded: Sequence[bytes]) -> list[Pa
 
 
 class Round:
-    def __init__(
-        self, site: Site, *, day: str, round_id: str, receipts: Sequence[Receipt], shape: Shape
-    ) -> None:
-        """The round covers `receipts`, which are the day's first so many."""
-        self.site, self.day, self.id, self.receipts, self.shape = site, day, round_id, receipts, shape
+    def __init__(self, site: Site, *, day: str, round_id: str, shape: Shape) -> None:
+        self.site, self.day, self.id, self.shape = site, day, round_id, shape
+        self.prefix = f"{day}/{round_id}"  # Of the names of its blobs.
         self.bands: list[BandResult] = []
         self._timeline: dict[str, float] = {}
         self._clock = asyncio.get_running_loop().time
@@ -68,11 +79,56 @@ class Round:
     async def add(
         self,
         base: Contents,
-        leaves: Sequence[LeafEntry],
+        earlier: Sequence[Receipt],
+        new: Gathered,
         workers: Sequence[Worker],
         lead: Callable[[Band], Awaitable[BandResult]],
     ) -> Contents:
-        """Return `base` plus `leaves`, which must be those of the receipts that it lacks."""
+        """Return `base`, whose receipts are the `earlier`, plus the `new` ones."""
+        listing = asyncio.ensure_future(self._list(base.lists, earlier, new.receipts))
+        try:
+            changed = await self._add_leaves(base, new, workers, lead)
+            lists = await listing
+        finally:
+            listing.cancel()
+        numbered = enumerate(new.receipts, base.cutoff + 1)
+        added, pages = [r for number, r in numbered if number not in new.left_out], {**base.pages, **changed}
+        await self.site.compute(lambda: snapshot.check(self.day, pages, added, base.pages))
+        self.note("checked")
+        overlaps = (Overlap(r.tap, r.name, other) for r in added for other in r.overlaps)
+        return Contents(
+            cutoff=base.cutoff + len(new.receipts),
+            pages=pages,
+            parts={period: part for period, part in base.parts.items() if period not in changed},
+            lists=lists,
+            taps=snapshot.tap_hours(added, base.taps),
+            rules=tuple(sorted({*base.rules, *(rule for receipt in added for rule in receipt.rules)})),
+            overlaps=(*base.overlaps, *overlaps)[:MAX_OVERLAPS],
+            left_out=new.left_out,
+        )
+
+    async def _list(
+        self, lists: Sequence[ReceiptList], earlier: Sequence[Receipt], new: Sequence[Receipt]
+    ) -> tuple[ReceiptList, ...]:
+        """Store the new receipts, with those of the last lists if they are few."""
+        lists, again = list(lists), 0
+        while lists and lists[-1].count <= min(2 * (again + len(new)), LIST_RECEIPTS - again):
+            again += lists.pop().count
+        receipts = [*earlier[len(earlier) - again :], *new]
+        runs = [receipts[at : at + 8 * LIST_RECEIPTS] for at in range(0, len(receipts), 8 * LIST_RECEIPTS)]
+        for number, run in enumerate(runs):
+            [part] = await save_parts(self.site, f"{self.prefix}.receipts-{number}", [records.encode(run)])
+            lists.append(ReceiptList(part, len(run)))
+        return tuple(lists)
+
+    async def _add_leaves(
+        self,
+        base: Contents,
+        new: Gathered,
+        workers: Sequence[Worker],
+        lead: Callable[[Band], Awaitable[BandResult]],
+    ) -> dict[int, Page]:
+        """Return the pages that change."""
 
         async def run(band: Band) -> BandResult:
             if (result := await lead(band)).lost:
@@ -84,7 +140,7 @@ class Round:
                 day=self.day,
                 round_id=self.id,
                 old=base.pages,
-                leaves=leaves,
+                leaves=new.leaves,
                 workers=workers,
                 shape=self.shape,
             )
@@ -98,41 +154,46 @@ class Round:
                 ended_s = round(planned_s + level.ended_s, 3)
                 self._timeline[f"level {number}"] = max(self._timeline.get(f"level {number}", 0), ended_s)
         self.note("added")
-        new = snapshot.join_pages(part for band in self.bands for part in band.pages.items())
-        pages = {**base.pages, **new}
-        await self.site.compute(lambda: snapshot.check(self.day, pages, self.receipts))
-        self.note("checked")
-        kept = {period: part for period, part in base.parts.items() if period not in new}
-        return Contents(len(self.receipts), pages, kept)
+        return snapshot.join_pages(part for band in self.bands for part in band.pages.items())
 
     async def write(
-        self, contents: Contents, *, version: int, unsigned_taps: Sequence[str]
+        self,
+        contents: Contents,
+        *,
+        version: int,
+        unsigned_taps: Sequence[str] = (),
+        signed_off: Sequence[str] = (),
+        now_s: float | None = None,
     ) -> tuple[Snapshot, Contents]:
         """Store the pages and the manifest, and return what the day's pointer should become."""
         new = [period for period in contents.pages if period not in contents.parts]
-        encoded = [b"".join(receipt.census.digest for receipt in self.receipts)]
-        encoded += [records.encode(contents.pages[period]) for period in new]
-        coverage, *saved = await save_parts(self.site, f"{self.day}/{self.id}.pages", encoded)
+        encoded = [records.encode(contents.pages[period]) for period in new]
+        saved = await save_parts(self.site, f"{self.prefix}.pages", encoded)
         parts = {**contents.parts, **dict(zip(new, saved, strict=True))}
-        taps = await self.site.compute(lambda: snapshot.tap_hours(self.receipts))
         self.note("written")
         manifest = Manifest(
             day=self.day,
             version=version,
             cutoff=contents.cutoff,
-            created_s=time.time(),
+            created_s=now_s or time.time(),
             periods={
                 period: Period(
                     page.summary.packets, page.summary.cells, page.summary.unaddressed, parts[period]
                 )
                 for period, page in sorted(contents.pages.items())
             },
-            coverage=coverage,
-            taps=taps,
+            lists=contents.lists,
+            taps=dict(contents.taps),
             unsigned_taps=tuple(unsigned_taps),
             timeline=dict(sorted(self._timeline.items(), key=lambda step: step[1])),
+            signed_off=tuple(signed_off),
+            rules=contents.rules,
+            overlaps=contents.overlaps,
+            left_out=contents.left_out,
         )
-        [root] = await save_parts(self.site, f"{self.day}/{self.id}.manifest", [records.encode(manifest)])
-        packets = sum(sum(tap.packets) for tap in taps.values())
-        pointer = Snapshot(root, version, contents.cutoff, packets, committed_s=time.time())
-        return pointer, Contents(contents.cutoff, contents.pages, parts, coverage)
+        [root] = await save_parts(self.site, f"{self.prefix}.manifest", [records.encode(manifest)])
+        packets = sum(sum(tap.packets) for tap in contents.taps.values())
+        pointer = Snapshot(
+            root, version, contents.cutoff, packets, manifest.created_s, contents.rules, contents.left_out
+        )
+        return pointer, replace(contents, parts=parts)

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from hypersum.analysis.view import View
 from hypersum.periods import HOURS, WHOLE_DAY
+from hypersum.plan.manifest import Overlap
 
 
 class HourTotals(Struct, frozen=True):
@@ -27,6 +28,11 @@ class Overview(Struct, frozen=True):
     taps: dict[str, int]  # Packets.
     unsigned_taps: tuple[str, ...]
     timeline: dict[str, float]
+    signed_off: tuple[str, ...]
+    counting_rules: tuple[int, ...]
+    overlaps: tuple[Overlap, ...]
+    left_out: int  # Lost files that a salvage has left out.
+    may_be_incomplete: bool
 
 
 def overview(view: View, day: str) -> Overview:
@@ -36,10 +42,15 @@ def overview(view: View, day: str) -> Overview:
         day,
         manifest.version,
         f"{datetime.fromtimestamp(manifest.created_s, UTC):%FT%TZ}",
-        manifest.cutoff,
+        sum(tap.files for tap in manifest.taps.values()),
         *totals.get(WHOLE_DAY, (0, 0, 0)),
         hours=[HourTotals(hour, *totals.get(hour, (0, 0, 0))) for hour in HOURS],
         taps={name: sum(tap.packets) for name, tap in sorted(manifest.taps.items())},
         unsigned_taps=manifest.unsigned_taps,
         timeline=manifest.timeline,
+        signed_off=manifest.signed_off,
+        counting_rules=manifest.rules,
+        overlaps=manifest.overlaps,
+        left_out=len(manifest.left_out),
+        may_be_incomplete=manifest.doubtful,
     )

@@ -15,12 +15,12 @@ from hypersum.analysis.receipts import Receipts
 from hypersum.analysis.rows import passing
 from hypersum.analysis.sweep import any_selected
 from hypersum.analysis.view import View, each
-from hypersum.capture.count import digest_prefix
-from hypersum.capture.evidence import PcapngWriter, copy_packets
-from hypersum.errors import InvariantError, NotFound, Refused
+from hypersum.capture.evidence import PcapngWriter, copy_piece
+from hypersum.errors import Corrupt, InvariantError, NotFound, Unavailable
 from hypersum.matrix.keys import Section
 from hypersum.periods import start_s
 from hypersum.plan.receipt import Receipt
+from hypersum.store.originals import identities_of
 
 
 class Evidence(Struct):
@@ -60,19 +60,16 @@ def write_packets(view: View, file: BinaryIO) -> Evidence:
 
 def _worth_reading(view: View, included: Sequence[Receipt], epoch_hours: Sequence[int]) -> list[Receipt]:
     def may_hold(receipt: Receipt) -> bool:
-        leaves = [leaf.ref for leaf in receipt.leaves if leaf.epoch_hour in epoch_hours]
+        pieces = receipt.segment.pieces
+        leaves = [leaf.ref for piece in pieces for leaf in piece.leaves if leaf.epoch_hour in epoch_hours]
         try:
             return not leaves or any_selected(view.source, leaves, view.selection.filter)
-        except NotFound:  # Leaves expire with their capture. Opening it will say so.
+        except (NotFound, Unavailable, Corrupt):  # A leaf has one copy, and expires with its capture.
             return True
 
-    receipts = [
-        receipt
-        for receipt in included
-        if any(count.epoch_hour in epoch_hours for count in receipt.census.hours)
-    ]
+    receipts = [r for r in included if any(count.epoch_hour in epoch_hours for count in r.hours)]
     found = [receipt for receipt, held in zip(receipts, each(may_hold, receipts, 16), strict=True) if held]
-    return sorted(found, key=lambda receipt: receipt.census.hours[0].first_s)
+    return sorted(found, key=lambda receipt: receipt.hours[0].first_s)
 
 
 def _copy(
@@ -86,23 +83,18 @@ def _copy(
     def wanted(section: Section, keys: Words, hours: NDArray[np.int64]) -> NDArray[np.bool_]:
         return passing(section, keys, view.selection.filter) & np.isin(hours, epoch_hours)
 
-    name = f"{receipt.tap}/{receipt.name}"
+    def open_capture(current: Receipt) -> BinaryIO:
+        if current.segment.path:  # Its tap may have reused the name since.
+            identities_of(current.segment, ())
+        return view.source.capture(current)
+
     try:
-        # A tap may have reused the name of a file that `build` read, or gone on writing to it.
-        if receipt.path is not None and not _is_unchanged(view, receipt):
-            raise NotFound(f"{receipt.origin} has changed since `build` read it")
-        stream = listed.use(receipt, view.source.capture)
+        stream = listed.use(receipt, open_capture)
     except NotFound as error:
         evidence.missing.append(str(error))
         return
     with stream:
-        evidence.packets += copy_packets(stream, writer, wanted, receipt.census, name)
+        span = {"skip": receipt.first, "end": receipt.segment.end}
+        name = f"{receipt.tap}/{receipt.name}"
+        evidence.packets += copy_piece(stream, None, last=True, writer=writer, wanted=wanted, comment=name, **span)
     evidence.captures += 1
-
-
-def _is_unchanged(view: View, receipt: Receipt) -> bool:
-    with view.source.capture(receipt) as stream:
-        try:
-            return digest_prefix(stream, receipt.census.size) == receipt.census.digest
-        except Refused:
-            return False

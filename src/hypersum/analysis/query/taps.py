@@ -1,6 +1,6 @@
 """What each tap contributed to a pinned snapshot, where it was silent, and whether its clock is off."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from statistics import median
 
@@ -27,6 +27,8 @@ class TapReport(Struct, frozen=True):
     # None for files that were read from a folder, since they have no time of arrival.
     skew_s: int | None
     unsigned: bool  # It is listed, and had not signed the day off.
+    overlaps: list[tuple[str, str]]  # Its files that cover the same time, and so may repeat packets.
+    tunnelled: dict[str, int]  # Packets whose addresses are those of a mirror tunnel, by its kind.
 
 
 def taps(view: View) -> list[TapReport]:
@@ -37,19 +39,22 @@ def _reports(view: View, manifest: Manifest) -> list[TapReport]:
     midnight = start_s(manifest.day)
     heard: dict[str, list[tuple[int, int]]] = defaultdict(list)
     delays: dict[str, float] = {}
+    overlaps, tunnelled = defaultdict[str, list[tuple[str, str]]](list), defaultdict[str, Counter[str]](Counter)
     for receipt in Receipts(view.source, manifest).included:
-        counts = receipt.census.hours
-        today = (count for count in counts if count.epoch_hour // 24 == midnight // 86400)
-        heard[receipt.tap] += ((count.first_s - midnight, count.last_s + 1 - midnight) for count in today)
-        if counts and receipt.path is None:
+        overlaps[receipt.tap] += ((receipt.name, other) for other in receipt.overlaps)
+        for index, _ in receipt.segment.added_from(receipt.first):
+            tunnelled[receipt.tap].update(receipt.segment.pieces[index].census.tunnelled)
+        counts = receipt.hours
+        heard[receipt.tap] += ((count.first_s - midnight, count.last_s + 1 - midnight) for count in counts)
+        if counts and receipt.segment.path is None:
             # The promptest file bounds the clock best: the others may have waited in a queue.
-            delay = receipt.received_s - max(count.last_s for count in counts)
+            delay = receipt.segment.received_s - max(count.last_s for count in counts)
             delays[receipt.tap] = min(delay, delays.get(receipt.tap, delay))
     end = 86400
     if view.selection.so_far:
         end = max((last for stretches in heard.values() for _, last in stretches), default=0)
     reports = []
-    for tap in sorted({*manifest.taps, *manifest.unsigned_taps}):
+    for tap in sorted({*manifest.taps, *manifest.unsigned_taps, *manifest.signed_off}):
         seen = manifest.taps.get(tap)
         hours = seen.packets if seen else (0,) * len(HOURS)
         reports.append(
@@ -62,6 +67,8 @@ def _reports(view: View, manifest: Manifest) -> list[TapReport]:
                 gaps=_gaps(heard[tap], end, hours),
                 skew_s=round(median(delays.values()) - delays[tap]) if tap in delays else None,
                 unsigned=tap in manifest.unsigned_taps,
+                overlaps=overlaps[tap],
+                tunnelled=dict(tunnelled[tap]),
             )
         )
     return reports

@@ -21,7 +21,6 @@ from hypersum.store.source import Source
 # A store that merely doesn't answer has not been found wrong, so Unavailable is not among these.
 _FAULTS = (Corrupt, InvariantError, NotFound, Refused)
 _BATCH_TILES = 512  # Their summaries take about 20 MB.
-_NO_SAMPLES = 1 << 40
 
 
 class Report(Struct):
@@ -53,8 +52,18 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
             _recount_all(source, listed, report)
     except _FAULTS as error:
         report.problems.append(str(error))
+    if report.problems:
+        _require_kept(source, manifest)
     report.ok = not report.problems
     return report
+
+
+def _require_kept(source: Source, manifest: Manifest) -> None:
+    """Raise NotFound if a snapshot was replaced and let go while it was read, which is no damage."""
+    if manifest.version:
+        source.manifest(manifest.day, version=manifest.version)
+    elif source.manifest(manifest.day, so_far=True).created_s != manifest.created_s:
+        raise NotFound(f"{manifest.day}: that snapshot was replaced while it was checked: run this again")
 
 
 def _check_tiles(source: Source, manifest: Manifest, pages: dict[int, Page]) -> list[str]:
@@ -94,7 +103,7 @@ def _check_tiles(source: Source, manifest: Manifest, pages: dict[int, Page]) -> 
 def _recount_all(source: Source, listed: Receipts, report: Report) -> None:
     def attempt(receipt: Receipt) -> None:
         try:
-            listed.use(receipt, partial(_recount, source, report.day))
+            listed.use(receipt, partial(_recount, source))
         except NotKept:
             expired.append(receipt)
         except NotFound:
@@ -105,31 +114,21 @@ def _recount_all(source: Source, listed: Receipts, report: Report) -> None:
     receipts = listed.included
     expired: list[Receipt] = []
     failed: list[str] = []
-    each(attempt, receipts, parallelism([r.stored.whole for r in receipts if r.stored]))
+    each(attempt, receipts, parallelism([leaf.ref for r in receipts for leaf in r.segment.pieces[0].leaves]))
     report.expired, report.recounted = len(expired), len(receipts) - len(expired) - len(failed)
     report.problems += sorted(failed)
 
 
-def _recount(source: Source, day: str, receipt: Receipt) -> None:
-    from hypersum.capture.compression import Content
-    from hypersum.capture.count import count_capture
+def _recount(source: Source, receipt: Receipt) -> None:
     from hypersum.client.cluster import Cluster
     from hypersum.protocol.api import Recount
+    from hypersum.store.originals import count_again
+    from hypersum.work.gathering import recounts_of, require_same
 
-    if isinstance(source, Cluster) and receipt.stored is not None:
-        source.call(Recount(receipt))
-        return
-    known = receipt.census
-    count = partial(count_capture, on_leaf=lambda _: None, skip=known.skipped, sample_stride=_NO_SAMPLES)
-    with source.capture(receipt) as stream:
-        census = count(stream)
-    if census.size > known.size:  # Its tap went on writing to it, so count just what was there.
-        with source.capture(receipt) as stream, TemporaryFile() as start:
-            start.writelines(takewhile(lambda _: start.tell() < known.size, Content(stream)))
-            start.truncate(known.size)
-            start.seek(0)
-            census = count(start)
-    if census.digest != known.digest:
-        raise Corrupt(f"{receipt.origin} has changed since it was counted")
-    if tuple(hour for hour in census.hours if day_of(hour.epoch_hour) == day) != known.hours:
-        raise Corrupt("counted again, it doesn't match its receipt")
+    if isinstance(source, Cluster):
+        return source.call(Recount(receipt))
+    source.capture(receipt).close()
+    try:
+        require_same(receipt, list(map(count_again, recounts_of(receipt))))
+    except NotFound as error:
+        raise Corrupt(str(error)) from None

@@ -1,0 +1,69 @@
+"""The answer to an offered segment: what its uploader must still find out, or what each day takes of it.
+
+Each day decides from its own ledger alone. Judging and recording happen with nothing in between, so two
+versions of a growing file are compared even when they arrive together.
+"""
+
+from collections.abc import Mapping
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from hypersum.plan.day import Day
+from hypersum.plan.ledger import Ledger
+from hypersum.plan.receipt import Ack, Receipt, Segment
+
+
+class Offer(Struct, frozen=True):
+    segment: Segment
+    whole: Mapping[str, bool] = {}  # By upload: whether an equal segment was seen with all its copies.
+
+
+class Verdict(Struct, frozen=True):
+    """The acknowledgement, or what to do before offering again."""
+
+    ack: Ack | None = None
+    relatives: tuple[Segment, ...] = ()  # Compare it with these.
+    equals: tuple[Segment, ...] = ()  # See whether these are whole.
+    recounts: tuple[tuple[int, int], ...] = ()  # Count these pieces with these skips.
+
+
+class Decision(Struct, frozen=True):
+    verdict: Verdict
+    receipts: Mapping[str, Receipt] = {}  # New ones, by day.
+    relocations: Mapping[str, tuple[int, Segment]] = {}  # By day: a receipt's index, and its new bytes.
+
+
+def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger]], epoch: int) -> Decision:
+    """Decide on an offer, given each day that it has packets in."""
+    segment, compared = offer.segment, {fact.other for fact in offer.segment.comparisons}
+    relatives, equals, recounts = dict[str, Segment](), dict[str, Segment](), set[tuple[int, int]]()
+    receipts, relocations, added = dict[str, Receipt](), dict[str, tuple[int, Segment]](), list[Receipt]()
+    for name, (day, ledger) in days.items():
+        if (index := ledger.index_of(segment.key)) is not None:
+            equal = ledger.receipts[index].segment
+            if equal.upload == segment.upload:
+                # The answer to this very offer was lost. If it only brought new bytes, it added nothing.
+                added += [ledger.receipts[index]] * (equal.received_s == segment.received_s)
+            elif index >= day.expired and equal.upload not in offer.whole:
+                equals[equal.upload] = equal
+            elif index >= day.expired and not offer.whole[equal.upload]:
+                relocations[name] = index, segment.within(name)
+            continue
+        others = [(index, ledger.receipts[index].segment) for index in ledger.relatives(segment)]
+        if unseen := [(index, other) for index, other in others if other.key not in compared]:
+            relatives |= {other.key: other for index, other in unseen if index >= day.expired}
+            relatives = {other.key: other.expired() for _, other in unseen} | relatives
+            continue
+        own, first = segment.within(name), ledger.first_new(segment)
+        pieces = {wanted: own.counted(*wanted) for wanted in own.added_from(first)}
+        recounts.update(wanted for wanted, piece in pieces.items() if piece is None)
+        other_days = tuple(other for other in days if other != name)
+        receipt = Receipt(own, max(epoch, day.deleted), first, (), (), other_days)
+        receipt = receipt.adding(first, [piece for piece in pieces.values() if piece])
+        added.append(receipts.setdefault(name, replace(receipt, overlaps=ledger.overlaps(receipt))))
+    if relatives or equals or recounts:
+        return Decision(Verdict(None, tuple(relatives.values()), tuple(equals.values()), (*sorted(recounts),)))
+    overlaps = dict.fromkeys(name for receipt in added for name in receipt.overlaps)
+    ack = Ack.of(segment, sum(receipt.packets for receipt in added), overlaps)
+    return Decision(Verdict(ack), receipts, relocations)

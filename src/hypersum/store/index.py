@@ -1,0 +1,140 @@
+"""The days and their receipts, as the catalog's writer holds them in memory.
+
+A `build` and a cluster's coordinator both use it. Each change is decided, applied and staged in `commits`
+in one step with no waiting, so no caller has to check anything again. Nobody may be told of a change
+before it is committed.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from hypersum.plan import records
+from hypersum.plan.admission import Offer, Verdict, judge
+from hypersum.plan.day import Day, Snapshot
+from hypersum.plan.ledger import Ledger
+from hypersum.plan.manifest import Part
+from hypersum.plan.receipt import Receipt
+from hypersum.store import layout
+from hypersum.store.commits import Commits
+from hypersum.store.pacing import paced
+
+PartReader = Callable[[Part], Awaitable[bytes]]
+
+ARCHIVE_RECEIPTS = 2000  # Fewer stay in the catalog as well as in a snapshot, until their captures expire.
+
+
+async def read_lists(day: Day, read_part: PartReader) -> list[bytes]:
+    """Return the encoded lists that hold a day's archived receipts."""
+    if not day.archived or not day.newest:
+        return []
+    manifest = records.decode_manifest(await read_part(day.newest.manifest))
+    return list(await asyncio.gather(*(read_part(run.part) for run in manifest.lists)))
+
+
+class DayIndex:
+    def __init__(self, commits: Commits, days: dict[str, Day], read_part: PartReader) -> None:
+        self.commits, self.days, self._read_part = commits, days, read_part
+        self.edits: dict[str, int] = defaultdict(int)  # Changes to each day's receipts in this term.
+        self._ledgers: dict[str, Ledger] = {}
+        self._loading: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    @classmethod
+    async def load(cls, commits: Commits, read_part: PartReader) -> "DayIndex":
+        return cls(commits, layout.days(await commits.catalog.read(layout.DAYS)), read_part)
+
+    def day(self, day: str) -> Day:
+        return self.days.get(day) or Day(day)
+
+    def put(self, day: Day) -> None:
+        """Replace a day's record. Receipts leave the catalog with their captures, if not before."""
+        name, before = day.day, self.day(day.day)
+        if (day := replace(day, archived=max(day.archived, day.expired))) != before:
+            self.days[name] = day
+            deletes = layout.prefixes_up_to(name, day.archived) if day.archived > before.archived else []
+            deletes += [layout.resent_prefix(name)] * (before.expired < day.expired == day.receipts)
+            self.commits.stage({layout.day_key(name): day}, deletes)
+
+    def is_loaded(self, day: str) -> bool:
+        return day in self._ledgers
+
+    def evict(self, day: str) -> None:
+        self._ledgers.pop(day, None)
+
+    async def ledger(self, name: str) -> Ledger:
+        """Return a day's ledger. It only grows, until the day is deleted or the ledger is evicted."""
+        while name not in self._ledgers:
+            async with self._loading[name]:
+                if name not in self._ledgers:
+                    await self._load(name)
+        return self._ledgers[name]
+
+    async def _load(self, name: str) -> None:
+        def stamp() -> tuple[int, int]:
+            return self.edits[name], self.day(name).archived
+
+        ledger, before, day = Ledger(), stamp(), self.day(name)
+        if day.receipts:
+            await self.commits.flush()
+            entries = await self.commits.catalog.read(layout.receipts_prefix(name))
+            entries |= await self.commits.catalog.read(layout.resent_prefix(name))
+            lists = await read_lists(day, self._read_part)
+            if stamp() != before:
+                return
+            async for receipt in paced(layout.each_receipt(day, lists, entries)):
+                ledger.append(receipt)
+        if stamp() == before:
+            self._ledgers[name] = ledger
+
+    async def offer(self, offer: Offer, check: Callable[[], None] = lambda: None) -> Verdict:
+        """Record a segment if its days take it. `check` may refuse it at the moment of decision."""
+        names = offer.segment.days
+        while missing := [name for name in names if name not in self._ledgers]:
+            await asyncio.gather(*map(self.ledger, missing))
+        check()
+        days = {name: (self.day(name), self._ledgers[name]) for name in names}
+        decision, puts = judge(offer, days, epoch=self.commits.head.commit + 1), dict[str, object]()
+        for name, receipt in decision.receipts.items():
+            self._ledgers[name].append(receipt)
+            day = self.days[name] = self.day(name).received(receipt.packets, receipt.segment.received_s)
+            puts |= {layout.day_key(name): day, layout.receipt_key(name, day.receipts): receipt}
+            self.edits[name] += 1
+        for name, (index, copy) in decision.relocations.items():
+            receipts = self._ledgers[name].receipts
+            receipts[index] = receipts[index].relocated(copy)
+            puts[layout.resent_key(name, index + 1)] = copy
+            self.edits[name] += 1
+        self.commits.stage(puts)
+        return decision.verdict
+
+    def point(self, name: str, snapshot: Snapshot, added: Sequence[Receipt]) -> None:
+        """Swap a day's pointer. `added` are the snapshot's last receipts, and the ledger must be loaded."""
+        day, receipts = self.day(name).pointed_at(snapshot), self._ledgers[name].receipts
+        changed = _changed(receipts, dict(enumerate(added, snapshot.cutoff - len(added))))
+        if not snapshot.left_out and (changed or snapshot.cutoff - day.archived >= ARCHIVE_RECEIPTS):
+            more = sum(receipt.packets - receipts[index].packets for index, receipt in changed.items())
+            day = replace(day, archived=snapshot.cutoff, packets=day.packets + more)
+            for index, receipt in changed.items():
+                receipts[index] = receipt
+        self.put(day)
+
+    def delete(self, name: str) -> None:
+        """Leave only the tombstone, and the last version's number."""
+        before = self.day(name)
+        epoch = max(self.commits.head.commit + 1, before.deleted) + 1  # Above that of each of its receipts.
+        day = self.days[name] = Day(name, last_version=before.last_version, deleted=epoch)
+        self.edits[name] += 1
+        self.evict(name)
+        prefixes = [layout.receipts_prefix(name), layout.resent_prefix(name)]
+        self.commits.stage({layout.day_key(name): day}, prefixes)
+
+
+def _changed(receipts: Sequence[Receipt], added: Mapping[int, Receipt]) -> dict[int, Receipt]:
+    """Return the receipts that a round added otherwise than was foreseen, each with its newest bytes."""
+    return {
+        index: replace(new, segment=old.segment)
+        for index, new in added.items()
+        if (new.first, new.hours, new.rules) != ((old := receipts[index]).first, old.hours, old.rules)
+    }

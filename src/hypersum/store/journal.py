@@ -1,0 +1,195 @@
+"""The catalog's changes, kept on the nodes as well, so that its loss costs nothing that anyone was told.
+
+A change is committed first and written here second, and only then answered. So every record on a node is
+true: none is of an upload that was aborted, or of a publication that never took effect. Each batch says
+which commits it covers, so a restore sees a gap. A checkpoint replaces the batches before it.
+
+The catalog notes which keys are committed but not yet here, and the next coordinator writes those again.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import suppress
+
+import zstandard
+from msgspec import Struct
+
+from hypersum.errors import Busy, HypersumError, Unavailable
+from hypersum.plan import records
+from hypersum.plan.changes import Changes
+from hypersum.plan.receipt import Ref
+from hypersum.store.catalog import HEAD
+from hypersum.store.commits import Commits, decode_head
+
+log = logging.getLogger(__name__)
+
+FOLDER = "journal"
+UNJOURNALLED = "state/"  # Keys that mean nothing to another catalog.
+PENDING, BLOBS = "state/journal", "state/journal-blob/"
+LAZY_S = 5.0  # A change that nobody waits for is written within this time.
+RETRY_S = 0.2
+PATIENCE_S = 4.0
+MAX_BATCHES = 500  # Since the last checkpoint. A restore reads them all.
+MIN_CHECKPOINT_BYTES = 2**22
+
+Save = Callable[[str, bytes], Awaitable[Ref]]  # Given a part's name, store a durable blob in `FOLDER`.
+
+
+class Batch(Struct, frozen=True):
+    """The changes of the commits above `after`, up to `through`. With `after` at 0, the whole catalog."""
+
+    term_id: str
+    after: int
+    through: int
+    lineage: bytes  # Which commits of earlier terms are in this one's past.
+    changes: Changes
+
+    def encode(self) -> bytes:
+        return zstandard.compress(records.encode(self), 1)
+
+    @classmethod
+    def decode(cls, data: bytes) -> "Batch":
+        return records.decode(zstandard.decompress(data), cls)
+
+    @classmethod
+    def of_catalog(cls, entries: Mapping[str, bytes], lineage: bytes) -> "Batch":
+        head = decode_head(entries[HEAD])
+        return cls(head.reign, 0, head.commit, lineage, Changes(_journalled(entries)))
+
+
+class _Pending(Struct, frozen=True):
+    after: int = 0  # The journal is whole up to this commit.
+    keys: tuple[str, ...] = ()
+    deletes: tuple[str, ...] = ()
+
+
+def _journalled(puts: Mapping[str, bytes]) -> dict[str, bytes]:
+    return {key: value for key, value in puts.items() if key != HEAD and not key.startswith(UNJOURNALLED)}
+
+
+def _blob_key(through: int, kind: str) -> str:
+    return f"{BLOBS}{through:020}-{kind}"
+
+
+class Journal:
+    def __init__(self, commits: Commits, lineage: bytes, after: int, unwritten: Changes) -> None:
+        self.written = after  # Every change up to this commit is on the nodes.
+        self._commits, self._lineage = commits, lineage
+        self._writing, self._unwritten = Changes(), unwritten
+        self._changed = commits.head.commit  # A new term is news too: it shows where the last one ended.
+        self._blobs: dict[str, Ref] = {}
+        self._unnoted: dict[str, bytes] = {}
+        self._noted: _Pending | None = None
+        self._wanted, self._progressed = asyncio.Event(), asyncio.Condition()
+        self._failure = ""
+        self._broken = False
+
+    @classmethod
+    async def attach(cls, commits: Commits, lineage: bytes) -> "Journal":
+        """Follow `commits` from now on. Nothing else may have been staged in this term."""
+        entries = await commits.catalog.read(PENDING)
+        pending = records.decode(entries[PENDING], _Pending) if PENDING in entries else _Pending()
+        found: dict[str, bytes] = {}
+        for prefix in {key[: key.rfind("/") + 1] or key for key in pending.keys}:
+            found |= await commits.catalog.read(prefix)
+        unwritten = Changes({key: found[key] for key in pending.keys if key in found}, pending.deletes)
+        journal = commits.observer = cls(commits, lineage, pending.after, unwritten)
+        journal._blobs = {key: records.decode(v, Ref) for key, v in entries.items() if key.startswith(BLOBS)}
+        return journal
+
+    def refs(self) -> list[Ref]:
+        """Return the blobs that a restore would read."""
+        return list(self._blobs.values())
+
+    def before(self, commit: int, puts: Mapping[str, bytes], deletes: Sequence[str]) -> Mapping[str, bytes]:
+        owed = self._writing.then(self._unwritten.puts, self._unwritten.deletes)
+        owed = owed.then(_journalled(puts), [prefix for prefix in deletes if not prefix.startswith(UNJOURNALLED)])
+        more, self._unnoted = self._unnoted, {}
+        pending = _Pending(self.written, tuple(owed.puts), owed.deletes) if self.written else _Pending()
+        if pending != self._noted:
+            more[PENDING], self._noted = records.encode(pending), pending
+        return {key: value for key, value in more.items() if not key.startswith(tuple(deletes))}
+
+    def after(self, commit: int, puts: Mapping[str, bytes], deletes: Sequence[str]) -> None:
+        puts, deletes = _journalled(puts), [prefix for prefix in deletes if not prefix.startswith(UNJOURNALLED)]
+        if puts or deletes:
+            self._unwritten, self._changed = self._unwritten.then(puts, deletes), commit
+
+    async def secure(self) -> None:
+        """Return once all staged changes are committed and on the nodes. Raises Busy if they can't be yet."""
+        await self._commits.flush()
+        if (wanted := self._changed) > self.written:
+            self._wanted.set()
+            try:
+                async with asyncio.timeout(PATIENCE_S), self._progressed:
+                    await self._progressed.wait_for(lambda: self.written >= wanted)
+            except TimeoutError:
+                cause = self._failure or "the nodes are slow to answer"
+                raise Busy(f"the catalog's last changes are not yet copied to the nodes: {cause}") from None
+
+    def mend(self) -> None:
+        """Write a new checkpoint, since a blob of the journal is lost."""
+        self._broken = True
+
+    async def run(self, save: Save) -> None:
+        async with asyncio.TaskGroup() as group:
+            if not self.written:
+                await self._advance(await self._persistently(lambda: self._checkpoint(save)))
+            group.create_task(self._compact(save))
+            while True:
+                if self._changed > self.written:
+                    await self._advance(await self._persistently(lambda: self._batch(save)))
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(LAZY_S):
+                        await self._wanted.wait()
+                self._wanted.clear()
+
+    async def _persistently(self, write: Callable[[], Awaitable[int]]) -> int:
+        while True:
+            try:
+                through, self._failure = await write(), ""
+                return through
+            except (HypersumError, OSError) as error:
+                if str(error) != self._failure:
+                    log.warning("can't write the journal: %s", error)
+                self._failure = str(error)
+                await asyncio.sleep(RETRY_S)
+
+    async def _advance(self, through: int) -> None:
+        self.written, self._writing = through, Changes()
+        async with self._progressed:
+            self._progressed.notify_all()
+
+    async def _batch(self, save: Save) -> int:
+        head, more, self._unwritten = self._commits.head, self._unwritten, Changes()
+        self._writing = self._writing.then(more.puts, more.deletes)
+        batch = Batch(head.reign, self.written, head.commit, self._lineage, self._writing)
+        self._keep(_blob_key(head.commit, "batch"), await save("batch", batch.encode()))
+        return head.commit
+
+    async def _checkpoint(self, save: Save) -> int:
+        batch = Batch.of_catalog(await self._commits.catalog.read(""), self._lineage)
+        if batch.term_id != self._commits.head.reign:
+            raise Unavailable("the coordinator has changed")
+        ref = await save("checkpoint", await asyncio.to_thread(batch.encode))
+        self._keep(key := _blob_key(batch.through, "checkpoint"), ref)
+        replaced = [other for other in self._blobs if other < key]
+        for other in replaced:
+            del self._blobs[other]
+            self._unnoted.pop(other, None)
+        self._commits.stage({}, replaced[: 2 * MAX_BATCHES])
+        return batch.through
+
+    def _keep(self, key: str, ref: Ref) -> None:
+        self._blobs[key], self._unnoted[key] = ref, records.encode(ref)
+
+    async def _compact(self, save: Save) -> None:
+        while True:
+            await asyncio.sleep(LAZY_S)
+            checkpoints = [ref.size for key, ref in self._blobs.items() if key.endswith("checkpoint")]
+            batch_bytes = sum(ref.size for ref in self._blobs.values()) - sum(checkpoints)
+            long = len(self._blobs) > MAX_BATCHES or batch_bytes > max(MIN_CHECKPOINT_BYTES, sum(checkpoints))
+            if long or self._broken:
+                self._broken = False
+                await self._persistently(lambda: self._checkpoint(save))

@@ -1,0 +1,81 @@
+"""The files that `build` reads where they lie. Each is one piece, and its tap may grow it or reuse its name."""
+
+import io
+import os
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import BinaryIO, cast
+
+from msgspec.structs import replace
+
+from hypersum.capture.census import Leaf, PieceCensus
+from hypersum.capture.pieces import count_piece, identities
+from hypersum.errors import NotFound, Refused
+from hypersum.plan.receipt import Piece, Recount, Segment
+
+NO_SAMPLES = 1 << 40
+
+
+class _Start(io.RawIOBase):
+    """The first so many bytes of a file."""
+
+    def __init__(self, file: BinaryIO, size: int) -> None:
+        self._file, self._left = file, size
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: memoryview) -> int:  # type: ignore[override]
+        size = os.readv(self._file.fileno(), [memoryview(buffer)[: self._left]])
+        self._left -= size
+        return size
+
+    def close(self) -> None:
+        self._file.close()
+        super().close()
+
+
+def open_start(path: Path, size: int, *, may_grow: bool = True) -> BinaryIO:
+    """A plain file is returned as it is unless it `may_grow`, so that its chunks can be read side by side."""
+    file = path.open("rb")
+    return cast(BinaryIO, _Start(file, size)) if may_grow else file
+
+
+def open_original(segment: Segment) -> BinaryIO:
+    """Open as much of a file as `build` read. It keeps no copy of its own."""
+    if segment.path is None or not (path := Path(os.fsdecode(segment.path))).is_file():
+        raise NotFound(f"{segment.origin} is no longer where `build` read it")
+    return open_start(path, segment.pieces[0].size)
+
+
+def _changed(segment: Segment) -> NotFound:
+    return NotFound(f"{segment.origin} has changed since `build` read it")
+
+
+def identities_of(segment: Segment, after: Sequence[int]) -> list[bytes]:
+    """Raises NotFound unless the file still holds all the segment's packets, and so vouches for these."""
+    counts = sorted({*after, segment.end})
+    with open_original(segment) as file:
+        try:
+            found = dict(zip(counts, identities(file, None, last=True, after=counts), strict=True))
+        except (Refused, ValueError):
+            raise _changed(segment) from None
+    if found[segment.end] != segment.identity:
+        raise _changed(segment)
+    return [found[count] for count in after]
+
+
+def count_again(
+    job: Recount, on_leaf: Callable[[Leaf], None] = lambda _: None, sample_stride: int = NO_SAMPLES
+) -> Piece:
+    """Return the piece without leaves. Raises NotFound if its file is gone or has changed."""
+    with open_original(job.segment) as file:
+        try:
+            census = count_piece(
+                file, None, last=True, on_leaf=on_leaf, skip=job.skip, sample_stride=sample_stride
+            )
+        except Refused:
+            raise _changed(job.segment) from None
+    if census.identity != job.segment.identity:
+        raise _changed(job.segment)
+    return replace(job.segment.pieces[0], census=census, leaves=(), skip=job.skip)

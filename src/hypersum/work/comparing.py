@@ -1,0 +1,76 @@
+"""How many packets two captures have in common. Equal, prefix and fork are this one comparison.
+
+An identity stands for all the packets up to it, so two captures agree up to some count and never after.
+The identities at pieces' ends are stored. Any other costs reading one piece, where it lies.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+from hypersum.capture.pieces import SHARED_START
+from hypersum.errors import NotFound, Refused
+from hypersum.plan.receipt import Comparison, Segment
+from hypersum.work.pieces import Pieces
+from hypersum.work.site import all_of
+
+PROBES = 1024  # In one reading of a piece. Two readings find the fork among a million packets.
+
+
+class _Identities:
+    """Those of one segment, by packet count."""
+
+    def __init__(self, pieces: Pieces, segment: Segment) -> None:
+        self._pieces, self.segment = pieces, segment
+        self.ends = [piece.census.end for piece in segment.pieces]
+        self._known = {piece.census.end: piece.census.identity for piece in segment.pieces}
+        self._known[1] = segment.head
+        if segment.start:
+            self._known[SHARED_START] = segment.start
+        if segment.parent:
+            self._known[segment.first] = segment.parent.identity
+
+    async def after(self, counts: Iterable[int]) -> list[bytes]:
+        counts, by_piece = list(counts), defaultdict[int, list[int]](list)
+        for count in sorted(set(counts) - self._known.keys()):
+            by_piece[self.segment.piece_reaching(count)].append(count)
+        if by_piece and not (self.segment.stored or self.segment.path):
+            raise NotFound(f"{self.segment.origin} is no longer kept")
+        found = await all_of(self._pieces.identities(self.segment, *job) for job in by_piece.items())
+        for asked, identities in zip(by_piece.values(), found, strict=True):
+            self._known.update(zip(asked, identities, strict=True))
+        return [self._known[count] for count in counts]
+
+
+async def compare(pieces: Pieces, segment: Segment, relatives: Sequence[Segment]) -> list[Comparison]:
+    """Raises Refused if that needs the bytes of a relative that are gone."""
+    own = _Identities(pieces, segment)
+    # A finished file may meet hundreds of its own live appends, and each of its pieces is read once.
+    await own.after(min(segment.end, other.end) for other in relatives)
+    facts = []
+    for other in relatives:
+        try:
+            facts.append(Comparison(other.key, await _shared(own, _Identities(pieces, other))))
+        except NotFound as error:
+            raise Refused(
+                f"it starts like {other.name} (receipt {other.id}), which is no longer kept to compare "
+                "with: if it is an early copy of that file, it has been counted already"
+            ) from error
+    return facts
+
+
+async def _shared(a: _Identities, b: _Identities) -> int:
+    async def agree(counts: Sequence[int]) -> list[bool]:
+        ours, theirs = await all_of([a.after(counts), b.after(counts)])
+        return [one == other for one, other in zip(ours, theirs, strict=True)]
+
+    same, differ = max(SHARED_START, a.segment.first, b.segment.first), min(a.segment.end, b.segment.end)
+    if await agree([differ]) == [True]:
+        return differ
+    if differ <= same or await agree([same]) == [False]:
+        return 0
+    while differ - same > 1:
+        ends = sorted(end for end in (*a.ends, *b.ends) if same < end < differ)
+        probes = [ends[len(ends) // 2]] if ends else range(same + 1, differ, 1 + (differ - same) // PROBES)
+        for count, agreed in zip(probes, await agree(probes), strict=True):
+            same, differ = (max(same, count), differ) if agreed else (same, min(differ, count))
+    return same

@@ -1,0 +1,99 @@
+"""The leaves that a round adds: each receipt's own packets, counted again where leaves can't be had.
+
+Receipts are taken in their order, so shared packets go to the tap that was acknowledged first. One that
+can't be read is taken last instead, and then costs nothing if the others hold all its packets.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from hypersum.errors import Corrupt, InvariantError, Unavailable
+from hypersum.plan.day import Day
+from hypersum.plan.ledger import Ledger
+from hypersum.plan.receipt import LeafEntry, Piece, Receipt, Ref
+from hypersum.store.pacing import paced
+from hypersum.work.pieces import Pieces, Recount
+
+NAMED_CAPTURES = 20
+
+
+class CapturesMissing(Unavailable):
+    def __init__(self, receipts: Sequence[Receipt]) -> None:
+        names = [f"{r.tap}/{r.name} (receipt {r.id})" for r in receipts[:NAMED_CAPTURES]]
+        more = f" and {len(receipts) - len(names)} more" if len(receipts) > len(names) else ""
+        super().__init__(
+            f"no copy can be reached of {', '.join(names)}{more}: "
+            "bring their nodes back, or have the taps send them again"
+        )
+
+
+@dataclass(frozen=True)
+class Gathered:
+    receipts: list[Receipt]  # Each with what it adds in this round, unless it is left out.
+    leaves: list[LeafEntry]
+    left_out: tuple[int, ...]  # Receipts' numbers.
+
+
+async def gather(
+    pieces: Pieces,
+    day: Day,
+    ledger: Ledger,
+    *,
+    start: int,
+    prefix: str,
+    distrusts: Callable[[Ref], bool],
+    may_leave_out: bool = False,
+) -> Gathered:
+    """Gather the day's receipts after the first `start`. Leaves that it `distrusts` are made again."""
+    receipts = dict(enumerate(ledger.receipts[start : day.receipts], start))
+    counted: dict[tuple[int, int, int], Piece | None] = {}  # By receipt, piece and skip. None if lost.
+    lost: set[int] = set()
+    while True:
+        firsts = ledger.share_out(start, day.receipts, lost, adds_last=not may_leave_out)
+        left = ledger.with_appends(lost, day.receipts) if may_leave_out else set()
+        wanted, jobs = dict[int, list[tuple[int, int, int]]](), dict[tuple[int, int, int], Recount]()
+        async for at, receipt in paced(receipts.items()):
+            wanted[at] = [(at, *pair) for pair in receipt.segment.added_from(firsts[at])]
+            for key in (key for key in wanted[at] if key not in counted):
+                piece = receipt.segment.counted(*key[1:])
+                if at < day.expired:
+                    counted[key] = None
+                elif piece and not any(distrusts(leaf.ref) for leaf in piece.leaves):
+                    counted[key] = piece
+                elif at not in left:
+                    jobs[key] = Recount(receipt.segment, *key[1:])
+        results = await pieces.count(list(jobs.values()), prefix) if jobs else []
+        for (key, job), piece in zip(jobs.items(), results, strict=True):
+            counted[key] = piece and checked(job, piece.within(day.day))
+        missing = {at for at, keys in wanted.items() if keys and (at in left or not all(map(counted.get, keys)))}
+        if missing <= lost | left:
+            break
+        lost |= missing
+    if missing and not may_leave_out:
+        raise CapturesMissing([receipts[at] for at in sorted(missing)])
+    added, leaves = list[Receipt](), list[LeafEntry]()
+    async for at, receipt in paced(receipts.items()):
+        own = [] if at in missing else [piece for key in wanted[at] if (piece := counted[key])]
+        added.append(receipt if at in missing else receipt.adding(firsts[at], own))
+        leaves += (leaf for piece in own for leaf in piece.leaves)
+    return Gathered(added, leaves, tuple(at + 1 for at in sorted(missing)))
+
+
+def checked(job: Recount, again: Piece) -> Piece:
+    """Return a piece that was counted again, which must agree with the first count under the same rule."""
+    before = job.segment.counted(job.index, job.skip)
+    if before and before.census.rule == again.census.rule and before.census.hours != again.census.hours:
+        raise InvariantError(f"{job.segment.origin} no longer counts as its receipt {job.segment.id} says")
+    return again
+
+
+def recounts_of(receipt: Receipt) -> list[Recount]:
+    return [Recount(receipt.segment, *pair) for pair in receipt.segment.added_from(receipt.first)]
+
+
+def require_same(receipt: Receipt, again: Sequence[Piece]) -> None:
+    """Raise unless `recounts_of` a receipt give what it added. Under another rule, only its packets must."""
+    if again:
+        found = receipt.adding(receipt.first, [piece.within(receipt.segment.days[0]) for piece in again])
+        if found.hours != receipt.hours if found.rules == receipt.rules else found.packets != receipt.packets:
+            raise Corrupt(f"{receipt.segment.origin} no longer counts as its receipt {receipt.id} says")
