@@ -7,98 +7,41 @@ fault is refused. The content depends only on the file's bytes, never on how the
 
 import bz2
 import lzma
-import mmap
 import re
 import sys
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, BinaryIO, Protocol, cast
+from typing import Any
 
 import lz4.frame
 import zstandard
 from isal import igzip_lib
 
-from hypersum.errors import Refused
+from hypersum.capture.handover import Carry, NoHandOver, PieceEnd
+from hypersum.capture.streams import (
+    CHUNK_BYTES,
+    MAX_WINDOW_BYTES,
+    READ_BYTES,
+    Buffers,
+    Chunk,
+    CutShort,
+    Input,
+    Reader,
+    Stream,
+    undecodable,
+)
+from hypersum.errors import InvariantError, Refused
 
-CHUNK_BYTES = 1 << 19  # A chunk is digested and walked while it is still in a core's own cache.
-READ_BYTES = 1 << 18
-MAX_WINDOW_BYTES = 128 << 20  # What `zstd --long` and `zstd --ultra -22` use. `xz -9` uses half.
+__all__ = ["Buffers", "Chunk", "Content", "NoHandOver", "Reader", "Stream", "can_hand_over", "codec_of"]
+
 MAX_RATIO = 500  # Header captures compress about 2 to 10 times.
 FREE_BYTES = 1 << 30  # Content that doesn't count against the ratio.
 
 MAGIC_BYTES = 6
 _GZIP_HEADER_BYTES = 72 << 10  # An extra field of 64 KiB, a name and a comment.
 
-Chunk = bytes | memoryview
 _DECODER_ERRORS: Any = (OSError, RuntimeError, lzma.LZMAError, igzip_lib.IsalError)  # bzip2, lz4, xz, gzip
-
-
-class Reader(Protocol):
-    """Blocking and binary. Either call may be short, and gives nothing only at the end."""
-
-    def read(self, size: int, /) -> bytes: ...
-    def readinto(self, buffer: memoryview, /) -> int: ...
-
-
-Stream = Reader | BinaryIO  # Every real binary file has `readinto`, though that type leaves it out.
-
-
-class CutShort(Exception):
-    """The input ended inside a member."""
-
-
-class Input:
-    """A stream with look-ahead, which knows its offset."""
-
-    def __init__(self, stream: Stream) -> None:
-        self.stream = cast(Reader, stream)
-        self.offset = 0
-        self._data = memoryview(b"")
-        self._at = 0
-
-    def peek(self, size: int) -> memoryview:
-        """The next `size` bytes or more. There are fewer only at the end."""
-        if (have := len(self._data) - self._at) < size:
-            parts: list[Chunk] = [self._data[self._at :]] if have else []
-            while have < size and (data := self.stream.read(READ_BYTES)):
-                parts.append(data)
-                have += len(data)
-            self._data, self._at = memoryview(parts[0] if len(parts) == 1 else b"".join(parts)), 0
-        return self._data[self._at :]
-
-    def take(self, most: int = sys.maxsize) -> memoryview:
-        """Up to `most` bytes, without waiting for more than one read. Empty at the end."""
-        data = self.peek(1)[:most]
-        self._at += len(data)
-        self.offset += len(data)
-        return data
-
-    def unread(self, data: Chunk) -> None:
-        """Give back the last bytes that were taken."""
-        if len(data) <= self._at:
-            self._at -= len(data)
-        else:
-            self._data, self._at = memoryview(b"".join((data, self._data[self._at :]))), 0
-        self.offset -= len(data)
-
-    def skip_zeros(self) -> None:
-        while bytes(self.peek(1)[:1]) == b"\0":
-            self.unread(bytes(self.take(4096)).lstrip(b"\0"))
-
-
-class Buffers:
-    """Where chunks are put. This reuses one, since faulting in fresh pages costs more than walking them."""
-
-    def __init__(self, memory: memoryview | None = None) -> None:
-        self.free = memory or memoryview(mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE))
-
-    def fill(self, readinto: Callable[[memoryview], int]) -> Iterator[memoryview]:
-        while size := readinto(self.free):
-            yield self.use(size)
-
-    def use(self, size: int) -> memoryview:
-        return self.free[:size]
 
 
 class _ZstdFrame:
@@ -148,7 +91,7 @@ def _zstd_members(buffers: Buffers) -> Callable[[Input], Iterator[Chunk]]:
                 decoder.stream_reader(frame, sys.maxsize, read_across_frames=True).readinto
             )
         except zstandard.ZstdError as error:
-            raise _undecodable(source, error) from None
+            raise undecodable(source, error) from None
         if frame.cut_short:
             raise CutShort
 
@@ -168,22 +111,13 @@ def _standard_members(start: Callable[[], Any], _: Buffers) -> Callable[[Input],
             try:
                 chunk = decoder.decompress(data, CHUNK_BYTES)
             except _DECODER_ERRORS as error:
-                raise _undecodable(source, error) from None
+                raise undecodable(source, error) from None
             drained = decoder.needs_input and len(chunk) < CHUNK_BYTES
             if chunk:
                 yield chunk
         source.unread(decoder.unused_data or b"")
 
     return member
-
-
-def _undecodable(source: Input, error: Exception) -> Refused:
-    if "memory" in str(error).lower():
-        return Refused(
-            f"offset {source.offset}: it needs a decompression window over the limit of "
-            f"{MAX_WINDOW_BYTES >> 20} MiB: compress it again with a smaller one"
-        )
-    return Refused(f"offset {source.offset}: the compressed data is damaged at or before here ({error})")
 
 
 @dataclass(frozen=True)
@@ -232,46 +166,94 @@ def codec_of(head: Chunk) -> Codec | None:
     return None
 
 
-class Content:
-    """A stream's content, to be iterated once. Its chunks may lie in `buffers`."""
+def can_hand_over(head: bytes) -> bool:
+    """Whether a file that begins with these 64 KiB can be decoded in pieces, as far as they show."""
+    return not codec_of(head)
 
-    def __init__(self, stream: Stream, buffers: Buffers | None = None) -> None:
-        self.source = Input(stream)
+
+class Content:
+    """The content of a file, or of one piece of it, to be iterated once. Its chunks may lie in `buffers`.
+
+    A file may be cut at any bytes. Each piece but the first needs the `carry` that the one before it
+    handed over. Content near a cut may come with a later piece, and joined it equals that of one pass.
+    Any step may raise `NoHandOver`.
+    """
+
+    def __init__(
+        self, stream: Stream, buffers: Buffers | None = None, *, carry: bytes | None = None, last: bool = True
+    ) -> None:
+        self._state = Carry() if carry is None else Carry.decode(carry)
+        self.source = Input(stream, held=self._state.held, offset=self._state.offset, last=last)
         self.buffers = buffers or Buffers()
         self.cut_short = False
         self._decoders: dict[str, Callable[[Input], Iterator[Chunk]]] = {}
+        self._carry: bytes | None = None
 
     def __iter__(self) -> Iterator[Chunk]:
-        source = self.source
-        if codec_of(source.peek(MAGIC_BYTES)):
-            yield from self.decoded()
-            end = source.offset
-            source.skip_zeros()  # Tapes pad a file with zeros. Zeros before more data are a lost member.
-            if source.peek(1):
-                what = "zeros stand" if source.offset > end else "something else stands"
-                raise Refused(f"offset {end}: {what} where compressed data should: the file is damaged")
-        elif first := source.take():
+        source, state = self.source, self._state
+        try:
+            if state.compressed is None:
+                state.compressed = self._next_codec() is not None
+            yield from self._compressed() if state.compressed else self._plain()
+        except PieceEnd as end:
+            state.member = end.member
+        if not source.last:
+            state.offset, state.held = source.offset, bytes(source.peek(0))
+            self._carry = state.encode()
+
+    def hand_over(self) -> bytes:
+        """The next piece's carry. It depends only on this piece's bytes and carry."""
+        if self._carry is None:
+            raise InvariantError("only a piece that was read to its end, and isn't the last, has a carry")
+        return self._carry
+
+    def _plain(self) -> Iterator[Chunk]:
+        if first := self.source.take():
             yield first
-            yield from self.buffers.fill(source.stream.readinto)
+            for chunk in self.buffers.fill(self.source.stream.readinto):
+                self.source.offset += len(chunk)
+                yield chunk
+
+    def _compressed(self) -> Iterator[Chunk]:
+        source, state = self.source, self._state
+        if state.zeros_from is None:
+            yield from self.decoded()
+            state.zeros_from = source.offset
+        source.skip_zeros()  # Tapes pad a file with zeros. Zeros before more data are a lost member.
+        if source.peek(1):
+            end = state.zeros_from
+            what = "zeros stand" if source.offset > end else "something else stands"
+            raise Refused(f"offset {end}: {what} where compressed data should: the file is damaged")
+
+    def _next_codec(self) -> Codec | None:
+        if self.source.ends_before(MAGIC_BYTES):
+            raise PieceEnd
+        return codec_of(self.source.peek(MAGIC_BYTES))
 
     def decoded(self) -> Iterator[Chunk]:
         """The content of as many members as come next."""
-        size = 0
+        state = self._state
         try:
-            while codec := codec_of(self.source.peek(MAGIC_BYTES)):
-                for chunk in self.members(codec):
-                    size += len(chunk)
-                    if size > FREE_BYTES + MAX_RATIO * self.source.offset:
+            for member in self._members():
+                for chunk in member:
+                    state.size += len(chunk)
+                    if state.size > FREE_BYTES + MAX_RATIO * self.source.offset:
                         raise Refused(
                             f"offset {self.source.offset}: it expands more than {MAX_RATIO} times, "
                             "which no real capture does"
                         )
                     yield chunk
-                if codec.name == "xz":
-                    self.source.skip_zeros()  # The format's own padding between streams.
         except CutShort:
             self.source.take()
             self.cut_short = True
+
+    def _members(self) -> Iterator[Iterator[Chunk]]:
+        while codec := self._next_codec():
+            if not self.source.last:
+                raise NoHandOver(f"{codec.name} can't be decoded in pieces")
+            yield self.members(codec)
+            if codec.name == "xz":
+                self.source.skip_zeros()  # The format's own padding between streams.
 
     def members(self, codec: Codec) -> Iterator[Chunk]:
         """The content of the member that comes next."""
