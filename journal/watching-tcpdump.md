@@ -14,6 +14,17 @@ need different evidence. These options were reasoned out, not timed.
 
 Without a lease, the "newer file" rule decides sending, and nothing is removed.
 
+The table's last row was wrong for NFSv4. Its client answers EAGAIN, which elsewhere means "open for writing",
+for every file that the server hasn't delegated. The file system's type is now read first, and a network one
+counts as giving no answer. Probing a scratch file instead would need write access to the spool. This follows
+the kernel's source, and was tested with a stand-in, not on a real mount.
+
+## Compressors that keep their input
+
+zstd and lz4 leave `x.pcap` beside `x.pcap.zst`, and both were sent. Matching by name would lose a file whose
+name was reused, and matching by modification time depends on the compressor. So the compressed one is sent
+first, and the original counts as sent only if a local decompression gives the same bytes.
+
 ## Reused names
 
 `tcpdump -G 3600 -w %H.pcap` truncates yesterday's file in place, which opens two races.
@@ -31,6 +42,10 @@ Waiting for an acknowledged file of the next day is the simple rule. With hourly
 copying a backlog. So the watcher reads the first packet of each file that is open or unsent, and signs
 off once all of them start in a later day: seconds after midnight. A day in the future proves nothing, as
 one wrong timestamp would otherwise vouch for years.
+
+`send --done` first trusted its own listing, and signed off with a file open or under rsync's temporary name.
+It now looks again after sending, by the watcher's rule. It fails rather than waits, since a quiet tap's file
+can stay open for days. An unreadable folder holds back every tap, because it may contain any tap's folder.
 
 The watcher's notes are only an optimisation. The first version stopped if it couldn't write them. But
 a long outage fills the disk, and then sending is the only thing that makes room.

@@ -42,6 +42,7 @@ SKIPPED = {
     "blank": (b"\n", "text, not a capture"),
     "a.pcap.sha256": (b"0f" * 32 + b"  a.pcap\n", "text, not a capture"),
     "old.log.gz": (gzip.compress(b"rotated:\n" * 99), "text, not a capture"),
+    "a.pcap.idx": (bytes(range(99)), "not a capture"),
     "rack.png": (b"\x89PNG\r\n\x1a\n" + bytes(99), "not a capture"),
 }
 
@@ -52,13 +53,15 @@ def test_a_folder(tmp_path):
         (tmp_path / name).write_bytes(data)
     (tmp_path / "deep/loop").symlink_to(tmp_path)
     (tmp_path / "dangling").symlink_to("gone")
+    (tmp_path / "current.pcap").symlink_to("deep/er/trace")
     (tmp_path / ".sync").mkdir()
     os.mkfifo(tmp_path / "pipe.pcap")
 
     captures, skipped = find_captures([tmp_path, tmp_path / "a.pcap"])
-    assert sorted(captures) == sorted(tmp_path / name for name in [*KEPT, "dangling"])
+    assert sorted(captures) == sorted(tmp_path / name for name in KEPT)
     reasons = {name: reason for name, (_, reason) in SKIPPED.items()}
-    reasons |= {".sync": "hidden", "pipe.pcap": "not a regular file"}
+    reasons |= {".sync": "hidden", "pipe.pcap": "not a regular file", "dangling": "a link to nothing"}
+    reasons["current.pcap"] = "a link to a file that is read anyway"
     assert {path.name: reason for path, reason in skipped} == reasons
 
 

@@ -38,14 +38,19 @@ def test_send_prints_a_line_for_each_file_and_a_resend_gets_the_first_receipt(cl
 
 
 def test_only_acknowledged_closed_files_go_and_only_faultless_taps_sign_off(client, day, tmp_path):
-    for seed, name in enumerate(["east/a.pcap", "east/open.pcap", "west/a.pcap"]):
+    for seed, name in enumerate(["east/a.pcap", "north/open.pcap", "west/a.pcap"]):
         write(tmp_path / name, Traffic(day, seed=seed).pcap())
     write(tmp_path / "west/bad.pcap", Traffic(day, seed=9).corrupt())
-    with (tmp_path / "east/open.pcap").open("ab"):
+    with (tmp_path / "north/open.pcap").open("ab"):
         done = run("send", tmp_path, "--remove-sent", "--done", day, code=1)
     assert sorted(path.name for path in tmp_path.rglob("*.pcap")) == ["bad.pcap", "open.pcap"]
     assert f"{tmp_path}/west/bad.pcap: offset" in done.err
     assert client.call(api.GetDay(day)).signed_off == ("east",)
+
+
+def test_done_can_be_given_for_several_days(client):
+    run("send", "--tap", "quiet", "--done", "2020-03-01", "--done", "2020-03-02")
+    assert [client.call(api.GetDay(f"2020-03-0{n}")).signed_off for n in (1, 2)] == [("quiet",)] * 2
 
 
 def test_a_lost_acknowledgement_counts_once(client, day, monkeypatch):

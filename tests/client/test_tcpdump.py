@@ -1,6 +1,7 @@
 """`send --watch` as a process, beside a real tcpdump that captures only this test's own loopback port."""
 
 import getpass
+import re
 import shutil
 import signal
 import socket
@@ -8,6 +9,7 @@ import subprocess
 import threading
 import time
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 import pytest
 
@@ -17,6 +19,7 @@ from hypersum.protocol import api
 from tests.client.commands import COMMAND, Traffic, cells_of, wait_for, write
 
 PACKETS = 2400
+APPARMOR = Path("/etc/apparmor.d/usr.bin.tcpdump")
 
 
 @contextmanager
@@ -85,3 +88,19 @@ def test_a_watcher_signs_a_past_day_off_and_so_publishes_it(start_cluster, tmp_p
         watcher.send_signal(signal.SIGINT)
         assert watcher.wait(30) == 130
     assert cells_of(cluster.client_file, "2020-02-02") == first.cells()
+
+
+@pytest.mark.skipif(not APPARMOR.exists(), reason="tcpdump has no AppArmor profile here")
+def test_apparmor_lets_the_guides_tcpdump_line_run_its_compressor_and_write_both_files():
+    guide = (Path(__file__).parents[2] / "docs/taps.md").read_text()
+    compressor, capture = re.search(r"^tcpdump .* -z (\S+) -w '(.+)'", guide, re.MULTILINE).groups()
+    added = re.findall(r"^echo '(.+)' >> /etc/apparmor.d/local/", guide, re.MULTILINE)
+    rules = re.findall(r"^\s*(/\S+) (\w+),$", "\n".join([APPARMOR.read_text(), *added]), re.MULTILINE)
+
+    def allows(path, mode):
+        words = {"**": ".*", "*": "[^/]*", ".": r"\.", "{": "(", ",": "|", "}": ")"}
+        globs = [glob for glob, modes in rules if mode in modes]
+        return any(re.fullmatch(re.sub(r"\*\*|[*.{,}]", lambda m: words[m[0]], glob), path) for glob in globs)
+
+    assert allows(f"/usr/bin/{compressor}", "x") and allows(capture, "w") and allows(f"{capture}.gz", "w")
+    assert not allows(f"{capture}.other", "w")

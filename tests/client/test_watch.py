@@ -1,32 +1,30 @@
 """The watcher's decisions, a step at a time, on a clock that the test turns."""
 
 import gzip
-import io
 import os
 
 import pytest
 
-from hypersum.capture.count import count_capture
 from hypersum.client import tapfiles, watch
 from hypersum.client.sending import Sender
 from hypersum.client.tapfiles import Stamp
-from hypersum.errors import HypersumError, Unavailable
-from hypersum.periods import day_of, start_s
+from hypersum.errors import HypersumError
+from hypersum.periods import start_s
 from hypersum.plan.receipt import Ack
 from hypersum.protocol.config import ClientConfig
+from tests.capture import forms
 from tests.client.commands import Traffic, write
+from tests.client.spools import NotingCluster, forbid, pretend_nfs
 
 MONDAY, TUESDAY, WEDNESDAY = "2027-01-04", "2027-01-05", "2027-01-06"
 
 
-class Tap:
-    """A folder, its watcher, and a stand-in for the cluster that notes what it is asked."""
-
-    config = ClientConfig((), "", "one cluster")
+class Tap(NotingCluster):
+    """A folder, its watcher, and the cluster that it sends to."""
 
     def __init__(self, folder):
-        self.folder, self.now_s, self.up = folder, start_s(TUESDAY) + 10, True
-        self.sent, self.signed, self.errors = [], [], []
+        super().__init__()
+        self.folder, self.now_s, self.errors = folder, start_s(TUESDAY) + 10, []
         folder.mkdir()
         self.restart()
 
@@ -50,17 +48,6 @@ class Tap:
 
     def names(self):
         return sorted(path.name for path in self.folder.iterdir())
-
-    def upload(self, tap, name, body, **_):
-        if not self.up:
-            raise Unavailable("down")
-        census = count_capture(io.BytesIO(b"".join(body.chunks())), on_leaf=id, sample_stride=1)
-        self.sent.append((name, census.packets))
-        days = tuple({day_of(hour.epoch_hour) for hour in census.hours})
-        return Ack(name, "", census.packets, census.packets, 1, False, False, {}, days)
-
-    def call(self, sign_off, **_):
-        self.signed.append((sign_off.tap, sign_off.day))
 
 
 @pytest.fixture
@@ -201,3 +188,77 @@ def test_a_folder_that_goes_missing_is_waited_for(tap):
     tap.add("a.pcap", pcap(TUESDAY))
     tap.wait()
     assert tap.sent == [("a.pcap", 20)]
+
+
+@pytest.mark.parametrize(
+    "temporary", [".b.pcap.Qx81Lm", "b.pcap.part", ".~tmp~/b.pcap", ".syncthing.b.pcap.tmp"]
+)
+@pytest.mark.parametrize("copied", [0, 500])
+def test_a_day_waits_for_a_file_that_is_being_copied(tap, temporary, copied):
+    tap.add("a.pcap", pcap(MONDAY))
+    tap.add("c.pcap", pcap(TUESDAY))
+    with tap.open(temporary, pcap(MONDAY, 30)[:copied]) as file:
+        tap.wait(3600)
+        file.write(pcap(MONDAY, 30)[copied:])
+    tap.wait()
+    assert (len(tap.sent), tap.signed) == (2, [])
+    (tap.folder / temporary).rename(tap.folder / "b.pcap")
+    tap.wait()
+    assert (tap.sent[2:], tap.signed) == ([("b.pcap", 30)], [("east", MONDAY)])
+
+
+def test_other_hidden_files_and_later_days_copies_hold_nothing_back(tap):
+    tap.add("a.pcap", pcap(MONDAY))
+    tap.add("b.pcap", pcap(TUESDAY))
+    tap.add("a.pcap~", pcap(MONDAY))
+    tap.add("._a.pcap.backup", b"\0\5\x16\7")
+    with tap.open(".c.pcap.Qx81Lm", pcap(TUESDAY)), tap.open(".notes.txt.Zr55aa", b"rack 9\n"):
+        tap.wait()
+    assert tap.signed == [("east", MONDAY)]
+
+
+def test_an_unreadable_folder_stops_no_file_and_only_delays_the_sign_off(tap, monkeypatch):
+    tap.add("private/hidden.pcap", pcap(MONDAY, 7))
+    with monkeypatch.context() as patch:
+        forbid(patch, tap.folder / "private")
+        tap.add("a.pcap", pcap(MONDAY))
+        tap.add("b.pcap", pcap(TUESDAY))
+        tap.wait(3600)
+    assert (sorted(tap.sent), tap.signed) == ([("a.pcap", 20), ("b.pcap", 20)], [])
+    tap.wait()
+    assert (tap.sent[2:], tap.signed) == ([("hidden.pcap", 7)], [("east", MONDAY)])
+
+
+@pytest.mark.parametrize("remove_sent", [False, True])
+@pytest.mark.parametrize("outage_s", [0, 3600])
+def test_a_compressor_that_keeps_its_input_costs_one_upload(tap, remove_sent, outage_s):
+    tap.restart(remove_sent=remove_sent)
+    tap.up = False
+    tap.add("a.pcap", pcap(MONDAY))
+    tap.add("a.pcap.zst", forms.COMPRESSORS["zstd"](pcap(MONDAY)))
+    tap.wait(outage_s)
+    tap.up = True
+    tap.wait()
+    tap.restart(remove_sent=remove_sent)
+    tap.wait(3600)
+    assert (tap.sent, tap.signed) == ([("a.pcap.zst", 20)], [("east", MONDAY)])
+    assert tap.names() == ([] if remove_sent else ["a.pcap", "a.pcap.zst"])
+
+
+@pytest.mark.parametrize(
+    "other", [Traffic(MONDAY, 20).pcap(8), Traffic(MONDAY, 20, seed=1).pcap()], ids=["start", "other"]
+)
+def test_a_file_is_sent_if_its_compressed_namesake_differs(tap, other):
+    tap.restart(remove_sent=True)
+    tap.add("a.pcap", pcap(MONDAY))
+    tap.add("a.pcap.gz", gzip.compress(other))
+    tap.wait()
+    assert (tap.sent[1:], tap.names()) == ([("a.pcap", 20)], [])
+
+
+def test_a_day_is_signed_off_on_nfs_where_every_lease_is_refused(tap, monkeypatch):
+    pretend_nfs(monkeypatch, tap.folder)
+    tap.add("a.pcap", pcap(MONDAY))
+    tap.add("b.pcap", pcap(TUESDAY))
+    tap.wait()
+    assert (tap.sent, tap.signed) == ([("a.pcap", 20)], [("east", MONDAY)])

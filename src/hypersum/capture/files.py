@@ -1,11 +1,16 @@
 """Find the captures among the files that a user points at.
 
 Only a file found in a folder is ever skipped, and always with a reason. In any doubt it is kept,
-so that reading it refuses it aloud: a damaged capture must not pass for somebody's notes.
+so that reading it refuses it aloud: a damaged capture must not pass for somebody's notes. A folder
+that can't be listed is kept for the same reason.
 """
 
+# ruff: noqa: PTH112, PTH113, PTH114 (unlike pathlib's, these tests don't raise in a forbidden folder)
+
+import errno
 import os
 import re
+import stat
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -14,6 +19,11 @@ from hypersum.capture.formats import MAX_SNIFF_BYTES, format_of, is_text
 from hypersum.errors import NotFound, Refused
 
 _TEMPORARY = re.compile(r"(\.(tmp|temp|part|partial|filepart|crdownload|swp)|~)$", re.IGNORECASE)
+# rsync writes x.pcap as .x.pcap.Qx81Lm, or keeps it in one of these folders until all have come.
+_PARTIAL = re.compile(
+    r"\.(.+)\.[a-z\d]{6}|\.?(.+?)(?:\.[a-f\d]{8})?\.(?:te?mp|part|partial|filepart|crdownload)", re.IGNORECASE
+)
+_PARTIAL_FOLDERS = (".~tmp~", ".rsync-partial")
 _COMPRESSED = re.compile(r"\.(gz|zstd?|lz4|bz2|xz)$", re.IGNORECASE)
 # tcpdump -C and other rotators put a number or a time after the suffix.
 _CAPTURE = re.compile(r"\.(p?cap(ng)?|ntar|erf|dmp|dump)[-_.:\dTZ]*$", re.IGNORECASE)
@@ -21,7 +31,8 @@ _ARCHIVE = re.compile(r"\.(tar|tgz|zip|7z|rar)$", re.IGNORECASE)
 # Unknown bytes are taken for a damaged capture, unless the name says what else they are.
 _OTHER = re.compile(
     r"\.(txt|md|log|json|toml|ya?ml|xml|html?|csv|ini|conf|lock|pid|md5|sha\d*(sum)?|sig|asc|der|p12|pdf|rtf"
-    r"|docx?|xlsx?|pptx?|od[pst]|png|jpe?g|gif|webp|heic|ico|mp[34]|db|sqlite3?|np[yz]|parquet|pyc|exe|lnk)$",
+    r"|docx?|xlsx?|pptx?|od[pst]|png|jpe?g|gif|webp|heic|ico|mp[34]|db|sqlite3?|np[yz]|parquet|pyc|exe|lnk"
+    r"|idx|index|inx|meta|crc|torrent|par2)$",
     re.IGNORECASE,
 )
 _UTF16 = (b"\xff\xfe", b"\xfe\xff")
@@ -32,6 +43,7 @@ def find_captures(paths: Iterable[str | os.PathLike[str]]) -> tuple[list[Path], 
     captures: dict[Path, None] = {}
     skipped: list[tuple[Path, str]] = []
     folders: set[Path] = set()
+    links: list[Path] = []
     for path in map(Path, paths):
         if path != Path("-") and not path.exists():
             raise NotFound(f"{path}: no such file or folder")
@@ -40,6 +52,13 @@ def find_captures(paths: Iterable[str | os.PathLike[str]]) -> tuple[list[Path], 
                 skipped.append((found, reason))
             else:
                 captures[found] = None
+                if found != path and os.path.islink(found):
+                    links.append(found)
+    real = {os.path.realpath(path) for path in captures if not os.path.islink(path)} if links else set()
+    for link in links:
+        if os.path.realpath(link) in real:
+            captures.pop(link, None)
+            skipped.append((link, "a link to a file that is read anyway"))
     return list(captures), [(path, reason) for path, reason in skipped if path not in captures]
 
 
@@ -47,8 +66,15 @@ def _walk(folder: Path, seen: set[Path]) -> Iterator[tuple[Path, str | None]]:
     if (real := folder.resolve()) in seen:  # Links may form a loop.
         return
     seen.add(real)
-    for path in sorted(folder.iterdir()):
-        if path.is_dir() and not path.name.startswith(".") and path.name != "lost+found":
+    try:
+        paths = sorted(folder.iterdir())
+    except FileNotFoundError:
+        return
+    except OSError:
+        yield folder, None
+        return
+    for path in paths:
+        if os.path.isdir(path) and not path.name.startswith(".") and path.name != "lost+found":
             yield from _walk(path, seen)
         else:
             yield path, reason_to_skip(path)
@@ -60,8 +86,12 @@ def reason_to_skip(path: Path) -> str | None:
         return "hidden"
     if _TEMPORARY.search(path.name):
         return "temporary"
-    if path.exists() and not path.is_file():
-        return "not a regular file"
+    try:
+        if not stat.S_ISREG(path.stat().st_mode):
+            return "not a regular file"
+    except OSError as error:
+        is_broken = error.errno in (errno.ENOENT, errno.ELOOP) and os.path.islink(path)
+        return "a link to nothing" if is_broken else None
     name = _COMPRESSED.sub("", path.name)
     if _CAPTURE.search(name) or _ARCHIVE.search(name):
         return None
@@ -78,6 +108,28 @@ def reason_to_skip(path: Path) -> str | None:
     if is_text(head) or head.startswith(_UTF16):
         return "text, not a capture"
     return "not a capture" if _OTHER.search(name) else None
+
+
+def partial_copies(entry: Path) -> list[Path]:
+    """Return the captures that are on their way in under a temporary name: itself, or those in it."""
+    if entry.name in _PARTIAL_FOLDERS:
+        return [path for path, reason in _walk(entry, set()) if not reason]
+    match = _PARTIAL.fullmatch(entry.name)
+    if not match or entry.name.startswith("._") or not os.path.isfile(entry):  # macOS keeps ._x beside x.
+        return []
+    name = match[1] or match[2]
+    if _CAPTURE.search(_COMPRESSED.sub("", name)):
+        return [entry]
+    try:
+        head, whole = _head(entry)
+    except (OSError, Refused):
+        return []
+    return [entry] if not whole or (len(head) >= 4 and format_of(head) is not None) else []
+
+
+def uncompressed_name(path: Path) -> Path | None:
+    """Return x.pcap for x.pcap.zst, and None for a name that isn't a compressor's."""
+    return path.with_suffix("") if _COMPRESSED.search(path.name) else None
 
 
 def _head(path: Path) -> tuple[bytes, bool]:

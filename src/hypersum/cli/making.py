@@ -61,7 +61,8 @@ def send(
     ] = None,
     tap: Tap = None,
     done: Annotated[
-        str | None, typer.Option(metavar="DAY", help="Sign this day off once every file is acknowledged.")
+        list[str] | None,
+        typer.Option(metavar="DAY", help="Sign this day off once all its files are sent. May be repeated."),
     ] = None,
     watch: Annotated[
         bool, typer.Option("--watch", help="Follow folders that tcpdump rotates into, and sign days off.")
@@ -81,8 +82,8 @@ def send(
         if not isinstance(result, HypersumError):
             print_json(result) if as_json else print(_describe(result), flush=True)
 
-    day = parse_day(done) if done is not None else None
-    if watch and (day or not paths):
+    days = [parse_day(day) for day in done or ()]
+    if watch and (days or not paths):
         raise HypersumError("--watch takes folders, and no --done: it signs each day off by itself")
     sender = sending.Sender(connect(store, timeout_s), tap, jobs, timeout_s, on_file=report, on_note=note)
     if watch and paths:
@@ -93,7 +94,7 @@ def send(
         note(f"Watching {', '.join(map(str, paths))}. Files are sent when they are closed, {naming}.")
         return watcher.run()
     with _progress_bar() as (start, sender.on_bytes):
-        result = sending.send(sender, paths or [], done=day, remove_sent=remove_sent, on_start=start)
+        result = sending.send(sender, paths or [], done=days, remove_sent=remove_sent, on_start=start)
     if len(result.acks) > 1:
         new_packets = sum(ack.new_packets for ack in result.acks)
         note(f"{_files(len(result.acks))} acknowledged, {new_packets:,} new packets")

@@ -1,13 +1,15 @@
 """Sends files to a cluster, several at once.
 
 One refused file doesn't stop the others. A file is removed only after its acknowledgement, and a
-tap signs a day off only when every one of its files was acknowledged.
+tap signs a day off only when every one of its files was acknowledged, and none that may hold
+packets of that day is still being written or copied.
 """
 
 import os
 import stat
+import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import cache
 from io import FileIO
@@ -23,11 +25,13 @@ from hypersum.client.bodies import file_body, stream_body
 from hypersum.client.cluster import UPLOAD_PATIENCE_S, Cluster
 from hypersum.client.tapfiles import Stamp
 from hypersum.client.transport import Untrusted
+from hypersum.client.unfinished import Unfinished, survey
 from hypersum.errors import Denied, HypersumError, Unavailable
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 
 JOBS = 8
+STILL_S = 2.0  # Where the kernel won't say who writes a file, it must stay unchanged this long.
 STDIN = Path("-")
 
 
@@ -140,39 +144,105 @@ def send(
     sender: Sender,
     paths: Sequence[Path],
     *,
-    done: str | None = None,
+    done: Sequence[str] = (),
     remove_sent: bool = False,
     on_start: Callable[[Sequence[Path]], None] = lambda _: None,
 ) -> SendResult:
-    """Send the captures in `paths`, then sign the day `done` off for each tap that had no failure."""
+    """Send the captures in `paths`, then sign the days `done` off for each tap that has sent all of them."""
     if STDIN in paths and not sender.tap:
         raise HypersumError("standard input has no folder to name its tap: give --tap NAME")
     captures, skipped = find_captures(paths)
     for path, reason in skipped:
         sender.on_note(f"{path}: skipped: {reason}")
-    taps = {sender.tap} if sender.tap else set(map(sender.tap_of, captures))
     if not captures and not (done and sender.tap):
         raise HypersumError(
             "no captures to send" + (": to sign off all the same, give --tap" if done else "")
         )
     on_start(captures)
-    result, failed_taps = SendResult(), set()
-    for outcome in sender.upload(captures):
-        sender.on_file(outcome.result)
-        if isinstance(outcome.result, HypersumError):
-            result.failures.append(outcome.result)
-            failed_taps.add(outcome.tap)
-            continue
-        result.acks.append(outcome.result)
-        try:
-            if remove_sent and outcome.stamp and not tapfiles.remove_sent(outcome.path, outcome.stamp):
-                sender.on_note(f"{outcome.path}: not removed: it is open, or has changed since it was sent")
-        except HypersumError as error:
-            sender.on_file(error)
-            result.failures.append(error)
+    batch = _Batch(sender, remove_sent)
+    batch.send(captures)
     if done:
-        for tap in sorted(taps - failed_taps):
-            sender.sign_off(tap, done)
-        for tap in sorted(failed_taps):
-            sender.on_note(f"{tap} has not signed off {done}, since not all of its files were acknowledged")
-    return result
+        batch.sign_off(paths, sorted(set(done)))
+    return batch.result
+
+
+class _Batch:
+    """The files of one `send`."""
+
+    def __init__(self, sender: Sender, remove_sent: bool) -> None:
+        self._sender, self._remove_sent = sender, remove_sent
+        self._outcomes: dict[Path, Outcome] = {}
+        self.result = SendResult()
+
+    def send(self, captures: Sequence[Path]) -> None:
+        for outcome in self._sender.upload(captures):
+            self._outcomes[outcome.path] = outcome
+            if isinstance(outcome.result, HypersumError):
+                self._fail(outcome.result)
+                continue
+            self._sender.on_file(outcome.result)
+            self.result.acks.append(outcome.result)
+            if self._remove_sent and outcome.stamp:
+                self._remove(outcome.path, outcome.stamp)
+
+    def _remove(self, path: Path, stamp: Stamp) -> None:
+        try:
+            if not tapfiles.remove_sent(path, stamp):
+                self._sender.on_note(f"{path}: not removed: it is open, or has changed since it was sent")
+        except HypersumError as error:
+            self._fail(error)
+
+    def _fail(self, error: HypersumError) -> None:
+        self._sender.on_file(error)
+        self.result.failures.append(error)
+
+    def sign_off(self, paths: Sequence[Path], days: Sequence[str]) -> None:
+        unsent, unfinished = self._look_again(paths)
+        # A file may have been closed, or renamed into place, while the others were sent.
+        if late := [item.path for item in unsent if item.tap and item.holds(item.tap, days[-1])]:
+            self.send(late)
+            unsent, unfinished = self._look_again(paths)
+        outcomes = self._outcomes.values()
+        failed_taps = {outcome.tap for outcome in outcomes if isinstance(outcome.result, HypersumError)}
+        for tap in [self._sender.tap] if self._sender.tap else sorted({outcome.tap for outcome in outcomes}):
+            for day in days:
+                refusal = f"{tap} has not signed off {day}, since"
+                if tap in failed_taps:
+                    self._sender.on_note(f"{refusal} not all of its files were acknowledged")
+                elif item := next((item for item in (*unfinished, *unsent) if item.holds(tap, day)), None):
+                    self._fail(HypersumError(f"{refusal} {item.path} {item.reason}; then send again"))
+                else:
+                    self._sender.sign_off(tap, day)
+
+    def _look_again(self, paths: Sequence[Path]) -> tuple[list[Unfinished], list[Unfinished]]:
+        """Return the closed files that are new or changed, and what else is unfinished."""
+        captures, skipped = find_captures(path for path in paths if path != STDIN and path.exists())
+        others = [path for path, _ in skipped]
+        for folder in {path.parent for path in set(paths).intersection(captures)}:
+            with suppress(OSError):  # The shell's *.pcap leaves out what is still being copied.
+                others += [path for path in folder.iterdir() if path not in self._outcomes]
+        stamps, unfinished = survey(captures, others, self._sender.tap_of)
+        unsent, looked_s = [], time.time()
+        for path, stamp in stamps.items():
+            outcome, tap = self._outcomes.get(path), self._sender.tap_of(path)
+            if outcome and isinstance(outcome.result, HypersumError):
+                continue
+            cut_short = bool(outcome and isinstance(outcome.result, Ack) and outcome.result.cut_short)
+            if _may_grow(path, stamp, looked_s, cut_short=cut_short):
+                unfinished.append(Unfinished(path, "is still being written: let it be closed", tap, stamp))
+            elif not outcome or outcome.stamp != stamp:
+                unsent.append(Unfinished(path, "has only just arrived: let the copying end", tap, stamp))
+        return unsent, unfinished
+
+
+def _may_grow(path: Path, stamp: Stamp, looked_s: float, *, cut_short: bool) -> bool:
+    try:
+        if (writing := tapfiles.is_being_written(path)) is None:
+            # A writer's buffer nearly always ends inside a record, and a busy writer soon writes again.
+            changed_s = min(stamp.modified_ns / 1e9, looked_s)  # A file server's clock may be ahead.
+            if cut_short and looked_s - changed_s < tapfiles.IDLE_S:
+                return True
+            time.sleep(max(0, changed_s + STILL_S - time.time()))
+        return writing or Stamp.of(path.stat()) != stamp
+    except OSError:
+        return True  # It has just been replaced, by a file that this look has missed.

@@ -14,8 +14,15 @@ from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
 
+from hypersum.capture.compression import Content
 from hypersum.errors import HypersumError
 from hypersum.periods import day_of
+
+# tcpdump rotates only when a packet comes, so a quiet tap's file can stay open for days. After this
+# long it is sent as it is, and again if it grows.
+IDLE_S = 300.0
+NETWORK_FILE_SYSTEMS = {"nfs", "nfs4", "cifs", "smb3", "ceph", "9p", "lustre", "fuse.sshfs", "fuse.glusterfs"}
+MOUNTS = Path("/proc/self/mountinfo")
 
 
 class Stamp(NamedTuple):
@@ -36,6 +43,10 @@ def is_being_written(path: Path) -> bool | None:
     Linux grants a read lease only on a file with no writers, and only to its owner or to root.
     """
     with path.open("rb", buffering=0) as file:
+        # NFS and SMB answer EAGAIN for any file that the server hasn't delegated, and the other
+        # network file systems know nothing of writers on other machines.
+        if file_system_of(os.fstat(file.fileno()).st_dev) in NETWORK_FILE_SYSTEMS:
+            return None
         # A writer that opens the file during the lease signals us, by default with a fatal SIGIO.
         fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
         try:
@@ -43,6 +54,24 @@ def is_being_written(path: Path) -> bool | None:
         except OSError as error:
             return True if error.errno == errno.EAGAIN else None
     return False
+
+
+def file_system_of(device: int) -> str | None:
+    for mount in MOUNTS.read_text(errors="replace").splitlines():
+        if mount.split()[2] == f"{os.major(device)}:{os.minor(device)}":
+            return mount.partition(" - ")[2].split()[0]
+    return None
+
+
+def is_compressed_copy(compressed: Path, of: Path) -> bool:
+    """Return whether one file decompresses to exactly the other's bytes."""
+    with suppress(HypersumError, OSError), compressed.open("rb") as packed, of.open("rb") as plain:
+        return all(plain.read(len(chunk)) == bytes(chunk) for chunk in Content(packed)) and not plain.read(1)
+    return False
+
+
+def day_at(time_s: float) -> str:
+    return day_of(int(time_s // 3600))
 
 
 class _Started(Exception):

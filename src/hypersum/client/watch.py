@@ -1,7 +1,7 @@
 """Follows folders that tcpdump rotates into: sends each file once it is closed, and signs days off.
 
-A day is signed off when it has ended, no file that may hold its packets is open, unsent or
-refused, and the tap has moved on: it has packets of a later day, or has long been quiet.
+A day is signed off when it has ended, no file that may hold its packets is open, half copied,
+unsent or refused, and the tap has moved on: it has packets of a later day, or has long been quiet.
 """
 
 import time
@@ -11,20 +11,18 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
-from hypersum.capture.files import find_captures
+from hypersum.capture.files import find_captures, uncompressed_name
 from hypersum.client import tapfiles
 from hypersum.client.sending import Sender, Vanished
 from hypersum.client.sent_log import SentLog
-from hypersum.client.tapfiles import Stamp
+from hypersum.client.tapfiles import IDLE_S, Stamp, day_at
 from hypersum.client.transport import Untrusted
+from hypersum.client.unfinished import Unfinished, survey
 from hypersum.errors import HypersumError, NotFound, Refused, Unavailable
-from hypersum.periods import DAY_S, day_of, start_s
+from hypersum.periods import DAY_S, start_s
 
 SCAN_S = 0.5
 SETTLE_S = 1.0  # A closed file must stay unchanged this long, in which `tcpdump -z` starts on it.
-# tcpdump rotates only when a packet comes, so a quiet tap's file can stay open for days. After this
-# long it is sent as it is, and again if it grows.
-IDLE_S = 300.0
 PAUSE_S = 5.0  # After an outage.
 RETRY_S = 60.0  # For a file that couldn't be read or removed.
 
@@ -55,7 +53,8 @@ class Watcher:
         self._sender, self._folders, self._remove_sent, self._clock = sender, folders, remove_sent, clock
         self._log = SentLog(sender.cluster.config.ca_certificate, sender.tap, folders, sender.on_note)
         self._files: dict[Path, _File] = {}
-        self._skipped: set[Path] = set()
+        self._unfinished: list[Unfinished] = []
+        self._notes: set[str] = set()
         self._changed_s = clock()
         self._finished: set[tuple[str, str]] = set()
 
@@ -77,22 +76,23 @@ class Watcher:
                 self._remove(path, file)
             self._sign_off()
             self._send()
-        except (Unavailable, Untrusted, NotFound, FileNotFoundError) as error:  # Also a missing folder.
+        except (Unavailable, Untrusted, NotFound, OSError) as error:  # Also a missing folder.
             return error
         return None
 
     def _scan(self) -> None:
         captures, skipped = find_captures(self._folders)
-        for path, reason in skipped:
-            if path not in self._skipped:
-                self._sender.on_note(f"{path}: skipped: {reason}")
-        self._skipped = {path for path, _ in skipped}
+        stamps, self._unfinished = survey(captures, dict(skipped), self._sender.tap_of)
+        waiting = {item.path: item for item in self._unfinished}
+        notes = {f"{path}: skipped: {reason}" for path, reason in skipped if path not in waiting}
+        notes |= {f"sign-offs wait for {path}, which {item.reason}" for path, item in waiting.items()}
+        for note in sorted(notes - self._notes):
+            self._sender.on_note(note)
+        self._notes = notes
         before, self._files = self._files, {}
-        for path in captures:
-            with suppress(FileNotFoundError):
-                stamp = Stamp.of(path.stat())
-                known = before.get(path)
-                self._files[path] = known if known and known.stamp == stamp else self._meet(path, stamp)
+        for path, stamp in stamps.items():
+            known = before.get(path)
+            self._files[path] = known if known and known.stamp == stamp else self._meet(path, stamp)
         if before.keys() - self._files.keys():
             self._log.keep_only(self._files)
         newest: dict[Path, int] = {}
@@ -111,7 +111,7 @@ class Watcher:
     def _send(self) -> None:
         now_s = self._clock()
         # While gzip writes x.pcap.gz, sending x.pcap would move the same packets at several times the size.
-        compressing = {path.with_suffix("") for path, file in self._files.items() if not file.closed}
+        compressing = {uncompressed_name(path) for path, file in self._files.items() if file.state == "new"}
         due = [
             path
             for path, file in sorted(self._files.items(), key=lambda item: item[1].stamp.modified_ns)
@@ -119,6 +119,8 @@ class Watcher:
             and now_s >= file.retry_s
             and now_s - file.seen_s >= (SETTLE_S if file.closed and path not in compressing else IDLE_S)
         ]
+        originals = set(map(uncompressed_name, due))
+        due = [path for path in due if path not in originals]
         for outcome in self._sender.upload(due) if due else ():
             file = self._files[outcome.path]
             if isinstance(outcome.result, Vanished):
@@ -132,7 +134,20 @@ class Watcher:
                 self._log.record(outcome.path, outcome.stamp, outcome.tap, outcome.result.days)
                 if outcome.stamp == file.stamp:
                     file.state = "acknowledged"
+                    self._cover_original(outcome.path, file, outcome.tap)
                     self._remove(outcome.path, file)
+
+    def _cover_original(self, path: Path, file: _File, tap: str) -> None:
+        """zstd and lz4 keep their input. It is acknowledged too, if it has the very same bytes."""
+        original = uncompressed_name(path)
+        if not original or not (kept := self._files.get(original)) or kept.state != "new":
+            return
+        with suppress(OSError):
+            same = tapfiles.is_compressed_copy(path, of=original)
+            if same and (Stamp.of(path.stat()), Stamp.of(original.stat())) == (file.stamp, kept.stamp):
+                self._log.record(original, kept.stamp, tap, ())
+                kept.state = "acknowledged"
+                self._remove(original, kept)
 
     def _remove(self, path: Path, file: _File) -> None:
         if (
@@ -148,7 +163,7 @@ class Watcher:
                 file.retry_s = self._clock() + RETRY_S
 
     def _sign_off(self) -> None:
-        today = _day_at(self._clock())
+        today = day_at(self._clock())
         finished = {pair for pair in self._log.unsigned(before=today) if self._is_finished(*pair, today)}
         # Two scans must agree, since one can miss a file that gzip replaces just then.
         agreed, self._finished = finished & self._finished, finished
@@ -157,16 +172,17 @@ class Watcher:
             self._log.sign(tap, day)
 
     def _is_finished(self, tap: str, day: str, today: str) -> bool:
+        unsent = [
+            Unfinished(path, file.state, tap, file.stamp, abandoned=file.state == "refused" and file.closed)
+            for path, file in self._files.items()
+            if not (file.state == "acknowledged" and file.closed) and self._sender.tap_of(path) == tap
+        ]
+        if any(item.holds(tap, day) for item in (*self._unfinished, *unsent)):
+            return False
         seen_days = self._log.days(tap)
-        for path, file in self._files.items():
-            if (file.state == "acknowledged" and file.closed) or self._sender.tap_of(path) != tap:
-                continue
-            if file.state == "refused" and file.closed and _day_at(file.stamp.modified_ns / 1e9) < day:
-                continue
-            first_day = tapfiles.first_day(path, file.stamp)
-            if first_day is None or first_day <= day:
-                return False
-            seen_days.append(first_day)
+        seen_days += [
+            tapfiles.first_day(item.path, item.stamp) or "" for item in unsent if not item.abandoned
+        ]
         # A day that hasn't come yet is a wrong clock's, and proves nothing.
         if any(day < seen <= today for seen in seen_days):
             return True
@@ -180,7 +196,3 @@ def _is_closed(path: Path, *, is_newest: bool) -> bool:
         return True  # Trying to send it will report the cause.
     # Without the kernel's word: tcpdump closes one file before it opens the next.
     return not is_newest if writing is None else not writing
-
-
-def _day_at(time_s: float) -> str:
-    return day_of(int(time_s // 3600))

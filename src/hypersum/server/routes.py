@@ -24,6 +24,7 @@ from hypersum.protocol.messages import PROTOCOL, Read, ReserveFrom
 from hypersum.server import metrics
 from hypersum.server.node import Node
 from hypersum.server.replies import Replies
+from hypersum.server.requests import decode_call, unless_stripped
 from hypersum.store.source import Scanner
 from hypersum.work.intake import Packer
 
@@ -118,7 +119,9 @@ class Routes:
         return b"".join(chunks)
 
     async def _decode(self, request: web.Request, kind: type[api.R]) -> api.R:
-        return msgspec.json.decode(await self._body(request) or b"{}", type=kind)
+        if request.query:
+            raise HypersumError("a call takes its fields as JSON in the body, and none in the URL")
+        return decode_call(await self._body(request), kind)
 
     async def _unknown(self, request: web.Request) -> web.Response:
         raise NotFound(f"this node has no {request.method} {request.path[:100]}: see docs/http-api.md")
@@ -178,7 +181,8 @@ class Routes:
             ReserveFrom(request.remote or "", (await self._decode(request, api.Reserve)).avoid)
         )
 
-    async def _roster(self, _: web.Request) -> web.Response:
+    async def _roster(self, request: web.Request) -> web.Response:
+        await self._decode(request, api.GetRoster)
         follower = self._node.follower
         return _json(api.Roster(follower.require_bulletin().members, follower.down, follower.quiet))
 
@@ -186,7 +190,8 @@ class Routes:
         tap, name = (msgspec.convert(request.match_info[part], api.Name) for part in ("tap", "file"))
         self._check_tap(request, tap)
         try:
-            return _json(await self._node.ingest.upload(tap, name, request.content.readany))
+            upload = partial(self._node.ingest.upload, tap, name)
+            return _json(await unless_stripped(upload, request.content.readany))
         except Refused as error:
             raise Refused(f"{name}: {error}") from error
 

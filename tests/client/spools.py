@@ -1,0 +1,61 @@
+"""A stand-in for the cluster, and for conditions of a spool that a test can't arrange for real."""
+
+import errno
+import fcntl
+import io
+import os
+from pathlib import Path
+
+from hypersum.capture.count import count_capture
+from hypersum.client import tapfiles
+from hypersum.errors import Unavailable
+from hypersum.periods import day_of
+from hypersum.plan.receipt import Ack
+from hypersum.protocol.config import ClientConfig
+
+
+class NotingCluster:
+    """Notes what it is asked."""
+
+    config = ClientConfig((), "", "one cluster")
+
+    def __init__(self):
+        self.up, self.sent, self.signed = True, [], []
+
+    def upload(self, tap, name, body, **_):
+        if not self.up:
+            raise Unavailable("down")
+        census = count_capture(io.BytesIO(b"".join(body.chunks())), on_leaf=id, sample_stride=1)
+        self.sent.append((name, census.packets))
+        days = tuple({day_of(hour.epoch_hour) for hour in census.hours})
+        return Ack(name, "", census.packets, census.packets, 1, False, census.cut_short, {}, days)
+
+    def call(self, sign_off, **_):
+        self.signed.append((sign_off.tap, sign_off.day))
+
+
+def forbid(monkeypatch, folder):
+    """Make a folder unreadable, even for root."""
+    iterdir = Path.iterdir
+
+    def guarded(path):
+        if path == folder:
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return iterdir(path)
+
+    monkeypatch.setattr(Path, "iterdir", guarded)
+
+
+def pretend_nfs(monkeypatch, folder):
+    """As NFSv4 without delegations, which answers EAGAIN whether a file is open or not."""
+
+    def refuse(_, command, __):
+        if command == fcntl.F_SETLEASE:
+            raise BlockingIOError(errno.EAGAIN, "Resource temporarily unavailable")
+
+    device, mounts = folder.stat().st_dev, folder.with_name("mountinfo")
+    mounts.write_text(
+        f"36 25 {os.major(device)}:{os.minor(device)} / /spool rw shared:1 - nfs4 nas:/spool rw\n"
+    )
+    monkeypatch.setattr(tapfiles, "MOUNTS", mounts)
+    monkeypatch.setattr(fcntl, "fcntl", refuse)
