@@ -1,10 +1,12 @@
-"""What one pass over a capture finds: its identity, its counts by hour, and its leaves."""
+"""What one pass over a capture, or a piece of one, finds: its identity, its counts by hour, and its leaves."""
 
 from msgspec import Struct
 
 WINDOW_PACKETS = 100_000
 LEAF_WINDOWS = 64
-COUNTING_RULE = 1
+SHARED_START = 100  # Captures that share fewer packets than this merely start alike.
+IDENTITY_VERSION = 2  # Version 1 was a digest of the file's bytes: see `old_digest`.
+COUNTING_RULE = 2  # Rises whenever the same bytes would give other packets, keys or hours.
 
 
 class HourCount(Struct, frozen=True, gc=False):
@@ -19,6 +21,25 @@ class HourCount(Struct, frozen=True, gc=False):
     last_s: int
 
 
+class PieceCensus(Struct, frozen=True, gc=False):
+    """The packets whose records are completed in one piece. Indexes are those of the whole capture.
+
+    A record that ends in zeros is completed by the next byte that isn't zero, or by the file's end.
+    `hours`, `unaddressed` and `tunnelled` leave out skipped packets.
+    """
+
+    first: int
+    end: int  # Half-open, so a piece may have no packets.
+    identity: bytes  # After `end` packets.
+    head: bytes  # The identity after 1 packet, if that packet is in this piece. Otherwise empty.
+    start: bytes  # The same, after SHARED_START packets.
+    hours: tuple[HourCount, ...]
+    unaddressed: dict[str, int]  # Packets by reason.
+    cut_short: bool
+    tunnelled: dict[str, int]  # Packets by kind of mirror tunnel.
+    rule: int = COUNTING_RULE
+
+
 class Census(Struct, frozen=True, gc=False):
     """`digest` to `first_hour` describe the whole file; the rest leaves out skipped packets."""
 
@@ -31,7 +52,7 @@ class Census(Struct, frozen=True, gc=False):
     skipped: int  # Leading packets that a shorter version of the file has already added.
     hours: tuple[HourCount, ...]
     unaddressed: dict[str, int]  # Packets by reason.
-    rule: int = COUNTING_RULE
+    rule: int = 1
 
     @property
     def windows(self) -> int:

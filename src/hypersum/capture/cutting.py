@@ -1,15 +1,14 @@
 """Cut a capture into windows and hours, give every packet a time, and enforce the limits on time."""
 
+from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 
-import numpy as np
-from xxhash import xxh3_128_digest
-
-from hypersum.capture.census import WINDOW_PACKETS
-from hypersum.capture.compression import Chunk
-from hypersum.capture.records import DETAIL, Records
-from hypersum.capture.window import UNTIMED, HourKeys, Window
+from hypersum.capture.carry import Carry
+from hypersum.capture.census import SHARED_START, WINDOW_PACKETS
+from hypersum.capture.compression import Chunk, NoHandOver
+from hypersum.capture.records import Records
+from hypersum.capture.window import UNTIMED, HourKeys, Position, Window
 
 MAX_HOURS = 2_000
 MAX_DAYS = 400
@@ -17,65 +16,84 @@ MAX_UNTIMED = 1_000_000  # Packets before the first timestamp. They wait in memo
 
 
 class Cutter:
-    """The attributes describe the packets that have been read so far, skipped ones included."""
+    """Goes on from `start`. Windows are numbered, and `skip` is counted, from the capture's beginning."""
 
-    def __init__(self, on_start: Callable[[int], None], skip: int, *, keep_keys: bool) -> None:
+    def __init__(
+        self,
+        start: Carry,
+        skip: int,
+        *,
+        keep_keys: bool,
+        on_start: Callable[[int], None] = lambda epoch_hour: None,
+    ) -> None:
         """Without `keep_keys`, a window's keys last only until the next are asked for."""
         self._keep_keys = keep_keys
-        self.records = Records()
+        self.records = Records(start.bookmark)
         self._on_start = on_start
         self._skip = skip
-        self._window = Window()
+        self._window = Window(start.position)
         self._waiting: list[HourKeys] = []
-        self._hours: set[int] = set()
-        self._days: set[int] = set()
-        self.first_s: int | None = None
-        self.packets = 0
-        self.head = b""
+        self._hours = set(start.hours)
+        self._days = {hour // 24 for hour in start.hours}
+        self._marks = [mark for mark in (1, SHARED_START) if mark > start.position.packets]
+        # The second for packets that have none before them.
+        self.first_s = None if start.position.latest_s == UNTIMED else start.position.latest_s
+        self.identities: dict[int, bytes] = {}  # After 1 and SHARED_START packets, once they are passed.
+        self.tunnelled: Counter[str] = Counter()
+
+    @property
+    def position(self) -> Position:
+        return self._window.position
 
     def cut(self, chunk: Chunk) -> Iterator[HourKeys]:
         """The packets, not skipped, of the windows that end in this chunk. An empty chunk ends the last."""
-        records, window, waiting = self.records, self._window, self._waiting
+        records, window, marks = self.records, self._window, self._marks
         records.feed(chunk)
-        if not self.head:
-            self._read_first()
         while records.ready:
-            index, used = divmod(self.packets, WINDOW_PACKETS)
-            to_skip = max(self._skip - self.packets, 0)
-            records.fill(window, min(WINDOW_PACKETS - used, to_skip or WINDOW_PACKETS))
-            if not records.ready and not records.ended:
-                return
-            self.packets += len(window)
-            self._find_start()
-            for part in window.by_hour(index) if len(window) else ():
-                self._admit(part.epoch_hour)
-                if not to_skip:
-                    waiting.append(part)
-            if (first_s := self.first_s) is not None:
-                for part in waiting:
-                    yield replace(part, first_s=first_s, last_s=first_s) if part.first_s == UNTIMED else part
-                waiting.clear()
-            window.clear(keep_keys=self._keep_keys or bool(waiting))
+            first = window.packets - len(window)
+            end = first - first % WINDOW_PACKETS + WINDOW_PACKETS
+            if first < self._skip:
+                end = min(end, self._skip)
+            records.fill(window, min([end, *marks]) - first)
+            if marks and window.packets == marks[0]:
+                self.identities[marks.pop(0)] = window.position.identity
+                self._find_start()
+            if window.packets == end or records.ended:
+                yield from self.end_window()
 
-    def _read_first(self) -> None:
-        """Read one packet alone, so that a caller learns its hour without waiting for a whole window."""
-        records, detail = self.records, np.empty(1, DETAIL)
-        while records.ready and not len(self._window):
-            records.walk(self._window, 1, detail)
-        if len(self._window):
-            self.head = xxh3_128_digest(records.data[detail["start"][0] : records.at])
-            self._find_start()
+    def end_window(self) -> Iterator[HourKeys]:
+        """The packets that have been read since the last were given. A piece's end calls for this."""
+        window, waiting = self._window, self._waiting
+        first = window.packets - len(window)
+        self._find_start()
+        for part in window.by_hour(first // WINDOW_PACKETS) if len(window) else ():
+            self._admit(part.epoch_hour)
+            if first >= self._skip:
+                waiting.append(part)
+        if first >= self._skip:
+            self.tunnelled.update(window.tunnelled)
+        if (first_s := self.first_s) is not None:
+            for part in waiting:
+                yield replace(part, first_s=first_s, last_s=first_s) if part.first_s == UNTIMED else part
+            waiting.clear()
+        window.clear(keep_keys=self._keep_keys or bool(waiting))
+
+    def hand_over(self, decoder: bytes) -> Carry:
+        """The carry at a piece's end, once its last window has been ended."""
+        if self.first_s is None and self._window.packets:
+            raise NoHandOver("no packet so far has a timestamp, so their hour depends on a later piece")
+        return Carry(self.position, decoder, self.records.bookmark(), tuple(sorted(self._hours)))
 
     def _find_start(self) -> None:
-        if self.first_s is not None:
+        if self.first_s is not None or not self._window.packets:
             return
         seconds = self._window.seconds
         if len(timed := seconds[seconds != UNTIMED]):
             self.first_s = int(timed[0])
             self._on_start(self.first_s // 3600)
         elif self.records.ended:
-            raise self.records.refusal("no packet has a timestamp, so none has an hour")
-        elif self.packets >= MAX_UNTIMED:
+            raise self.records.refusal("no packet has a timestamp from 1970 to 9999, so none has an hour")
+        elif self._window.packets >= MAX_UNTIMED:
             raise self.records.refusal(f"none of the first {MAX_UNTIMED:,} packets has a timestamp")
 
     def _admit(self, epoch_hour: int) -> None:

@@ -11,10 +11,10 @@ from typing import BinaryIO
 import numpy as np
 import numpy.typing as npt
 
-from hypersum.capture.census import WINDOW_PACKETS, Census
-from hypersum.capture.compression import Content, Stream
-from hypersum.capture.records import DETAIL, USUAL_SNAP_LENGTH, Records
-from hypersum.capture.window import UNTIMED, Window
+from hypersum.capture.census import Census
+from hypersum.capture.compression import Chunk, Stream
+from hypersum.capture.cursor import read_packets
+from hypersum.capture.records import USUAL_SNAP_LENGTH
 from hypersum.matrix.cells import Words
 from hypersum.matrix.keys import Section
 
@@ -32,7 +32,7 @@ class PcapngWriter:
         self._interfaces: dict[tuple[int, str, int], int] = {}
         self._block(0x0A0D0D0A, struct.pack("<IHHq", 0x1A2B3C4D, 1, 0, -1))
 
-    def write(self, frame: memoryview, *, link: int, comment: str, time_ns: int, wire_length: int) -> None:
+    def write(self, frame: Chunk, *, link: int, comment: str, time_ns: int, wire_length: int) -> None:
         digits = 9 if time_ns // 10**9 < _END_OF_NANOSECONDS else 6
         if (key := (link, comment, digits)) not in self._interfaces:
             self._interfaces[key] = len(self._interfaces)
@@ -54,29 +54,39 @@ def copy_packets(
 ) -> int:
     """Copy the wanted packets that `census` counted, in the file's order, and return how many.
 
-    That leaves out those it skipped, and any that the file has gained since. Wireshark shows
-    `comment` as the interface's name.
+    That leaves out those it skipped, and any that the file has gained since.
     """
-    chunks, records = iter(Content(stream)), Records()
-    window, room = Window(), np.empty(WINDOW_PACKETS, DETAIL)
-    read = copied = 0
-    while not records.ended and read < census.packets:
-        if not records.ready:
-            records.feed(next(chunks, b""))
-        window.clear()
-        records.walk(window, min(WINDOW_PACKETS, census.packets - read), room)
-        details = room[: len(window)]
-        details["second"][details["second"] == UNTIMED] = (census.first_hour or 0) * 3600
+    return copy_piece(
+        stream, None, last=True, skip=census.skipped, end=census.packets, writer=writer, wanted=wanted, comment=comment
+    )
+
+
+def copy_piece(
+    stream: Stream,
+    carry: bytes | None,
+    *,
+    last: bool,
+    skip: int,
+    end: int,
+    writer: PcapngWriter,
+    wanted: Wanted,
+    comment: str = "",
+) -> int:
+    """Copy a piece's wanted packets with indexes from `skip` up to `end`, in order, and return how many.
+
+    Wireshark shows `comment` as the interface's name.
+    """
+    copied = 0
+    for packets in read_packets(stream, carry, last=last, skip=skip, end=end):
+        details = packets.details
         chosen = np.empty(len(details), np.bool_)
-        for section, keys in window.keys().items():
+        for section, keys in packets.keys.items():
             within = details["section"] == section
             chosen[within] = wanted(section, keys, details["second"][within] // 3600)
-        chosen[: max(census.skipped - read, 0)] = False
-        read += len(details)
-        for _, frame, captured, wire, link, second, ticks, ticks_per_s, _ in details[chosen].tolist():
+        for _, frame, captured, wire, link, second, ticks, ticks_per_s, *_ in details[chosen].tolist():
             # A pcap's fraction can be a whole second or more. It must not move a packet out of its hour.
             time_ns = second * 10**9 + min(ticks * 10**9 // ticks_per_s, 10**9 - 1)
-            data = records.data[frame : frame + captured]
+            data = packets.data[frame : frame + captured]
             writer.write(data, link=link, comment=comment, time_ns=time_ns, wire_length=wire)
             copied += 1
     return copied

@@ -1,5 +1,6 @@
 """Tell captures and their compression from their first bytes. A file's name never decides."""
 
+import struct
 from enum import IntEnum
 
 from hypersum.errors import Refused
@@ -19,6 +20,7 @@ class Format(IntEnum):
     PCAP_MODIFIED = 1
     PCAPNG = 2
     ERF = 3
+    PCAP_OLD = 4  # Before version 2.4, a record's two lengths could be in the other order.
 
 
 # Each magic gives the format and the ticks in a second, and is reversed in a little-endian file.
@@ -26,11 +28,26 @@ PCAP_MAGICS = {
     bytes.fromhex("a1b2c3d4"): (Format.PCAP, 10**6),
     bytes.fromhex("a1b23c4d"): (Format.PCAP, 10**9),
     bytes.fromhex("a1b2cd34"): (Format.PCAP_MODIFIED, 10**6),
+    bytes.fromhex("a1e2cb12"): (Format.PCAP_MODIFIED, 10**9),  # netsniff-ng
 }
 SECTION_MAGIC = b"\n\r\r\n"
 _MAGICS = {SECTION_MAGIC: Format.PCAPNG} | {
     magic[::order]: format for magic, (format, _) in PCAP_MAGICS.items() for order in (1, -1)
 }
+_UNPACK = "unpack it, and give the captures in it"
+_CONVERT = "convert it with `editcap -F pcapng`"
+# Where a magic stands, the magic, and what to tell the user.
+_OTHER_FORMS = (
+    (257, b"ustar\0", f"a tar archive: {_UNPACK}"),
+    (257, b"ustar  \0", f"a tar archive: {_UNPACK}"),
+    (0, b"PK\3\4", f"a zip archive: {_UNPACK}"),
+    (0, b"7z\xbc\xaf\x27\x1c", f"a 7z archive: {_UNPACK}"),
+    (0, b"Rar!\x1a\7", f"a RAR archive: {_UNPACK}"),
+    (0, b"snoop\0\0\0", f"a snoop capture, which is not supported: {_CONVERT}"),
+    (0, b"GMBU", f"a Network Monitor capture, which is not supported: {_CONVERT}"),
+    (0, b"XCP\0", f"a NetXRay capture, which is not supported: {_CONVERT}"),
+    (0, b"tcpdump: ", "tcpdump's messages, perhaps mixed with a capture: keep its standard error apart"),
+)
 _TEXT_BYTES = bytes(range(32, 256)) + b"\t\n\f\r\x1b"
 
 
@@ -48,7 +65,28 @@ def format_of(head: bytes) -> Format | None:
 
 def sniff_size(head: bytes) -> int:
     """How many bytes `format_of` needs, given the first MIN_SNIFF_BYTES."""
-    return MIN_SNIFF_BYTES if head[:4] in _MAGICS else int.from_bytes(head[10:12]) + 16
+    return MIN_SNIFF_BYTES if head[:4] in _MAGICS else max(int.from_bytes(head[10:12]) + 16, 512)
+
+
+def other_form(head: bytes) -> str | None:
+    """What a file is and what to do with it, if it is an archive or a capture that can't be read."""
+    return next((text for at, magic, text in _OTHER_FORMS if head.startswith(magic, at)), None)
+
+
+def record_size(format: Format, order: str, head: bytes) -> int:
+    """The size that a record's first 16 bytes claim. `order` is `<` or `>`."""
+    if format == Format.ERF:
+        return int.from_bytes(head[10:12])
+    if format == Format.PCAPNG:
+        order = (">" if head[8] == 0x1A else "<") if head[:4] == SECTION_MAGIC else order
+        return int(struct.unpack_from(order + "I", head, 4)[0])
+    captured, wire = map(int, struct.unpack_from(order + "II", head, 8))
+    return header_size(format) + (min(captured, wire) if format == Format.PCAP_OLD else captured)
+
+
+def header_size(format: Format) -> int:
+    """Of a record in one of the kinds of pcap."""
+    return 24 if format == Format.PCAP_MODIFIED else 16
 
 
 def _is_erf_header(head: bytes) -> bool:

@@ -5,7 +5,9 @@ from dataclasses import dataclass
 
 import numpy as np
 import numpy.typing as npt
+from msgspec import Struct
 
+from hypersum.capture import tunnels
 from hypersum.capture.census import WINDOW_PACKETS
 from hypersum.matrix.cells import Words
 from hypersum.matrix.keys import Section
@@ -28,10 +30,26 @@ class HourKeys:
         return self.first_s // 3600
 
 
+class Position(Struct, frozen=True, array_like=True):
+    """What the walk remembers of a capture's packets so far."""
+
+    packets: int = 0
+    identity: bytes = bytes(16)
+    latest_s: int = UNTIMED
+    suspect: bool = False  # Whether the latest record may have swallowed the start of the next.
+
+    def is_possible(self) -> bool:
+        return 0 <= self.packets < 2**62 and len(self.identity) == 16 and UNTIMED <= self.latest_s < 2**38
+
+
 class Window:
-    def __init__(self) -> None:
-        # The keys in each of SECTIONS, the runs, and the second of the latest packet.
-        self.filled = np.array([0, 0, 0, 0, UNTIMED], np.int64)
+    def __init__(self, after: Position) -> None:
+        # The walk's `Filled`: the keys in each of SECTIONS, the runs, a Position, and each tunnel's packets.
+        identity = np.frombuffer(after.identity, "<i8")
+        tunnelled = [0] * len(tunnels.KINDS)
+        self.filled = np.array(
+            [0, 0, 0, 0, after.latest_s, after.packets, *identity, after.suspect, *tunnelled], np.int64
+        )
         # A run is consecutive packets of one second: that second, and where it starts in each section.
         self.runs = np.empty((WINDOW_PACKETS, 4), np.int64)
         self._fill_next([np.empty((WINDOW_PACKETS, section.words), np.uint64) for section in SECTIONS])
@@ -41,7 +59,7 @@ class Window:
         if keep_keys:
             used = zip(self.buffers, self.filled.tolist(), strict=False)
             self._fill_next([np.empty_like(keys) if size else keys for keys, size in used])
-        self.filled[:4] = 0
+        self.filled[:4] = self.filled[9:] = 0
 
     def _fill_next(self, buffers: list[Words]) -> None:
         self.buffers = buffers
@@ -55,6 +73,20 @@ class Window:
     @property
     def latest_s(self) -> int:
         return int(self.filled[4])
+
+    @property
+    def packets(self) -> int:
+        """The capture's packets up to the end of this window."""
+        return self.views[0][5]
+
+    @property
+    def position(self) -> Position:
+        identity = self.filled[6:8].astype("<i8").tobytes()
+        return Position(self.packets, identity, self.latest_s, bool(self.filled[8]))
+
+    @property
+    def tunnelled(self) -> dict[str, int]:
+        return {kind: n for kind, n in zip(tunnels.KINDS, self.filled[9:].tolist(), strict=True) if n}
 
     @property
     def seconds(self) -> npt.NDArray[np.int64]:

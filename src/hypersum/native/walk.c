@@ -2,25 +2,30 @@
  * Anything rare or wrong stops the walk at that record, and capture/records.py decides what it means. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <stddef.h>
 
 #include "walk_frame.h"
+#include "walk_identity.h"
 
-/* These numbers are capture.formats.Format and capture.records.Stop. */
-enum { PCAP, PCAP_MODIFIED, PCAPNG, ERF };
-enum { FULL, SHORT, HEADER, TOO_LARGE, DAMAGED, NO_INTERFACE, BAD_LINK, BAD_ERF_TYPE, BAD_TIME, DEEP, PACKET, OTHER };
+/* These numbers are capture.formats.Format, capture.records.Stop, and places in capture.tunnels.KINDS. */
+enum { PCAP, PCAP_MODIFIED, PCAPNG, ERF, PCAP_OLD };
+enum { FULL, SHORT, HEADER, TOO_LARGE, DAMAGED, NO_INTERFACE, BAD_LINK, BAD_ERF_TYPE, ADRIFT, DEEP, PACKET, OTHER };
+enum { ERSPAN, TZSP, VXLAN, TUNNELS };
 
 #define MAX_RECORD (16 << 20)
+#define MAX_FILLER (256 << 10)
 #define END_OF_TIME 253402300800 /* The year 10000. */
 
 typedef struct { int64_t link, snap_length; uint64_t ticks_per_s; int64_t offset_s; } Interface;
 /* Consecutive packets with the same second, and where they start in each section's keys. */
 typedef struct { int64_t second, starts[3]; } Run;
-typedef struct { uint64_t start, frame, captured, wire, link, second, ticks, ticks_per_s, section; } Detail;
-typedef struct { int64_t keys[3], runs, second; } Filled;
+typedef struct { uint64_t start, frame, captured, wire, link, second, ticks, ticks_per_s, section, ip; } Detail;
+/* capture.window.Window.filled. From `second` on, it describes the capture so far, and not only this window. */
+typedef struct { int64_t keys[3], runs, second, packets; uint64_t identity[2], suspect, tunnelled[TUNNELS]; } Filled;
 
 typedef struct {
     int64_t size; /* Of the record; after SHORT, the least that would get further. */
-    int64_t link, second;
+    int64_t link, second, timed;
     uint64_t wire, ticks, ticks_per_s;
     Bytes frame, end;
 } Record;
@@ -41,7 +46,8 @@ INLINE int open_erf(Record *r) {
     case 22: case 23: r->link = LINK_RAW; break;
     default: r->link = type; return BAD_ERF_TYPE;
     }
-    r->second = load32(p + 4, 0), r->ticks = load32(p, 0), r->ticks_per_s = 1ull << 32, r->wire = be16(p + 14);
+    r->second = load32(p + 4, 0), r->wire = be16(p + 14), r->timed = 1;
+    r->ticks = (load32(p, 0) * 1000000000ull + (1u << 31)) >> 32, r->ticks_per_s = 1000000000; /* As editcap rounds */
     r->frame += skip < size ? skip : size;
     if (r->end - r->frame > (int64_t)r->wire) r->end = r->frame + r->wire; /* The rest is padding. */
     return PACKET;
@@ -55,18 +61,41 @@ INLINE int read_erf(Record *r, Bytes p, int64_t left) {
     return PACKET;
 }
 
-INLINE int read_pcap(Record *r, Bytes p, int64_t left, int big, int header, const Interface *interface) {
+/* Whether a pcap record's extra bytes, beyond its wire length, begin as the next record's header would. */
+INLINE int ends_with_time(Bytes p, int big, int header) {
+    uint64_t captured = load32(p + 8, big), wire = load32(p + 12, big);
+    return captured >= wire + 4 && load32(p + header + wire, big) - load32(p, big) < 2;
+}
+
+/* Whether a whole pcap record may have swallowed the start of what follows it: a record, or a restarted writer's
+ * file header. A footer or a payload can look the same, so only the next record's time settles it. */
+static int is_suspect(Bytes p, int big, int header) {
+    for (Bytes q = p, end = p + header + load32(p + 8, big); end - q >= 4; q++)
+        if (load32(q, big) >> 16 == 0xa1b2) return 1;
+    return ends_with_time(p, big, header);
+}
+
+/* `before` is the latest packet's record, if this walk has seen one. Otherwise `suspect` speaks of it. */
+INLINE int read_pcap(Record *r, Bytes p, int64_t left, int format, int big, const Interface *interface, Bytes before,
+                     int suspect) {
+    const int header = format == PCAP_MODIFIED ? 24 : 16;
     HAVE(header);
-    uint64_t captured = load32(p + 8, big);
-    r->second = load32(p, big), r->ticks = load32(p + 4, big), r->wire = load32(p + 12, big);
+    uint64_t captured = load32(p + 8, big), wire = load32(p + 12, big);
+    if (format == PCAP_OLD && captured > wire) wire = captured, captured = load32(p + 12, big);
+    int64_t step_s = load32(p, big) - r->second;
+    r->second = load32(p, big), r->ticks = load32(p + 4, big), r->wire = wire;
     r->link = interface->link, r->ticks_per_s = interface->ticks_per_s;
     /* pcap has no checksum. Catch zeros, a second file header, and a length that no writer would give. */
-    if (!(captured | r->wire) && (!r->second || r->second >> 16 == 0xa1b2 || (r->second & 0xffff) == 0xb2a1))
+    if (!(captured | wire) && (!r->second || r->second >> 16 == 0xa1b2 || (r->second & 0xffff) == 0xb2a1))
         return DAMAGED;
-    if (r->wire > MAX_RECORD || (captured > r->wire + 256 && r->wire && r->link != LINK_ERF)) return DAMAGED;
+    if (wire > MAX_RECORD || (captured > (wire ? wire + 256 : MAX_FILLER) && r->link != LINK_ERF)) return DAMAGED;
+    if (!OFTEN(step_s > -86400 && step_s < 366 * 86400) && (r->second || wire) && format != PCAP_OLD)
+        if (before ? is_suspect(before, big, header) : suspect) return ADRIFT;
     HAVE(header + captured);
-    /* Some writers do keep a little more than was on the wire, but not the next record's timestamp. */
-    if (captured >= r->wire + 4 && (uint64_t)(load32(p + header + r->wire, big) - r->second) < 2) return DAMAGED;
+    if (wire && captured >= wire + 16 && ends_with_time(p, big, header)) { /* A footer, or a whole header? */
+        uint32_t next_captured = load32(p + header + wire + 8, big), next_wire = load32(p + header + wire + 12, big);
+        if (next_captured && next_captured <= next_wire && next_wire <= MAX_FILLER) return DAMAGED;
+    }
     r->frame = p + header, r->end = p + r->size;
     return PACKET;
 }
@@ -87,17 +116,37 @@ INLINE int read_pcapng(Record *r, Bytes p, int64_t left, int big, const Interfac
     const Interface *interface = interfaces + id;
     r->link = interface->link, r->ticks_per_s = interface->ticks_per_s, r->wire = load32(p + header - 4, big);
     if (type == 3) { /* A simple packet block keeps the second of the packet before it. */
-        captured = r->wire, r->ticks = 0;
+        captured = r->wire, r->ticks = r->timed = 0;
         if (interface->snap_length && interface->snap_length < captured) captured = interface->snap_length;
     } else {
         uint64_t ticks = (uint64_t)load32(p + 12, big) << 32 | load32(p + 16, big);
-        captured = load32(p + 20, big), r->ticks = ticks % r->ticks_per_s;
-        if (__builtin_add_overflow(ticks / r->ticks_per_s, interface->offset_s, &r->second)) return BAD_TIME;
-        if (r->second < 0 || r->second >= END_OF_TIME) return BAD_TIME;
+        int64_t second;
+        r->timed = !__builtin_add_overflow(ticks / r->ticks_per_s, interface->offset_s, &second) && second >= 0
+                   && second < END_OF_TIME; /* An impossible time is no time. */
+        captured = load32(p + 20, big), r->ticks = r->timed ? ticks % r->ticks_per_s : 0;
+        if (r->timed) r->second = second;
     }
     if (header + captured + 4 > r->size) return DAMAGED;
     r->frame = p + header, r->end = r->frame + captured;
     return PACKET;
+}
+
+INLINE uint64_t microseconds(uint64_t ticks, uint64_t ticks_per_s) {
+    return OFTEN(ticks_per_s == 1000000) ? ticks
+           : ticks_per_s == 1000000000   ? ticks / 1000
+                                         : (uint64_t)((Wide)ticks * 1000000 / ticks_per_s);
+}
+
+/* Raw IP and PPP have several numbers each, and a converter writes the one that it prefers. */
+INLINE uint64_t usual_link(int64_t link) { return link == 12 || link == 14 ? LINK_RAW : link == 50 ? LINK_PPP : link; }
+
+/* Count a packet that carries mirrored traffic. Its IP header's fixed part lies before `end`. */
+static void note_tunnel(Bytes ip, Bytes end, uint64_t *tunnelled) {
+    int v4 = ip[0] >> 4 == 4, protocol = ip[v4 ? 9 : 6], size = v4 ? 4 * (ip[0] & 15) : 40;
+    if (end - ip < size + 4 || (v4 && be16(ip + 6) & 0x1fff)) return; /* A later fragment has no ports. */
+    uint32_t kind = be16(ip + size + 2); /* GRE's payload type, or UDP's destination port */
+    if (protocol == 47 && (kind == 0x88be || kind == 0x22eb)) tunnelled[ERSPAN]++;
+    if (protocol == 17 && (kind == 37008 || kind == 4789)) tunnelled[kind == 4789 ? VXLAN : TZSP]++;
 }
 
 /* A little-endian record's time as it is stored: pcap's second, or the ticks of a pcapng packet block. */
@@ -108,15 +157,17 @@ INLINE uint64_t stamp(int ng, Bytes p) {
 INLINE int on_first_interface(Bytes p) { return load32(p, 0) == 6 && !load32(p + 8, 0); }
 
 /* What the records of a stretch share: one of the `span` stamps from `from`, and 0 or 4 bytes of VLAN tag. */
-typedef struct { uint64_t from, span; int64_t tag; } Plain;
+typedef struct { uint64_t from, span, second_us, ticks_per_s; int64_t tag; } Plain;
+/* The packets so far: how many, their identity, and the last one's record. */
+typedef struct { uint64_t packets; Wide identity; Bytes latest; uint64_t *tunnelled; } Seen;
 
 /* Step over such records, if the general loop would find them whole, sound, and IP on Ethernet.
  * Most captures hold little else, and this needs few tests. */
 INLINE Bytes walk_plain(int ng, int words, Plain plain, Bytes p, Bytes end, uint64_t *keys, int64_t *filled,
-                        int64_t *limit) {
+                        int64_t *limit, Seen *seen) {
     const int64_t header = ng ? 28 : 16, needed = plain.tag + (words == 1 ? 34 : 54);
     uint64_t *first = keys + *filled * words, *key = first;
-    for (const uint64_t *full = key + *limit * words; key < full && end - p >= header + needed; key += words) {
+    for (const uint64_t *full = key + *limit * words; key < full && end - p >= header + needed + 4; key += words) {
         __builtin_prefetch(p + 2048), __builtin_prefetch(p + 2048 + 64);
         int64_t captured = load32(p + header - 8, 0), wire = load32(p + header - 4, 0);
         int64_t size = ng ? load32(p + 4, 0) : header + captured;
@@ -124,13 +175,19 @@ INLINE Bytes walk_plain(int ng, int words, Plain plain, Bytes p, Bytes end, uint
         if (words == 1 ? kind != 0x450008 : (kind & 0xf0ffff) != 0x60dd86) break;
         if (plain.tag && be16(p + header + 12) != 0x8100) break;
         if (stamp(ng, p) < plain.from || stamp(ng, p) - plain.from >= plain.span) break;
-        if (captured < needed || size > end - p) break;
+        if (captured < needed || size > end - p || !wire) break;
         if (ng ? !on_first_interface(p) || size % 4 || size > MAX_RECORD || header + captured + 4 > size
                      || load32(p + size - 4, 0) != size
                : captured > wire || wire > MAX_RECORD - header)
             break;
         for (int i = 0; i < words; i++) key[i] = be64(p + header + needed - 8 * (words - i));
-        p += size;
+        uint32_t port = be16(p + header + needed + 2);
+        if (!OFTEN((port != 0x88be) & (port != 0x22eb) & (port != 37008) & (port != 4789)))
+            note_tunnel(p + header + plain.tag + 14, p + header + captured, seen->tunnelled);
+        uint64_t ticks = ng ? stamp(ng, p) - plain.from : load32(p + 4, 0);
+        uint64_t time_us = plain.second_us + microseconds(ticks, plain.ticks_per_s);
+        seen->identity += hash_packet(seen->packets++, LINK_ETHERNET, time_us, wire, p + header, captured);
+        seen->latest = p, p += size;
     }
     *filled += (key - first) / words, *limit -= (key - first) / words;
     return p;
@@ -143,7 +200,8 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
                         const Py_buffer *buffers, int64_t limit, Py_ssize_t *at, Record *last) {
     Bytes data = buffers[DATA].buf, p = data + *at, end = data + buffers[DATA].len;
     uint64_t known = buffers[INTERFACES].len / sizeof(Interface);
-    Filled filled = *(Filled *)buffers[FILLED].buf;
+    Filled *kept = buffers[FILLED].buf, filled = *kept;
+    Seen seen = {filled.packets, (Wide)filled.identity[1] << 64 | filled.identity[0], NULL, kept->tunnelled};
     Run *runs = buffers[RUNS].buf;
     uint64_t *reasons = buffers[REASONS].buf, *keys4 = buffers[KEYS4].buf, *keys6 = buffers[KEYS6].buf;
     Record r = {0};
@@ -151,12 +209,12 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
 
     for (; limit > 0; p += r.size) {
         __builtin_prefetch(p + 4096); /* Each length leads to the next, so the processor can't run ahead. */
-        r.second = filled.second;
+        r.second = filled.second, r.timed = 1;
         int read = format == PCAPNG ? read_pcapng(&r, p, end - p, big, interfaces, known)
                    : format == ERF  ? read_erf(&r, p, end - p)
-                                    : read_pcap(&r, p, end - p, big, format == PCAP ? 16 : 24, interfaces);
+                                    : read_pcap(&r, p, end - p, format, big, interfaces, seen.latest, filled.suspect);
         if (read == PACKET && r.link == LINK_ERF) read = r.end - r.frame < 16 ? DAMAGED : open_erf(&r);
-        if (read == OTHER) continue;
+        if (read == OTHER || (read == PACKET && !r.wire && r.end > r.frame)) continue; /* The second is filler. */
         if (read != PACKET) { stop = read; break; }
         Found found = find_addresses(r.link, r.frame, r.end);
         if (found.outcome > SRC6) { stop = found.outcome == UNKNOWN_LINK ? BAD_LINK : DEEP; break; }
@@ -166,20 +224,27 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
         if (found.outcome == SRC4) keys4[filled.keys[SRC4]++] = be64(found.addresses);
         else if (found.outcome == UNADDRESSED) reasons[filled.keys[UNADDRESSED]++] = found.reason;
         else for (int64_t i = 0, n = filled.keys[SRC6]++; i < 4; i++) keys6[4 * n + i] = be64(found.addresses + 8 * i);
-        limit--;
+        Bytes ip = found.outcome == UNADDRESSED ? r.frame : found.addresses - (found.outcome == SRC4 ? 12 : 8);
+        if (found.outcome != UNADDRESSED) note_tunnel(ip, r.end, seen.tunnelled);
+        uint64_t second_us = r.second * 1000000;
+        uint64_t time_us = r.timed ? second_us + microseconds(r.ticks, r.ticks_per_s) : NO_TIME;
+        seen.identity += hash_packet(seen.packets++, usual_link(r.link), time_us, r.wire, r.frame, r.end - r.frame);
+        seen.latest = p, limit--;
         int ng = format == PCAPNG;
-        int64_t tag = found.outcome == UNADDRESSED ? -1 : found.addresses - r.frame - (found.outcome == SRC4 ? 26 : 22);
-        if (usual && (tag == 0 || tag == 4) && (!ng || (on_first_interface(p) && r.link == LINK_ETHERNET))) {
-            Plain same = {stamp(ng, p) - (ng ? r.ticks : 0), ng ? r.ticks_per_s : 1, tag};
+        int64_t tag = ip - r.frame - 14;
+        if (usual && (tag == 0 || tag == 4) && (!ng || (on_first_interface(p) && r.link == LINK_ETHERNET && r.timed))) {
+            Plain same = {stamp(ng, p) - (ng ? r.ticks : 0), ng ? r.ticks_per_s : 1, second_us, r.ticks_per_s, tag};
             Bytes next = p + r.size;
-            if (found.outcome == SRC6) next = walk_plain(ng, 4, same, next, end, keys6, filled.keys + SRC6, &limit);
-            r.size = walk_plain(ng, 1, same, next, end, keys4, filled.keys + SRC4, &limit) - p;
+            if (found.outcome == SRC6) next = walk_plain(ng, 4, same, next, end, keys6, filled.keys + SRC6, &limit, &seen);
+            r.size = walk_plain(ng, 1, same, next, end, keys4, filled.keys + SRC4, &limit, &seen) - p;
         }
         if (detail)
-            *detail++ = (Detail){p - data, r.frame - data, r.end - r.frame, r.wire, r.link,
-                                 r.second, r.ticks,        r.ticks_per_s,   found.outcome};
+            *detail++ = (Detail){p - data, r.frame - data, r.end - r.frame, r.wire,        r.link,
+                                 r.second, r.ticks,        r.ticks_per_s,   found.outcome, ip - data};
     }
-    *(Filled *)buffers[FILLED].buf = filled;
+    filled.packets = seen.packets, filled.identity[0] = seen.identity, filled.identity[1] = seen.identity >> 64;
+    if (seen.latest && format <= PCAP_MODIFIED) filled.suspect = is_suspect(seen.latest, big, format == PCAP ? 16 : 24);
+    memcpy(kept, &filled, offsetof(Filled, tunnelled));
     *at = p - data, last->size = r.size, last->link = r.link;
     return stop;
 }
@@ -216,9 +281,10 @@ static PyObject *walk(PyObject *self, PyObject *args) {
         int usual = !big && !details;
         /* Taking the GIL back costs more than walking the one record that spans two chunks. */
         PyThreadState *released = b[DATA].len - at > 4096 ? PyEval_SaveThread() : NULL;
-        if (usual && format == PCAP && interfaces->link == LINK_ETHERNET)
-            stop = walk_records(PCAP, 1, 0, &(Interface){.link = LINK_ETHERNET}, NULL, b, limit, &at, &last);
-        else if (usual && format == PCAPNG) stop = walk_records(PCAPNG, 1, 0, interfaces, NULL, b, limit, &at, &last);
+        if (usual && format == PCAP && interfaces->link == LINK_ETHERNET) {
+            Interface ethernet = {.link = LINK_ETHERNET, .ticks_per_s = interfaces->ticks_per_s};
+            stop = walk_records(PCAP, 1, 0, &ethernet, NULL, b, limit, &at, &last);
+        } else if (usual && format == PCAPNG) stop = walk_records(PCAPNG, 1, 0, interfaces, NULL, b, limit, &at, &last);
         else stop = walk_records(format, 0, big, interfaces, details, b, limit, &at, &last);
         if (released) PyEval_RestoreThread(released);
         result = Py_BuildValue("inLL", stop, at, (long long)last.size, (long long)last.link);

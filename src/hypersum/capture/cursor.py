@@ -1,0 +1,79 @@
+"""Step through a piece's packets without counting them, by the same walk that counts them."""
+
+import pickle
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import chain
+from tempfile import SpooledTemporaryFile
+
+import numpy as np
+import numpy.typing as npt
+
+from hypersum.capture.carry import open_carry
+from hypersum.capture.census import WINDOW_PACKETS
+from hypersum.capture.compression import Chunk, Content, Stream
+from hypersum.capture.records import DETAIL, NO_DETAILS, Records
+from hypersum.capture.window import UNTIMED, Window
+from hypersum.matrix.cells import Words
+from hypersum.matrix.keys import Section
+
+_SPOOL_BYTES = 32 << 20
+
+
+class Cursor:
+    def __init__(self, stream: Stream, carry: bytes | None, *, last: bool) -> None:
+        start = open_carry(carry)
+        self._chunks: Iterator[Chunk] = chain(Content(stream, carry=start.decoder, last=last), [b""] * last)
+        self.records = Records(start.bookmark)
+        self.window = Window(start.position)
+
+    def step(self, limit: int, details: npt.NDArray[np.void] | bytearray = NO_DETAILS) -> bool:
+        """Replace the window's packets with the next 1 to `limit`. False at the piece's end."""
+        self.window.clear()
+        while not len(self.window):
+            if not self.records.ready:
+                if (chunk := next(self._chunks, None)) is None:
+                    return False
+                self.records.feed(chunk)
+            self.records.walk(self.window, limit, details)
+        return True
+
+
+@dataclass(frozen=True, slots=True)
+class Packets:
+    """Consecutive packets, in the file's order. They last only until the next are asked for."""
+
+    first: int  # The index of the first in the whole capture.
+    data: Chunk
+    details: npt.NDArray[np.void]  # A `records.DETAIL` for each, with offsets in `data`.
+    keys: dict[Section, Words]  # For each section, the keys of those whose `section` it is.
+
+
+def read_packets(stream: Stream, carry: bytes | None, *, last: bool, skip: int, end: int) -> Iterator[Packets]:
+    """A piece's packets with indexes from `skip` up to `end`. Each has the second by which it was counted."""
+    cursor, room = Cursor(stream, carry, last=last), np.empty(WINDOW_PACKETS, DETAIL)
+    window = cursor.window
+    # Packets before a capture's first timestamp take its second, so they wait for it. There may be gigabytes.
+    with SpooledTemporaryFile(_SPOOL_BYTES) as spool:
+        waiting = 0
+        while (first := window.packets) < end or waiting:
+            stop = min(edge for edge in (skip, end, first + WINDOW_PACKETS) if edge > first)
+            if not cursor.step(stop - first, room):
+                return
+            details, wanted = room[: len(window)], skip <= first < end
+            if window.latest_s == UNTIMED:
+                if wanted:
+                    data = bytes(cursor.records.data[: cursor.records.at])
+                    pickle.dump(Packets(first, data, details, window.keys()), spool)
+                    waiting += 1
+                continue
+            if waiting or window.seconds[0] == UNTIMED:
+                first_s = window.seconds[window.seconds != UNTIMED][0]
+                details["second"][details["second"] == UNTIMED] = first_s
+                spool.seek(0)
+                for _ in range(waiting):
+                    (early := pickle.load(spool)).details["second"] = first_s
+                    yield early
+                waiting = 0
+            if wanted:
+                yield Packets(first, cursor.records.data, details, window.keys())

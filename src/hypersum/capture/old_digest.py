@@ -1,0 +1,60 @@
+"""Version 1 of a capture's identity: XXH3-128 of its decompressed bytes.
+
+Receipts of format 1 whose captures have expired have no other, so an upload is compared with them by this.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+from xxhash import xxh3_128, xxh3_128_digest
+
+from hypersum.capture.compression import Chunk, Content, Stream
+from hypersum.capture.records import DETAIL, Bookmark, Records
+from hypersum.capture.window import Position, Window
+
+
+class Head:
+    """Finds the digest of the first packet's record, which a file shares with its longer self."""
+
+    def __init__(self) -> None:
+        self.digest = b""
+        self._records, self._window = Records(Bookmark()), Window(Position())
+
+    def feed(self, chunk: Chunk) -> None:
+        """Take the next chunk. An empty one is the capture's end."""
+        if self.digest:
+            return
+        records, detail = self._records, np.empty(1, DETAIL)
+        records.feed(chunk)
+        while records.ready and not len(self._window):
+            records.walk(self._window, 1, detail)
+        if len(self._window):
+            self.digest = xxh3_128_digest(records.data[detail["start"][0] : records.at])
+
+
+def digest_head(stream: Stream) -> bytes:
+    """A receipt's `head`. It is empty for a capture with no packets."""
+    head = Head()
+    for chunk in Content(stream):
+        head.feed(chunk)
+        if head.digest:
+            break
+    head.feed(b"")
+    return head.digest
+
+
+def read_prefix(stream: Stream, size: int) -> Iterator[Chunk]:
+    """Yield at most the first `size` decompressed bytes. A chunk lasts only until the next is asked for."""
+    chunks = iter(Content(stream))
+    while size and (chunk := next(chunks, b"")[:size]):
+        size -= len(chunk)
+        yield chunk
+
+
+def digest_prefix(stream: Stream, size: int) -> bytes | None:
+    """The digest of a capture that holds the first `size` decompressed bytes, or None if there are fewer."""
+    digest = xxh3_128()
+    for chunk in read_prefix(stream, size):
+        digest.update(chunk)
+        size -= len(chunk)
+    return None if size else digest.digest()

@@ -1,0 +1,170 @@
+"""Count a capture piece by piece, each in one streaming pass and in bounded memory.
+
+    stream -> content -> records -> windows -> piles -> leaves
+
+A piece is a run of a file's bytes, cut anywhere. Given the carry of the piece before, the pieces' counts
+add up to those of one pass, and their identities and refusals are the same. A whole file is one piece,
+with no carry. With more threads the same steps overlap, and give the same result.
+Leaves are handed over before the end is known, so a caller must drop them if any piece is refused.
+"""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from dataclasses import replace
+from functools import partial
+from itertools import chain, takewhile
+from typing import Any
+
+from hypersum.capture import leaves
+from hypersum.capture.carry import Carry, open_carry
+from hypersum.capture.census import (
+    COUNTING_RULE,
+    IDENTITY_VERSION,
+    SHARED_START,
+    WINDOW_PACKETS,
+    Leaf,
+    PieceCensus,
+)
+from hypersum.capture.compression import Chunk, Content, NoHandOver, Stream, can_hand_over
+from hypersum.capture.cursor import Cursor
+from hypersum.capture.cutting import Cutter
+from hypersum.capture.formats import NotACapture
+from hypersum.capture.parallel import ParallelContent
+from hypersum.capture.tally import Tally
+from hypersum.capture.threads import in_order
+from hypersum.capture.window import HourKeys, Position
+from hypersum.errors import InvariantError
+
+__all__ = [
+    "COUNTING_RULE",
+    "IDENTITY_VERSION",
+    "SHARED_START",
+    "NoHandOver",
+    "NotACapture",
+    "PieceCensus",
+    "can_hand_over",
+    "count_piece",
+    "identities",
+    "resumed",
+]
+
+# Keys that wait to be added while a piece is walked. 16 MiB of compressed headers give about 6 MiB.
+AHEAD_BYTES = 64 << 20
+_PART_BYTES = 1024  # Python's own share of a part, which matters when a window has many hours.
+
+
+def count_piece(
+    stream: Stream,
+    carry: bytes | None,
+    *,
+    last: bool,
+    on_leaf: Callable[[Leaf], None],
+    on_carry: Callable[[bytes], None] = lambda carry: None,
+    skip: int = 0,
+    sample_stride: int,
+    threads: int = 1,
+) -> PieceCensus:
+    """Read `stream` to its end, and pass each leaf to `on_leaf`. Both callbacks run in the caller's thread.
+
+    Unless the piece is the `last`, `on_carry` gets the next one's carry, before any leaf is made if memory
+    allows. The capture's first `skip` packets are in no hour or leaf. Raises `Refused` with the offset and
+    the cause, or `NoHandOver` if the file has to be counted as one piece.
+    """
+    start = open_carry(carry)
+    cutter = Cutter(start, skip, keep_keys=threads > 1)
+    return count_with(cutter, stream, start, last, on_leaf, on_carry, sample_stride, threads)
+
+
+def count_with(
+    cutter: Cutter,
+    stream: Stream,
+    start: Carry,
+    last: bool,
+    on_leaf: Callable[[Leaf], None],
+    on_carry: Callable[[bytes], None],
+    sample_stride: int,
+    threads: int,
+) -> PieceCensus:
+    tally = Tally()
+
+    def cut(chunk: Chunk) -> list[HourKeys] | None:
+        return None if cutter.records.ended else list(cutter.cut(chunk))
+
+    def up_to_the_carry() -> Iterator[HourKeys]:
+        yield from chain.from_iterable(map(cutter.cut, content))
+        yield from cutter.end_window()
+        on_carry(cutter.hand_over(content.hand_over()).to_bytes())
+
+    with ExitStack() as stack:
+        spread: Callable[[Callable[[Any], Any], Iterable[Any]], Iterator[Any]] = map
+        if threads > 1:
+            pool = ThreadPoolExecutor(threads)
+            stack.callback(pool.shutdown, cancel_futures=True)
+            spread = partial(in_order, pool, threads)
+        if threads > 1 and last and start.decoder is None:
+            content: Content = (parallel := ParallelContent(stream, pool, threads))
+            steps = cut, lambda parts: parts and list(map(tally.observe, parts))
+            batches = stack.enter_context(closing(parallel.through(steps)))
+            windows: Iterable[HourKeys] = chain.from_iterable(takewhile(lambda p: p is not None, batches))
+        else:
+            content = Content(stream, carry=start.decoder, last=last)
+            to_the_end = chain.from_iterable(map(cutter.cut, chain(content, [b""])))
+            windows = map(tally.observe, to_the_end if last else _walked_ahead(up_to_the_carry()))
+        make_leaf = partial(leaves.make_leaf, sample_stride=sample_stride)
+        for leaf in spread(make_leaf, leaves.leaf_groups(windows)):
+            on_leaf(leaf)
+
+    return PieceCensus(
+        first=start.position.packets,
+        end=cutter.position.packets,
+        identity=cutter.position.identity,
+        head=cutter.identities.get(1, b""),
+        start=cutter.identities.get(SHARED_START, b""),
+        hours=tally.hours(),
+        unaddressed=tally.unaddressed(),
+        cut_short=cutter.records.cut_short or content.cut_short,
+        tunnelled=dict(sorted(cutter.tunnelled.items())),
+    )
+
+
+def _walked_ahead(parts: Iterator[HourKeys]) -> Iterator[HourKeys]:
+    """The same parts, each as late as AHEAD_BYTES allows, since the next piece waits for the walk's end."""
+    waiting: deque[tuple[HourKeys, int]] = deque()
+    held = 0
+    for part in parts:
+        copies = {section: keys.copy() for section, keys in part.keys.items()}
+        size = _PART_BYTES + sum(keys.nbytes for keys in copies.values())
+        waiting.append((replace(part, keys=copies), size))
+        held += size
+        while held > AHEAD_BYTES:
+            oldest, size = waiting.popleft()
+            held -= size
+            yield oldest
+    while waiting:
+        yield waiting.popleft()[0]
+
+
+def identities(stream: Stream, carry: bytes | None, *, last: bool, after: Sequence[int]) -> list[bytes]:
+    """The identity after each of these rising numbers of packets, which lie from a piece's `first` to its `end`.
+
+    It reads no further than it has to.
+    """
+    cursor, found = Cursor(stream, carry, last=last), []
+    window = cursor.window
+    for packets in after:
+        while window.packets < packets and cursor.step(min(packets - window.packets, WINDOW_PACKETS)):
+            pass
+        if window.packets != packets:
+            raise InvariantError(f"a piece can't give the identity after {packets:,} packets")
+        found.append(window.position.identity)
+    return found
+
+
+def resumed(*, packets: int, identity: bytes, latest_s: int) -> bytes:
+    """The carry for a file of its own, with its own header and compression, that continues a capture.
+
+    `latest_s` is the second of the capture's last packet so far. The limits on hours and days start afresh.
+    """
+    return Carry(Position(packets, identity, latest_s)).to_bytes()

@@ -1,0 +1,20 @@
+"""Mirror tunnels, which carry a copy of some link's traffic to a collector.
+
+Only the outermost IP header counts, so a capture taken at the collector has the tunnel's two ends
+for addresses. That is right by the rule and useless to an analyst, so it is said aloud.
+"""
+
+from collections.abc import Mapping
+
+KINDS = ("ERSPAN", "TZSP", "VXLAN")  # The native walk knows this order.
+
+
+def tunnel_notice(tunnelled: Mapping[str, int], packets: int) -> str | None:
+    """What to tell the user, if most of `packets` are in one kind of tunnel. It follows a name and a colon."""
+    for kind, inside in tunnelled.items():
+        if 2 * inside > packets:
+            return (
+                f"{100 * inside // packets}% of its packets are {kind}, so their addresses are the tunnel's "
+                "and not those of the mirrored traffic: capture on an interface that ends the tunnel"
+            )
+    return None
