@@ -4,9 +4,12 @@ import io
 import ipaddress
 from collections import Counter
 from dataclasses import dataclass
+from itertools import pairwise
 
-from hypersum.capture.census import Census
+from hypersum.capture.census import Census, PieceCensus
 from hypersum.capture.count import count_capture
+from hypersum.capture.pieces import count_piece
+from hypersum.errors import Refused
 from hypersum.matrix.cells import fingerprint
 from hypersum.matrix.keys import Section, reason_text
 from hypersum.matrix.tile import decode
@@ -48,7 +51,67 @@ def count(capture, **options):
     census = count_capture(stream, on_leaf=leaves.append, on_start=starts.append, sample_stride=16, **options)
     assert stream.read(1) == b""
     assert starts == ([census.first_hour] if census.packets else [])
+    cells = checked_cells(census, leaves)
+    assert census.packets == census.skipped + cells.total()
+    return Counted(census, leaves, cells)
 
+
+@dataclass
+class Piece:
+    data: bytes
+    carry: bytes | None
+    last: bool
+    census: PieceCensus
+    cells: Counter
+
+
+def count_pieces(data, cuts=(), *, carry=None, wrap=io.BytesIO, skip=0, **options):
+    pieces, edges = [], list(pairwise([0, *sorted(cuts), len(data)]))
+    for number, (start, end) in enumerate(edges, 1):
+        leaves, carries, last = [], [], number == len(edges)
+        callbacks = {"on_leaf": leaves.append, "on_carry": carries.append}
+        stream = wrap(data[start:end])
+        census = count_piece(stream, carry, last=last, skip=skip, sample_stride=16, **callbacks, **options)
+        assert len(carries) == (not last) and (last or not census.cut_short)
+        assert not pieces or census.first == pieces[-1].census.end
+        cells = checked_cells(census, leaves)
+        assert cells.total() == max(census.end - max(census.first, skip), 0)
+        pieces.append(Piece(data[start:end], carry, last, census, cells))
+        carry = None if last else carries[0]
+    return pieces
+
+
+def summed(pieces):
+    """All that must not depend on where a file is cut."""
+    censuses, spans = [piece.census for piece in pieces], {}
+    hours = [hour for census in censuses for hour in census.hours]
+    for hour in hours:
+        first_s, last_s = spans.get(hour.epoch_hour, (hour.first_s, hour.last_s))
+        spans[hour.epoch_hour] = min(first_s, hour.first_s), max(last_s, hour.last_s)
+    return {
+        "packets": censuses[-1].end,
+        "identity": censuses[-1].identity,
+        "head": b"".join(census.head for census in censuses),
+        "start": b"".join(census.start for census in censuses),
+        "cut_short": censuses[-1].cut_short,
+        "cells": sum((piece.cells for piece in pieces), Counter()),
+        "tunnelled": sum((Counter(census.tunnelled) for census in censuses), Counter()),
+        "windows": {
+            (hour.epoch_hour, window) for hour in hours for run in hour.windows for window in range(*run)
+        },
+        "spans": spans,
+    }
+
+
+def outcome(data, cuts=(), **options):
+    """The sum of the pieces, or the refusal's words."""
+    try:
+        return summed(count_pieces(data, cuts, **options))
+    except Refused as error:
+        return str(error)
+
+
+def checked_cells(census, leaves):
     cells, transposed, packets, fingerprints = Counter(), Counter(), Counter(), Counter()
     for leaf in leaves:
         chunks = list(decode(leaf.data))
@@ -72,5 +135,4 @@ def count(capture, **options):
     assert [(hour.epoch_hour, hour.packets, hour.fingerprint) for hour in census.hours] == [
         (hour, packets[hour], fingerprints[hour] % 2**64) for hour in sorted(packets)
     ]
-    assert census.packets == census.skipped + cells.total()
-    return Counted(census, leaves, cells)
+    return cells

@@ -131,8 +131,11 @@ def test_times_from_1970_to_9999():
         (0, 0, 2**64 - 1),
         (0, 2**63 - 1, 2**63 + 9),
     ):
-        with pytest.raises(Refused, match="outside the years 1970 to 9999"):
-            count(NG.section() + NG.interface(1, resolution, offset_s) + NG.packet(ticks, FRAME))
+        start, timed = START + NG.interface(1, resolution, offset_s), NG.packet(NOON * 10**6, FRAME)
+        impossible = NG.packet(ticks, FRAME, interface=1)
+        assert count(start + impossible + timed + impossible).cells == {(HOUR, *V4): 3}
+        with pytest.raises(Refused, match="no packet has a timestamp from 1970 to 9999"):
+            count(start + impossible)
 
 
 def test_untimed_packets_wait_for_a_time_up_to_a_limit():

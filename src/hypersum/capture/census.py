@@ -1,4 +1,4 @@
-"""What one pass over a capture, or a piece of one, finds: its identity, its counts by hour, and its leaves."""
+"""What one pass over a capture or a piece finds: its identity, its counts by hour, and its leaves."""
 
 from msgspec import Struct
 

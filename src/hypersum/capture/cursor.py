@@ -49,7 +49,9 @@ class Packets:
     keys: dict[Section, Words]  # For each section, the keys of those whose `section` it is.
 
 
-def read_packets(stream: Stream, carry: bytes | None, *, last: bool, skip: int, end: int) -> Iterator[Packets]:
+def read_packets(
+    stream: Stream, carry: bytes | None, *, last: bool, skip: int, end: int
+) -> Iterator[Packets]:
     """A piece's packets with indexes from `skip` up to `end`. Each has the second by which it was counted."""
     cursor, room = Cursor(stream, carry, last=last), np.empty(WINDOW_PACKETS, DETAIL)
     window = cursor.window

@@ -57,7 +57,14 @@ def copy_packets(
     That leaves out those it skipped, and any that the file has gained since.
     """
     return copy_piece(
-        stream, None, last=True, skip=census.skipped, end=census.packets, writer=writer, wanted=wanted, comment=comment
+        stream,
+        None,
+        last=True,
+        skip=census.skipped,
+        end=census.packets,
+        writer=writer,
+        wanted=wanted,
+        comment=comment,
     )
 
 

@@ -147,7 +147,7 @@ def _walked_ahead(parts: Iterator[HourKeys]) -> Iterator[HourKeys]:
 
 
 def identities(stream: Stream, carry: bytes | None, *, last: bool, after: Sequence[int]) -> list[bytes]:
-    """The identity after each of these rising numbers of packets, which lie from a piece's `first` to its `end`.
+    """The identity after each of these rising numbers of packets, from a piece's `first` to its `end`.
 
     It reads no further than it has to.
     """

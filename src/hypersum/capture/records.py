@@ -263,7 +263,7 @@ class Records:
         if not 0 < (missing := size - len(tail)) <= self._zeros or size > MAX_RECORD_BYTES:
             return False
         record = tail + bytes(missing)
-        # More zeros may have begun anywhere in it. Only a pcapng block's second length shows that they didn't.
+        # More zeros may have begun anywhere in it. Only a pcapng block's second length rules that out.
         intact = not self._begun or (self._format == Format.PCAPNG and record[4:8] == record[-4:])
         if missing < self._zeros and not intact:
             return False

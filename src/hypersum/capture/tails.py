@@ -13,7 +13,9 @@ _NEARBY_S = 86_400
 _MOST_TICKS = 10**9  # Some writers put nanoseconds under the magic for microseconds.
 
 
-def pcap_is_damaged(tail: memoryview, order: str, *, header_size: int, most_captured: int, latest_s: int) -> bool:
+def pcap_is_damaged(
+    tail: memoryview, order: str, *, header_size: int, most_captured: int, latest_s: int
+) -> bool:
     """Whether the header is absurd, or the file ends with a whole record of about the same time."""
     headers = np.ndarray((len(tail) - 15, 4), order + "u4", tail, strides=(1, 4))  # One at every offset.
     own_s, ticks, captured, _ = headers[0].tolist()

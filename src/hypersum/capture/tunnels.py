@@ -10,7 +10,7 @@ KINDS = ("ERSPAN", "TZSP", "VXLAN")  # The native walk knows this order.
 
 
 def tunnel_notice(tunnelled: Mapping[str, int], packets: int) -> str | None:
-    """What to tell the user, if most of `packets` are in one kind of tunnel. It follows a name and a colon."""
+    """What to tell the user, if most of `packets` are in one kind of tunnel. It follows a name."""
     for kind, inside in tunnelled.items():
         if 2 * inside > packets:
             return (
