@@ -29,7 +29,7 @@ class Deposed(Unavailable):
 
 class Head(Struct, frozen=True):
     term: int
-    reign: str  # Drawn afresh for each term, since a catalog that goes backwards repeats numbers.
+    term_id: str  # Drawn afresh for each term, since a catalog that goes backwards repeats numbers.
     writer: str
     commit: int
     format: int = CATALOG_FORMAT

@@ -55,7 +55,7 @@ class Batch(Struct, frozen=True):
     @classmethod
     def of_catalog(cls, entries: Mapping[str, bytes], lineage: bytes) -> "Batch":
         head = decode_head(entries[HEAD])
-        return cls(head.reign, 0, head.commit, lineage, Changes(_journalled(entries)))
+        return cls(head.term_id, 0, head.commit, lineage, Changes(_journalled(entries)))
 
 
 class _Pending(Struct, frozen=True):
@@ -164,13 +164,13 @@ class Journal:
     async def _batch(self, save: Save) -> int:
         head, more, self._unwritten = self._commits.head, self._unwritten, Changes()
         self._writing = self._writing.then(more.puts, more.deletes)
-        batch = Batch(head.reign, self.written, head.commit, self._lineage, self._writing)
+        batch = Batch(head.term_id, self.written, head.commit, self._lineage, self._writing)
         self._keep(_blob_key(head.commit, "batch"), await save("batch", batch.encode()))
         return head.commit
 
     async def _checkpoint(self, save: Save) -> int:
         batch = Batch.of_catalog(await self._commits.catalog.read(""), self._lineage)
-        if batch.term_id != self._commits.head.reign:
+        if batch.term_id != self._commits.head.term_id:
             raise Unavailable("the coordinator has changed")
         ref = await save("checkpoint", await asyncio.to_thread(batch.encode))
         self._keep(key := _blob_key(batch.through, "checkpoint"), ref)

@@ -1,0 +1,93 @@
+"""The coordinator's answers about days: their progress, their publication, and who has signed them off."""
+
+import asyncio
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from hypersum.control.recovery import Doubt
+from hypersum.control.rounds import Rounds
+from hypersum.control.state import State
+from hypersum.errors import NotFound
+from hypersum.plan.day import Day
+from hypersum.plan.manifest import DayInfo
+from hypersum.protocol import api
+from hypersum.store.index import DayIndex
+
+GOAL_WAIT_S = 1.0
+LATE_S = 600
+RECEIPTS_PAGE = 2000
+
+
+class Days:
+    def __init__(self, state: State, index: DayIndex, rounds: Rounds, doubt: Doubt) -> None:
+        self.doubt = doubt
+        self._state, self._index, self._rounds = state, index, rounds
+
+    def present(self) -> list[Day]:
+        return [day for _, day in sorted(self._index.days.items()) if day.receipts or day.signed_off]
+
+    def sign_off(self, call: api.SignOff) -> None:
+        self._index.put(self._index.day(call.day).signed(call.tap, self._state.now_s()))
+        self._rounds.wake.set()
+
+    async def withdraw_sign_off(self, call: api.WithdrawSignOff) -> None:
+        if call.tap not in self._state.taps:
+            raise NotFound(f"there is no tap {call.tap!r}: see `hypersum tap list`")
+        self._index.put(self._index.day(call.day).withdrawn(call.tap))
+
+    async def publish(self, call: api.Publish) -> api.Goal:
+        self._rounds.ask(day := self._index.day(call.day).request(self._state.now_s()))
+        return api.Goal(day.requested, version=1)
+
+    async def rebuild(self, call: api.Rebuild) -> api.Goal:
+        day = (before := self._index.day(call.day)).request_rebuild(self._state.now_s())
+        if before.rebuild < day.rebuild:
+            self._rounds.forget(call.day)  # A round that is under way would take that number.
+        self._rounds.ask(day)
+        return api.Goal(day.requested, day.rebuild)
+
+    async def list_days(self, _: api.ListDays) -> list[DayInfo]:
+        return [info for _, day in sorted(self._index.days.items()) if (info := day.info())]
+
+    async def find_manifest(self, call: api.FindManifest) -> api.Found:
+        day = self._index.day(call.day)
+        part = day.find(version=call.version, so_far=call.so_far)
+        return api.Found(part.ref, part.digest, self.doubt.covers(day))
+
+    async def list_receipts(self, call: api.ListReceipts) -> list[api.Listed]:
+        if call.start >= self._index.day(call.day).receipts:
+            return []
+        page = (await self._index.ledger(call.day)).receipts[call.start : call.start + RECEIPTS_PAGE]
+        expired = self._index.day(call.day).expired
+        return [
+            api.Listed.of(replace(receipt, segment=receipt.segment.expired()) if index < expired else receipt)
+            for index, receipt in enumerate(page, call.start)
+        ]
+
+    async def get_day(self, call: api.GetDay) -> api.DayStatus:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(GOAL_WAIT_S):
+                while call.goal and not call.goal.is_reached(self.status(self._index.day(call.day))):
+                    await self._rounds.swapped.wait()
+        return self.status(self._index.day(call.day))
+
+    def status(self, day: Day) -> api.DayStatus:
+        failure = self._rounds.failure(day.day)
+        return api.DayStatus(
+            day=day.day,
+            receipts=day.receipts,
+            packets=day.packets,
+            included=day.included,
+            included_packets=day.newest.packets if day.newest else 0,
+            published=day.published,
+            version=day.publication.version if day.publication else 0,
+            requested=day.awaited,
+            late=day.awaited and self._state.now_s() - day.requested_s > LATE_S,
+            signed_off=day.signed_off,
+            unsigned_taps=tuple(tap for tap in self._state.listed_taps if tap not in day.signed_off),
+            waiting_for=failure.reason,
+            alarm=failure.alarm,
+            left_out=day.newest.left_out if day.newest else (),
+            doubtful=self.doubt.covers(day),
+        )
