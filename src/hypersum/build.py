@@ -24,16 +24,16 @@ from hypersum.plan.bands import Shape, Worker
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo
 from hypersum.plan.receipt import CAPTURES, Ack
-from hypersum.store import durable, layout
+from hypersum.store import durable
 from hypersum.store.blobs import DRAFT_SUFFIX, Blobs, new_owner
-from hypersum.store.index import DayIndex
-from hypersum.work.gathering import CapturesMissing, gather
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits
 from hypersum.store.folder import CATALOG_FILE
+from hypersum.store.index import DayIndex
 from hypersum.store.sqlite import SqliteCatalog
 from hypersum.work.band import drive
 from hypersum.work.crew import HERE, Counting, Crew
+from hypersum.work.gathering import CapturesMissing, gather
 from hypersum.work.intake import admit
 from hypersum.work.round import Contents, Round, read_contents
 from hypersum.work.site import all_of

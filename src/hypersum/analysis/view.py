@@ -19,6 +19,7 @@ from hypersum.analysis.reductions import Reduction, Summarize, Take, Tally
 from hypersum.analysis.rows import Rows, joined
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.sweep import Clustered, Job, sweep
+from hypersum.capture.census import COUNTING_RULE
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary, merge
@@ -73,6 +74,13 @@ class View:
                 notes.append(
                     f"{day} so far: a snapshot of {manifest.cutoff:,} files, taken {taken:%F %T} UTC"
                 )
+            if manifest.left_out:
+                notes.append(f"{day} is incomplete: it leaves out {len(manifest.left_out):,} lost files")
+            if manifest.doubtful:
+                notes.append(f"{day} may be incomplete: the catalog was restored without some nodes' disks")
+            if min(manifest.rules, default=COUNTING_RULE) < COUNTING_RULE:
+                rules = " and ".join(map(str, manifest.rules))
+                notes.append(f"{day} was counted by rule {rules}, and this release counts by {COUNTING_RULE}")
             if manifest.unsigned_taps:
                 notes.append(f"{day} may be incomplete: no sign-off from {', '.join(manifest.unsigned_taps)}")
         return notes

@@ -200,7 +200,8 @@ def restore(
             time.sleep(POLL_S)
         if status.halted:
             days = cluster.call(api.Restore(records, without), busy_s=RESTORE_PATIENCE_S)
-            note("Restored. Check `token list` and `tap list`: the nodes' disks hold neither.")
+            doubt = " Some days may be incomplete, and their readers will say so."
+            note("Restored." + doubt * any(day.doubtful for day in days))
         else:
             days = list(status.days)
             note("The catalog isn't halted, so nothing was changed.")

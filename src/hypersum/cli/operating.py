@@ -114,8 +114,15 @@ def revoke_token(name: Name, store: Store) -> None:
     connect(store).call(api.RevokeToken(name))
 
 
+def withdraw(name: Name, day: Day, store: Store) -> None:
+    """Withdraw a tap's sign-off, so that the day waits for it again."""
+    from hypersum.protocol import api
+
+    connect(store).call(api.WithdrawSignOff(name, parse_day(day)))
+
+
 def delete(
-    day: Day,
+    day: Annotated[str, typer.Argument(metavar="DAY[..DAY]", help="A day, or every day in a range.")],
     store: Store,
     captures: Annotated[bool, typer.Option("--captures", help="Delete only the stored captures.")] = False,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only say what would go.")] = False,
@@ -125,10 +132,15 @@ def delete(
     as_json: Json = False,
 ) -> None:
     """Delete a published day from a cluster. Refuses while any of it is unpublished."""
+    from hypersum.analysis.view import each
     from hypersum.protocol import api
 
-    day = parse_day(day)
-    gone = connect(store).call(api.Delete(day, captures, dry_run, give_up), busy_s=120)
+    cluster = connect(store)
+    if len(days := cluster.days_in(day)) > 1:  # So that one unpublished day stops all of them.
+        each(lambda one: cluster.call(api.Delete(one, captures, True, give_up), busy_s=120), days, 16)
+    parts = each(lambda one: cluster.call(api.Delete(one, captures, dry_run, give_up), busy_s=120), days, 16)
+    gone = api.Deletion(*map(sum, zip(*map(astuple, parts), strict=True)))
+    day = days[0] if len(days) == 1 else f"{len(days):,} days from {days[0]} to {days[-1]}"
     if as_json:
         return print_json(gone)
     print(
@@ -171,6 +183,7 @@ def register(app: typer.Typer) -> None:
     tap.command("add")(add_taps)
     tap.command("list")(list_taps)
     tap.command("retire")(retire_taps)
+    tap.command("withdraw")(withdraw)
     app.add_typer(tap, name="tap")
     token = typer.Typer(help="Say who may send, read and administer.", no_args_is_help=True)
     token.command("create")(create_token)

@@ -26,6 +26,7 @@ from hypersum.client.race import Ask, Race, Sign, Suspects, pause_s
 from hypersum.client.transport import Failure, Transport, Untrusted
 from hypersum.client.upload import Transfer
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable, from_status
+from hypersum.periods import parse_day
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Manifest, Part
 from hypersum.plan.receipt import Ack, Receipt, Ref, Stored
@@ -114,13 +115,27 @@ class Cluster:
             if failure := _decode(post(address, signal), Failure | None):  # type: ignore[arg-type]
                 raise from_status(failure.status, failure.error)
 
-        self._read(_stored(call.receipt).whole, ask, SLOW_SILENCE_S, any_node=True)
+        stripe = _stored(call.receipt.record).stripes[0]
+        self._read(Ref(stripe.blob, stripe.holders, 0, 0), ask, SLOW_SILENCE_S, any_node=True)
 
     def days(self) -> list[DayInfo]:
         return self.call(api.ListDays())
 
+    def days_in(self, text: str) -> list[str]:
+        """Return a day, or those of the range `FIRST..LAST` that have captures, published or not."""
+        first, dots, last = text.partition("..")
+        if not dots:
+            return [parse_day(text)]
+        first, last = parse_day(first), parse_day(last)
+        known = self.call(api.GetStatus()).days
+        if not (days := [day.day for day in known if day.receipts and first <= day.day <= last]):
+            raise NotFound(f"no day from {first} to {last} has captures: see `hypersum status`")
+        return days
+
     def manifest(self, day: str, *, version: int | None = None, so_far: bool = False) -> Manifest:
-        return self._manifest_at(self.call(api.FindManifest(day, version, so_far)))
+        found = self.call(api.FindManifest(day, version, so_far))
+        manifest = self._manifest_at(Part(found.ref, found.digest))
+        return replace(manifest, doubtful=True) if found.doubtful else manifest
 
     def part(self, part: Part) -> bytes:
         return self.parts([part])[0]
@@ -154,7 +169,7 @@ class Cluster:
     def receipts(self, day: str) -> list[Receipt]:
         receipts: list[Receipt] = []
         while page := self.call(api.ListReceipts(day, len(receipts))):
-            receipts += page
+            receipts += (listed.record for listed in page)
         return receipts
 
     def capture(self, receipt: Receipt) -> BinaryIO:

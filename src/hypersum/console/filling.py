@@ -25,10 +25,10 @@ class FollowedCluster(Cluster):
         receipts = list(known) if known_day == day else []
         # The last one is read again, to see that the day has not been deleted and begun anew.
         page = self.call(api.ListReceipts(day, max(len(receipts) - 1, 0)))
-        if receipts and not (page and page[0].epoch == receipts.pop().epoch):
+        if receipts and not (page and page[0].record.epoch == receipts.pop().epoch):
             receipts, page = [], self.call(api.ListReceipts(day))
         while page:
-            receipts += page
+            receipts += (listed.record for listed in page)
             page = self.call(api.ListReceipts(day, len(receipts)))
         self._known = day, tuple(receipts)
         return receipts

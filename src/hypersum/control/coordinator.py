@@ -1,181 +1,196 @@
-"""The coordinator of one term. Every answer it gives was true of the catalog during the call."""
+"""The coordinator of one term. Every answer that it gives was true of the catalog during the call.
+
+It only connects the parts and passes each call to one of them. No answer leaves before what it rests on is
+committed, and none about data before that is on the nodes too.
+"""
 
 import asyncio
-import time
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from typing import Any, TypeVar
 
-from msgspec.structs import replace
-
 from hypersum.control.admin import Admin
-from hypersum.control.admission import Admission
-from hypersum.control.deletion import Crossings
-from hypersum.control.heartbeat import Heartbeat
+from hypersum.control.days import Days
+from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.janitor import Janitor
-from hypersum.control.redundancy import Redundancy
+from hypersum.control.losses import Losses
+from hypersum.control.recovery import DOUBT, RESTORING, Doubt, Restored, finish_restore, plan_restore
 from hypersum.control.rounds import Rounds
 from hypersum.control.slots import Slots
-from hypersum.control.state import State
+from hypersum.control.state import LINEAGE, State
 from hypersum.errors import Busy, HypersumError
-from hypersum.plan.day import Day
-from hypersum.plan.manifest import DayInfo, Part
-from hypersum.plan.receipt import Receipt
+from hypersum.node.storage import Storage
+from hypersum.plan import records
+from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
-from hypersum.protocol.messages import Join, Offer, Offered, ReserveFrom
+from hypersum.protocol.messages import Admit, Admitted, Join, ReserveFrom
+from hypersum.store.blobs import JOURNAL
+from hypersum.store.commits import Commits
+from hypersum.store.index import DayIndex
+from hypersum.store.journal import Journal
+from hypersum.work.pieces import Pieces
 
 T = TypeVar("T")
+Handler = Callable[[Any], Awaitable[Any]]
 
-GOAL_WAIT_S = 1.0
-LATE_S = 600
-TAP_HEARD_S = 30  # A tap's liveness is written to the catalog at most this often.
-RECEIPTS_PAGE = 2000
+RESTORE_WAIT_S = 3.0
+
 # These must work while the catalog is halted, or before the first heartbeat has shown that it isn't.
 ALWAYS = (Join, api.GetStatus, api.Backup, api.Restore)
+ADVISORY = (ReserveFrom,)  # Their answers rest on nothing in the catalog.
 CALLS: tuple[type[api.Call[Any]], ...] = (
     *ALWAYS,
-    *(Offer, ReserveFrom, api.SignOff, api.ListDays, api.GetDay, api.FindManifest, api.ListReceipts),
+    *ADVISORY,
+    *(Admit, api.SignOff, api.WithdrawSignOff, api.ListDays, api.GetDay, api.FindManifest, api.ListReceipts),
     *(api.ListTaps, api.Publish, api.Rebuild, api.SetTap, api.CreateToken, api.ListTokens, api.RevokeToken),
     *(api.Drain, api.Delete, api.Salvage),
 )
 
 
 class Coordinator:
-    def __init__(self, state: State, admin_token: str) -> None:
-        self.state, self.books = state, state.books
-        self.heartbeat, self.rounds, self.slots = Heartbeat(state), Rounds(state), Slots(state)
-        self._redundancy = Redundancy(state)
-        self.janitor = Janitor(state, self.heartbeat, self.rounds, self._redundancy)
-        self.admin = Admin(state, self.heartbeat, self.rounds, self._redundancy, admin_token)
-        crossings = Crossings(state, self._redundancy.unreadable)
-        self._admission = Admission(state, lambda: self.admin.recovery, crossings)
-        self.heartbeat.join(Join(state.follower.me, restarted=False))
+    def __init__(
+        self, state: State, index: DayIndex, journal: Journal, pieces: Pieces, doubt: Doubt, admin_token: str
+    ) -> None:
+        self.state, self.index, self.journal, self._pieces = state, index, journal, pieces
+        self.heartbeats, self.rounds, self.slots = Heartbeats(state), Rounds(state, index, pieces), Slots(state)
+        self.janitor = Janitor(state, self.heartbeats, index, journal, self.rounds)
+        self._admin = admin = Admin(state, self.heartbeats, admin_token)
+        self._days = days = Days(state, index, self.rounds, doubt)
+        losses = Losses(index, self.rounds, self.janitor.redundancy)
+        self._restoring: asyncio.Task[None] | None = None
+        self._restored: asyncio.Future[Restored] = asyncio.get_running_loop().create_future()
+        self._handlers: dict[type[api.Call[Any]], Handler] = {
+            Join: self.heartbeats.join,
+            Admit: self._admit,
+            ReserveFrom: self._reserve,
+            api.GetStatus: self._status,
+            api.Backup: self._backup,
+            api.Restore: self._restore,
+            api.SignOff: self._sign_off,
+            api.WithdrawSignOff: days.withdraw_sign_off,
+            api.ListDays: days.list_days,
+            api.GetDay: days.get_day,
+            api.FindManifest: days.find_manifest,
+            api.ListReceipts: days.list_receipts,
+            api.Publish: days.publish,
+            api.Rebuild: days.rebuild,
+            api.ListTaps: admin.list_taps,
+            api.SetTap: admin.set_tap,
+            api.CreateToken: admin.create_token,
+            api.ListTokens: admin.list_tokens,
+            api.RevokeToken: admin.revoke_token,
+            api.Drain: self.janitor.drain,
+            api.Delete: losses.delete,
+            api.Salvage: losses.salvage,
+        }
+
+    @classmethod
+    async def load(
+        cls, storage: Storage, pieces: Pieces, commits: Commits, admin_token: str, absent: str | None
+    ) -> "Coordinator":
+        """`absent` is the last coordinator, if that was another node."""
+        journal = await Journal.attach(commits, (await commits.catalog.read(LINEAGE))[LINEAGE])
+        state, index = await asyncio.gather(State.load(storage, commits), DayIndex.load(commits, storage.part))
+        if absent in state.members:
+            state.down.add(absent)  # So that nobody waits for it, until it answers.
+        stored = (await commits.catalog.read(DOUBT)).get(DOUBT)
+        doubt = records.decode(stored, Doubt) if stored else Doubt()
+        return cls(state, index, journal, pieces, doubt, admin_token)
 
     async def run(self) -> None:
+        """Raises Restored to have the next term start from another catalog."""
+        await self.heartbeats.join(Join(self.state.follower.me, restarted=False))
         async with asyncio.TaskGroup() as group:
-            group.create_task(self.heartbeat.run())
-            await self.heartbeat.reach(1)
+            group.create_task(self.heartbeats.run())
+            await self.heartbeats.reach(1)
+            if self.state.halted == RESTORING:
+                self._days.doubt = await finish_restore(self.state, self.index, self._pieces, self._days.doubt)
+            group.create_task(self.journal.run(self._save_to_journal))
             group.create_task(self.rounds.run())
             group.create_task(self.janitor.run())
-            group.create_task(self.admin.run())
+            try:
+                raise await self._restored
+            finally:
+                if self._restoring:
+                    self._restoring.cancel()
+
+    async def _save_to_journal(self, part: str, data: bytes) -> Ref:
+        if self.state.halted:  # A history that is known to be false leaves no trace.
+            raise Busy(self.state.halted)
+        with self.state.owner() as owner:
+            return await self.state.storage.save(f"{JOURNAL}/{owner}.{part}", data, durable=True)
 
     async def answer(self, call: api.Call[T]) -> T:
-        """Handle a call on the method that bears its name."""
         if not isinstance(call, ALWAYS):
-            await self.heartbeat.reach(1)
-            if self.state.halted and not (isinstance(call, Offer) and call.recovering):
+            await self.heartbeats.reach(1)
+            if self.state.halted:
                 raise Busy(self.state.halted)
-        name = call.route().removeprefix("/v1/").replace("-", "_")
-        method: Callable[[Any], Awaitable[T]] = getattr(self, name, None) or getattr(self.admin, name)
         try:
-            return await method(call)
+            return await self._handlers[type(call)](call)  # type: ignore[no-any-return]
         finally:
             # Even a refusal may rest on memory that is stale or not yet committed.
-            if not isinstance(call, ReserveFrom | Offer):
-                await self.state.commits.flush()
+            if not isinstance(call, (*ADVISORY, Admit)):
+                await (self.state.commits.flush() if isinstance(call, ALWAYS) else self.journal.secure())
 
-    async def join(self, call: Join) -> None:
-        self.heartbeat.join(call)
-
-    async def reserve_from(self, call: ReserveFrom) -> str:
+    async def _reserve(self, call: ReserveFrom) -> str:
         return self.slots.reserve(call.ip, call.avoid)
 
-    async def offer(self, call: Offer) -> Offered:
-        if call.from_tap:
-            self._heard(call.receipt.tap)
-        verdict = await self._admission.judge(call)
-        if verdict.ack:
-            self.slots.release(call.node, call.upload)
-        return Offered(verdict, self.state.witness)
+    async def _admit(self, call: Admit) -> Admitted:
+        segment = call.offer.segment
 
-    def _heard(self, name: str) -> None:
-        tap = self.state.taps.get(name, api.Tap(name, listed=False, last_heard_s=0))
-        if abs(time.time() - tap.last_heard_s) > TAP_HEARD_S:
-            self.state.put_tap(replace(tap, last_heard_s=time.time()))
+        def check() -> None:
+            if self.state.halted:
+                raise Busy(self.state.halted)
+            if self.state.watermark.is_aborted(segment.upload):
+                raise Busy("the upload was given up on while its nodes were silent: send the file again")
 
-    async def sign_off(self, call: api.SignOff) -> None:
-        await self.heartbeat.fresh()
+        self._admin.heard(segment.tap)
+        if (verdict := await self.index.offer(call.offer, check)).ack:
+            self.slots.release(call.node, segment.upload)
+            self.rounds.wake.set()
+            await self.journal.secure()
+        return Admitted(verdict, self.state.witness)
+
+    async def _sign_off(self, call: api.SignOff) -> None:
+        await self.heartbeats.fresh()
         reports = (report for node, report in self.state.reports.items() if node not in self.state.down)
         if any(up.tap == call.tap and up.day <= call.day for report in reports for up in report.uploads):
             raise Busy(f"an upload from {call.tap} is still under way")
-        self._heard(call.tap)
-        day = self.books.day(call.day)
-        self.books.put(replace(day, signed_off=tuple(sorted({*day.signed_off, call.tap}))))
-        self.rounds.wake.set()
+        self._admin.heard(call.tap)
+        self._days.sign_off(call)
 
-    async def publish(self, call: api.Publish) -> api.Goal:
-        self.books.put(day := self.books.day(call.day).request(time.time()))
-        self.rounds.wake.set()
-        return api.Goal(day.requested, version=1)
-
-    async def rebuild(self, call: api.Rebuild) -> api.Goal:
-        day = self.books.day(call.day).request(time.time())
-        if day.expired:
-            raise HypersumError(
-                f"{call.day} can't be rebuilt: {day.expired} of its captures are no longer kept"
-            )
-        version = day.last_version + 1
-        if day.rebuild < version:
-            self.rounds.forget(call.day)  # A round that is under way would take that number.
-        self.books.put(replace(day, rebuild=version))
-        self.rounds.wake.set()
-        return api.Goal(day.requested, version)
-
-    async def list_days(self, _: api.ListDays) -> list[DayInfo]:
-        return [info for _, day in sorted(self.books.days.items()) if (info := day.info())]
-
-    async def find_manifest(self, call: api.FindManifest) -> Part:
-        return self.books.day(call.day).find(version=call.version, so_far=call.so_far)
-
-    async def list_receipts(self, call: api.ListReceipts) -> list[Receipt]:
-        if call.start >= self.books.day(call.day).receipts:
-            return []
-        page = (await self.books.ledger(call.day)).receipts[call.start : call.start + RECEIPTS_PAGE]
-        return [replace(r, leaves=tuple(replace(leaf, samples=()) for leaf in r.leaves)) for r in page]
-
-    async def list_taps(self, _: api.ListTaps) -> list[api.Tap]:
-        return [tap for _, tap in sorted(self.state.taps.items())]
-
-    async def get_day(self, call: api.GetDay) -> api.DayStatus:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(GOAL_WAIT_S):
-                while call.goal and not call.goal.is_reached(self._status(self.books.day(call.day))):
-                    await self.rounds.swapped.wait()
-        return self._status(self.books.day(call.day))
-
-    def _status(self, day: Day) -> api.DayStatus:
-        trouble = self.rounds.troubles.get(day.day)
-        return api.DayStatus(
-            day=day.day,
-            receipts=day.receipts,
-            packets=day.packets,
-            included=day.included,
-            included_packets=day.newest.packets if day.newest else 0,
-            published=day.published,
-            version=day.publication.version if day.publication else 0,
-            requested=day.awaited,
-            late=day.awaited and time.time() - day.requested_s > LATE_S,
-            signed_off=day.signed_off,
-            unsigned_taps=tuple(tap for tap in self.state.listed_taps if tap not in day.signed_off),
-            waiting_for=trouble.reason if trouble else "",
-        )
-
-    def _days(self) -> list[Day]:
-        return [day for _, day in sorted(self.books.days.items()) if day.receipts or day.signed_off]
-
-    async def get_status(self, _: api.GetStatus) -> api.ClusterStatus:
-        state, roster = self.state, self.state.present()
+    async def _status(self, _: api.GetStatus) -> api.ClusterStatus:
+        state, roster, days = self.state, self.state.present(), self._days.present()
         return api.ClusterStatus(
             coordinator=state.follower.me.id,
             term=state.commits.head.term,
             roster=roster,
             reports={m.id: state.reports[m.id] for m in roster.members if m.id in state.reports},
             copies=state.layout.copies,
-            days=tuple(map(self._status, self._days())),
-            usage=tuple(map(self._redundancy.usage, self._days())),
+            days=tuple(map(self._days.status, days)),
+            usage=tuple(map(self.janitor.redundancy.usage, days)),
             halted=state.halted,
+            upkeep=self.janitor.upkeep(),
         )
 
-    async def restore(self, call: api.Restore) -> list[api.DayStatus]:
-        await self.admin.recover(call)
-        return list(map(self._status, self._days()))
+    async def _backup(self, _: api.Backup) -> dict[str, bytes]:
+        await self.state.commits.flush()
+        return await self.state.commits.catalog.read("")
+
+    async def _restore(self, call: api.Restore) -> list[api.DayStatus]:
+        """The work outlasts the calls that ask for it, and the next term gives the answer."""
+        await self.heartbeats.reach(1)
+        if not self.state.halted:
+            await self.journal.secure()
+            return list(map(self._days.status, self._days.present()))
+        if self.state.halted != RESTORING:
+            work = self._restoring = self._restoring or asyncio.create_task(self._plan_restore(call))
+            if (await asyncio.wait([work], timeout=RESTORE_WAIT_S))[0]:
+                self._restoring = None
+                work.result()
+        raise Busy(RESTORING)
+
+    async def _plan_restore(self, call: api.Restore) -> None:
+        try:
+            self._restored.set_result(await plan_restore(self.state, self.heartbeats, call))
+        except HypersumError as error:
+            raise HypersumError(f"the catalog is not recovered: {error}") from error

@@ -10,7 +10,8 @@ from time import monotonic
 from typing import Any, TypeVar
 
 from hypersum.control.coordinator import Coordinator
-from hypersum.control.state import LINEAGE, State
+from hypersum.control.recovery import Restored
+from hypersum.control.state import LINEAGE
 from hypersum.errors import Unavailable
 from hypersum.node.joining import Crowd
 from hypersum.node.storage import Storage
@@ -21,6 +22,7 @@ from hypersum.protocol.messages import Join
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store.catalog import HEAD, Catalog
 from hypersum.store.commits import Commits, decode_head
+from hypersum.work.pieces import Pieces
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -30,9 +32,11 @@ STALE_S = 2.0  # Four missed commits.
 
 
 class Election:
-    def __init__(self, catalog: Catalog, storage: Storage, admin_token: str) -> None:
+    def __init__(self, catalog: Catalog, storage: Storage, pieces: Pieces, admin_token: str) -> None:
         self.coordinator: Coordinator | None = None
         self._catalog, self._storage, self._admin_token = catalog, storage, admin_token
+        self._pieces = pieces
+        self._restored: Restored | None = None
         self._me = storage.follower.me.id
         self._term_ended: asyncio.Future[None] | None = None
         self._crowd = Crowd()
@@ -58,7 +62,7 @@ class Election:
         try:
             while True:
                 try:
-                    await self._reign(await self._vacancy())
+                    await self._term(await self._vacancy())
                 except* Exception as failure:
                     error: BaseException = failure
                     while isinstance(error, BaseExceptionGroup):
@@ -86,11 +90,13 @@ class Election:
                     return head
             await asyncio.sleep(POLL_S * random.uniform(0.5, 1))
 
-    async def _reign(self, old_head: bytes | None) -> None:
+    async def _term(self, old_head: bytes | None) -> None:
         stored = (await self._catalog.read(LINEAGE)).get(LINEAGE)
         lineage = records.decode(stored, Lineage) if stored else Lineage()
         if before := decode_head(old_head) if old_head else None:
-            lineage = lineage.after(Witness(before.reign, before.commit))
+            lineage = lineage.after(Witness(before.term_id, before.commit))
+        # It was worked out from this node's last term, so it is void if another has coordinated since.
+        restored, self._restored = self._restored if before and before.writer == self._me else None, None
         commits = await Commits.take_over(
             self._catalog, old_head, self._me, {LINEAGE: records.encode(lineage)}
         )
@@ -99,11 +105,16 @@ class Election:
         try:
             async with asyncio.TaskGroup() as group:
                 group.create_task(commits.run())
-                state = await State.load(self._storage, commits)
-                if before and before.writer != self._me and before.writer in state.members:
-                    state.down.add(before.writer)  # So that nobody waits for it, until it answers.
-                self.coordinator = Coordinator(state, self._admin_token)
+                if restored:
+                    await restored.write(commits)
+                absent = before.writer if before and before.writer != self._me else None
+                self.coordinator = await Coordinator.load(
+                    self._storage, self._pieces, commits, self._admin_token, absent
+                )
                 await self.coordinator.run()
+        except* Restored as ending:
+            assert isinstance(ending.exceptions[0], Restored)
+            self._restored = ending.exceptions[0]
         finally:
             self.coordinator = None
             self._term_ended.set_result(None)

@@ -26,8 +26,7 @@ from hypersum.plan.receipt import Receipt, Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import Inventory, ListFolders, Read
 from hypersum.protocol.placement import COPIES, SPARE_CONTROL_FROM
-from hypersum.protocol.witness import Lineage, Witness
-from hypersum.store import layout
+from hypersum.protocol.witness import Lineage
 from hypersum.store.blobs import JOURNAL, TRAILER_BYTES
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits

@@ -26,7 +26,7 @@ from hypersum.plan.snapshot import BandResult
 from hypersum.protocol.messages import Lead
 from hypersum.store.blobs import owner_of
 from hypersum.store.index import DayIndex
-from hypersum.work.gathering import gather
+from hypersum.work.gathering import CapturesMissing, gather
 from hypersum.work.pieces import Pieces
 from hypersum.work.round import Contents, Round, read_contents
 
@@ -49,6 +49,7 @@ class Failure:
 
     reason: str = ""
     alarm: bool = False  # A count didn't add up. The same round would fail again, so an operator must ask.
+    missing: bool = False  # A capture that it needs can't be read.
     afresh: bool = False  # A tile is lost, so start from the leaves.
     damaged: bool = False  # An audit found the newest snapshot incomplete, so a round is owed.
     salvage: bool = False  # Leave out the captures that can't be read.
@@ -167,7 +168,7 @@ class Rounds:
             self._failures.pop(name, None)
         except Exception as error:
             failure = self._failures[name]
-            failure.alarm = isinstance(error, InvariantError)
+            failure.alarm, failure.missing = isinstance(error, InvariantError), isinstance(error, CapturesMissing)
             failure.reason, failure.retry_s = str(as_error(error)), inf if failure.alarm else monotonic() + RETRY_S
             log.log(logging.CRITICAL if failure.alarm else logging.WARNING, "a round of %s failed: %s", name, failure.reason)
         finally:

@@ -1,7 +1,7 @@
 """Join the bands' tiles into pages, and refuse a snapshot that doesn't add up to its receipts."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 
 from msgspec import Struct
 

@@ -15,8 +15,9 @@ from typing import Annotated, ClassVar, Generic, Literal, TypeVar
 
 from msgspec import Meta, Struct
 
+from hypersum.capture.census import HourCount
 from hypersum.plan.manifest import DayInfo, Part
-from hypersum.plan.receipt import Receipt
+from hypersum.plan.receipt import Receipt, Stored
 
 R = TypeVar("R")
 
@@ -133,6 +134,42 @@ class DayStatus(Struct, frozen=True):
     signed_off: tuple[str, ...]
     unsigned_taps: tuple[str, ...]
     waiting_for: str  # Why the last round failed, naming any missing captures; or empty.
+    alarm: bool = False  # That was a count which didn't add up, and no round is tried until someone asks.
+    left_out: tuple[int, ...] = ()  # Receipts that a salvage has left out of the newest snapshot.
+    doubtful: bool = False  # A restore was overridden, so it may lack captures that were acknowledged.
+
+
+class Found(Part, frozen=True):
+    """Where a manifest is."""
+
+    doubtful: bool = False
+
+
+class Census(Struct, frozen=True):
+    digest: bytes  # The capture's identity.
+    packets: int  # In the file.
+    cut_short: bool
+    skipped: int  # Its first so many packets are added by other receipts.
+    hours: tuple[HourCount, ...]  # Of those that it adds to this day.
+
+
+class Listed(Struct, frozen=True):
+    """A receipt for scripts. Its `record` has all of it, in a form that may change between releases."""
+
+    tap: str
+    name: str
+    received_s: float
+    census: Census
+    stored: Stored | None
+    days: tuple[str, ...]
+    record: Receipt
+
+    @classmethod
+    def of(cls, receipt: Receipt) -> "Listed":
+        segment = receipt.segment
+        census = Census(segment.identity, segment.end, segment.cut_short, receipt.first, receipt.hours)
+        days = tuple(sorted((*segment.days, *receipt.other_days)))
+        return cls(segment.tap, segment.name, segment.received_s, census, segment.stored, days, receipt)
 
 
 class ClusterStatus(Struct, frozen=True):
@@ -203,6 +240,13 @@ class SignOff(Call[None], frozen=True):
     day: Day
 
 
+class WithdrawSignOff(Call[None], frozen=True):
+    """Have a day wait for a tap again."""
+
+    tap: Name
+    day: Day
+
+
 class GetRoster(Call[Roster], frozen=True):
     role = "read"
 
@@ -223,15 +267,15 @@ class GetDay(Call[DayStatus], frozen=True):
     goal: Goal | None = None
 
 
-class FindManifest(Call[Part], frozen=True):
+class FindManifest(Call[Found], frozen=True):
     role = "read"
     day: Day
     version: int | None = None
     so_far: bool = False
 
 
-class ListReceipts(Call[list[Receipt]], frozen=True):
-    """Return up to 2,000 receipts after the first `start`, without their leaves' samples."""
+class ListReceipts(Call[list[Listed]], frozen=True):
+    """Return up to 2,000 receipts after the first `start`."""
 
     role = "read"
     day: Day
@@ -259,7 +303,7 @@ class Recount(Call[None], frozen=True):
     """
 
     role = "read"
-    receipt: Receipt
+    receipt: Listed
 
 
 class SetTap(Call[None], frozen=True):

@@ -2,8 +2,8 @@
 
 from msgspec import Struct, field
 
+from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.bands import Band
-from hypersum.plan.ledger import Verdict
 from hypersum.plan.receipt import LeafEntry, Receipt, Ref, Stored
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.task import Order, Recipe, Result
@@ -60,19 +60,14 @@ class ReserveFrom(Call[str], frozen=True):
     avoid: tuple[str, ...]
 
 
-class Offered(Struct, frozen=True):
+class Admitted(Struct, frozen=True):
     verdict: Verdict
     witness: Witness
 
 
-class Offer(Call[Offered], frozen=True):
+class Admit(Call[Admitted], frozen=True):
     node: str
-    upload: str
-    receipt: Receipt
-    compared: tuple[bytes, ...]
-    recovering: bool
-    outlived: frozenset[str] | None = None  # If given, the only copies that it may replace.
-    from_tap: bool = True  # Otherwise it was cut from a longer capture, and may only replace copies.
+    offer: Offer
 
 
 class Lead(Call[BandResult], frozen=True):

@@ -106,7 +106,7 @@ class Node:
         self.election: Election | None = None
         if me.control:
             catalog = open_catalog(config, config_dir, self.identity)
-            self.election = Election(catalog, self.storage, config.admin_token)
+            self.election = Election(catalog, self.storage, self.pieces, config.admin_token)
             self.handlers.update(dict.fromkeys(coordinator.CALLS, self.election.answer))
         self.handlers.update(
             {

@@ -16,7 +16,7 @@ from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Refused, U
 from hypersum.etcd.member import ADVERT_ROUTE
 from hypersum.node.storage import receive
 from hypersum.node.transport import PROTOCOL_HEADER, as_error, keep_alive, peer_route, respond
-from hypersum.periods import day_of, parse_day
+from hypersum.periods import parse_day
 from hypersum.plan import records
 from hypersum.plan.receipt import Ref, Stored
 from hypersum.protocol import api
@@ -26,7 +26,7 @@ from hypersum.server.node import Node
 from hypersum.server.replies import Replies
 from hypersum.server.requests import decode_call, unless_stripped
 from hypersum.store.source import Scanner
-from hypersum.work.intake import Packer
+from hypersum.work.gathering import recounts_of, require_same
 
 SEND_BYTES = 2**20
 MAX_BODY_BYTES = {"tap": 2**16, "read": 2**26, "admin": 2**30, "node": 2**30}
@@ -185,15 +185,9 @@ class Routes:
             ReserveFrom(request.remote or "", (await self._decode(request, api.Reserve)).avoid)
         )
 
-<<<<<<< HEAD
-    async def _roster(self, _: web.Request) -> web.Response:
-        return _json(self._node.follower.roster())
-=======
     async def _roster(self, request: web.Request) -> web.Response:
         await self._decode(request, api.GetRoster)
-        follower = self._node.follower
-        return _json(api.Roster(follower.require_bulletin().members, follower.down, follower.quiet))
->>>>>>> trunk
+        return _json(self._node.follower.roster())
 
     async def _upload(self, request: web.Request) -> web.Response:
         tap, name = (msgspec.convert(request.match_info[part], api.Name) for part in ("tap", "file"))
@@ -209,15 +203,14 @@ class Routes:
             return await self._replies.stretch(request, payload, 0, payload.size)
 
     async def _recount(self, request: web.Request) -> web.StreamResponse:
-        receipt = (await self._decode(request, api.Recount)).receipt
-
-        async def discard(blob: str, data: bytes) -> Ref:
-            return Ref(blob, (), 0, len(data))
+        receipt = (await self._decode(request, api.Recount)).receipt.record
 
         async def outcome() -> bytes:
             try:
-                day = day_of(receipt.census.hours[0].epoch_hour) if receipt.census.hours else None
-                await self._node.recounter.verify(receipt, day, Packer("0", discard, sample_stride=2**30))
+                again = await self._node.pieces.count(recounts_of(receipt), None)
+                if None in again:
+                    raise NotFound(f"{receipt.segment.origin} has pieces that can't be read")
+                require_same(receipt, list(filter(None, again)))
             except Exception as error:
                 return msgspec.json.encode(_error_body(error)[0])
             return b"null"

@@ -1,6 +1,5 @@
 """A folder made by `build`, for reading: a SQLite catalog beside one disk of blobs."""
 
-import os
 from pathlib import Path
 from typing import BinaryIO
 

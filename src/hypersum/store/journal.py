@@ -24,7 +24,6 @@ from hypersum.store.commits import Commits, decode_head
 
 log = logging.getLogger(__name__)
 
-FOLDER = "journal"
 UNJOURNALLED = "state/"  # Keys that mean nothing to another catalog.
 PENDING, BLOBS = "state/journal", "state/journal-blob/"
 LAZY_S = 5.0  # A change that nobody waits for is written within this time.
@@ -33,7 +32,7 @@ PATIENCE_S = 4.0
 MAX_BATCHES = 500  # Since the last checkpoint. A restore reads them all.
 MIN_CHECKPOINT_BYTES = 2**22
 
-Save = Callable[[str, bytes], Awaitable[Ref]]  # Given a part's name, store a durable blob in `FOLDER`.
+Save = Callable[[str, bytes], Awaitable[Ref]]  # Given a part's name, store a durable blob.
 
 
 class Batch(Struct, frozen=True):

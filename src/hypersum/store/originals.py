@@ -8,7 +8,7 @@ from typing import BinaryIO, cast
 
 from msgspec.structs import replace
 
-from hypersum.capture.census import Leaf, PieceCensus
+from hypersum.capture.census import Leaf
 from hypersum.capture.pieces import count_piece, identities
 from hypersum.errors import NotFound, Refused
 from hypersum.plan.receipt import Piece, Recount, Segment

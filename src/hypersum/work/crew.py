@@ -31,8 +31,8 @@ from hypersum.plan.receipt import CAPTURES, Piece, Ref, Segment
 from hypersum.plan.task import Order, Result
 from hypersum.store import durable
 from hypersum.store.blobs import Blobs, new_owner
-from hypersum.work.adding import perform
 from hypersum.store.originals import count_again, identities_of, open_start
+from hypersum.work.adding import perform
 from hypersum.work.pieces import Packer, Recount
 from hypersum.work.site import all_of
 

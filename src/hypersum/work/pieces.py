@@ -5,8 +5,6 @@ import os
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Protocol
 
-from msgspec import Struct
-
 from hypersum.capture.census import Leaf
 from hypersum.plan.receipt import LeafEntry, Piece, Recount, Ref, Segment
 

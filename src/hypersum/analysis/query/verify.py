@@ -1,8 +1,6 @@
 """Checks a snapshot from its bytes up, trusting no summary. Each tile is read where it lies."""
 
 from functools import partial
-from itertools import takewhile
-from tempfile import TemporaryFile
 
 from msgspec import Struct
 
@@ -12,7 +10,7 @@ from hypersum.analysis.sweep import parallelism
 from hypersum.analysis.view import View, each
 from hypersum.errors import Corrupt, InvariantError, NotFound, Refused
 from hypersum.matrix.summary import Summary, merge
-from hypersum.periods import WHOLE_DAY, day_of
+from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records, snapshot
 from hypersum.plan.manifest import Manifest, Page, TileEntry
 from hypersum.plan.receipt import Receipt
@@ -121,12 +119,12 @@ def _recount_all(source: Source, listed: Receipts, report: Report) -> None:
 
 def _recount(source: Source, receipt: Receipt) -> None:
     from hypersum.client.cluster import Cluster
-    from hypersum.protocol.api import Recount
+    from hypersum.protocol.api import Listed, Recount
     from hypersum.store.originals import count_again
     from hypersum.work.gathering import recounts_of, require_same
 
     if isinstance(source, Cluster):
-        return source.call(Recount(receipt))
+        return source.call(Recount(Listed.of(receipt)))
     source.capture(receipt).close()
     try:
         require_same(receipt, list(map(count_again, recounts_of(receipt))))
