@@ -45,7 +45,12 @@ def progress(source: Source, day: str) -> Progress:
     # Cutoffs only grow, so reading them before the receipts means that each names receipts we have.
     version, published, included, left_out = _cutoffs(source, day)
     receipts = [
-        _describe(receipt, number, included=number <= included and number not in left_out, published=number <= published)
+        _describe(
+            receipt,
+            number,
+            included=number <= included and number not in left_out,
+            published=number <= published,
+        )
         for number, receipt in enumerate(source.receipts(day), 1)
     ]
     inside, outside = [r for r in receipts if r.included], [r for r in receipts if not r.included]

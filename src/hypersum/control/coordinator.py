@@ -51,7 +51,11 @@ class Coordinator:
         self, state: State, index: DayIndex, journal: Journal, pieces: Pieces, doubt: Doubt, admin_token: str
     ) -> None:
         self.state, self.index, self.journal, self._pieces = state, index, journal, pieces
-        self.heartbeats, self.rounds, self.slots = Heartbeats(state), Rounds(state, index, pieces), Slots(state)
+        self.heartbeats, self.rounds, self.slots = (
+            Heartbeats(state),
+            Rounds(state, index, pieces),
+            Slots(state),
+        )
         self.janitor = Janitor(state, self.heartbeats, index, journal, self.rounds)
         self._admin = admin = Admin(state, self.heartbeats, admin_token)
         self._days = days = Days(state, index, self.rounds, doubt)
@@ -89,7 +93,9 @@ class Coordinator:
     ) -> "Coordinator":
         """`absent` is the last coordinator, if that was another node."""
         journal = await Journal.attach(commits, (await commits.catalog.read(LINEAGE))[LINEAGE])
-        state, index = await asyncio.gather(State.load(storage, commits), DayIndex.load(commits, storage.part))
+        state, index = await asyncio.gather(
+            State.load(storage, commits), DayIndex.load(commits, storage.part)
+        )
         if absent in state.members:
             state.down.add(absent)  # So that nobody waits for it, until it answers.
         stored = (await commits.catalog.read(DOUBT)).get(DOUBT)
@@ -103,7 +109,9 @@ class Coordinator:
             group.create_task(self.heartbeats.run())
             await self.heartbeats.reach(1)
             if self.state.halted == RESTORING:
-                self._days.doubt = await finish_restore(self.state, self.index, self._pieces, self._days.doubt)
+                self._days.doubt = await finish_restore(
+                    self.state, self.index, self._pieces, self._days.doubt
+                )
             group.create_task(self.journal.run(self._save_to_journal))
             group.create_task(self.rounds.run())
             group.create_task(self.janitor.run())

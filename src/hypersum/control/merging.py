@@ -31,7 +31,9 @@ class History:
 
 def _includes(head: Batch, batch: Batch) -> bool:
     lineage = records.decode(head.lineage, Lineage)
-    return batch.through <= head.through and lineage.includes(Witness(batch.term_id, batch.through), head.term_id)
+    return batch.through <= head.through and lineage.includes(
+        Witness(batch.term_id, batch.through), head.term_id
+    )
 
 
 def histories(current: Batch, batches: Sequence[Batch]) -> list[History]:
@@ -82,17 +84,25 @@ def _merge_day(name: str, versions: Sequence[Mapping[str, bytes]]) -> dict[str, 
     days = [records.decode(entries[key], Day) if key in entries else Day(name) for entries in versions]
     # A history with a gap may have a day without some of its receipts, which then can't be numbered.
     sound = [
-        all(layout.receipt_key(name, number) in entries for number in range(day.archived + 1, day.receipts + 1))
+        all(
+            layout.receipt_key(name, number) in entries
+            for number in range(day.archived + 1, day.receipts + 1)
+        )
         for day, entries in zip(days, versions, strict=True)
     ]
-    best = max(range(len(days)), key=lambda at: (days[at].deleted, sound[at], days[at].last_version, days[at].receipts))
+    best = max(
+        range(len(days)),
+        key=lambda at: (days[at].deleted, sound[at], days[at].last_version, days[at].receipts),
+    )
     day, merged = days[best], dict(versions[best])
     if not sound[best]:
         day, merged = _start_of(day), {}
     last_version = max(other.last_version for other in days)
     merged[key] = records.encode(replace(day, last_version=last_version))
     for other, entries in zip(days, versions, strict=True):
-        for value in (value for k, value in entries.items() if k.startswith(prefix) and merged.get(k) != value):
+        for value in (
+            value for k, value in entries.items() if k.startswith(prefix) and merged.get(k) != value
+        ):
             if (receipt := records.decode(value, Receipt)).epoch >= day.deleted:
                 merged[f"{ORPHAN_RECEIPTS}{name}/{receipt.epoch:020}-{receipt.segment.upload}"] = value
         if other.archived and other.deleted == day.deleted and other.newest not in day.snapshots:

@@ -53,7 +53,9 @@ class Doubt(Struct, frozen=True):
     epoch: int = 0
 
     def covers(self, day: Day) -> bool:
-        return day.deleted < self.epoch and (start_s(day.day) <= self.at_s or 0 < day.first_received_s <= self.at_s)
+        return day.deleted < self.epoch and (
+            start_s(day.day) <= self.at_s or 0 < day.first_received_s <= self.at_s
+        )
 
 
 @dataclass
@@ -71,7 +73,11 @@ class Restored(Exception):
         for key in sorted(self.entries, key=lambda key: not key.startswith((ORPHAN_RECEIPTS, ORPHAN_DAYS))):
             if old.get(key) != self.entries[key]:
                 commits.stage_encoded({key: self.entries[key]})
-        stale = [key for key in old.keys() - self.entries.keys() if key != HEAD and not key.startswith(UNJOURNALLED)]
+        stale = [
+            key
+            for key in old.keys() - self.entries.keys()
+            if key != HEAD and not key.startswith(UNJOURNALLED)
+        ]
         for at in range(0, len(stale), 1000):
             commits.stage({}, stale[at : at + 1000])
         commits.stage({HALTED: RESTORING, LINEAGE: Lineage(forgotten=self.commit)}, [PENDING])
@@ -81,7 +87,9 @@ class Restored(Exception):
 async def plan_restore(state: State, heartbeats: Heartbeats, call: api.Restore) -> Restored:
     """Raises unless the journal is known to be whole, or the operator has given up what it lacks."""
     if call.backup and HEAD not in call.backup:
-        raise HypersumError("the backup is of an earlier format: restore without it, since the nodes have it all")
+        raise HypersumError(
+            "the backup is of an earlier format: restore without it, since the nodes have it all"
+        )
     backups = [Batch.of_catalog(call.backup, call.backup[LINEAGE])] if call.backup else []
     give_up_s, read = monotonic() + JOIN_S, dict[str, Batch]()
     while True:
@@ -131,7 +139,9 @@ async def _list_journal(state: State) -> tuple[list[Ref], set[str]]:
     refs: dict[str, Ref] = {}
     for node, inventory in inventories.items():
         for blob, size in inventory.items():
-            refs[blob] = Ref(blob, (*(refs[blob].holders if blob in refs else ()), node), 0, size - TRAILER_BYTES)
+            refs[blob] = Ref(
+                blob, (*(refs[blob].holders if blob in refs else ()), node), 0, size - TRAILER_BYTES
+            )
     return list(refs.values()), set(inventories)
 
 
@@ -143,7 +153,9 @@ async def _read_journal(state: State, refs: Sequence[Ref]) -> dict[str, Batch]:
         for ref in waiting:
             for node in ref.holders:
                 with suppress(NotFound, Corrupt, Unavailable):
-                    data = await state.follower.peers.call(state.members[node].endpoint, Read(ref, verified=True))
+                    data = await state.follower.peers.call(
+                        state.members[node].endpoint, Read(ref, verified=True)
+                    )
                     batches[ref.blob] = Batch.decode(data)
                     break
 

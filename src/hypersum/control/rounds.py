@@ -154,7 +154,9 @@ class Rounds:
             if not day.is_behind and not failure.damaged:
                 return None
             # Progress reports aren't worth the room that a full cluster keeps for publishing.
-            if now_s < self._due_s.setdefault(name, now_s + GATHER_S) or (state.crowded and not day.publication):
+            if now_s < self._due_s.setdefault(name, now_s + GATHER_S) or (
+                state.crowded and not day.publication
+            ):
                 return None
         asked = day.awaited and (name in self._asked or bool(day.signed_off))
         return Need(asked, day.packets - (day.newest.packets if day.newest else 0), name)
@@ -168,9 +170,20 @@ class Rounds:
             self._failures.pop(name, None)
         except Exception as error:
             failure = self._failures[name]
-            failure.alarm, failure.missing = isinstance(error, InvariantError), isinstance(error, CapturesMissing)
-            failure.reason, failure.retry_s = str(as_error(error)), inf if failure.alarm else monotonic() + RETRY_S
-            log.log(logging.CRITICAL if failure.alarm else logging.WARNING, "a round of %s failed: %s", name, failure.reason)
+            failure.alarm, failure.missing = (
+                isinstance(error, InvariantError),
+                isinstance(error, CapturesMissing),
+            )
+            failure.reason, failure.retry_s = (
+                str(as_error(error)),
+                inf if failure.alarm else monotonic() + RETRY_S,
+            )
+            log.log(
+                logging.CRITICAL if failure.alarm else logging.WARNING,
+                "a round of %s failed: %s",
+                name,
+                failure.reason,
+            )
         finally:
             if self._running.get(name) is running:
                 del self._running[name]
@@ -208,7 +221,9 @@ class Rounds:
         )
         round_.note("counted")
         try:
-            contents = await round_.add(base, ledger.receipts[: base.cutoff], new, self._workers(), self._lead)
+            contents = await round_.add(
+                base, ledger.receipts[: base.cutoff], new, self._workers(), self._lead
+            )
         except InputLost as error:
             if any(leaf.ref.blob == error.ref.blob for leaf in new.leaves):
                 self._failures[name].lost_leaves.add(error.ref.holders)
@@ -245,7 +260,8 @@ class Rounds:
         fields = {"day": name, "version": pointer.version, "cutoff": pointer.cutoff, "bands": len(tasks)}
         fields |= {"tasks": sum(tasks), "attempts": sum(band.attempts for band in round_.bands)}
         log.info(
-            "snapshot", extra={"fields": fields | {"leaves": len(new.leaves), "seconds": round_.note("ended")}}
+            "snapshot",
+            extra={"fields": fields | {"leaves": len(new.leaves), "seconds": round_.note("ended")}},
         )
 
     def _workers(self) -> list[Worker]:

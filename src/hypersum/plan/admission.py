@@ -63,7 +63,9 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger]], epoch: int) -> D
         receipt = receipt.adding(first, [piece for piece in pieces.values() if piece])
         added.append(receipts.setdefault(name, replace(receipt, overlaps=ledger.overlaps(receipt))))
     if relatives or equals or recounts:
-        return Decision(Verdict(None, tuple(relatives.values()), tuple(equals.values()), (*sorted(recounts),)))
+        return Decision(
+            Verdict(None, tuple(relatives.values()), tuple(equals.values()), (*sorted(recounts),))
+        )
     overlaps = dict.fromkeys(name for receipt in added for name in receipt.overlaps)
     ack = Ack.of(segment, sum(receipt.packets for receipt in added), overlaps)
     return Decision(Verdict(ack), receipts, relocations)

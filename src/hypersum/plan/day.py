@@ -109,7 +109,9 @@ class Day(Struct, frozen=True, omit_defaults=True):
         """Ask for a version that is counted again from the captures."""
         day = self.request(now_s)
         if day.expired:
-            raise HypersumError(f"{day.day} can't be rebuilt: {day.expired} of its captures are no longer kept")
+            raise HypersumError(
+                f"{day.day} can't be rebuilt: {day.expired} of its captures are no longer kept"
+            )
         return replace(day, rebuild=day.last_version + 1)
 
     def has_old_rule(self, rule: int) -> bool:

@@ -72,7 +72,9 @@ class Ledger:
 
         def is_continued(key: str, end: int) -> bool:
             """A short prefix is the start of just one of the captures that go on from it in other ways."""
-            return any(packets == end < other_end for _, packets, other_end in ends(self._shared.get(key, {})))
+            return any(
+                packets == end < other_end for _, packets, other_end in ends(self._shared.get(key, {}))
+            )
 
         first = segment.first
         for key, packets, end in ends(shared):

@@ -103,7 +103,9 @@ class Journal:
 
     def before(self, commit: int, puts: Mapping[str, bytes], deletes: Sequence[str]) -> Mapping[str, bytes]:
         owed = self._writing.then(self._unwritten.puts, self._unwritten.deletes)
-        owed = owed.then(_journalled(puts), [prefix for prefix in deletes if not prefix.startswith(UNJOURNALLED)])
+        owed = owed.then(
+            _journalled(puts), [prefix for prefix in deletes if not prefix.startswith(UNJOURNALLED)]
+        )
         more, self._unnoted = self._unnoted, {}
         pending = _Pending(self.written, tuple(owed.puts), owed.deletes) if self.written else _Pending()
         if pending != self._noted:
@@ -111,7 +113,10 @@ class Journal:
         return {key: value for key, value in more.items() if not key.startswith(tuple(deletes))}
 
     def after(self, commit: int, puts: Mapping[str, bytes], deletes: Sequence[str]) -> None:
-        puts, deletes = _journalled(puts), [prefix for prefix in deletes if not prefix.startswith(UNJOURNALLED)]
+        puts, deletes = (
+            _journalled(puts),
+            [prefix for prefix in deletes if not prefix.startswith(UNJOURNALLED)],
+        )
         if puts or deletes:
             self._unwritten, self._changed = self._unwritten.then(puts, deletes), commit
 

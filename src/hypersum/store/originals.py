@@ -1,4 +1,4 @@
-"""The files that `build` reads where they lie. Each is one piece, and its tap may grow it or reuse its name."""
+"""The files that `build` reads where they lie. Each is one piece. Its tap may grow it or reuse its name."""
 
 import io
 import os

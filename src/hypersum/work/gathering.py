@@ -65,7 +65,9 @@ async def gather(
         results = await pieces.count(list(jobs.values()), prefix) if jobs else []
         for (key, job), piece in zip(jobs.items(), results, strict=True):
             counted[key] = piece and checked(job, piece.within(day.day))
-        missing = {at for at, keys in wanted.items() if keys and (at in left or not all(map(counted.get, keys)))}
+        missing = {
+            at for at, keys in wanted.items() if keys and (at in left or not all(map(counted.get, keys)))
+        }
         if missing <= lost | left:
             break
         lost |= missing

@@ -96,5 +96,7 @@ def _copy(
     with stream:
         span = {"skip": receipt.first, "end": receipt.segment.end}
         name = f"{receipt.tap}/{receipt.name}"
-        evidence.packets += copy_piece(stream, None, last=True, writer=writer, wanted=wanted, comment=name, **span)
+        evidence.packets += copy_piece(
+            stream, None, last=True, writer=writer, wanted=wanted, comment=name, **span
+        )
     evidence.captures += 1

@@ -39,7 +39,10 @@ def _reports(view: View, manifest: Manifest) -> list[TapReport]:
     midnight = start_s(manifest.day)
     heard: dict[str, list[tuple[int, int]]] = defaultdict(list)
     delays: dict[str, float] = {}
-    overlaps, tunnelled = defaultdict[str, list[tuple[str, str]]](list), defaultdict[str, Counter[str]](Counter)
+    overlaps, tunnelled = (
+        defaultdict[str, list[tuple[str, str]]](list),
+        defaultdict[str, Counter[str]](Counter),
+    )
     for receipt in Receipts(view.source, manifest).included:
         overlaps[receipt.tap] += ((receipt.name, other) for other in receipt.overlaps)
         for index, _ in receipt.segment.added_from(receipt.first):
