@@ -83,7 +83,7 @@ def build(
 def _is_a_clusters(out: Path) -> bool:
     """A node's blobs would be swept away as garbage, and a cluster's catalog would name ours."""
     # A cluster keeps the two apart. `build` makes the blobs' folder, then the catalog, then blobs.
-    return not (out / "blobs").is_dir() if (out / CATALOG_FILE).exists() else bool(Blobs(out).days())
+    return not (out / "blobs").is_dir() if (out / CATALOG_FILE).exists() else bool(Blobs(out).folders())
 
 
 def _is_stored_in(path: Path, out: Path) -> bool:

@@ -14,36 +14,34 @@ DAY = "2027-01-04"
 TRAFFIC = Traffic(DAY)
 
 
-def rewrite_before_the_second_count(monkeypatch, data):
-    count = Crew.count
+def rewrite_after_reading(monkeypatch, data):
+    read = Crew.read
 
-    async def counting(crew, job, skip):
-        if skip:
-            job.path.write_bytes(data)
-        return await count(crew, job, skip)
+    async def reading(crew, job):
+        segment = await read(crew, job)
+        job.path.write_bytes(data)
+        return segment
 
-    monkeypatch.setattr(Crew, "count", counting)
+    monkeypatch.setattr(Crew, "read", reading)
 
 
-@pytest.mark.parametrize(
-    ("counted", "before", "after"),
-    [(300, 100, TRAFFIC.pcap(200)), (100, 200, Traffic(DAY, seed=1).pcap())],
-    ids=["an early copy grows", "its name is reused"],
-)
-def test_a_file_that_changes_between_two_counts_is_refused(tmp_path, monkeypatch, counted, before, after):
+def test_a_file_whose_name_is_reused_before_it_is_compared_is_refused(tmp_path, monkeypatch):
     store = tmp_path / "store"
-    build([write(tmp_path / "tap/first.pcap", TRAFFIC.pcap(counted))], store, jobs=1)
-    rewrite_before_the_second_count(monkeypatch, after)
-    result = build([write(tmp_path / "tap/second.pcap", TRAFFIC.pcap(before))], store, jobs=1)
-    assert cells_of(store, DAY) == TRAFFIC.cells(counted)
+    build([write(tmp_path / "tap/first.pcap", TRAFFIC.pcap(100))], store, jobs=1)
+    rewrite_after_reading(monkeypatch, Traffic(DAY, seed=1).pcap())
+    result = build([write(tmp_path / "tap/second.pcap", TRAFFIC.pcap(200))], store, jobs=1)
+    assert cells_of(store, DAY) == TRAFFIC.cells(100)
     assert "changed while it was read" in str(result.refused)
 
 
-def test_a_file_that_only_grows_between_two_counts_adds_its_new_packets(tmp_path, monkeypatch):
+@pytest.mark.parametrize(("counted", "read"), [(100, 200), (250, 100)])
+def test_a_file_that_grows_after_it_is_read_counts_as_it_was_read(tmp_path, monkeypatch, counted, read):
     store = tmp_path / "store"
-    build([write(tmp_path / "tap/00.pcap", TRAFFIC.pcap(100))], store, jobs=1)
-    rewrite_before_the_second_count(monkeypatch, TRAFFIC.pcap())
-    build([write(tmp_path / "tap/00.pcap", TRAFFIC.pcap(200))], store, jobs=1)
+    build([write(tmp_path / "tap/first.pcap", TRAFFIC.pcap(counted))], store, jobs=1)
+    rewrite_after_reading(monkeypatch, TRAFFIC.pcap())
+    build([path := write(tmp_path / "tap/second.pcap", TRAFFIC.pcap(read))], store, jobs=1)
+    assert cells_of(store, DAY) == TRAFFIC.cells(max(counted, read))
+    build([path], store, jobs=1)
     assert cells_of(store, DAY) == TRAFFIC.cells()
 
 

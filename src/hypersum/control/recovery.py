@@ -111,8 +111,8 @@ async def plan_restore(state: State, heartbeats: Heartbeats, call: api.Restore) 
         if monotonic() > give_up_s:
             lacks = "the journal on the others has a gap" if gap else "they may hold the journal's end"
             raise HypersumError(
-                f"{len(bad)} of the cluster's {len(expected)} nodes are absent, or have new or old disks, and "
-                f"{lacks}: start them, or give up for good whatever only they hold "
+                f"{len(bad)} of the cluster's {len(expected)} nodes are absent, or have new or old disks, "
+                f"and {lacks}: start them, or give up for good whatever only they hold "
                 f"with --without {max(1, len(bad))}"
             )
         await asyncio.sleep(0.5)

@@ -272,7 +272,7 @@ class Rounds:
         return [Worker(member.id, member.cores * (member.id in able)) for member in state.layout.ring]
 
     async def _base(self, day: Day) -> Contents:
-        """Return the snapshot to add to. A salvage isn't one, since it has shared the packets out otherwise."""
+        """Return the snapshot to add to. A salvage isn't one, since it lacks some receipts."""
         if not day.newest or day.newest.left_out:
             return Contents()
         root, contents = self._contents.get(day.day, (None, None))

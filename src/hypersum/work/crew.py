@@ -110,7 +110,7 @@ class Crew(_WorkerSite):
         return segment.upload in self._uploads
 
     async def _sync_leaves(self, pieces: Iterable[Piece]) -> None:
-        blobs = {leaf.ref.blob for piece in pieces for leaf in piece.leaves}
+        blobs = sorted({leaf.ref.blob for piece in pieces for leaf in piece.leaves})
         await asyncio.wrap_future(self._disk.submit(self._sync, blobs))
 
     async def perform(self, order: Order) -> Result:
@@ -169,10 +169,16 @@ def _start_process(root: Path, lifeline: Connection, parents_end: Connection) ->
 def _read(job: Counting) -> Segment:
     async def count(size: int, *, may_grow: bool) -> Segment:
         packer = Packer(f"{CAPTURES}/{(upload := new_owner(0))}", partial(_own.site.save, durable=True))
-        options = {"sample_stride": job.sample_stride, "threads": job.threads}
         with open_start(job.path, size, may_grow=may_grow) as file:
             census = await asyncio.to_thread(
-                lambda: count_piece(file, None, last=True, on_leaf=packer.on_leaf, **options)
+                lambda: count_piece(
+                    file,
+                    None,
+                    last=True,
+                    on_leaf=packer.on_leaf,
+                    sample_stride=job.sample_stride,
+                    threads=job.threads,
+                )
             )
         piece = Piece(0, size, census, await packer.finish())
         return Segment(upload, job.tap, job.name, time.time(), (piece,), path=bytes(job.path))

@@ -1,0 +1,71 @@
+"""A day depends only on which captures it has: not on their order, tap, folder or form."""
+
+import json
+import shutil
+import subprocess
+from itertools import permutations
+
+import pytest
+
+from tests.capture import forms
+from tests.client.commands import Traffic, json_lines, run, write
+from tests.client.test_identity import way  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def test_a_relayed_start_and_the_whole_file_count_once(way, day, tmp_path):
+    traffic = Traffic(day, 1000)
+    way.deliver(write(tmp_path / "a/s.pcap", traffic.pcap(600)))
+    way.deliver(write(tmp_path / "b/s.pcap", traffic.pcap(600)))
+    way.deliver(write(tmp_path / "b/l.pcap", traffic.pcap()))
+    assert way.cells(day) == traffic.cells()
+    assert json.loads(run("manifest", day, "--json", "--store", way.store).out)["taps"] == {"a": 600, "b": 400}
+
+
+def test_a_file_that_grows_and_moves_to_another_folder_counts_once(way, day, tmp_path):
+    traffic = Traffic(day, 1000)
+    way.deliver(path := write(tmp_path / "spool/00.pcap", traffic.pcap(600)))
+    assert way.cells(day) == traffic.cells(600)
+    path.unlink()
+    way.deliver(write(tmp_path / "spool/done/00.pcap", traffic.pcap()))
+    assert way.cells(day) == traffic.cells()
+
+
+@pytest.mark.skipif(not shutil.which("editcap"), reason="needs editcap")
+def test_a_file_saved_again_as_pcapng_is_the_same_capture(way, day, tmp_path):
+    traffic = Traffic(day, 1000)
+    way.deliver(path := write(tmp_path / "a/l.pcap", traffic.pcap()))
+    subprocess.run(["editcap", "-F", "pcapng", path, copy := tmp_path / "a/l.pcapng"], check=True)
+    way.deliver(copy)
+    assert way.cells(day) == traffic.cells()
+
+
+@pytest.mark.parametrize("order", [*permutations("SLZ"), "LZ", "ZL"], ids="".join)
+def test_a_shared_beginning_is_added_once_in_every_order(way, day, tmp_path, order):
+    long, other = Traffic(day, 1000), Traffic(day, 1000, seed=1)
+    files = {"S": long.pcap(600), "L": long.pcap(), "Z": forms.pcap(long.packets[:600] + other.packets[600:])}
+    for name in order:
+        way.deliver(write(tmp_path / f"a/{name}.pcap", files[name]))
+    assert way.cells(day) == long.cells() + other.cells() - other.cells(600)
+    run("verify", day, "--deep", "--store", way.store)
+
+
+def test_files_that_only_start_alike_both_count_whole(way, day, tmp_path):
+    one, other = Traffic(day), Traffic(day, seed=1)
+    way.deliver(write(tmp_path / "a/1.pcap", one.pcap()))
+    way.deliver(write(tmp_path / "b/2.pcap", forms.pcap(one.packets[:99] + other.packets[99:])))
+    assert way.cells(day) == one.cells() + one.cells(99) + other.cells() - other.cells(99)
+
+
+def test_files_of_one_tap_that_cover_the_same_time_are_named(way, day, tmp_path):
+    traffic = Traffic(day, 1000)
+    way.deliver(write(tmp_path / "a/whole.pcap", traffic.pcap()))
+    told = way.deliver(write(tmp_path / "a/part.pcap", forms.pcap(traffic.packets[500:])))
+    assert "whole.pcap" in told.err
+    way.cells(day)
+    [manifest] = json_lines(run("manifest", day, "--json", "--store", way.store))
+    assert manifest["overlaps"] == [{"tap": "a", "file": "part.pcap", "other": "whole.pcap"}]
+    for command in "manifest", "taps":
+        shown = run(command, day, "--store", way.store)
+        assert "part.pcap" in shown.out + shown.err

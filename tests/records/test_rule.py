@@ -1,0 +1,167 @@
+"""Whatever is sent, appended, repeated, lost, expired, deleted or restored, a day is the rule's sum."""
+
+import asyncio
+import random
+from collections import Counter
+from contextlib import suppress
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.control.merging import histories, merge
+from hypersum.errors import Refused
+from hypersum.plan import records
+from hypersum.plan.day import Snapshot
+from hypersum.plan.manifest import Manifest, Part, ReceiptList
+from hypersum.plan.receipt import Ref
+from hypersum.protocol.witness import Lineage, Witness
+from hypersum.store.catalog import HEAD
+from hypersum.store.commits import Commits, decode_head
+from hypersum.store.index import DayIndex
+from hypersum.store.journal import Batch, Journal
+from hypersum.work.gathering import CapturesMissing, gather
+from hypersum.work.intake import admit
+from tests.records.model import DAYS, MemoryCatalog, MemoryPieces, oracle, packets_of
+
+
+class World:
+    def __init__(self, seed):
+        self.random, self.pieces, self.catalog = random.Random(seed), MemoryPieces(), MemoryCatalog()
+        self.blobs, self.journalled, self.tasks, self.lineage = {}, [], [], Lineage()
+        self.truth, self.cells = [set(), set()], [Counter(), Counter()]
+        self.acknowledged = []  # Contents, each with the days that haven't been deleted since.
+
+    async def take_over(self):
+        for task in self.tasks:
+            task.cancel()
+        await asyncio.gather(*self.tasks, return_exceptions=True)
+        if old := self.catalog.entries.get(HEAD):
+            self.lineage = self.lineage.after(Witness(decode_head(old).term_id, decode_head(old).commit))
+        self.commits = await Commits.take_over(self.catalog, old, "", {})
+        self.journal = await Journal.attach(self.commits, records.encode(self.lineage))
+        self.index = await DayIndex.load(self.commits, self.read)
+        self.tasks = list(map(asyncio.create_task, (self.commits.run(), self.journal.run(self.save))))
+
+    async def save(self, part, data):
+        self.journalled.append(Batch.decode(data))
+        return Ref(part, (), 0, len(data))
+
+    async def read(self, part):
+        return self.blobs[part.digest]
+
+    def part(self, value):
+        data = records.encode(value)
+        self.blobs[digest := records.digest(data)] = data
+        return Part(Ref("", (), 0, 0), digest)
+
+    def draw(self, start=()):
+        packets, day = list(start), start[-1][0] if start else int(self.random.random() < 0.2)
+        for _ in range(self.random.randint(1, 4)):
+            day = 1 - day if self.random.random() < (0.05 if day else 0.25) else day
+            packets += [(day, self.random.choice("aaab"))] * self.random.choice([1, 33, 49, 50, 50, 51])
+        return tuple(packets)
+
+    async def upload(self, packets, first=0):
+        cuts = [self.random.randint(0, len(packets)) for _ in range(self.random.randint(0, 3))]
+        segment = self.pieces.segment(packets, cuts, first=first, tap=self.random.choice("ab"))
+        try:
+            await admit(segment, self.pieces, self.index.offer)
+        except Refused:
+            expired = any(day.expired for day in self.index.days.values())
+            assert self.pieces.lost or expired, "nothing is gone, so every comparison can be made"
+            return
+        self.acknowledged.append((packets, {day for day, _ in packets}))
+        for day in {day for day, _ in packets[first:]}:
+            self.truth[day].add(packets)
+
+    async def send(self):
+        olds = list(self.pieces.contents.values())
+        base = self.random.choice(olds) if olds and self.random.random() < 0.8 else ()
+        cut = base[: self.random.randint(0, len(base))] if self.random.random() < 0.6 else base
+        await self.upload(cut if cut and self.random.random() < 0.35 else self.draw(cut))
+
+    async def append(self):
+        """From any acknowledged point of a chain that no deletion has ended, as after a power cut."""
+        open_ = [p for p, days in self.acknowledged if len(p) >= 100 and days == {day for day, _ in p}]
+        if open_:
+            await self.upload(self.draw(parent := self.random.choice(open_)), len(parent))
+
+    async def round(self, number=None):
+        number = self.random.randrange(2) if number is None else number
+        day, ledger = self.index.day(name := DAYS[number]), await self.index.ledger(name)
+        start = 0 if not day.expired and self.random.random() < 0.2 else day.included
+        lost = self.pieces.lost
+        try:
+            new = await gather(
+                self.pieces, day, ledger, start=start, prefix="", distrusts=lambda r: r.blob in lost
+            )
+        except CapturesMissing:
+            assert any(receipt.segment.upload in lost for receipt in ledger.receipts[start:])
+            return
+        self.cells[number] = (self.cells[number] if start else Counter()) + packets_of(new.leaves)
+        assert self.cells[number] == oracle(self.truth[number], number)
+        if day.receipts:
+            listed = ReceiptList(self.part([*ledger.receipts[:start], *new.receipts]), day.receipts)
+            root = self.part(Manifest(name, 0, day.receipts, 0, {}, (listed,), {}, (), {}))
+            self.index.point(name, Snapshot(root, day.last_version + 1, day.receipts, 0, 0.0), new.receipts)
+            assert self.index.day(name).packets == self.cells[number].total()
+
+    async def expire(self):
+        day = self.index.day(self.random.choice(DAYS))
+        self.index.put(replace(day, expired=day.published))
+        kept = set()
+        for name in DAYS:
+            receipts = (await self.index.ledger(name)).receipts[self.index.day(name).expired :]
+            kept |= {receipt.segment.upload for receipt in receipts}
+        self.pieces.lost |= self.pieces.contents.keys() - kept
+
+    async def lose(self):
+        if self.pieces.contents:
+            self.pieces.lost.add(self.random.choice(list(self.pieces.contents)))
+
+    async def delete(self):
+        self.index.delete(DAYS[number := self.random.randrange(2)])
+        self.truth[number], self.cells[number] = set(), Counter()
+        for _, days in self.acknowledged:
+            days.discard(number)
+
+    async def restore(self):
+        """The journal alone must give back the catalog."""
+        await self.journal.secure()
+        empty = Batch(
+            "new", 0, 1, records.encode(Lineage()), Batch.of_catalog(self.catalog.entries, b"").changes
+        )
+        found = histories(
+            replace(empty, changes=type(empty.changes)()),
+            self.random.sample(self.journalled, len(self.journalled)),
+        )
+        assert found[0].whole
+        assert merge(found) == empty.changes.puts
+
+    async def fail_over(self):
+        await self.commits.flush()  # Committed, and perhaps not yet journalled.
+        await self.take_over()
+
+    async def run(self):
+        await self.take_over()
+        steps = [self.send] * 7 + [self.append] * 3 + [self.round] * 4
+        steps += [self.expire, self.lose, self.delete, self.restore, self.fail_over]
+        try:
+            for _ in range(16):
+                await self.random.choice(steps)()
+            for number in 0, 1:
+                await self.round(number)
+        finally:
+            for task in self.tasks:
+                task.cancel()
+                with suppress(asyncio.CancelledError):
+                    await task
+
+
+@pytest.mark.parametrize("first_seed", range(0, 2000, 250))
+def test_any_history_gives_the_rules_matrix_or_a_refusal(first_seed):
+    for seed in range(first_seed, first_seed + 250):
+        try:
+            asyncio.run(World(seed).run())
+        except Exception as error:
+            raise AssertionError(f"seed {seed}") from error
