@@ -3,7 +3,10 @@
 import mmap
 import sys
 from collections.abc import Callable, Iterator
+from functools import cached_property
 from typing import BinaryIO, Protocol, cast
+
+import zstandard
 
 from hypersum.errors import Refused
 
@@ -77,6 +80,17 @@ class Buffers:
 
     def __init__(self, memory: memoryview | None = None) -> None:
         self.free = memory or memoryview(mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE))
+        self._scratch = bytearray()
+
+    @cached_property
+    def zstd(self) -> zstandard.ZstdDecompressor:
+        """A decoder, kept for the sake of its window's pages."""
+        return zstandard.ZstdDecompressor(max_window_size=MAX_WINDOW_BYTES)
+
+    def scratch(self, size: int) -> memoryview:
+        if len(self._scratch) < size:
+            self._scratch = bytearray(size)
+        return memoryview(self._scratch)[:size]
 
     def fill(self, readinto: Callable[[memoryview], int]) -> Iterator[memoryview]:
         while size := readinto(self.free):

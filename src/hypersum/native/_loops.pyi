@@ -97,3 +97,9 @@ def add_repeats(words: int, table: _Words, keys: _Words, counts: _Words, /) -> i
 
 def squeeze(padded: _Words, out: npt.NDArray[np.uint8], ends: npt.NDArray[np.int32], /) -> int:
     """Copy the bytes that aren't NUL, and note where each of the equal rows ends. Returns how many."""
+
+def inflate(address: int, state: bytearray, data: memoryview, out: memoryview, /) -> tuple[int, int, int]:
+    """Call ISA-L's `isal_inflate` at `address`. Returns its status, and the bytes read and written."""
+
+def xxh64_stripes(sums: tuple[int, ...], data: bytes | memoryview, /) -> tuple[int, ...]:
+    """XXH64's four accumulators after the whole 32-byte stripes of `data`."""
