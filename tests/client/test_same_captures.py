@@ -20,7 +20,10 @@ def test_a_relayed_start_and_the_whole_file_count_once(way, day, tmp_path):
     way.deliver(write(tmp_path / "b/s.pcap", traffic.pcap(600)))
     way.deliver(write(tmp_path / "b/l.pcap", traffic.pcap()))
     assert way.cells(day) == traffic.cells()
-    assert json.loads(run("manifest", day, "--json", "--store", way.store).out)["taps"] == {"a": 600, "b": 400}
+    assert json.loads(run("manifest", day, "--json", "--store", way.store).out)["taps"] == {
+        "a": 600,
+        "b": 400,
+    }
 
 
 def test_a_file_that_grows_and_moves_to_another_folder_counts_once(way, day, tmp_path):

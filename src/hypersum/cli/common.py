@@ -19,6 +19,7 @@ STORE_VARIABLE = "HYPERSUM_STORE"
 Store = Annotated[
     Path, typer.Option("--store", envvar=STORE_VARIABLE, help="A `build` folder, or a cluster's client file.")
 ]
+DayOrRange = Annotated[str, typer.Argument(metavar="DAY[..DAY]", help="A day, or every day in a range.")]
 Json = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 Day = Annotated[str, typer.Argument(metavar="DAY", help="YYYY-MM-DD in UTC, today or yesterday.")]
 
@@ -71,6 +72,10 @@ def _cell(value: object) -> str:
     if isinstance(value, float):
         return f"{value:,.2f}"
     return "-" if value is None else printable(str(value))
+
+
+def overlap_text(file: str, other: str) -> str:
+    return f"{file} covers the same time as {other}: if one was cut from the other, those packets count twice"
 
 
 def size_text(size: float) -> str:

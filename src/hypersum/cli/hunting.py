@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from msgspec.structs import astuple, replace
 
-from hypersum.cli.common import Json, note, print_json, print_table, printable
+from hypersum.cli.common import Json, note, overlap_text, print_json, print_table, printable
 from hypersum.cli.selection import CELL_OPTIONS, Length, announced, selects
 from hypersum.errors import NotFound
 
@@ -139,8 +139,14 @@ def hunt(
 def taps(view: "View", as_json: Json = False) -> None:
     """Show each tap's packets by hour, its gaps and its clock skew."""
     from hypersum.analysis.query.taps import taps as report
+    from hypersum.capture.tunnels import tunnel_notice
 
     reports = report(view)
+    for tap in reports:
+        for file, other in tap.overlaps:
+            note(f"{tap.tap}: {overlap_text(file, other)}")
+        if notice := tunnel_notice(tap.tunnelled, tap.packets):
+            note(f"{tap.tap}: {notice}")
     if as_json:
         print_json(reports)
         return

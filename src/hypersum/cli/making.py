@@ -8,7 +8,18 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from hypersum.cli.common import Day, Json, Store, connect, note, print_json, print_table, printable
+from hypersum.cli.common import (
+    Day,
+    DayOrRange,
+    Json,
+    Store,
+    connect,
+    note,
+    overlap_text,
+    print_json,
+    print_table,
+    printable,
+)
 from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
 
@@ -102,9 +113,11 @@ def send(
         raise typer.Exit(1)
 
 
-def publish(day: Day, store: Store, timeout_s: Timeout = 600, as_json: Json = False) -> None:
+def publish(day: DayOrRange, store: Store, timeout_s: Timeout = 600, as_json: Json = False) -> None:
     """Publish a day with every capture acknowledged so far. Returns once it is readable."""
-    _print_publication(connect(store).publish(parse_day(day), timeout_s), as_json)
+    cluster = connect(store)
+    for one in cluster.days_in(day):
+        _print_publication(cluster.publish(one, timeout_s), as_json)
 
 
 def rebuild(day: Day, store: Store, timeout_s: Timeout = 3600, as_json: Json = False) -> None:
@@ -133,6 +146,13 @@ def _warn(result: "Ack | HypersumError") -> None:
         return note(f"hypersum: {result}")
     if result.cut_short:
         note(f"{result.file}: cut short: its {result.packets:,} whole packets are counted")
+    if result.tunnelled:
+        from hypersum.capture.tunnels import tunnel_notice
+
+        if notice := tunnel_notice(result.tunnelled, result.packets):
+            note(f"{result.file}: {notice}")
+    for other in result.overlaps:
+        note(overlap_text(result.file, other))
     unaddressed = sum(result.unaddressed.values())
     if result.new_packets and unaddressed >= LARGE_UNADDRESSED_SHARE * result.new_packets:
         largest = sorted(result.unaddressed.items(), key=lambda item: -item[1])[:REASONS_SHOWN]

@@ -10,6 +10,7 @@ from msgspec.structs import astuple
 
 from hypersum.cli.common import (
     Day,
+    DayOrRange,
     Json,
     Store,
     connect,
@@ -122,7 +123,7 @@ def withdraw(name: Name, day: Day, store: Store) -> None:
 
 
 def delete(
-    day: Annotated[str, typer.Argument(metavar="DAY[..DAY]", help="A day, or every day in a range.")],
+    day: DayOrRange,
     store: Store,
     captures: Annotated[bool, typer.Option("--captures", help="Delete only the stored captures.")] = False,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only say what would go.")] = False,

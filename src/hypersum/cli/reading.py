@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from msgspec.structs import asdict, astuple
 
-from hypersum.cli.common import Json, Store, note, print_json, print_table
+from hypersum.cli.common import Json, Store, note, overlap_text, print_json, print_table
 from hypersum.cli.selection import CELL_OPTIONS, Length, selects
 from hypersum.errors import Corrupt, HypersumError
 
@@ -55,6 +55,8 @@ def manifest(view: "View", as_json: Json = False) -> None:
         rows = [astuple(hour) for hour in shown.hours]
         headers = ("hour", "packets", "cells", "unaddressed")
         print_table(headers, [*rows, ("day", shown.packets, shown.cells, shown.unaddressed)])
+        for overlap in shown.overlaps:
+            note(f"{overlap.tap}: {overlap_text(overlap.file, overlap.other)}")
 
 
 @selects(without=("hour", *CELL_OPTIONS))
