@@ -1,58 +1,112 @@
-"""What an upload sends. A body can be read again from its start, for each retry."""
+"""What an upload sends. Any part of it can be read again, for parity or for another node."""
 
 import os
 import tempfile
-from collections.abc import Callable, Iterable, Iterator
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import BinaryIO
+from functools import partial
+from itertools import accumulate
+from typing import BinaryIO, Protocol, Self
 
 from hypersum.errors import HypersumError
+from hypersum.protocol import stripes
 
 CHUNK_BYTES = 1 << 18  # Small enough to be still in the core's cache when it is encrypted.
 HEAD_BYTES = 4096
+SPOOL_MEMORY_BYTES = 1 << 20
 
 
 class Overwritten(HypersumError):
     """A file was replaced in place while it was being sent."""
 
+    def __init__(self, message: str = "it was overwritten while it was being sent: send it again") -> None:
+        super().__init__(message)
+
+
+class Source(Protocol):
+    size: int  # So far.
+
+    def read(self, offset: int, size: int) -> bytes:
+        """Return exactly these bytes. Any thread may call this."""
+
+
+class FileSource:
+    """A regular file's bytes up to its present size, however it grows."""
+
+    def __init__(self, file: BinaryIO) -> None:
+        self._file, self.status = file, os.fstat(file.fileno())
+        self.size = self.status.st_size
+        self.head = os.pread(file.fileno(), min(self.size, HEAD_BYTES), 0)
+
+    def read(self, offset: int, size: int) -> bytes:
+        chunk = os.pread(self._file.fileno(), size, offset)
+        # tcpdump reuses a name by truncating. The start of one capture and the end of another could pass
+        # for a third, so no chunk is given out unless the start is still the same afterwards.
+        if len(chunk) < size or os.pread(self._file.fileno(), len(self.head), 0) != self.head:
+            raise Overwritten
+        return chunk
+
+
+class Spool:
+    """Keeps bytes that can't be asked for twice, in a file without a name once they are many."""
+
+    def __init__(self, folder: str | None = None) -> None:
+        self._file = tempfile.SpooledTemporaryFile(SPOOL_MEMORY_BYTES, dir=folder)  # noqa: SIM115
+        self._lock, self.size = threading.Lock(), 0
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        with self._lock:
+            self._file.close()
+
+    @property
+    def in_memory(self) -> bool:
+        return self.size <= SPOOL_MEMORY_BYTES
+
+    def extend(self, chunks: Iterable[bytes]) -> None:
+        with self._lock:
+            self._file.seek(self.size)
+            self.size += sum(map(self._file.write, chunks))
+
+    def read(self, offset: int, size: int) -> bytes:
+        with self._lock:
+            self._file.seek(offset)
+            return self._file.read(size)
+
 
 @dataclass(frozen=True)
 class Body:
+    """Bytes as they come. They are asked for once."""
+
     chunks: Callable[[], Iterable[bytes]]
-    size: int | None = None  # None is sent chunked.
+    size: int | None = None
 
 
-def file_body(file: BinaryIO) -> Body:
-    """Return a regular file's bytes up to its present size, however it grows."""
-    size = os.fstat(file.fileno()).st_size
-    head = os.pread(file.fileno(), min(size, HEAD_BYTES), 0)
-
-    def chunks() -> Iterator[bytes]:
-        for offset in range(0, size, CHUNK_BYTES):
-            wanted = min(CHUNK_BYTES, size - offset)
-            chunk = os.pread(file.fileno(), wanted, offset)
-            # tcpdump reuses a name by truncating. The start of one capture and the end of another
-            # could pass for a third, so the last chunk is held back unless the start is unchanged.
-            is_last = offset + wanted == size
-            if len(chunk) < wanted or (is_last and os.pread(file.fileno(), len(head), 0) != head):
-                raise Overwritten("it was overwritten while it was being sent: send it again")
-            yield chunk
-
-    return Body(chunks, size)
+def file_body(file: BinaryIO) -> Body | FileSource:
+    return FileSource(file)
 
 
 @contextmanager
 def stream_body(stream: BinaryIO) -> Iterator[Body]:
-    """Return a pipe's bytes as they come. A temporary file keeps them, since a pipe can't repeat."""
-    with tempfile.TemporaryFile() as spool:
+    yield Body(lambda: iter(partial(stream.read, CHUNK_BYTES), b""))
 
-        def chunks() -> Iterator[bytes]:
-            spool.seek(0)
-            while chunk := spool.read(CHUNK_BYTES):
-                yield chunk
-            while chunk := stream.read(CHUNK_BYTES):
-                spool.write(chunk)
-                yield chunk
 
-        yield Body(chunks)
+def shard_chunks(
+    source: Source, offset: int, sizes: Sequence[int], index: int, chunk_bytes: int = CHUNK_BYTES
+) -> Iterator[stripes.Bytes]:
+    """Yield one shard of the stripe whose data starts at `offset`. Parity is made as it is sent."""
+    starts, size = list(accumulate(sizes, initial=offset)), stripes.shard_size(sizes, index)
+
+    def read(piece: int, at: int) -> bytes:
+        return source.read(starts[piece] + at, max(0, min(chunk_bytes, sizes[piece] - at)))
+
+    for at in range(0, size, chunk_bytes):
+        if len(sizes) == 1 or index < len(sizes):
+            yield read(index % len(sizes), at)
+        else:
+            chunks = (read(piece, at) for piece in range(len(sizes)))
+            yield stripes.combine(stripes.ROWS[index], chunks, min(chunk_bytes, size - at))

@@ -7,10 +7,9 @@ after a bounded wait.
 import io
 import random
 import threading
-import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import chain
 from pathlib import Path
 from time import monotonic
@@ -20,16 +19,16 @@ from urllib.parse import quote
 import msgspec
 from msgspec.structs import replace
 
-from hypersum.client.bodies import Body, file_body
+from hypersum.client.bodies import Body, FileSource
 from hypersum.client.download import Download
-from hypersum.client.race import Ask, Race, Sign, Suspects, pause_s
-from hypersum.client.transport import Failure, Transport, Untrusted
-from hypersum.client.upload import Transfer
+from hypersum.client.race import Ask, Race, Sign, Suspects
+from hypersum.client.transport import Failure, Transport
+from hypersum.client.upload import Upload
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable, from_status
 from hypersum.periods import parse_day
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Manifest, Part
-from hypersum.plan.receipt import Ack, Receipt, Ref, Stored
+from hypersum.plan.receipt import Ack, Parent, Receipt, Ref, Stored
 from hypersum.protocol import api, placement
 from hypersum.protocol.config import ClientConfig, load
 
@@ -46,7 +45,6 @@ SLOW_SILENCE_S = api.CALL_S + 1
 ROSTER_AGE_S = 0.5  # Threads that want a newer roster within this time share one.
 ROSTER_PATIENCE_S = 2.0
 MANIFESTS_KEPT = 32
-NODE_FAULTS = 3  # Nodes that may fail one upload for reasons of their own, such as a bad disk.
 
 
 class _Map(NamedTuple):
@@ -80,8 +78,6 @@ class Cluster:
         self._map: _Map | None = None
         self._map_asked_s = 0.0
         self._map_lock = threading.Lock()
-        self._reserve_lock = threading.Lock()
-        self._reserve_failure: tuple[float, Unavailable] | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -174,75 +170,38 @@ class Cluster:
 
     def capture(self, receipt: Receipt) -> BinaryIO:
         stored = _stored(receipt)
+        return io.BufferedReader(Download(partial(self._capture_from, stored), stored.size))
 
-        def begin(address: str, signal: Callable[[Sign], None]) -> Iterator[bytes]:
-            chunks = self._transport.stream(
-                address, "/v1/captures", _encode(stored), self._patience_s, lambda: signal("connected")
-            )
-            return chain([next(chunks, b"")], chunks)
+    def _capture_from(self, stored: Stored, offset: int) -> Iterator[bytes]:
+        """Yield a capture's bytes from `offset` on, each shard's from its own node if that answers."""
+        for stripe, index, start, size in stored.spans(offset, stored.size):
+            path = f"/v1/captures?offset={sum(stripe.sizes[:index]) + start}&size={size}"
+            begin = partial(self._begin, path, _encode(Stored((stripe,))))
+            yield from self._read(stripe.ref(index), begin, SLOW_SILENCE_S, any_node=True)
 
-        def open_anywhere() -> Iterator[bytes]:
-            return self._read(stored.whole, begin, SLOW_SILENCE_S, any_node=True)
-
-        return io.BufferedReader(Download(open_anywhere, stored.whole.size))
+    def _begin(self, path: str, body: bytes, address: str, signal: Callable[[Sign], None]) -> Iterator[bytes]:
+        chunks = self._transport.stream(address, path, body, self._patience_s, lambda: signal("connected"))
+        return chain([next(chunks, b"")], chunks)
 
     def upload(
         self,
         tap: str,
         name: str,
-        body: Body | Path | bytes | Callable[[], Iterable[bytes]],
+        body: Body | FileSource | Path | bytes | Callable[[], Iterable[bytes]],
         *,
         timeout_s: float = UPLOAD_PATIENCE_S,
         on_sent: Callable[[int], None] = lambda _: None,
         on_retry: Callable[[HypersumError], None] = lambda _: None,
+        parent: Parent | None = None,
     ) -> Ack:
-        """Send a capture until a node acknowledges it. A callable is called again for each attempt."""
+        """Send a capture until it is acknowledged, or has got no further for `timeout_s`."""
+        upload = Upload(self._transport, self.call, timeout_s, on_sent, on_retry)
         if isinstance(body, Path):
             with body.open("rb") as file:
-                return self.upload(
-                    tap, name, file_body(file), timeout_s=timeout_s, on_sent=on_sent, on_retry=on_retry
-                )
+                return upload.run(tap, name, FileSource(file), parent)
         if isinstance(body, bytes):
             body = Body([body].copy, len(body))
-        elif not isinstance(body, Body):
-            body = Body(body)
-        path = f"/v1/captures/{quote(tap, safe='')}/{quote(name, safe='')}"
-        failed: list[str] = []
-        faults, furthest, give_up_s = 0, 0, None
-
-        def advance(sent: int) -> None:
-            # Time counts only while attempts get no further: a pipe may outlast many connections.
-            nonlocal furthest, give_up_s
-            if sent > furthest:
-                furthest, give_up_s = sent, None
-            on_sent(sent)
-
-        while True:
-            address = self._reserve(tuple(failed[-NODE_FAULTS:]), timeout_s)
-            try:
-                return _decode(
-                    Transfer(self._transport, address, self._is_missed).run(path, body, advance), Ack
-                )
-            except (Unavailable, Untrusted, Corrupt, InvariantError) as error:
-                faults += not isinstance(error, Unavailable)
-                give_up_s = give_up_s or monotonic() + timeout_s
-                if faults == NODE_FAULTS or monotonic() > give_up_s:
-                    raise
-                on_retry(error)
-            time.sleep(pause_s(len(failed)))
-            failed.append(address)
-
-    def _reserve(self, avoid: tuple[str, ...], timeout_s: float) -> str:
-        # One thread asks at a time, so a busy coordinator is polled by each sender, not each file.
-        queued_s = monotonic()
-        with self._reserve_lock:
-            if self._reserve_failure and self._reserve_failure[0] > queued_s:
-                raise self._reserve_failure[1]
-            try:
-                return self.call(api.Reserve(avoid), busy_s=timeout_s)
-            except Unavailable as error:
-                self._reserve_failure = monotonic(), error
-                raise
+        return upload.run(tap, name, Body(body) if callable(body) else body, parent)
 
     def publish(self, day: str, timeout_s: float = PUBLISH_PATIENCE_S) -> api.DayStatus:
         """Return once a publication that covers every capture acknowledged so far is readable."""
@@ -313,14 +272,6 @@ class Cluster:
                     self._map = _Map.of(self.call(api.GetRoster(), patience_s=ROSTER_PATIENCE_S))
                 self._map_asked_s = monotonic()
             return self._map
-
-    def _is_missed(self, address: str) -> bool:
-        try:
-            roster = self.call(api.GetRoster(), patience_s=ROSTER_PATIENCE_S)
-        except HypersumError:
-            return False
-        missed = roster.down | roster.quiet
-        return any(member.address == address and member.id in missed for member in roster.members)
 
 
 _encode = msgspec.json.encode

@@ -11,9 +11,10 @@ RESTARTS = 3
 class Download(io.RawIOBase):
     """Gives exactly `size` bytes or raises, so a broken download never looks like a short capture."""
 
-    def __init__(self, begin: Callable[[], Iterator[bytes]], size: int) -> None:
-        self._chunks = _resumed(begin(), begin, size)
-        self._rest = memoryview(b"")
+    def __init__(self, begin: Callable[[int], Iterator[bytes]], size: int) -> None:
+        """`begin` yields the bytes from an offset on. A capture that is gone fails here already."""
+        chunks = _resumed(begin, size)
+        self._rest, self._chunks = memoryview(next(chunks, b"")), chunks
 
     def readable(self) -> bool:
         return True
@@ -25,20 +26,16 @@ class Download(io.RawIOBase):
         return size
 
 
-def _resumed(chunks: Iterator[bytes], begin: Callable[[], Iterator[bytes]], size: int) -> Iterator[bytes]:
+def _resumed(begin: Callable[[int], Iterator[bytes]], size: int) -> Iterator[bytes]:
     given = 0
     for restarts_left in reversed(range(RESTARTS + 1)):
-        offset = 0
         try:
-            for chunk in chunks:
-                offset += len(chunk)
-                if offset > given:
-                    yield chunk[given - offset :]
-                    given = offset
+            for chunk in filter(None, begin(given)):
+                given += len(chunk)
+                yield chunk
             break
         except Unavailable:
-            if not restarts_left:
+            if not restarts_left or not given:
                 raise
-        chunks = begin()
     if given != size:
         raise Corrupt(f"a stored capture of {size:,} bytes came back with {given:,}")

@@ -69,6 +69,7 @@ class Transport:
             raise ValueError("`addresses` must list at least one node")
         if not re.fullmatch(r"[!-~]+", config.token):
             raise Denied("the token is malformed: give it as `hypersum token create` printed it")
+        self.cluster = config.ca_certificate  # No two clusters have the same.
         self.headers = {"Authorization": f"Bearer {config.token}"}
         self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         # Some systems prefer P-384, which makes a handshake five times dearer at both ends.

@@ -1,147 +1,167 @@
-"""One attempt to upload a capture to one node.
+"""A tap's upload of one file: drives the jobs of `spreading.py`, each on a thread of its own."""
 
-The socket never blocks, so the attempt notices a reply that comes before the body is sent, and
-leaves a node that has stopped. Only a complete body can be acknowledged: any failure here closes
-the connection short of its Content-Length or its last chunk.
-"""
-
-import select
-import socket
-import ssl
 import threading
+import time
 from collections.abc import Callable, Iterator
-from http.client import HTTPResponse
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from functools import partial
+from queue import Empty, SimpleQueue
 from time import monotonic
+from typing import Any, Protocol, TypeVar
 
-from hypersum.client.bodies import Body
-from hypersum.client.transport import Transport, Unreachable, check, network_errors
-from hypersum.errors import HypersumError
+import msgspec
 
-HANDSHAKE_S = 3.0
-STALL_S = 0.5  # Without progress, before the node is probed.
-PROBE_S = 1.0
-LEAVE_S = 2.5  # For a node that answers no probe, and that the cluster misses too.
-CUT_OFF_S = 15.0  # For one that the cluster still hears.
-BUSY_S = 600.0  # For a node that answers probes.
-TICK_S = 0.1
-KEEPALIVE_S = 2
+from hypersum.client.bodies import Body, FileSource, Source, Spool, shard_chunks
+from hypersum.client.exchange import Exchange
+from hypersum.client.race import pause_s
+from hypersum.client.resuming import Bookmark
+from hypersum.client.spreading import Ask, Job, Put, Reach, Spreading
+from hypersum.client.transport import Transport, Untrusted
+from hypersum.errors import Corrupt, HypersumError, Unavailable
+from hypersum.plan.receipt import Ack, Parent
+from hypersum.protocol.api import Call
+from hypersum.protocol.stripes import Bytes
+from hypersum.protocol.uploads import DropUpload, OpenUpload
+
+T = TypeVar("T")
+TICK_S = 0.25
+DROP_PATIENCE_S = 1.0
+_WRITTEN = object()
 
 
-class Transfer:
-    def __init__(self, transport: Transport, address: str, is_missed: Callable[[str], bool]) -> None:
-        self._transport, self._address, self._is_missed = transport, address, is_missed
-        self._connection = transport.take(address, HANDSHAKE_S)
-        self._socket = self._connection.sock
-        # A machine that lost power has forgotten the connection, and says so only when sent something.
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
-        for option in socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL:
-            self._socket.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_S)
-        self._poll = select.poll()
-        self._response: HTTPResponse | None = None
-        self._ended = threading.Event()
-        self._waiting_since_s: float | None = None  # None while it is the body that we wait for.
-        self._reason_to_leave = ""
+class Caller(Protocol):
+    def __call__(self, call: Call[T], *, patience_s: float | None = None, busy_s: float = 0) -> T: ...
 
-    def run(self, path: str, body: Body, on_sent: Callable[[int], None]) -> bytes:
-        """Return the reply's body. `on_sent` is told how many bytes have gone in all."""
-        threading.Thread(target=self._watch_node, daemon=True).start()
-        try:
-            with network_errors(self._address):
-                self._start(path, body.size)
-            sent = 0
-            # Outside `network_errors`, so that a failing disk isn't blamed on the node.
-            for piece in _framed(body):
-                with network_errors(self._address):
-                    self._write(piece)
-                if self._response:
-                    break
-                on_sent(sent := sent + len(piece))
-            complete = self._response is None
-            with network_errors(self._address):
-                reply = self._finish()
-            if not complete:
-                self._connection.close()
-            self._transport.give_back(self._address, self._connection)
-            return reply
-        except BaseException:
-            self._connection.close()
-            raise
-        finally:
-            self._ended.set()
 
-    def _start(self, path: str, size: int | None) -> None:
-        framing = {"Transfer-Encoding": "chunked"} if size is None else {"Content-Length": str(size)}
-        self._connection.request("PUT", path, headers=self._transport.headers | framing)
-        self._socket.setblocking(False)
+@dataclass(eq=False)
+class _Attempt:
+    job: Job
+    exchange: Exchange | None = None
 
-    def _write(self, piece: bytes) -> None:
-        view = memoryview(piece)
-        self._wait(select.POLLOUT)
-        while view and not self._response:
-            try:
-                view = view[self._socket.send(view) :]
-            except (ssl.SSLWantWriteError, ssl.SSLWantReadError):
-                self._wait(select.POLLOUT)
-            except OSError:
-                # A node that refuses an upload may hang up, and its reason may have arrived first.
-                if not self._look_for_reply():
-                    raise
 
-    def _finish(self) -> bytes:
-        while not self._response:
-            self._wait(0)
-        self._socket.settimeout(CUT_OFF_S)
-        check(self._response)
-        return self._response.read()
+@dataclass
+class Upload:
+    transport: Transport
+    call: Caller
+    timeout_s: float  # Counted only while nothing gets further.
+    on_sent: Callable[[int], None]
+    on_retry: Callable[[HypersumError], None]
 
-    def _wait(self, events: int) -> None:
-        """Return once the socket is ready for `events`, or the reply has begun."""
-        self._poll.register(self._socket, select.POLLIN | events)
-        self._waiting_since_s = monotonic()
-        while not self._reason_to_leave:
-            ready = sum(flags for _, flags in self._poll.poll(TICK_S * 1000))
-            if (ready & ~select.POLLOUT and self._look_for_reply()) or ready & events:
-                self._waiting_since_s = None
-                return
-        raise Unreachable(f"{self._address}: {self._reason_to_leave}")
+    def __post_init__(self) -> None:
+        self._events: SimpleQueue[tuple[_Attempt, Any]] = SimpleQueue()
+        self._running: dict[Job, _Attempt] = {}
+        self._sent: dict[int, int] = {}  # Of each piece, at the furthest.
+        self._advanced_s = monotonic()
 
-    def _look_for_reply(self) -> bool:
-        try:
-            self._response = self._connection.getresponse()
-        except ssl.SSLWantReadError:  # What had arrived was TLS's own, such as a session ticket.
-            return False
-        return True
-
-    def _watch_node(self) -> None:
-        """Tell a stopped node from a busy one, asking the coordinator only if the node won't say."""
-        answered_s = 0.0
-        while not self._reason_to_leave and not self._ended.wait(2 * TICK_S):
-            since_s = self._waiting_since_s
-            if since_s is None or monotonic() - max(since_s, answered_s) < STALL_S:
-                continue
-            if monotonic() - since_s > BUSY_S:
-                self._reason_to_leave = f"it has taken nothing for {BUSY_S:.0f} s"
-            elif self._answers():
-                answered_s = monotonic()
+    def run(self, tap: str, name: str, body: Body | FileSource, parent: Parent | None) -> Ack:
+        with ExitStack() as stack:
+            if isinstance(body, Body):
+                self._spool, self._chunks = stack.enter_context(Spool()), iter(body.chunks())
+                self._source: Source = self._spool
+                bookmark, spreading = None, Spreading(tap, name, body.size, parent=parent)
             else:
-                silent_s = monotonic() - max(since_s, answered_s)
-                lost = silent_s > CUT_OFF_S or (silent_s > LEAVE_S and self._is_missed(self._address))
-                if lost and self._waiting_since_s == since_s:
-                    self._reason_to_leave = "it has stopped answering"
+                self._source, bookmark = body, Bookmark(self.transport.cluster, tap, body)
+                spreading = Spreading(
+                    tap, name, body.size, arrived=body.size, parent=parent, progress=bookmark.load()
+                )
+            self._spreading = spreading
+            try:
+                ack = self._drive(bookmark)
+            except Exception as error:
+                if not (bookmark and bookmark.exists and isinstance(error, Unavailable)):
+                    self._drop(bookmark)
+                raise
+            finally:
+                self._cancel(set(self._running))
+        if bookmark:
+            bookmark.remove()
+        self.on_sent(self._source.size)
+        return ack
 
-    def _answers(self) -> bool:
-        try:
-            self._transport.connect(self._address, PROBE_S).close()
-        except HypersumError:
-            return False
-        return True
+    def _drop(self, bookmark: Bookmark | None) -> None:
+        """Let the cluster delete what it has, and the tap sign off."""
+        self._cancel(set(self._running))
+        if bookmark:
+            bookmark.remove()
+        if ticket := self._spreading.progress.ticket:
+            with suppress(HypersumError):
+                self.call(DropUpload(ticket), patience_s=DROP_PATIENCE_S)
 
+    def _drive(self, bookmark: Bookmark | None) -> Ack:
+        spreading, told = self._spreading, 0
+        while not spreading.ack:
+            wanted = spreading.jobs(monotonic())
+            self._cancel(self._running.keys() - set(wanted))
+            for job in (job for job in wanted if job not in self._running):
+                self._start(job)
+            with suppress(Empty):
+                attempt, outcome = self._events.get(timeout=TICK_S)
+                if self._running.get(attempt.job) is attempt:
+                    self._report(attempt.job, outcome)
+            if (sent := sum(self._sent.copy().values())) > told:
+                self._advanced_s = monotonic()
+                self.on_sent(told := sent)
+            if bookmark:
+                bookmark.save_if_due(spreading.progress)
+        return spreading.ack
 
-def _framed(body: Body) -> Iterator[bytes]:
-    if body.size is not None:
-        yield from body.chunks()
-        return
-    for chunk in body.chunks():
-        if chunk:  # An empty one would end the body.
-            yield b"%x\r\n%b\r\n" % (len(chunk), chunk)
-    yield b"0\r\n\r\n"
+    def _cancel(self, jobs: set[Job]) -> None:
+        for job in jobs:
+            if exchange := self._running.pop(job).exchange:
+                exchange.cancel()
+
+    def _report(self, job: Job, outcome: Any) -> None:
+        if outcome is _WRITTEN and isinstance(job, Put):
+            return self._spreading.on_written(job)
+        del self._running[job]
+        if not isinstance(outcome, Exception):
+            if isinstance(job, Reach):
+                self._advanced_s = monotonic()
+            return self._spreading.on_reply(job, outcome, monotonic())
+        if not isinstance(outcome, HypersumError) or not isinstance(job, Put | Ask) or not self._left_s():
+            raise outcome
+        # One node's certificate may be bad. If all are, the next lease says so.
+        self._spreading.on_failure(job, Corrupt(str(outcome)) if isinstance(outcome, Untrusted) else outcome)
+        self.on_retry(outcome)
+
+    def _left_s(self) -> float:
+        return max(0, self._advanced_s + self.timeout_s - monotonic())
+
+    def _start(self, job: Job) -> None:
+        def perform() -> None:
+            try:
+                outcome = self._perform(attempt)
+            except Exception as error:
+                outcome = error
+            self._events.put((attempt, outcome))
+
+        attempt = self._running[job] = _Attempt(job)
+        if isinstance(job, Put | Ask):
+            attempt.exchange = Exchange(self.transport, job.endpoint, self._spreading.silence_s(job.node))
+        threading.Thread(target=perform, daemon=True).start()
+
+    def _perform(self, attempt: _Attempt) -> object:
+        job, exchange = attempt.job, attempt.exchange
+        if isinstance(job, Reach):
+            while self._spool.size < job.end and (chunk := next(self._chunks, None)) is not None:
+                self._spool.extend([chunk])
+            return self._spool.size
+        if isinstance(job, OpenUpload):
+            time.sleep(pause_s(self._spreading.setbacks) if self._spreading.setbacks else 0)
+            return self.call(job, busy_s=self._left_s())
+        assert exchange
+        if isinstance(job, Put):
+            written = partial(self._events.put, (attempt, _WRITTEN))
+            reply = exchange.run("PUT", job.head.path("/v1"), job.head.size, self._shard(job), written)
+            return msgspec.msgpack.decode(reply, type=bytes)
+        request = msgspec.msgpack.encode(job.call)
+        reply = exchange.run("POST", job.call.route(), len(request), [request], lambda: None)
+        return msgspec.msgpack.decode(reply, type=job.call.reply())
+
+    def _shard(self, put: Put) -> Iterator[Bytes]:
+        piece, sent = put.head.first_piece + put.head.index, 0
+        for chunk in shard_chunks(self._source, put.offset, put.sizes, put.head.index):
+            yield chunk
+            if put.head.index < len(put.sizes):
+                self._sent[piece] = max(self._sent.get(piece, 0), sent := sent + len(chunk))

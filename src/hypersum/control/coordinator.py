@@ -22,7 +22,8 @@ from hypersum.node.storage import Storage
 from hypersum.plan import records
 from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
-from hypersum.protocol.messages import Admit, Admitted, Join, ReserveFrom
+from hypersum.protocol.messages import Admit, Admitted, Join, Place, Release, ReserveFrom
+from hypersum.protocol.uploads import Lease
 from hypersum.store.blobs import JOURNAL
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex
@@ -36,7 +37,7 @@ RESTORE_WAIT_S = 3.0
 
 # These must work while the catalog is halted, or before the first heartbeat has shown that it isn't.
 ALWAYS = (Join, api.GetStatus, api.Backup, api.Restore)
-ADVISORY = (ReserveFrom,)  # Their answers rest on nothing in the catalog.
+ADVISORY = (ReserveFrom, Place, Release)  # Their answers rest on nothing in the catalog.
 CALLS: tuple[type[api.Call[Any]], ...] = (
     *ALWAYS,
     *ADVISORY,
@@ -66,6 +67,8 @@ class Coordinator:
             Join: self.heartbeats.join,
             Admit: self._admit,
             ReserveFrom: self._reserve,
+            Place: self._place,
+            Release: self._release,
             api.GetStatus: self._status,
             api.Backup: self._backup,
             api.Restore: self._restore,
@@ -140,7 +143,13 @@ class Coordinator:
                 await (self.state.commits.flush() if isinstance(call, ALWAYS) else self.journal.secure())
 
     async def _reserve(self, call: ReserveFrom) -> str:
-        return self.slots.reserve(call.ip, call.avoid)
+        return self.slots.reserve(call.avoid)
+
+    async def _place(self, call: Place) -> Lease:
+        return self.slots.lease(call)
+
+    async def _release(self, call: Release) -> None:
+        self.state.leases.end(call.upload)
 
     async def _admit(self, call: Admit) -> Admitted:
         segment = call.offer.segment
@@ -153,15 +162,14 @@ class Coordinator:
 
         self._admin.heard(segment.tap)
         if (verdict := await self.index.offer(call.offer, check)).ack:
-            self.slots.release(call.node, segment.upload)
+            self.state.leases.end(segment.upload)
             self.rounds.wake.set()
             await self.journal.secure()
         return Admitted(verdict, self.state.witness)
 
     async def _sign_off(self, call: api.SignOff) -> None:
-        await self.heartbeats.fresh()
         reports = (report for node, report in self.state.reports.items() if node not in self.state.down)
-        if any(up.tap == call.tap and up.day <= call.day for report in reports for up in report.uploads):
+        if self.state.leases.is_under_way(call.tap, call.day, (up for r in reports for up in r.uploads)):
             raise Busy(f"an upload from {call.tap} is still under way")
         self._admin.heard(call.tap)
         self._days.sign_off(call)

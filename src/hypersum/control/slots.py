@@ -1,117 +1,136 @@
-"""Which node takes the next upload."""
+"""Where an upload's stripes go: to the nodes that will have least to do when they arrive."""
 
-from collections import defaultdict, deque
-from collections.abc import Iterator
-from itertools import chain
+from collections import Counter, deque
+from collections.abc import Collection, Iterator, Sequence
+from itertools import count
 from math import inf
 from time import monotonic
 from typing import NamedTuple
 
-from hypersum.control.speeds import CRAWLING, SLOW, VERY_SLOW, slower_than
+from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.state import State
 from hypersum.errors import Busy, DiskFull
 from hypersum.protocol.api import Member
-from hypersum.protocol.placement import GROUP, UPLOADS_PER_CORE, Layout
+from hypersum.protocol.messages import Place
+from hypersum.protocol.placement import COPIES, Layout, group_of
+from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
+from hypersum.protocol.uploads import Lease, Placement, Target
+from hypersum.store.blobs import new_owner
 
-RESERVATION_S = 1.5  # By then the node reports the upload itself, or the sender has gone elsewhere.
-MAX_LOAD = 2  # As many uploads may wait at a node as it has slots.
-TRIP_STRIPES = 2  # Receiving an upload costs a node as much as this many stripes of others.
-CHOICES = 24  # Looking at every node would cost nodes times uploads.
+STEP_S = 0.6  # About how long a tap takes to send four pieces.
+CHOICES = 4  # Groups to compare. Looking at all would cost nodes times stripes.
+# Work, in units of receiving one shard.
+PIECE_WORK, CODING_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 4.5, 10.0, 100.0
+IDLE_WORK = 4.0  # A node with less than this in a step has time to make parity.
 
 
-class _Rank(NamedTuple):
+class _Choice(NamedTuple):
     """The least is best."""
 
-    avoided: bool
-    full: bool
-    crawling: bool
-    busy: bool
-    crowded: bool
-    slow: bool
-    far: bool
-    load: float
+    avoided: int
+    copied: bool
+    work: float
+    chosen: list[str]
+    usable: list[str]
 
 
 class Slots:
     def __init__(self, state: State) -> None:
         self._state = state
-        self._reserved: dict[str, deque[float]] = defaultdict(deque)
-        self._finished: dict[str, deque[str]] = defaultdict(lambda: deque(maxlen=256))
-        self._slow = self._very_slow = self._crawling = set[str]()
-        self._timed_s = -inf
+        self._work: dict[int, Counter[str]] = {}  # What each node was given, by the step that it is due in.
+        self._stalling, self._timed_s = set[str](), -inf
         self._layout: Layout | None = None
-        self._turns: deque[Member] = deque()
-        self._by_host: dict[str, list[Member]] = {}
+        self._turns: deque[dict[str, Member]] = deque()
 
-    def release(self, node: str, upload: str) -> None:
-        self._finished[node].append(upload)
-        if self._reserved[node]:
-            self._reserved[node].popleft()
+    def lease(self, call: Place) -> Lease:
+        state, request, upload = self._state, call.request, call.upload
+        step = self._prepare()
+        placements = tuple(
+            tuple(self._place(pieces, due, request.avoid)) for pieces, due in zip(request.runs, count(step))
+        )
+        if not upload or request.afresh or state.watermark.is_aborted(upload):
+            state.leases.end(upload)
+            upload = new_owner(state.commits.head.commit)
+        state.leases.renew(upload, request.tap, request.day or "")
+        return Lease(upload, placements, request.doubted & state.down)
 
-    def _uploads(self, member: Member) -> int:
-        reserved, report = self._reserved[member.id], self._state.reports.get(member.id)
-        while reserved and reserved[0] < monotonic() - RESERVATION_S:
-            reserved.popleft()
-        reported = [up for up in report.uploads if up.id not in self._finished[member.id]] if report else []
-        return max(len(reserved), len(reported))
-
-    def _usable(self, member: Member) -> bool:
-        report = self._state.reports.get(member.id)
-        return bool(report and not report.full and member.id not in self._state.down)
-
-    def _arrange(self, layout: Layout) -> None:
-        # Uploads in a row go to different groups, since each one's stripes load its whole group.
-        order = sorted(range(len(layout.ring)), key=lambda index: (index % GROUP, index))
-        self._layout, self._turns, self._by_host = layout, deque(layout.ring[i] for i in order), {}
-        for member in layout.ring:
-            self._by_host.setdefault(member.ip, []).append(member)
-
-    def reserve(self, sender_ip: str, avoid: tuple[str, ...]) -> str:
-        if (layout := self._state.layout) is not self._layout:
-            self._arrange(layout)
-        if monotonic() - self._timed_s > RESERVATION_S:
-            self._slow = slower_than(SLOW, self._state.reports) if len(layout.ring) > CHOICES else set()
-            self._very_slow = self._slow & slower_than(VERY_SLOW, self._state.reports)
-            self._crawling, self._timed_s = slower_than(CRAWLING, self._state.reports), monotonic()
-        # A node alone on the sender's own machine saves the capture a trip over the network.
-        own = self._by_host.get(sender_ip, [])
-        own = own if len(own) == 1 else []
-
-        def rank(member: Member) -> _Rank:
-            """An idle node or group is worth that trip, and a merely less busy one isn't."""
-            load = self._uploads(member) / (UPLOADS_PER_CORE * member.cores)
-            group = layout.group(member)
-            hindered = any(other.id in self._crawling or other.id in self._state.down for other in group)
-            return _Rank(
-                avoided=member.address in avoid or member.id in self._state.quiet,
-                full=load >= MAX_LOAD,
-                crawling=member.id in self._crawling,
-                busy=load > 0,
-                crowded=hindered
-                or bool(load)
-                or sum(map(self._uploads, group)) > TRIP_STRIPES * (member in own),
-                slow=not load and member.id in (self._very_slow if member in own else self._slow),
-                far=member not in own,
-                load=load,
-            )
-
-        choices: dict[Member, _Rank] = {}
-        for member in filter(self._usable, chain(own, self._take_turns())):
-            choices[member] = best = rank(member)
-            if len(choices) == CHOICES or not (best.avoided or best.busy or best.crowded or best.slow):
-                break
-        if not choices:
-            if any(report.full for report in self._state.reports.values()):
-                raise DiskFull("every disk is full: add nodes, or free space with `hypersum delete`")
-            raise Busy("no node is ready for uploads yet")
-        if choices[member := min(choices, key=choices.__getitem__)].full:
-            raise Busy("every node is busy with other uploads")
-        self._reserved[member.id].append(monotonic())
-        if len(choices) == len(self._turns):  # Having gone right round, it would choose the same again.
-            self._turns.rotate(-1 - self._turns.index(member))
+    def reserve(self, avoid: Collection[str]) -> str:
+        """Return the address of a node that can act as a file's sender."""
+        step, layout = self._prepare(), self._state.layout
+        avoided = {member.id for member in layout.ring if member.address in avoid} if avoid else ()
+        slot = self._choose(1, step, avoided).chosen[0]
+        member = layout.members[layout.homes[slot]]
+        self._add_work(member, step, RELAY_WORK)
         return member.address
 
-    def _take_turns(self) -> Iterator[Member]:
-        for _ in range(len(self._turns)):
+    def _prepare(self) -> int:
+        state, step = self._state, int(monotonic() / STEP_S)
+        if (layout := state.layout) is not self._layout:
+            self._layout, self._turns = layout, deque(map(layout.slots, layout.groups))
+        if monotonic() - self._timed_s > STEP_S:
+            self._stalling, self._timed_s = slower_than(STALLING, state.reports), monotonic()
+            self._work = {due: work for due, work in self._work.items() if due >= step - 1}
+        return step
+
+    def _add_work(self, member: Member, step: int, work: float) -> None:
+        for due, share in (step - 1, 0.5), (step, 1), (step + 1, 0.5):
+            self._work.setdefault(due, Counter())[member.id] += share * work / member.cores  # type: ignore[assignment]
+
+    def _load(self, member: Member, step: int) -> float:
+        """What it reports stands for the work that has taken longer than planned."""
+        state = self._state
+        suspect = member.id in state.quiet or member.id in self._stalling
+        planned = self._work[step][member.id] if step in self._work else 0
+        return planned + len(state.reports[member.id].uploads) / member.cores + suspect * SUSPECT_WORK
+
+    def _is_usable(self, member: Member) -> bool:
+        state = self._state
+        absent = member.state != "in" or member.id in state.down or member.id not in state.reports
+        return not absent and member.id not in state.full
+
+    def _choose(self, pieces: int, step: int, avoid: Collection[str]) -> _Choice:
+        state, layout, choices = self._state, self._state.layout, list[_Choice]()
+        # Even before the others have joined, the control nodes say how large the cluster is at least.
+        copies = max(layout.copies, min(COPIES, state.follower.control_count))
+        shapes = [(SHARDS, True)] * (pieces == DATA_SHARDS) + [(copies, False)]
+        for turn in range(len(self._turns)):
             self._turns.rotate(-1)
-            yield self._turns[-1]
+            ranks = {
+                slot: (member.id in avoid, self._load(member, step))
+                for slot, member in self._turns[-1].items()
+                if self._is_usable(member)
+            }
+            usable = sorted(ranks, key=ranks.__getitem__)
+            for shards, striped in shapes:
+                if chosen := layout.choose(usable, shards, striped=striped):
+                    avoided, work = (sum(ranks[slot][at] for slot in chosen) for at in (0, 1))
+                    choices.append(_Choice(int(avoided), not striped, work / shards, chosen, usable))
+                    if not avoided:
+                        break
+            if turn + 1 >= CHOICES and choices and (not min(choices).avoided or turn > 8 * CHOICES):
+                break
+        if choices:
+            return min(choices)
+        if state.full:
+            raise DiskFull("too many disks are full: add nodes, or free space with `hypersum delete`")
+        raise Busy(f"too few nodes are up for {copies} copies across zones: see `hypersum health`")
+
+    def _place(self, pieces: int, step: int, avoid: Collection[str]) -> Iterator[Placement]:
+        choice, layout = self._choose(pieces, step, avoid), self._state.layout
+        members = layout.slots(group_of(choice.chosen))
+        held, chosen = 1 if choice.copied else pieces, choice.chosen
+        idle = not choice.copied and self._load(members[chosen[0]], step) + choice.work < IDLE_WORK
+        if idle:  # The least busy node makes the parity.
+            chosen = [*chosen[1 : DATA_SHARDS + 1], chosen[0], chosen[-1]]
+            self._add_work(members[chosen[DATA_SHARDS]], step + 1, CODING_WORK)
+        for index, slot in enumerate(chosen):
+            self._add_work(members[slot], step, PIECE_WORK if index < held else 1)
+        spares = [slot for slot in choice.usable if slot not in chosen]
+        limit = layout.zone_limit(len(chosen), striped=not choice.copied)
+        yield Placement(held, _targets(chosen, members), _targets(spares, members), limit, idle)
+        for _ in range(pieces - held):
+            yield from self._place(1, step, avoid)
+
+
+def _targets(slots: Sequence[str], members: dict[str, Member]) -> tuple[Target, ...]:
+    return tuple(Target(slot, (m := members[slot]).id, m.endpoint, m.zone) for slot in slots)

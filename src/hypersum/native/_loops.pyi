@@ -97,3 +97,9 @@ def add_repeats(words: int, table: _Words, keys: _Words, counts: _Words, /) -> i
 
 def squeeze(padded: _Words, out: npt.NDArray[np.uint8], ends: npt.NDArray[np.int32], /) -> int:
     """Copy the bytes that aren't NUL, and note where each of the equal rows ends. Returns how many."""
+
+def add_scaled(out: bytearray | memoryview, data: _Bytes, factor: int, /) -> None:
+    """Add `factor` times `data` to the start of `out`, bytewise in GF(256)."""
+
+def scatter(buckets: bytearray, blocks: _Bytes, seed: int, first: int, /) -> None:
+    """Add each block of 64 bytes to one bucket of each table, chosen by the seed and the block's number."""

@@ -2,7 +2,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
-extern PyMethodDef matrix_methods[], walk_methods[], repeats_methods[], text_methods[];
+extern PyMethodDef matrix_methods[], walk_methods[], repeats_methods[], text_methods[], parity_methods[];
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_loops", NULL, -1, matrix_methods};
 
@@ -11,5 +11,6 @@ PyMODINIT_FUNC PyInit__loops(void) {
     if (module && PyModule_AddFunctions(module, walk_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, repeats_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, text_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, parity_methods) < 0) Py_CLEAR(module);
     return module;
 }

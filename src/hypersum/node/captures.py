@@ -1,170 +1,163 @@
-"""Stored captures: read one from wherever it is, and fetch missing copies."""
+"""Read stored captures. Every byte is verified, whether it is on this disk, fetched, or made from parity."""
 
 import asyncio
 import io
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
-from functools import partial
-from time import monotonic
-from typing import BinaryIO, cast
+from typing import BinaryIO
 
-from msgspec.structs import replace
-
-from hypersum.capture.count import digest_prefix
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node.storage import Storage, receive
-from hypersum.plan.receipt import Ref, Stored
+from hypersum.plan.receipt import Stored, Stripe
 from hypersum.protocol import stripes
 from hypersum.protocol.api import Member
-from hypersum.protocol.messages import DigestPrefix, Read, Repair
-from hypersum.protocol.placement import stripe_name, stripe_names
-from hypersum.store.blobs import Draft, Payload
+from hypersum.store.blobs import CHUNK_BYTES, Draft, Payload, trailer
 from hypersum.work.site import all_of
-
-REPAIR_TURN_S = 10.0
 
 
 class Captures:
     def __init__(self, storage: Storage) -> None:
         self._storage, self._blobs, self._follower = storage, storage.blobs, storage.follower
 
-    async def _fetch(self, stack: AsyncExitStack, blob: str, sources: list[Member]) -> Draft:
-        """Return a verified draft of a blob, which lasts as long as `stack`."""
-        peers, failure = self._follower.peers, cast(HypersumError, NotFound(f"no node has {blob}"))
-        for source in sources:
+    def open_local(self, blob: str, checksum: bytes) -> Payload:
+        """This blocks."""
+        self._blobs.verify(blob)
+        payload = self._blobs.open(blob)
+        if payload.recorded_trailer() != trailer(checksum):
+            payload.close()
+            raise Corrupt(f"{blob} is not the blob that its record names")
+        return payload
+
+    async def chunks_from(self, source: Member, blob: str) -> AsyncGenerator[bytes, None]:
+        """Yield another node's blob, and then its trailer."""
+        peers = self._follower.peers
+        async with (
+            peers.line(source.endpoint, hasty=True) as line,
+            aclosing(peers.exchange(line, "GET", f"/peer/blobs/{blob}")) as chunks,
+        ):
+            async for chunk in chunks:
+                yield chunk
+
+    async def _copy(self, stack: AsyncExitStack, stripe: Stripe, index: int) -> Payload:
+        """Return a shard as some node has it. NotFound means that all who might have been asked."""
+        ref, checksum = stripe.ref(index), stripe.checksums[index if len(stripe.sizes) > 1 else 0]
+        with suppress(NotFound, Corrupt):
+            return stack.enter_context(await asyncio.to_thread(self.open_local, ref.blob, checksum))
+        failure: HypersumError = NotFound(f"no node has {ref.blob}")
+        me, down = self._follower.me.id, self._follower.down
+        for source in (m for m in self._follower.layout.candidates(ref, down) if m.id != me):
             async with AsyncExitStack() as attempt:
-                draft = attempt.enter_context(self._blobs.draft())
+                draft = attempt.enter_context(self._blobs.draft(ref.size))
                 try:
-                    async with (
-                        peers.line(source.address) as line,
-                        aclosing(peers.exchange(line, "GET", f"/peer/blobs/{blob}")) as chunks,
-                    ):
+                    if source.id in down:
+                        raise Unavailable(f"node {source.id}, which may have {ref.blob}, is down")
+                    async with aclosing(self.chunks_from(source, ref.blob)) as chunks:
                         await receive(draft, chunks)
                 except Unavailable as error:
                     failure = error
                 except (NotFound, Corrupt):
-                    pass
+                    continue
                 else:
-                    stack.push_async_exit(attempt.pop_all())
-                    return draft
+                    if (draft.checksum, draft.size) == (checksum, ref.size):
+                        stack.push_async_exit(attempt.pop_all())
+                        return stack.enter_context(draft.open())
         raise failure
 
-    async def _assemble(
-        self,
-        stack: AsyncExitStack,
-        stored: Stored,
-        absent: frozenset[str] = frozenset(),
-        *,
-        from_stripes: bool = False,
-    ) -> Draft:
-        """Return a draft of the whole capture, from a whole copy or else from its stripes.
+    async def _decoded(self, stack: AsyncExitStack, stripe: Stripe, index: int, absent: bool) -> Payload:
+        """Make a shard from four others. `absent` says that its own node didn't answer."""
+        known: dict[int, Payload] = {}
+        others = iter(other for other in range(len(stripe.holders)) if other != index)
 
-        NotFound means that every node that may have it has been asked, but for the `absent`.
-        """
-        whole, layout, down = stored.whole, self._follower.layout, self._follower.down
-        everyone = replace(whole, holders=whole.holders + stored.stripe_holders)
-        candidates, striped = layout.candidates(everyone, down), len(stored.stripe_holders) > 1
-        sources = [member for member in candidates if member.id not in down]
-        unreached = any(member.id in down and member.id not in absent for member in candidates)
-        if not striped or not from_stripes:
-            try:
-                return await self._fetch(stack, whole.blob, sources)
-            except (NotFound, Unavailable) as error:
-                unreached |= isinstance(error, Unavailable)
-        if not striped:
-            raise (Unavailable if unreached else NotFound)(f"no copy of {whole.blob} answers")
-        parts: list[Draft | None] = []
-        draft = stack.enter_context(self._blobs.draft())
-        async with AsyncExitStack() as scratch:
-            for index, holder in enumerate(stored.stripe_holders):
-                if index == len(stored.stripe_holders) - 1 and None not in parts:
-                    parts.append(None)  # The parity isn't needed.
-                    continue
+        async def fetch_one() -> None:
+            nonlocal absent
+            for other in others:
                 try:
-                    likeliest = sorted(sources, key=lambda member: member.id != holder)
-                    parts.append(await self._fetch(scratch, stripe_name(whole.blob, index), likeliest))
+                    known[other] = await self._copy(scratch, stripe, other)
+                    return
                 except (NotFound, Unavailable) as error:
-                    unreached |= isinstance(error, Unavailable)
-                    if None in parts:
-                        kind = Unavailable if unreached else NotFound
-                        raise kind(f"too few stripes of {whole.blob} answer") from None
-                    parts.append(None)
-            await asyncio.to_thread(_join_stripes, parts, whole.size, draft)
-        if draft.checksum != stored.checksum:
-            raise Corrupt(f"{whole.blob} doesn't match its checksum after being rebuilt from stripes")
-        return draft
+                    absent |= isinstance(error, Unavailable)
+
+        draft = stack.enter_context(self._blobs.draft(max(stripe.sizes)))
+        async with AsyncExitStack() as scratch:
+            await all_of(fetch_one() for _ in stripe.sizes)
+            if len(known) < len(stripe.sizes):
+                raise (Unavailable if absent else NotFound)(f"too few shards of {stripe.blob} answer")
+            # Or a reader who claims a huge size could have the disk filled with zeros.
+            size = min(stripes.shard_size(stripe.sizes, index), max(part.size for part in known.values()))
+            await asyncio.to_thread(_combine, known, index, size, draft)
+        if draft.checksum != stripe.checksums[index]:
+            raise Corrupt(f"{stripe.shard(index)} doesn't match its checksum after being made from parity")
+        return stack.enter_context(draft.open())
 
     @asynccontextmanager
-    async def open(
-        self, stored: Stored, absent: frozenset[str] = frozenset(), *, from_stripes: bool = False
-    ) -> AsyncIterator[Payload]:
-        """Yield a verified capture, from this disk or fetched. `from_stripes` spares its busy holder."""
+    async def open_shard(self, stripe: Stripe, index: int) -> AsyncIterator[Payload]:
+        """Raises NotFound if it is gone for good, and Unavailable if it may yet come back."""
+        count = stripes.SHARDS if len(stripe.sizes) > 1 else 1
+        if len(stripe.sizes) not in (1, stripes.DATA_SHARDS) or len(stripe.checksums) < count:
+            raise HypersumError(f"{stripe.blob[:80]} is not described as a receipt would")
         async with AsyncExitStack() as stack:
             try:
-                await asyncio.to_thread(self._blobs.verify, stored.whole.blob)
-                payload = self._blobs.open(stored.whole.blob)
-            except (NotFound, Corrupt):
-                payload = (await self._assemble(stack, stored, absent, from_stripes=from_stripes)).open()
-            with payload:
-                yield payload
+                payload = await self._copy(stack, stripe, index)
+            except (NotFound, Unavailable) as error:
+                if len(stripe.sizes) == 1:
+                    raise
+                payload = await self._decoded(stack, stripe, index, isinstance(error, Unavailable))
+            yield payload
 
-    async def require_copies(self, stored: Stored) -> None:
-        """Raise unless every node that was given a copy or a stripe still has it."""
-        whole, members = stored.whole.blob, self._follower.layout.members
-        copies = [(whole, node) for node in stored.whole.holders]
-        copies += zip(stripe_names(stored), stored.stripe_holders, strict=True)
-        await all_of(
-            self._follower.peers.call(members[node].address, Read(Ref(blob, (), 0, 0)))
-            for blob, node in copies
-        )
+    async def rebuild_shard(self, stripe: Stripe, index: int) -> bytes:
+        """Return a shard's bytes, from any copy of it or else from the rest of its stripe."""
+        async with self.open_shard(stripe, index) as payload:
+            return await asyncio.to_thread(payload.at, 0, payload.size)
 
-    async def on_digest_prefix(self, call: DigestPrefix) -> bytes | None:
-        async with self.open(call.stored) as payload:
-            return await self._storage.compute(partial(digest_prefix, as_stream(payload), call.size))
-
-    async def on_repair(self, call: Repair) -> int:
-        members, started_s, repaired, size = self._follower.layout.members, monotonic(), 0, 0
-        wanted: list[tuple[str, tuple[str, ...] | Stored]] = [*call.blobs, *call.captures]
-        for blob, origin in wanted:
-            with suppress(Unavailable, NotFound, Corrupt):
-                async with AsyncExitStack() as stack:
-                    if not isinstance(origin, Stored):
-                        draft = await self._fetch(stack, blob, [members[n] for n in origin if n in members])
-                        size += draft.size
-                    else:
-                        draft = await self._assemble(stack, origin)
-                        size += draft.size
-                        if blob != origin.whole.blob:
-                            whole, draft = draft, stack.enter_context(self._blobs.draft())
-                            await asyncio.to_thread(_cut_stripe, whole, origin, blob, draft)
-                    await asyncio.to_thread(draft.commit, blob)
-                    repaired += 1
-            await asyncio.sleep(started_s + size / self._storage.settings.repair_bytes_per_s - monotonic())
-            if monotonic() - started_s > REPAIR_TURN_S:
-                break
-        return repaired
+    @asynccontextmanager
+    async def open(self, stored: Stored, offset: int, size: int) -> AsyncIterator[BinaryIO]:
+        """Yield a run of a file, for any thread but the event loop's. It holds one shard at a time."""
+        run = _Run(self, list(stored.spans(offset, size)))
+        try:
+            await run.advance()
+            yield io.BufferedReader(run)
+        finally:
+            await run.abandon()
 
 
-def as_stream(payload: Payload) -> BinaryIO:
-    return io.BufferedReader(payload)
+class _Run(io.RawIOBase):
+    def __init__(self, captures: Captures, parts: Sequence[tuple[Stripe, int, int, int]]) -> None:
+        self._captures, self._parts, self._loop = captures, list(reversed(parts)), asyncio.get_running_loop()
+        self._stack, self._turn = AsyncExitStack(), asyncio.Lock()
+        self._payload: Payload | None = None
+        self._offset = self._left = 0
+
+    async def advance(self) -> None:
+        async with self._turn:
+            await self._stack.aclose()
+            if self._parts:
+                stripe, index, self._offset, self._left = self._parts.pop()
+                self._payload = await self._stack.enter_async_context(
+                    self._captures.open_shard(stripe, index)
+                )
+
+    async def abandon(self) -> None:
+        self._parts = []
+        await self.advance()
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: memoryview) -> int:  # type: ignore[override]
+        if not self._left and self._parts:
+            asyncio.run_coroutine_threadsafe(self.advance(), self._loop).result()
+        if not self._left or not self._payload:
+            return 0
+        count = self._payload.read_at(self._offset, memoryview(buffer)[: self._left])
+        if len(buffer) and not count:
+            raise Corrupt("a shard is shorter than its record says")
+        self._offset, self._left = self._offset + count, self._left - count
+        return count
 
 
-def _cut_stripe(whole: Draft, stored: Stored, blob: str, stripe: Draft) -> None:
-    data_stripes = len(stored.stripe_holders) - 1
-    index = stripe_names(stored).index(blob)
-    row = 0
-    while data := whole.read(*stripes.span(index, data_stripes, row)):
-        stripe.write(stripes.unit_of(data))
-        row += 1
-
-
-def _join_stripes(parts: list[Draft | None], size: int, whole: Draft) -> None:
-    row = 0
-    while any(sizes := stripes.unit_sizes(size, len(parts) - 1, row)):
-        units = [part.read(row * stripes.UNIT_BYTES, stripes.UNIT_BYTES) if part else b"" for part in parts]
-        # The parity too, or a reader who claims a huge size could have the disk filled with zeros.
-        if any(part and len(unit) != size for part, unit, size in zip(parts, units, sizes, strict=True)):
-            raise Corrupt("a stripe is not as long as its capture's receipt says")
-        for part, unit, unit_size in zip(parts[:-1], units, sizes, strict=False):
-            whole.write(unit if part else stripes.parity(units, unit_size))
-        row += 1
+def _combine(known: dict[int, Payload], wanted: int, size: int, draft: Draft) -> None:
+    factors = stripes.factors(wanted, tuple(known))
+    draft.write(b"")
+    for offset in range(0, size, CHUNK_BYTES):
+        chunks = (payload.at(offset, CHUNK_BYTES) for payload in known.values())
+        draft.write(memoryview(stripes.combine(factors, chunks, min(CHUNK_BYTES, size - offset))))

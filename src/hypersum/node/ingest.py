@@ -1,309 +1,187 @@
-"""An upload: one pass stores the bytes, forwards them, and counts them. Then the receipt is committed.
+"""How an upload begins and ends on a node, and how a node that is given a whole file acts as its sender.
 
-The acknowledgement comes only when the file has been read to its end, enough copies are synced to
-survive the loss of any two machines or one zone, and the catalog has the receipt.
+The acknowledgement comes only when every piece is counted, the carries agree, enough is synced to outlast
+any two machines or one zone, and the coordinator has recorded the segment.
 """
 
 import asyncio
-import io
 import logging
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import asynccontextmanager
-from dataclasses import dataclass
-from functools import partial
-from itertools import count
-from typing import Any, BinaryIO, cast
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import nullcontext, suppress
+from typing import Any
 
-from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.capture.census import Census
-from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
-from hypersum.node.captures import Captures, as_stream
-from hypersum.node.sending import Chunks
+from hypersum.client.bodies import Spool, shard_chunks
+from hypersum.client.race import pause_s
+from hypersum.client.spreading import Ask, Job, Put, Reach, Spreading
+from hypersum.errors import HypersumError
+from hypersum.node import assembly
+from hypersum.node.captures import Captures
+from hypersum.node.counting import Counting, first_carry
+from hypersum.node.seals import Counted, Kept, Seals, Ticket
+from hypersum.node.shards import SENDER_SILENCE_S, WRITE_BYTES, Shards
 from hypersum.node.storage import Storage
-from hypersum.node.transport import first_answer
 from hypersum.plan import records
-from hypersum.plan.bands import Shape
-from hypersum.plan.ledger import Verdict
-from hypersum.plan.receipt import Ack, Receipt, Ref, Stored
-from hypersum.protocol import api, stripes
-from hypersum.protocol.messages import DigestPrefix, Offer, Readmit
-from hypersum.protocol.placement import COPIES, UPLOADS_PER_CORE, stripe_name
-from hypersum.store.blobs import Draft, new_owner
-from hypersum.work.intake import Packer, admit
-from hypersum.work.site import all_of
+from hypersum.plan.admission import Offer, Verdict
+from hypersum.plan.receipt import CAPTURES, Ack, Parent, Piece, Segment, Stored
+from hypersum.protocol import api, uploads
+from hypersum.protocol.messages import Admit, Place, Release
+from hypersum.protocol.placement import COPIES
+from hypersum.protocol.stripes import Bytes
+from hypersum.work.intake import admit
+from hypersum.work.pieces import Pieces
 
 log = logging.getLogger(__name__)
 
-SENDER_SILENCE_S = 60.0
-WAIT_FOR_SLOT_S = 60.0
 COMMIT_PATIENCE_S = 20.0  # Several changes of coordinator: sending the file again would cost more.
-ROOM_CHECK_BYTES = 2**24
-CACHED_BYTES = 3 * 2**24  # How far a copy may lag behind the upload before it reads from the disk.
-NOTE_SIZE_BYTES = 4
+LONG_COUNTS = 2  # Of large files that can't be cut, so that they leave threads for pieces.
+MAX_SETBACKS = 12  # Then the tap had better ask another node.
+TICK_S = 0.5
 
-
-class Note(Struct, frozen=True):
-    """Ends an upload's last blob of leaves: enough to admit the capture again if the catalog is lost."""
-
-    tap: str
-    name: str
-    received_s: float
-    stored: Stored
-
-
-class _Arrival(io.RawIOBase):
-    """The request's body as the counting thread reads it, written to a draft on the way."""
-
-    def __init__(self, read: Callable[[], Awaitable[bytes]], draft: Draft, storage: Storage) -> None:
-        self.draft, self.ended, self.last_byte_s = draft, False, 0.0
-        self._read, self._storage = read, storage
-        self._loop = asyncio.get_running_loop()
-        self._rest = memoryview(b"")
-        self._grown = asyncio.Event()
-        self._reading: asyncio.Task[object] | None = None
-        self._abandoned = False
-
-    async def _next(self) -> bytes:
-        if self._abandoned:
-            raise Unavailable("the upload was abandoned")
-        self._reading = asyncio.current_task()
-        async with asyncio.timeout(SENDER_SILENCE_S):
-            return await self._read()
-
-    def abandon(self) -> None:
-        self._abandoned = True
-        if self._reading:
-            self._reading.cancel()
-
-    def readinto(self, buffer: memoryview) -> int:  # type: ignore[override]
-        if not self._rest and not self.ended:
-            data = asyncio.run_coroutine_threadsafe(self._next(), self._loop).result()
-            if self.draft.size // ROOM_CHECK_BYTES != (self.draft.size + len(data)) // ROOM_CHECK_BYTES:
-                self._storage.require_room()
-            self.draft.write(data)
-            self._rest, self.ended, self.last_byte_s = memoryview(data), not data, time.monotonic()
-            self._loop.call_soon_threadsafe(self._grown.set)
-        size = min(len(buffer), len(self._rest))
-        memoryview(buffer)[:size], self._rest = self._rest[:size], self._rest[size:]
-        return size
-
-    def chunks(self, stripe: int, data_stripes: int) -> Chunks:
-        """Follow the draft as it grows. Stripe 0 of 1 is a whole copy."""
-
-        async def follow() -> AsyncIterator[bytes]:
-            for row in count():
-                offset, size = stripes.span(stripe, data_stripes, row)
-                while not self.ended and self.draft.size < offset + size:
-                    self._grown.clear()
-                    await self._grown.wait()
-                read = partial(self.draft.read, offset, size)
-                cached = self.draft.size - offset < CACHED_BYTES  # Then it doesn't block the loop.
-                if not (data := read() if cached else await asyncio.to_thread(read)):
-                    return
-                yield stripes.unit_of(data)
-
-        return follow
+ReadBody = Callable[[], Awaitable[bytes]]
 
 
 class Ingest:
-    def __init__(self, storage: Storage, captures: Captures, shape: Shape) -> None:
-        self.storage, self.captures, self.shape, self.follower = storage, captures, shape, storage.follower
+    def __init__(
+        self, storage: Storage, captures: Captures, counting: Counting, pieces: Pieces, secret: str
+    ) -> None:
+        self.storage, self.follower, self.seals = storage, storage.follower, Seals(secret)
+        self.shards = Shards(storage, captures, counting, self.seals)
         self.acknowledged_packets = 0
-        self._uploads: dict[str, tuple[str, Packer]] = {}
-        slots = UPLOADS_PER_CORE * self.follower.me.cores
-        self.slots = asyncio.Semaphore(slots)
-        self.threads = ThreadPoolExecutor(slots, "upload")
+        self._captures, self._counting, self._pieces = captures, counting, pieces
+        self._long_counts = asyncio.Semaphore(LONG_COUNTS)
 
-    def under_way(self) -> tuple[api.Upload, ...]:
-        return tuple(api.Upload(owner, tap, packer.day) for owner, (tap, packer) in self._uploads.items())
+    async def open(self, call: uploads.OpenUpload, patience_s: float = api.CALL_S - 1) -> uploads.Lease:
+        known = self.seals.open(call.ticket, Ticket) if call.ticket else None
+        upload = known.upload if known and known.tap == call.tap else ""
+        lease = await self.follower.ask(Place(upload, replace(call, ticket=b"")), patience_s)
+        return replace(lease, ticket=self.seals.seal(Ticket(lease.upload, call.tap)))
 
-    def packer(self, owner: str) -> Packer:
-        return Packer(owner, partial(self.storage.save, durable=True), self.shape.sample_stride)
+    async def drop(self, call: uploads.DropUpload) -> None:
+        await self.follower.ask(Release(self.seals.open(call.ticket, Ticket).upload), patience_s=0)
 
-    @asynccontextmanager
-    async def _slot(self, tap: str) -> AsyncIterator[tuple[str, Packer]]:
-        owner = new_owner(self.follower.epoch())
-        self._uploads[owner] = tap, (packer := self.packer(owner))
-        try:
-            try:
-                await asyncio.wait_for(self.slots.acquire(), WAIT_FOR_SLOT_S)
-            except TimeoutError:
-                raise Unavailable(f"node {self.follower.me.id} is busy with other uploads") from None
-            try:
-                yield owner, packer
-            finally:
-                self.slots.release()
-        finally:
-            del self._uploads[owner]
-
-    async def upload(
-        self, tap: str, name: str, read: Callable[[], Awaitable[bytes]], *, from_tap: bool = True
-    ) -> Ack:
-        """Take in a capture. `read` returns its next bytes, b"" at its end, and raises if it is cut."""
-        self.storage.require_room()
-        me = self.follower.layout.members.get(self.follower.me.id)
-        if me is None or me.state != "in":
-            raise Unavailable(f"node {self.follower.me.id} is not in service: ask /v1/reserve for another")
-        started_s = time.monotonic()
-        async with self._slot(tap) as (owner, packer):
-            with self.storage.blobs.draft(CACHED_BYTES) as draft:
-                census, stored = await self._store(
-                    arrival := _Arrival(read, draft, self.storage), owner, packer
-                )
-            stored_s = time.monotonic()
-            if stored is None:
-                receipt = Receipt(tap, name, time.time(), census, ())
-                ack = (await self.offer(Offer(me.id, owner, receipt, (), recovering=False))).ack
-                assert ack  # With no packets it has no relatives.
+    async def on_end_upload(self, call: uploads.EndUpload) -> uploads.Ending:
+        with self.shards.working_on(call.ticket) as ticket:
+            began_s, upload, follower = time.time(), ticket.upload, self.follower
+            sent = [[(slot, self.seals.open(kept, Kept, upload)) for slot, kept in s] for s in call.stripes]
+            stored = assembly.stored_as(upload, sent)
+            # Even before the others have joined, the control nodes say how large the cluster is at least.
+            copies = min(COPIES, follower.control_count)
+            if lost := assembly.lost_nodes(sent, follower.layout, follower.down, copies):
+                return uploads.Ending(None, frozenset(lost))
+            if call.counts:
+                counts = [self.seals.open(sealed, Counted, upload) for sealed in call.counts]
+                carry = first_carry(call.parent)
+                pieces = assembly.chained(stored, counts, records.digest(carry) if carry else b"")
             else:
-                capture = _Capture(self, owner, Note(tap, name, time.time(), stored), from_tap=from_tap)
-                try:
-                    ack = await admit(capture, await capture.complete(packer, census))
-                except NotFound as error:
-                    raise Unavailable(f"the upload has lost its copies, so send it again: {error}") from error
+                pieces = (await self._count_whole(upload, stored, call.parent),)
+            times_s, checked_s = [kept.stored_s for pairs in sent for _, kept in pairs], time.time()
+            segment = Segment(upload, ticket.tap, call.name, max(times_s), pieces, stored, parent=call.parent)
+            ack = await admit(segment, self._pieces, self._offer)
         self.acknowledged_packets += ack.new_packets
-        seconds = {
-            "receive_s": round(arrival.last_byte_s - started_s, 3),
-            "store_s": round(stored_s - arrival.last_byte_s, 3),
-            "commit_s": round(time.monotonic() - stored_s, 3),
-        }
-        log.info(
-            "acknowledged", extra={"fields": {"tap": tap, "file": name, "receipt": ack.receipt, **seconds}}
-        )
-        return ack
+        fields = {"tap": ticket.tap, "file": call.name, "receipt": ack.receipt, "upload": upload}
+        seconds = {"store_s": began_s - min(times_s), "check_s": checked_s - began_s}
+        seconds["commit_s"] = time.time() - checked_s
+        log.info("acknowledged", extra={"fields": fields | {k: round(v, 3) for k, v in seconds.items()}})
+        return uploads.Ending(ack)
 
-    async def _store(self, arrival: _Arrival, owner: str, packer: Packer) -> tuple[Census, Stored | None]:
-        draft = arrival.draft
-        copying = asyncio.ensure_future(self._copy(arrival, owner, packer))
-        counting = asyncio.wrap_future(self.threads.submit(packer.count, cast(BinaryIO, arrival)))
+    async def _count_whole(self, upload: str, stored: Stored, parent: Parent | None) -> Piece:
+        turn = self._long_counts if stored.size > uploads.MAX_SHARD_BYTES else nullcontext()
+        async with turn, self._captures.open(stored, 0, stored.size) as stream:
+            counted = await self._counting.count(
+                stream, first_carry(parent), f"{CAPTURES}/{upload}", last=True
+            )
+        return Piece(0, stored.size, *counted)
+
+    async def _offer(self, offer: Offer) -> Verdict:
+        admitted = await self.follower.ask(Admit(self.follower.me.id, offer), COMMIT_PATIENCE_S)
+        await self.follower.remember(admitted.witness)
+        return admitted.verdict
+
+    async def upload(self, tap: str, name: str, read: ReadBody, size: int | None = None) -> Ack:
+        """Send a whole file on. `read` returns its next bytes, b"" at its end, and raises if it is cut."""
+        self.storage.require_room()
+        with Spool(str(self.storage.blobs.root)) as spool:
+            return await _Relay(self, Spreading(tap, name, size), spool, read).run()
+
+
+class _Relay:
+    """Drives a sender's jobs on the event loop."""
+
+    def __init__(self, ingest: Ingest, spreading: Spreading, spool: Spool, read: ReadBody) -> None:
+        self._ingest, self._spreading, self._spool, self._read = ingest, spreading, spool, read
+        self._running: dict[Job, asyncio.Task[Any]] = {}
+        self._changed = asyncio.Event()
+
+    async def run(self) -> Ack:
+        spreading = self._spreading
         try:
-            either: list[asyncio.Future[Any]] = [copying, counting]
-            await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
-            if copying.done():
-                copying.result()  # A failure ends the upload now, and not after its last byte.
-            if not (census := await counting).packets:
-                return census, None
-            blob = f"{packer.day}/{owner}.capture"
-            await asyncio.to_thread(draft.commit, blob)
-            copies, striped = await copying
-            whole = Ref(blob, (self.follower.me.id, *copies), 0, draft.size)
-            return census, Stored(whole, draft.checksum, striped)
+            while not spreading.ack:
+                self._changed.clear()
+                wanted = spreading.jobs(time.monotonic())
+                for job in self._running.keys() - set(wanted):
+                    self._running.pop(job).cancel()
+                for job in (job for job in wanted if job not in self._running):
+                    self._running[job] = asyncio.ensure_future(self._perform(job))
+                    self._running[job].add_done_callback(lambda _: self._changed.set())
+                # One at a time, since an outcome may make the others unwanted.
+                if done := next((job for job, task in self._running.items() if task.done()), None):
+                    self._report(done, self._running.pop(done))
+                    continue
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(TICK_S):
+                        await self._changed.wait()
+            return spreading.ack
         finally:
-            arrival.abandon()
-            copying.cancel()
-            counting.cancel()
+            for task in self._running.values():
+                task.cancel()
+            if spreading.progress.ticket and not spreading.ack:
+                with suppress(HypersumError):
+                    await asyncio.shield(self._ingest.drop(uploads.DropUpload(spreading.progress.ticket)))
 
-    async def _copy(
-        self, arrival: _Arrival, owner: str, packer: Packer
-    ) -> tuple[tuple[str, ...], tuple[str, ...]]:
-        """Return who has whole copies, and who has stripes."""
-        await packer.day_known.wait()
-        blob, k = f"{packer.day}/{owner}.capture", self.storage.settings.data_stripes
-        layout, me, down = self.follower.layout, self.follower.me, self.follower.down
-        if k > 1 and layout.can_place(me, k + 1, down):
-            holders = await self.storage.spread(
-                [(stripe_name(blob, j), arrival.chunks(j, k)) for j in range(k + 1)]
-            )
-            if None not in holders:
-                return (), tuple(filter(None, holders))
-        # Even before the others have joined, the control nodes say how large the cluster is at least.
-        copies = max(layout.copies, min(COPIES, self.follower.control_count))
-        if layout.can_place(me, copies - 1, down):
-            holders = await self.storage.spread([(blob, arrival.chunks(0, 1))] * (copies - 1))
-            if None not in holders:
-                return tuple(filter(None, holders)), ()
-        raise Unavailable(
-            f"too few nodes are up and have room for {copies} copies across zones: see `hypersum health`"
-        )
-
-    async def offer(self, offer: Offer) -> Verdict:
-        offered = await self.follower.ask(offer, COMMIT_PATIENCE_S)
-        if not offer.recovering:
-            await self.follower.remember(offered.witness)
-        return offered.verdict
-
-    async def on_readmit(self, call: Readmit) -> int:
-        async def readmit(notes: Iterator[str]) -> int:
-            failures = 0
-            for blob in notes:
-                try:
-                    # Each restore that fails leaves another copy of the notes that it read.
-                    if (note := await asyncio.to_thread(self._read_note, blob)) not in seen:
-                        seen.add(note)
-                        await self._readmit(note, call.absent)
-                except HypersumError as error:
-                    # A damaged note has been set aside, so the next attempt asks another of its holders.
-                    log.warning("can't readmit %s: %s", blob, error)
-                    failures += not isinstance(error, Refused)
-            return failures
-
-        notes, seen = iter(call.notes), set[Note]()
-        return sum(await all_of(readmit(notes) for _ in range(self.follower.me.cores + 1)))
-
-    async def _readmit(self, note: Note, absent: frozenset[str]) -> None:
-        async with self._slot(note.tap) as (owner, _):
-            capture = _Capture(self, owner, note, recovering=True, absent=absent)
-            try:
-                receipt = await capture.recount(0)
-            except (NotFound, Corrupt) as error:
-                # A note can outlive its capture, on a disk that missed the deletion.
-                log.warning("no node has %s any more: %s", note.stored.whole.blob, error)
-            else:
-                await admit(capture, receipt)
-
-    def _read_note(self, blob: str) -> Note:
-        self.storage.blobs.verify(blob)
-        with self.storage.blobs.open(blob) as payload:
-            end = payload.size - NOTE_SIZE_BYTES
-            size = int.from_bytes(payload.at(end, NOTE_SIZE_BYTES))
-            return records.decode(payload.at(end - size, size), Note)
-
-
-@dataclass
-class _Capture:
-    """The `Intake` of a capture whose copies are stored."""
-
-    ingest: Ingest
-    owner: str
-    note: Note
-    recovering: bool = False
-    from_tap: bool = True
-    absent: frozenset[str] = frozenset()
-
-    async def complete(self, packer: Packer, census: Census) -> Receipt:
-        note, encoded = self.note, records.encode(self.note)
-        receipt = Receipt(note.tap, note.name, note.received_s, census, (), note.stored)
-        return await packer.finish(receipt, encoded + len(encoded).to_bytes(NOTE_SIZE_BYTES))
-
-    async def recount(self, skip: int) -> Receipt:
-        packer = self.ingest.packer(self.owner)
-        async with self.ingest.captures.open(self.note.stored, self.absent) as payload:
-            census = await asyncio.wrap_future(
-                self.ingest.threads.submit(packer.count, as_stream(payload), skip=skip)
-            )
-        return await self.complete(packer, census)
-
-    async def offer(self, receipt: Receipt, compared: Sequence[bytes]) -> Verdict:
-        # A recovery takes whatever is left of a capture, and the audit then restores the rest.
-        outlived, me = None if self.recovering else frozenset[str](), self.ingest.follower.me.id
-        offer = Offer(me, self.owner, receipt, tuple(compared), self.recovering, outlived, self.from_tap)
-        while (verdict := await self.ingest.offer(offer)).kept:
-            await self.ingest.captures.require_copies(self.note.stored)
-            offer = replace(offer, outlived=verdict.kept)
-        return verdict
-
-    async def digest_prefix(self, receipt: Receipt, size: int) -> bytes | None:
-        if receipt.stored is None:
-            raise NotFound(f"{receipt.name} is no longer kept")
-        follower, call = self.ingest.follower, DigestPrefix(receipt.stored, size)
-        # This node comes last: it can put the capture together from stripes.
-        nodes = [m for m in self.ingest.storage.sources(receipt.stored.whole) if m.id not in follower.down]
-        attempts = (partial(follower.peers.call, node.address, call) for node in [*nodes[:1], follower.me])
+    def _report(self, job: Job, task: asyncio.Task[Any]) -> None:
         try:
-            return await first_answer(attempts, patience_s=None)
-        except (NotFound, Corrupt) as error:
-            raise Unavailable(f"the earlier {receipt.name} can't be read to compare with: {error}") from error
+            reply = task.result()
+        except HypersumError as error:
+            if not isinstance(job, Put | Ask) or self._spreading.setbacks > MAX_SETBACKS:
+                raise
+            self._spreading.on_failure(job, error)
+        else:
+            self._spreading.on_reply(job, reply, time.monotonic())
+
+    async def _perform(self, job: Job) -> object:
+        if isinstance(job, Reach):
+            return await self._reach(job.end)
+        if isinstance(job, Put):
+            return await self._ingest.shards.send(job.endpoint, job.head, self._chunks(job))
+        if isinstance(job, Ask):
+            call: api.Call[Any] = job.call
+            return await self._ingest.follower.peers.call(job.endpoint, call)
+        if self._spreading.setbacks:
+            await asyncio.sleep(pause_s(self._spreading.setbacks))
+        return await self._ingest.open(job, COMMIT_PATIENCE_S)
+
+    async def _chunks(self, put: Put) -> AsyncIterator[Bytes]:
+        chunks = shard_chunks(self._spool, put.offset, put.sizes, put.head.index, WRITE_BYTES)
+        while (
+            chunk := next(chunks, b"")
+            if self._spool.in_memory
+            else await asyncio.to_thread(next, chunks, b"")
+        ):
+            yield chunk
+        self._spreading.on_written(put)
+        self._changed.set()
+
+    async def _reach(self, end: int) -> int:
+        while self._spool.size < end:
+            batch: list[bytes] = []
+            while sum(map(len, batch)) < min(WRITE_BYTES, end - self._spool.size) and all(batch[-1:]):
+                async with asyncio.timeout(SENDER_SILENCE_S):
+                    batch.append(await self._read())
+            self._ingest.storage.require_room()
+            await asyncio.to_thread(self._spool.extend, batch)
+            if not batch[-1]:
+                break
+        return self._spool.size

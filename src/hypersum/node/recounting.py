@@ -1,141 +1,166 @@
-"""Count stored captures again, for a rebuild, for lost leaves or for `verify --deep`.
-
-A node counts the captures that it holds. An idle member of its group takes over those that it
-could fetch and count sooner, so a slow machine doesn't set the time of a rebuild.
-"""
+"""Read stored pieces again, where they lie: for a comparison, a rebuild or `verify --deep`."""
 
 import asyncio
-import os
-from contextlib import suppress
+from collections import defaultdict
+from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import asynccontextmanager, suppress
 from functools import partial
-from time import monotonic
+from typing import BinaryIO
 
 from msgspec.structs import replace
 
-from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
-from hypersum.node.captures import Captures, as_stream
+from hypersum.capture.pieces import identities
+from hypersum.errors import Corrupt, NotFound, Refused, Unavailable
+from hypersum.node.captures import Captures
+from hypersum.node.counting import Counting, first_carry
+from hypersum.node.relay import ask_each
 from hypersum.node.storage import Storage
-from hypersum.plan.bands import Shape
-from hypersum.plan.receipt import Receipt, Ref, Stored
-from hypersum.protocol.api import Call, Day, Member
-from hypersum.protocol.messages import CountAgain, HelpCount, Leaves
-from hypersum.store.blobs import PARTIAL, Payload
-from hypersum.work.intake import Packer
+from hypersum.node.transport import first_answer
+from hypersum.plan.receipt import Piece, Recount, Segment, Stored
+from hypersum.protocol.api import Member
+from hypersum.protocol.messages import CountPieces, CountStored, FindIdentities, HasBlobs, PieceSource, Read
+from hypersum.store.pacing import paced
+from hypersum.work.site import all_of
 
-ASK_S = 1.0  # How often each member of the group is offered a capture.
-FETCH_FACTOR = 3  # Fetching and counting a capture takes about this many times as long as counting it.
-
-
-class Count(Call[Leaves | None], frozen=True):
-    """A node's call to itself for one capture, which any of its processes may answer."""
-
-    day: Day
-    round_id: str
-    receipt: Receipt
-    helping: bool
+TRIES = 3  # Nodes that are asked for one piece. Any of them can fetch it, or make it from parity.
 
 
-class Recounter:
-    def __init__(self, storage: Storage, captures: Captures, shape: Shape) -> None:
-        self._storage, self._captures, self._shape = storage, captures, shape
+def source_of(segment: Segment, index: int, *, with_earlier: bool = True) -> PieceSource:
+    """Return what a node needs to read one piece. With the earlier ones, it can make a lost carry again."""
+    if segment.stored is None:
+        raise NotFound(f"{segment.origin} is no longer kept")
+    piece, last = segment.pieces[index], index == len(segment.pieces) - 1
+    pieces = segment.pieces[: index + 1] if with_earlier else (piece,)
+    stripes, start, offset = [], 0, 0
+    for stripe in segment.stored.stripes:
+        if (end := offset + sum(stripe.sizes)) <= pieces[0].offset and end < segment.stored.size:
+            start = end
+        elif offset <= piece.offset + piece.size:
+            stripes.append(stripe)
+        offset = end
+    stretches = tuple((p.offset - start, p.size, p.carry) for p in pieces)
+    return PieceSource(Stored(tuple(stripes)), stretches, with_earlier or not index, last, segment.parent)
+
+
+class NodePieces:
+    """The `Pieces` of a cluster."""
+
+    def __init__(self, storage: Storage, captures: Captures, counting: Counting) -> None:
+        self._storage, self._captures, self._counting = storage, captures, counting
         self._follower = storage.follower
-        # A lone core counts one capture while the next is fetched. Among several, an extra one would
-        # queue behind a core's last, while the others fall idle.
-        self._turns = asyncio.Semaphore(max(2, self._follower.me.cores))
-        self._jobs = 0
-        self._capture_s = 0.0  # What one capture took a core, in this node's last share.
+        # A core counts one piece while the next is read. The other threads are left for uploads.
+        self._turns = asyncio.Semaphore(self._follower.me.cores + 1)
 
-    async def _check(self, receipt: Receipt, day: str | None, packer: Packer, payload: Payload) -> Receipt:
-        count = partial(packer.count, as_stream(payload), skip=receipt.census.skipped)
-        again = await packer.finish(replace(receipt, census=await self._storage.compute(count)))
-        if day and (again := again.within(day)).census.hours != receipt.census.hours:
-            raise Corrupt(f"{receipt.tap}/{receipt.name} no longer counts as its receipt {receipt.id} says")
-        if again.census.digest != receipt.census.digest:
-            raise Corrupt(f"{receipt.tap}/{receipt.name} is not the capture of receipt {receipt.id}")
-        return again
+    def nodes_for(self, source: PieceSource) -> list[Member]:
+        """Return the live nodes that can best read a piece. Its holder is first, if that is up."""
+        offset, size, _ = source.stretches[-1]
+        stripe, index, *_ = next(source.stored.spans(offset, size), (source.stored.stripes[-1], 0))
+        follower = self._follower
+        members = follower.layout.candidates(stripe.ref(index), follower.down)
+        return [member for member in members if member.id not in follower.down][:TRIES] or [follower.me]
 
-    async def verify(self, receipt: Receipt, day: str | None, packer: Packer) -> None:
-        """Count a capture again, and raise Corrupt unless that agrees with a day's receipt."""
-        async with self._turns, self._captures.open(_stored(receipt)) as payload:
-            await self._check(receipt, day, packer, payload)
+    @asynccontextmanager
+    async def open(self, source: PieceSource) -> AsyncIterator[tuple[BinaryIO, bytes | None]]:
+        """Yield a piece's bytes, which any thread but the event loop's may read, and its carry."""
+        carry = await self._carry(source)
+        async with self._captures.open(source.stored, *source.stretches[-1][:2]) as stream:
+            yield stream, carry
 
-    async def on_count(self, call: Count) -> Leaves | None:
-        async def save(_: str, data: bytes) -> Ref:
-            blob = f"{call.day}/{call.round_id}.{PARTIAL}-{os.urandom(6).hex()}"
-            return await self._storage.save(blob, data, durable=False)
+    async def _carry(self, source: PieceSource) -> bytes | None:
+        """A lost carry is made again, from the last one before it that can be read."""
+        carry = first_carry(source.parent)
+        for at, (_, _, ref) in reversed(list(enumerate(source.stretches))):
+            if ref and (member := self._follower.layout.member(ref.holders[0])):
+                with suppress(NotFound, Corrupt, Unavailable):
+                    if member.id not in self._follower.down:
+                        carry = await self._follower.peers.call(member.endpoint, Read(ref, verified=True))
+                        break
+            if not at and not source.from_start:
+                raise Unavailable("the piece's carry can't be read")
+        for offset, size, _ in source.stretches[at:-1]:
+            made: list[bytes] = []
+            async with self._captures.open(source.stored, offset, size) as stream:
+                await self._counting.count(stream, carry, None, last=False, skip=2**62, on_carry=made.append)
+            carry = made[0]
+        return carry
 
-        async def leaves(payload: Payload) -> Leaves:
-            packer = Packer(call.round_id, save, self._shape.sample_stride)
-            return (await self._check(call.receipt, call.day, packer, payload)).leaves
+    async def on_count_stored(self, call: CountStored) -> Piece | None:
+        with suppress(NotFound, Corrupt, Unavailable, Refused, OSError):
+            async with self.open(source := call.source) as (stream, carry):
+                counted = await self._counting.count(
+                    stream, carry, call.prefix, last=source.last, skip=call.skip
+                )
+            return Piece(0, 0, *counted)
+        return None
 
-        try:
-            # The receipt's digest vouches for the content, so a sound copy needs only one reading.
-            with (
-                suppress(NotFound, Corrupt, Refused, OSError),
-                self._storage.blobs.open(_stored(call.receipt).whole.blob) as payload,
-            ):
-                return await leaves(payload)
-            async with self._captures.open(_stored(call.receipt), from_stripes=call.helping) as payload:
-                return await leaves(payload)
-        except (Unavailable, NotFound, Corrupt):
-            return None
+    async def on_count_pieces(self, call: CountPieces) -> list[Piece | None]:
+        async def count(job: CountStored) -> Piece | None:
+            async with self._turns:  # A call to itself, so that any of the node's processes may answer.
+                return await self._follower.peers.call(self._follower.me.address, job)
 
-    async def _count(self, day: str, round_id: str, receipt: Receipt, *, helping: bool) -> Leaves | None:
-        self._jobs += 1
-        try:
-            async with self._turns:
-                call = Count(day, round_id, receipt, helping)
-                return await self._follower.peers.call(self._follower.me.address, call)
-        finally:
-            self._jobs -= 1
+        return await all_of(map(count, call.jobs))
 
-    async def on_help_count(self, call: HelpCount) -> Leaves | None:
-        if self._jobs or call.due_s < max(2 * ASK_S, FETCH_FACTOR * self._capture_s):
-            return None
-        return await self._count(call.day, call.round_id, call.receipt, helping=True)
+    async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
+        results: list[Piece | None] = [None] * len(jobs)
+        left = [at for at, job in enumerate(jobs) if job.segment.stored]
+        # Nearly all succeed at once, so the first calls leave out what a lost carry would need.
+        for attempt in range(TRIES + 1):
+            shares: dict[str, dict[int, CountStored]] = defaultdict(dict)
+            async for at in paced(left):
+                source = source_of(jobs[at].segment, jobs[at].index, with_earlier=attempt > 0)
+                nodes = self.nodes_for(source)
+                node = nodes[max(0, attempt - 1) % len(nodes)].id
+                shares[node][at] = CountStored(source, prefix, jobs[at].skip)
+            calls = {node: CountPieces(tuple(share.values())) for node, share in shares.items()}
+            for node, pieces in (await ask_each(self._follower, calls)).items():
+                for at, piece in zip(shares[node], pieces, strict=True):
+                    old = jobs[at].segment.pieces[jobs[at].index]
+                    if piece and (jobs[at].segment.old or _same_packets(piece, old)):
+                        results[at] = replace(
+                            old, census=piece.census, leaves=piece.leaves, skip=jobs[at].skip
+                        )
+            if not (left := [at for at in left if results[at] is None]):
+                break
+        return results
 
-    async def on_count_again(self, call: CountAgain) -> list[Leaves | None]:
-        follower, started_s = self._follower, monotonic()
-        own = [
-            asyncio.ensure_future(self._count(call.day, call.round_id, receipt, helping=False))
-            for receipt in call.receipts
-        ]
-        helped: dict[int, Leaves | None] = {}  # None while a helper is at it.
+    async def on_find_identities(self, call: FindIdentities) -> list[bytes]:
+        async with self.open(call.source) as (stream, carry):
+            return await self._counting.run(
+                partial(identities, stream, carry, last=call.source.last, after=call.after)
+            )
 
-        def pace_s() -> float:
-            counted = sum(task.done() and not task.cancelled() for task in own)
-            return (monotonic() - started_s) / max(1, counted)
+    async def identities(self, segment: Segment, index: int, after: Sequence[int]) -> list[bytes]:
+        call = FindIdentities(source := source_of(segment, index), tuple(after))
+        attempts = (partial(self._follower.peers.call, m.endpoint, call) for m in self.nodes_for(source))
+        return await first_answer(attempts, patience_s=None)
 
-        async def seek_help(member: Member) -> None:
-            pause_s = ASK_S
-            while True:
-                await asyncio.sleep(pause_s)
-                pause_s = ASK_S
-                if left := [at for at, task in enumerate(own) if not task.done() and at not in helped]:
-                    helped[last := left[-1]] = None
-                    offer = HelpCount(call.day, call.round_id, call.receipts[last], pace_s() * len(left))
-                    with suppress(HypersumError):
-                        helped[last] = await follower.peers.call(member.address, offer)
-                    if helped[last] is None:
-                        del helped[last]
-                    else:
-                        own[last].cancel()
-                        pause_s = 0
+    async def on_has_blobs(self, call: HasBlobs) -> bool:
+        def has_all() -> bool:
+            with suppress(NotFound):
+                for blob in call.blobs:
+                    self._storage.blobs.open(blob).close()
+                return True
+            return False
 
-        group = follower.layout.group(follower.me)
-        seeking = [
-            asyncio.ensure_future(seek_help(member)) for member in group if member.id != follower.me.id
-        ]
-        try:
-            await asyncio.wait(own)
-            self._capture_s = pace_s() * min(follower.me.cores, len(own))
-            return [helped[at] if task.cancelled() else task.result() for at, task in enumerate(own)]
-        finally:
-            for task in (*own, *seeking):
-                task.cancel()
+        return await asyncio.to_thread(has_all)
+
+    async def is_whole(self, segment: Segment) -> bool:
+        blobs = defaultdict[str, list[str]](list)
+        for node, blob in self._homes(segment.stored or Stored(())):
+            blobs[node].append(blob)
+        replies = await ask_each(self._follower, {node: HasBlobs(tuple(own)) for node, own in blobs.items()})
+        return bool(blobs) and all(replies.get(node) for node in blobs)
+
+    def _homes(self, stored: Stored) -> Iterator[tuple[str, str]]:
+        layout = self._follower.layout
+        for stripe in stored.stripes:
+            homes = (
+                layout.shard_homes(stripe) if len(stripe.sizes) > 1 else [layout.copy_homes(stripe.holders)]
+            )
+            yield from (
+                (node, stripe.shard(index)) for index, nodes in enumerate(homes) for node in nodes or [""]
+            )
 
 
-def _stored(receipt: Receipt) -> Stored:
-    if receipt.stored is None:
-        raise NotFound(f"{receipt.tap}/{receipt.name} is no longer kept")
-    return receipt.stored
+def _same_packets(new: Piece, old: Piece) -> bool:
+    return (new.census.end, new.census.identity) == (old.census.end, old.census.identity)

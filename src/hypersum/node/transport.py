@@ -23,6 +23,7 @@ from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable, from_
 from hypersum.plan import records
 from hypersum.protocol.api import DISK_HEADER, Call
 from hypersum.protocol.messages import PROTOCOL
+from hypersum.protocol.uploads import PAD, unwrap
 
 T = TypeVar("T")
 R = TypeVar("R", bound=web.StreamResponse)
@@ -35,7 +36,6 @@ SILENCE_IF_DOWN_S = 1.5
 BUFFER_BYTES = 2**20  # aiohttp holds up to twice this for each stream.
 POOLED_BYTES = 2**19  # Moving this much costs more than a new handshake.
 PROTOCOL_HEADER = "Hypersum-Protocol"
-_PAD = b"\xc1"  # The one byte that starts no MessagePack value.
 
 
 def peer_route(kind: type[Call[Any]]) -> str:
@@ -141,11 +141,7 @@ class Peers:
 
     async def finish(self, line: Line, method: str, route: str, body: object) -> bytes:
         """Return the encoded reply to a request whose handler answers through `respond`."""
-        data = b"".join([chunk async for chunk in self.exchange(line, method, route, body)])
-        status, reply = records.decode(data.lstrip(_PAD), tuple[int, msgspec.Raw])
-        if status != 200:
-            raise from_status(status, msgspec.msgpack.decode(reply, type=str))
-        return reply
+        return unwrap(b"".join([chunk async for chunk in self.exchange(line, method, route, body)]))
 
     async def call(self, address: str, call: Call[T]) -> T:
         if address in (self._address, f"{self.disk}@{self._address}"):
@@ -193,7 +189,7 @@ async def respond(request: web.Request, work: Callable[[], Awaitable[object]]) -
             failure = as_error(error)
             return records.encode((failure.status, str(failure)))
 
-    return await keep_alive(request, outcome(), pad=_PAD, content_type="application/msgpack")
+    return await keep_alive(request, outcome(), pad=PAD, content_type="application/msgpack")
 
 
 async def first_answer(attempts: Iterable[Callable[[], Awaitable[T]]], patience_s: float | None) -> T:

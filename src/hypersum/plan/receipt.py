@@ -6,7 +6,7 @@ over a day's receipts would stop the coordinator for most of a second.
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -44,6 +44,13 @@ class Stripe(Struct, frozen=True, array_like=True, gc=False):
     def shard(self, index: int) -> str:
         return f"{self.blob}-{index}" if len(self.sizes) > 1 else self.blob
 
+    def ref(self, index: int) -> Ref:
+        """Return one shard, with the slots that it was written to."""
+        holders = self.holders[index : index + 1] if len(self.sizes) > 1 else self.holders
+        return Ref(
+            self.shard(index), holders, 0, self.sizes[index] if index < len(self.sizes) else max(self.sizes)
+        )
+
 
 class Stored(Struct, frozen=True, gc=False):
     """A capture as it was sent."""
@@ -53,6 +60,14 @@ class Stored(Struct, frozen=True, gc=False):
     @property
     def size(self) -> int:
         return sum(sum(stripe.sizes) for stripe in self.stripes)
+
+    def spans(self, offset: int, size: int) -> Iterator[tuple[Stripe, int, int, int]]:
+        """Yield each data shard that a run of the file lies in, with an offset and a size within it."""
+        for stripe in self.stripes:
+            for index, shard_size in enumerate(stripe.sizes):
+                if (start := max(offset, 0)) < (end := min(offset + size, shard_size)):
+                    yield stripe, index, start, end - start
+                offset -= shard_size
 
 
 class Piece(Struct, frozen=True, array_like=True, gc=False):

@@ -76,11 +76,10 @@ class Group(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Upload(Struct, frozen=True):
-    """An upload under way."""
+    """An upload that a node is at work on."""
 
     id: str
     tap: str
-    day: str  # Of its first packet; empty until that has been read.
 
 
 class NodeReport(Struct, frozen=True):
@@ -226,7 +225,7 @@ class Salvaged(Struct, frozen=True):
 
 
 class Reserve(Call[str], frozen=True):
-    """Return the address of a node with room for an upload."""
+    """Return the address of a node that has time to take a whole file and spread it."""
 
     role = "tap"
     avoid: tuple[str, ...] = ()  # Addresses that have just failed.

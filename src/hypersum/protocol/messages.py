@@ -4,11 +4,12 @@ from msgspec import Struct, field
 
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.bands import Band
-from hypersum.plan.receipt import LeafEntry, Receipt, Ref, Stored
+from hypersum.plan.receipt import Parent, Piece, Ref, Stored
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.task import Order, Recipe, Result
 from hypersum.protocol.api import Call, Day, Member, NodeReport
 from hypersum.protocol.bulletin import Bulletin
+from hypersum.protocol.uploads import Lease, OpenUpload
 from hypersum.protocol.witness import Witness
 
 PROTOCOL = 1
@@ -56,8 +57,26 @@ class Join(Call[None], frozen=True):
 
 
 class ReserveFrom(Call[str], frozen=True):
-    ip: str  # The sender's.
     avoid: tuple[str, ...]
+
+
+class Place(Call[Lease], frozen=True):
+    upload: str  # Whose ticket the sender has shown, if any.
+    request: OpenUpload
+
+
+class Release(Call[None], frozen=True):
+    upload: str
+
+
+class PassCarry(Call[None], frozen=True):
+    upload: str
+    index: int  # Of the piece that starts from it.
+    carry: bytes
+
+    @property
+    def hasty(self) -> bool:
+        return True
 
 
 class Admitted(Struct, frozen=True):
@@ -99,29 +118,36 @@ class Read(Call[bytes], frozen=True):
         return len(self.ref.holders) <= 1
 
 
-class DigestPrefix(Call[bytes | None], frozen=True):
-    stored: Stored
-    size: int
+class PieceSource(Struct, frozen=True, array_like=True):
+    """Enough to read one piece of a stored capture."""
+
+    stored: Stored  # Only the stripes that are needed.
+    # The offset in those, the size and the carry of the piece, which comes last, and of some before it.
+    stretches: tuple[tuple[int, int, Ref | None], ...]
+    from_start: bool  # The first of them is the segment's first.
+    last: bool
+    parent: Parent | None
 
 
-Leaves = tuple[LeafEntry, ...]
+class CountStored(Call[Piece | None], frozen=True):
+    """Return a piece's census and leaves, or None if it can't be read. See `work.pieces.Pieces`."""
+
+    source: PieceSource
+    prefix: str | None
+    skip: int
 
 
-class CountAgain(Call[list[Leaves | None]], frozen=True):
-    """Return new leaves for each receipt, which last as long as the round; None if it can't be read."""
-
-    day: Day
-    round_id: str
-    receipts: tuple[Receipt, ...]
+class CountPieces(Call[list[Piece | None]], frozen=True):
+    jobs: tuple[CountStored, ...]
 
 
-class HelpCount(Call[Leaves | None], frozen=True):
-    """The same for another node's capture, but only if this one is idle and would be done sooner."""
+class FindIdentities(Call[list[bytes]], frozen=True):
+    source: PieceSource
+    after: tuple[int, ...]
 
-    day: Day
-    round_id: str
-    receipt: Receipt
-    due_s: float  # How long the other node expects to need.
+
+class HasBlobs(Call[bool], frozen=True):
+    blobs: tuple[str, ...]
 
 
 class CountInService(Call[int], frozen=True):
@@ -146,16 +172,3 @@ class Repair(Call[int], frozen=True):
 
     blobs: tuple[tuple[str, tuple[str, ...]], ...]  # Each with the nodes that have it.
     captures: tuple[tuple[str, Stored], ...]  # A whole copy or a stripe, and what it belongs to.
-
-
-class Regrow(Call[int], frozen=True):
-    """Store lost captures again, each from a longer one if that begins with it. Returns how many were."""
-
-    captures: tuple[tuple[Receipt, Stored], ...]
-
-
-class Readmit(Call[int], frozen=True):
-    """Count and offer again the captures that these local blobs describe. Returns how many failed."""
-
-    notes: tuple[str, ...]
-    absent: frozenset[str] = frozenset()  # The restore goes on without these nodes.

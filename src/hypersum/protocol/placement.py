@@ -16,7 +16,6 @@ from hypersum.protocol.api import Group, Member
 COPIES = 3
 PARITY = 2  # A stripe outlasts the loss of this many shards.
 GROUP_SLOTS = 9
-UPLOADS_PER_CORE = 3  # Each may hold 150 MB.
 SPARE_CONTROL_FROM = 32  # In a cluster this large, control nodes hold no data and do no bulk work.
 
 Homes = tuple[tuple[str, ...], ...]  # For each shard of a stripe, the nodes that should hold it.

@@ -1,41 +1,97 @@
-"""A capture cut into k data stripes and one parity stripe, any k of which rebuild it.
+"""The 4+2 Reed-Solomon code of a stripe, and the sketches by which a sender's parity is checked.
 
-With the whole copy that the counting node keeps, that survives any two losses, and moves
-1 + 1/k times the capture over the network where two more whole copies would move twice.
+Shards 0 to 3 are runs of the file as it is. Shard 4 is their sum in GF(256), and shard 5 weighs them by
+1, 2, 4 and 8, as in RAID 6. Any four give the rest. A short shard counts as padded with zeros.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from functools import cache
 
-import numpy as np
+from hypersum.native import _loops
 
-UNIT_BYTES = 2**18  # Row r of the file is k units, and data stripe j holds unit j of every row.
+DATA_SHARDS, SHARDS = 4, 6
+ROWS = (1, 0, 0, 0), (0, 1, 0, 0), (0, 0, 1, 0), (0, 0, 0, 1), (1, 1, 1, 1), (1, 2, 4, 8)
+BLOCK_BYTES, TABLES = 64, 5  # As in parity.c.
 
-
-def parity(units: Sequence[bytes | memoryview], size: int) -> bytes:
-    """XOR the units, which are padded with zeros or cut to `size`."""
-    total = np.zeros(size, np.uint8)
-    for unit in units:
-        total[: len(unit)] ^= np.frombuffer(unit, np.uint8)[:size]
-    return total.tobytes()
+Bytes = bytes | bytearray | memoryview
 
 
-def span(stripe: int, data_stripes: int, row: int) -> tuple[int, int]:
-    """Return the offset and size of the file's bytes that a stripe's unit in `row` is made from."""
-    start = row * data_stripes * UNIT_BYTES
-    if stripe == data_stripes:
-        return start, data_stripes * UNIT_BYTES
-    return start + stripe * UNIT_BYTES, UNIT_BYTES
+def shard_size(sizes: Sequence[int], index: int) -> int:
+    """Return the size of any shard, given those of the data shards."""
+    return sizes[index] if index < len(sizes) else max(sizes)
 
 
-def unit_of(data: bytes) -> bytes:
-    """Return the stripe's unit for the bytes that `span` named."""
-    if len(data) <= UNIT_BYTES:
-        return data
-    view = memoryview(data)
-    return parity([view[at : at + UNIT_BYTES] for at in range(0, len(data), UNIT_BYTES)], UNIT_BYTES)
+def combine(factors: Iterable[int], chunks: Iterable[Bytes], size: int) -> bytearray:
+    """Return the weighted sum of chunks, which are padded or cut to `size`."""
+    total = bytearray(size)
+    for factor, chunk in zip(factors, chunks, strict=True):
+        _loops.add_scaled(total, memoryview(chunk)[:size], factor)
+    return total
 
 
-def unit_sizes(file_size: int, data_stripes: int, row: int) -> list[int]:
-    """Return the size of each stripe's unit in a row. The parity's is the first's."""
-    sizes = [max(0, min(UNIT_BYTES, file_size - span(j, data_stripes, row)[0])) for j in range(data_stripes)]
-    return [*sizes, sizes[0]]
+@cache
+def factors(wanted: int, known: tuple[int, ...]) -> tuple[int, ...]:
+    """Return the weights with which four known shards add up to the wanted one."""
+    # Gauss-Jordan elimination. Each line says which sum of data shards equals which sum of known ones.
+    lines = [bytearray(ROWS[shard] + ROWS[at]) for at, shard in enumerate(known)]
+    width = 2 * DATA_SHARDS
+    for column in range(DATA_SHARDS):
+        pivot = lines.pop(next(at for at in range(column, DATA_SHARDS) if lines[at][column]))
+        pivot = next(line for f in range(256) if (line := combine([f], [pivot], width))[column] == 1)
+        lines = [combine([1, line[column]], [line, pivot], width) for line in lines]
+        lines.insert(column, pivot)
+    return tuple(combine(ROWS[wanted], lines, width)[DATA_SHARDS:])
+
+
+class Sketch:
+    """Forty sums of a shard's blocks, each over a random half of them.
+
+    The sums are linear, so the sketches of a true stripe form a stripe themselves. Those of a false one do
+    so once in 2^40, provided that its maker knows neither the seed nor any sketch.
+    """
+
+    def __init__(self, seed: int) -> None:
+        self._seed, self._blocks, self._rest = seed, 0, b""
+        self._buckets = bytearray(TABLES * 256 * BLOCK_BYTES)
+
+    def update(self, chunk: Bytes) -> None:
+        view = memoryview(chunk)
+        if self._rest:
+            missing = BLOCK_BYTES - len(self._rest)
+            self._add(memoryview(self._rest + view[:missing]))
+            view = view[missing:]
+        if view:
+            self._add(view)
+
+    def _add(self, view: memoryview) -> None:
+        blocks = len(view) // BLOCK_BYTES
+        _loops.scatter(self._buckets, view[: blocks * BLOCK_BYTES], self._seed, self._blocks)
+        self._blocks, self._rest = self._blocks + blocks, bytes(view[blocks * BLOCK_BYTES :])
+
+    def finish(self) -> bytes:
+        self.update(bytes(-len(self._rest) % BLOCK_BYTES))
+        sums, table_bytes = [], 256 * BLOCK_BYTES
+        for start in range(0, len(self._buckets), table_bytes):
+            table = memoryview(self._buckets)[start : start + table_bytes]
+            # The upper half has the blocks whose label has the top bit. Folding it in forgets that bit.
+            while (half := len(table) // 2) >= BLOCK_BYTES:
+                sums.append(_fold(table[half:]))
+                table = _halved(table)
+        return b"".join(sums)
+
+
+def _halved(table: memoryview) -> memoryview:
+    half = len(table) // 2
+    return memoryview(combine([1, 1], [table[:half], table[half:]], half))
+
+
+def _fold(table: memoryview) -> memoryview:
+    while len(table) > BLOCK_BYTES:
+        table = _halved(table)
+    return table
+
+
+def is_true(sketches: Sequence[bytes]) -> bool:
+    """Whether the six shards that have these sketches form a stripe."""
+    data = sketches[:DATA_SHARDS]
+    return all(combine(ROWS[at], data, len(data[0])) == sketches[at] for at in range(DATA_SHARDS, SHARDS))

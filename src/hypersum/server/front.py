@@ -25,7 +25,6 @@ from msgspec.structs import replace
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig
-from hypersum.protocol.placement import UPLOADS_PER_CORE
 from hypersum.server.lanes import JOBS, fork_lanes
 from hypersum.server.links import (
     FOLLOW_S,
@@ -36,7 +35,6 @@ from hypersum.server.links import (
     LinkedFollower,
     Remember,
     SharedBlobs,
-    SharedSlots,
     awake,
 )
 from hypersum.server.node import BACKLOG, Node
@@ -66,7 +64,6 @@ class Front(Node):
 
     def __init__(self, config: ClusterConfig, config_dir: Path, folder: Path, me: api.Member) -> None:
         super().__init__(config, config_dir, folder, me, LinkedFollower, SharedBlobs)
-        self.ingest.slots = SharedSlots(UPLOADS_PER_CORE * me.cores)
         self._link, self._lanes = Link(self), list[Lane]()
         self._accepted = asyncio.Queue[socket.socket]()
         self._lost_lane = False

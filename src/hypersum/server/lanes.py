@@ -21,9 +21,8 @@ from msgspec.structs import replace
 
 from hypersum.errors import HypersumError
 from hypersum.etcd.member import ADVERT_ROUTE
-from hypersum.node.recounting import Count
 from hypersum.node.transport import peer_route
-from hypersum.protocol import api, messages
+from hypersum.protocol import api, messages, uploads
 from hypersum.server.links import CountAcknowledged, Lane, Link, LinkedFollower
 from hypersum.server.node import BACKLOG, CHORE_S, DISK_THREADS, Node, start
 from hypersum.server.routes import Routes
@@ -31,7 +30,10 @@ from hypersum.store.source import Scanner
 
 log = logging.getLogger(__name__)
 
-JOBS = messages.Add, messages.Derive, messages.DigestPrefix, Count  # Each goes to the least busy lane.
+# Each of these goes to the least busy lane.
+JOBS = messages.Add, messages.Derive, messages.CountStored, messages.FindIdentities
+# These stay in the lane that has their connection.
+LOCAL = messages.Read, messages.PassCarry, uploads.CountPiece, uploads.MakeParity, uploads.EndUpload
 PR_SET_PDEATHSIG = 1
 
 
@@ -64,9 +66,10 @@ async def _serve(node: Node, front: Link, lane: Lane, lanes: Sequence[Lane], sca
     loop = asyncio.get_running_loop()
     loop.set_default_executor(ThreadPoolExecutor(DISK_THREADS, "disk"))
     node.me, node.storage.cores = replace(node.me, cores=1), ThreadPoolExecutor(1, "compute")
+    node.counting.use_cores(1)
     assert isinstance(node.follower, LinkedFollower)
     node.follower.front = front
-    fronts = node.handlers.keys() - {*JOBS, messages.Read, messages.Pulse}
+    fronts = node.handlers.keys() - {*JOBS, *LOCAL, messages.Pulse}
     node.handlers.update(dict.fromkeys(fronts, front.ask))
     public = await start(_LaneRoutes(node, scanner, front, lanes).application())
     node.handlers[CountAcknowledged] = lambda _: node.acknowledged_packets()
@@ -98,7 +101,7 @@ class _LaneRoutes(Routes):
     def __init__(self, node: Node, scanner: Scanner, front: Link, lanes: Sequence[Lane]) -> None:
         super().__init__(node, scanner)
         self._front, self._lanes = front, lanes
-        calls = (peer_route(kind) for kind in node.handlers if kind is not messages.Read)
+        calls = (peer_route(kind) for kind in node.handlers if kind not in LOCAL)
         self._fronts = {ADVERT_ROUTE, "/v1/metrics", *calls}
 
     def _guarded(self, role: api.Role, handler: Handler) -> Handler:

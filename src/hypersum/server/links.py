@@ -13,7 +13,7 @@ from contextlib import suppress
 from math import inf
 from pathlib import Path
 from time import monotonic
-from typing import Literal, TypeVar
+from typing import TypeVar
 
 import aiohttp
 from aiohttp import web
@@ -146,18 +146,3 @@ class SharedBlobs(Blobs):
     @used_bytes.setter
     def used_bytes(self, size: int) -> None:
         self._used.value = size
-
-
-class SharedSlots(asyncio.Semaphore):
-    def __init__(self, count: int) -> None:
-        super().__init__()
-        self._free, self._queue = _forking.Semaphore(count), asyncio.Lock()
-
-    async def acquire(self) -> Literal[True]:
-        async with self._queue:
-            while not self._free.acquire(block=False):
-                await asyncio.sleep(POLL_S)
-        return True
-
-    def release(self) -> None:
-        self._free.release()

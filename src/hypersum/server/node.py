@@ -28,15 +28,15 @@ from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.etcd.member import EtcdMember, open_catalog
 from hypersum.node import relay
 from hypersum.node.captures import Captures
+from hypersum.node.counting import Counting
 from hypersum.node.follower import Follower
 from hypersum.node.ingest import Ingest
-from hypersum.node.recounting import Count, Recounter
-from hypersum.node.regrowing import regrow
+from hypersum.node.recounting import NodePieces
 from hypersum.node.storage import Storage
 from hypersum.node.transport import BUFFER_BYTES, Peers
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.task import Order, Result
-from hypersum.protocol import api, messages
+from hypersum.protocol import api, messages, uploads
 from hypersum.protocol.config import ClusterConfig, host_of
 from hypersum.protocol.tls import Identity
 from hypersum.store.blobs import Blobs
@@ -100,8 +100,9 @@ class Node:
         self.blobs.prepare()
         self.storage = Storage(self.blobs, self.follower, config.settings)
         self.captures = Captures(self.storage)
-        self.recounter = Recounter(self.storage, self.captures, shape_of(config.settings))
-        self.ingest = Ingest(self.storage, self.captures, shape_of(config.settings))
+        self.counting = Counting(self.storage, shape_of(config.settings).sample_stride)
+        self.pieces = NodePieces(self.storage, self.captures, self.counting)
+        self.ingest = Ingest(self.storage, self.captures, self.counting, self.pieces, config.secret)
         self.etcd = EtcdMember(config, config_dir, folder, me.id, self.identity)
         self.election: Election | None = None
         if me.control:
@@ -119,13 +120,14 @@ class Node:
                 messages.Add: lambda call: perform(self.storage, call.order),
                 messages.Derive: self.storage.on_derive,
                 messages.Read: self.storage.on_read,
-                messages.DigestPrefix: self.captures.on_digest_prefix,
-                messages.CountAgain: self.recounter.on_count_again,
-                Count: self.recounter.on_count,
-                messages.HelpCount: self.recounter.on_help_count,
-                messages.Repair: self.captures.on_repair,
-                messages.Regrow: partial(regrow, self.ingest),
-                messages.Readmit: self.ingest.on_readmit,
+                messages.PassCarry: self.ingest.shards.on_pass_carry,
+                uploads.CountPiece: self.ingest.shards.on_count_piece,
+                uploads.MakeParity: self.ingest.shards.on_make_parity,
+                uploads.EndUpload: self.ingest.on_end_upload,
+                messages.CountStored: self.pieces.on_count_stored,
+                messages.CountPieces: self.pieces.on_count_pieces,
+                messages.FindIdentities: self.pieces.on_find_identities,
+                messages.HasBlobs: self.pieces.on_has_blobs,
                 messages.ListFolders: lambda _: asyncio.to_thread(self.blobs.days),
                 messages.Inventory: lambda call: asyncio.to_thread(self.blobs.inventory, call.day),
                 messages.Remove: self._on_remove,
@@ -140,7 +142,7 @@ class Node:
             used_bytes=self.blobs.used_bytes,
             free_bytes=free_bytes,
             full=full,
-            uploads=self.ingest.under_way(),
+            uploads=self.ingest.shards.under_way(),
             damaged=self.blobs.damaged,
             certificate_expires_s=self.identity.expires_s,
             memory_bytes=used.ru_maxrss * 1024,

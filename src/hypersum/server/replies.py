@@ -7,9 +7,9 @@ and nothing that another reader or a round waits for. The limits are for each pr
 import asyncio
 import socket
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractAsyncContextManager, ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from math import inf
@@ -106,6 +106,20 @@ class Replies:
             response = web.StreamResponse(headers={"Content-Length": str(len(head) + size)})
             await reply.start(response, head)
             return await self._send(reply, response, payload.at, offset, size)
+
+    async def stretches(
+        self,
+        request: web.Request,
+        parts: Sequence[tuple[Callable[[], AbstractAsyncContextManager[Payload]], int, int]],
+    ) -> web.StreamResponse:
+        """Send a stretch of each of several payloads, which are opened in turn."""
+        response = web.StreamResponse(headers={"Content-Length": str(sum(size for *_, size in parts))})
+        with self._place(reply := _Reply(request)):
+            for open_payload, offset, size in parts:
+                async with open_payload() as payload:
+                    await reply.start(response, b"")
+                    await self._send(reply, response, payload.at, offset, size)
+        return response
 
     async def scan(self, request: web.Request, work: Callable[[], bytes]) -> web.StreamResponse:
         with ExitStack() as stack:

@@ -19,7 +19,7 @@ from hypersum.node.transport import PROTOCOL_HEADER, as_error, keep_alive, peer_
 from hypersum.periods import parse_day
 from hypersum.plan import records
 from hypersum.plan.receipt import Ref, Stored
-from hypersum.protocol import api
+from hypersum.protocol import api, uploads
 from hypersum.protocol.messages import PROTOCOL, Read, ReserveFrom
 from hypersum.server import metrics
 from hypersum.server.node import Node
@@ -29,6 +29,7 @@ from hypersum.store.source import Scanner
 from hypersum.work.gathering import recounts_of, require_same
 
 SEND_BYTES = 2**20
+MAX_ENDING_BYTES = 2**26  # Enough for a file of 400 GB.
 MAX_BODY_BYTES = {"tap": 2**16, "read": 2**26, "admin": 2**30, "node": 2**30}
 JSON = "application/json"
 _TOKEN = web.RequestKey("token", api.Token)
@@ -42,6 +43,14 @@ def _json(value: object, status: int = 200) -> web.Response:
 def _error_body(error: Exception) -> tuple[dict[str, object], int]:
     failure = as_error(error)
     return {"error": str(failure), "status": failure.status}, failure.status
+
+
+async def _in_time(answer: Awaitable[object], *, slow: bool = False) -> web.Response:
+    try:
+        async with asyncio.timeout(None if slow else api.CALL_S):
+            return _json(await answer)
+    except TimeoutError:
+        raise Unavailable("the coordinator doesn't answer: another takes over within seconds") from None
 
 
 class Routes:
@@ -63,6 +72,12 @@ class Routes:
         for kind in coordinator.CALLS:
             if kind.__module__ == api.__name__:
                 add("POST", kind.route(), kind.role, partial(self._forward, kind))
+        for kind in uploads.CountPiece, uploads.MakeParity, uploads.EndUpload:
+            add("POST", kind.route(), "tap", partial(self._peer_call, kind, node.handlers[kind]))
+        add("PUT", "/peer/shards/{head}", "node", self._put_shard)
+        add("PUT", "/v1/shards/{head}", "tap", self._put_shard)
+        add("POST", uploads.OpenUpload.route(), "tap", self._open_upload)
+        add("POST", uploads.DropUpload.route(), "tap", self._drop_upload)
         add("POST", api.Reserve.route(), "tap", self._reserve)
         add("POST", api.GetRoster.route(), "tap", self._roster)
         add("POST", api.Recount.route(), "read", self._recount)
@@ -115,10 +130,11 @@ class Routes:
         return token
 
     async def _body(self, request: web.Request) -> bytes:
-        chunks, room = [], MAX_BODY_BYTES[request[_TOKEN].role]
+        ending = request.path == uploads.EndUpload.route()
+        chunks, most = [], MAX_ENDING_BYTES if ending else MAX_BODY_BYTES[request[_TOKEN].role]
         async for chunk in request.content.iter_any():
-            if (room := room - len(chunk)) < 0:
-                raise HypersumError(f"the request is over {MAX_BODY_BYTES[request[_TOKEN].role]} bytes")
+            if request.content.total_bytes > most:
+                raise HypersumError(f"the request is over {most} bytes")
             chunks.append(chunk)
         return b"".join(chunks)
 
@@ -141,8 +157,6 @@ class Routes:
 
     async def _put_blob(self, request: web.Request) -> web.StreamResponse:
         blob, blobs = _blob(request), self._node.blobs
-        if ".capture" in blob:
-            self._node.storage.require_room()
         with blobs.draft() as draft:
             await receive(draft, request.content.iter_any())
             return await respond(request, partial(asyncio.to_thread, draft.commit, blob))
@@ -166,11 +180,7 @@ class Routes:
     async def _ask(self, call: api.Call[Any]) -> web.Response:
         """Most calls answer well within `CALL_S`. An operator's may wait for disks."""
         slow = isinstance(call, api.Backup | api.Delete | api.ListReceipts | api.Restore)
-        try:
-            async with asyncio.timeout(None if slow else api.CALL_S):
-                return _json(await self._node.follower.ask(call, patience_s=api.CALL_S - 1))
-        except TimeoutError:
-            raise Unavailable("the coordinator doesn't answer: another takes over within seconds") from None
+        return await _in_time(self._node.follower.ask(call, patience_s=api.CALL_S - 1), slow=slow)
 
     async def _forward(self, kind: type[api.Call[Any]], request: web.Request) -> web.Response:
         call = await self._decode(request, kind)
@@ -181,8 +191,19 @@ class Routes:
         return await self._ask(call)
 
     async def _reserve(self, request: web.Request) -> web.Response:
-        return await self._ask(
-            ReserveFrom(request.remote or "", (await self._decode(request, api.Reserve)).avoid)
+        return await self._ask(ReserveFrom((await self._decode(request, api.Reserve)).avoid))
+
+    async def _open_upload(self, request: web.Request) -> web.Response:
+        self._check_tap(request, (call := await self._decode(request, uploads.OpenUpload)).tap)
+        return await _in_time(self._node.ingest.open(call))
+
+    async def _drop_upload(self, request: web.Request) -> web.Response:
+        return await _in_time(self._node.ingest.drop(await self._decode(request, uploads.DropUpload)))
+
+    async def _put_shard(self, request: web.Request) -> web.StreamResponse:
+        head = uploads.PutShard.parse(request.match_info["head"])
+        return await respond(
+            request, partial(self._node.ingest.shards.keep, head, request.content.iter_any())
         )
 
     async def _roster(self, request: web.Request) -> web.Response:
@@ -193,14 +214,20 @@ class Routes:
         tap, name = (msgspec.convert(request.match_info[part], api.Name) for part in ("tap", "file"))
         self._check_tap(request, tap)
         try:
-            upload = partial(self._node.ingest.upload, tap, name)
+            upload = partial(self._node.ingest.upload, tap, name, size=request.content_length)
             return _json(await unless_stripped(upload, request.content.readany))
         except Refused as error:
             raise Refused(f"{name}: {error}") from error
 
     async def _download(self, request: web.Request) -> web.StreamResponse:
-        async with self._node.captures.open(await self._decode(request, Stored)) as payload:
-            return await self._replies.stretch(request, payload, 0, payload.size)
+        stored = decode_call(await self._body(request), Stored)
+        try:
+            offset, size = int(request.query.get("offset", 0)), int(request.query.get("size", stored.size))
+        except ValueError:
+            raise HypersumError("give offset and size as numbers, or not at all") from None
+        parts = stored.spans(offset, size)
+        stretches = [(partial(self._node.captures.open_shard, *part[:2]), *part[2:]) for part in parts]
+        return await self._replies.stretches(request, stretches)
 
     async def _recount(self, request: web.Request) -> web.StreamResponse:
         receipt = (await self._decode(request, api.Recount)).receipt.record

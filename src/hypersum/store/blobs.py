@@ -138,10 +138,11 @@ class Payload(io.RawIOBase):
         return True
 
     def readinto(self, buffer: memoryview) -> int:  # type: ignore[override]
-        room = memoryview(buffer)[: max(0, self.size - self._position)]
-        count = os.preadv(self._file.fileno(), [room], self._position)
-        self._position += count
+        self._position += (count := self.read_at(self._position, buffer))
         return count
+
+    def read_at(self, offset: int, buffer: memoryview) -> int:
+        return os.preadv(self._file.fileno(), [memoryview(buffer)[: max(0, self.size - offset)]], offset)
 
     def close(self) -> None:
         self._file.close()

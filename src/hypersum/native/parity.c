@@ -1,0 +1,61 @@
+/* The two loops behind protocol/stripes.py. Both are linear over GF(256), modulo x^8 + x^4 + x^3 + x^2 + 1. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include "matrix.h"
+
+enum { BLOCK = 64, TABLES = 5, STEP = 4096 };
+
+/* out += factor * in, by doubling, a cache's worth at a time. */
+CLONED static void add_scaled(uint8_t *restrict out, const uint8_t *restrict in, size_t size, unsigned factor) {
+    uint8_t power[STEP];
+    for (size_t start = 0; start < size; start += STEP, out += STEP, in += STEP) {
+        size_t step = least(STEP, size - start);
+        memcpy(power, in, step);
+        for (unsigned bits = factor; bits; bits >>= 1) {
+            if (bits & 1)
+                for (size_t i = 0; i < step; i++) out[i] ^= power[i];
+            if (bits > 1)
+                for (size_t i = 0; i < step; i++) power[i] = power[i] << 1 ^ (power[i] & 128 ? 0x1d : 0);
+        }
+    }
+}
+
+/* Adds each block to one of the 256 buckets of each table. The seed and the block's number choose which. */
+CLONED static void scatter(uint8_t *restrict buckets, const uint8_t *restrict in, size_t blocks, u64 seed, u64 first) {
+    for (size_t block = 0; block < blocks; block++, in += BLOCK) {
+        u64 label = seed + (first + block) * GOLDEN; /* SplitMix64. */
+        label = (label ^ label >> 30) * 0xBF58476D1CE4E5B9u;
+        label = (label ^ label >> 27) * 0x94D049BB133111EBu;
+        label ^= label >> 31;
+        for (int table = 0; table < TABLES; table++, label >>= 8)
+            for (int i = 0; i < BLOCK; i++) buckets[(table * 256 + (label & 255)) * BLOCK + i] ^= in[i];
+    }
+}
+
+static PyObject *py_add_scaled(PyObject *module, PyObject *args) {
+    Py_buffer out, in;
+    unsigned char factor;
+    if (!PyArg_ParseTuple(args, "w*y*b", &out, &in, &factor)) return NULL;
+    bool fits = in.len <= out.len;
+    Py_BEGIN_ALLOW_THREADS
+    if (fits) add_scaled(out.buf, in.buf, in.len, factor);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&out), PyBuffer_Release(&in);
+    return fits ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "add_scaled: the output is too short");
+}
+
+static PyObject *py_scatter(PyObject *module, PyObject *args) {
+    Py_buffer buckets, in;
+    unsigned long long seed, first;
+    if (!PyArg_ParseTuple(args, "w*y*KK", &buckets, &in, &seed, &first)) return NULL;
+    bool fits = buckets.len == TABLES * 256 * BLOCK && in.len % BLOCK == 0;
+    Py_BEGIN_ALLOW_THREADS
+    if (fits) scatter(buckets.buf, in.buf, in.len / BLOCK, seed, first);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&buckets), PyBuffer_Release(&in);
+    return fits ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "scatter: the buffers don't match");
+}
+
+PyMethodDef parity_methods[] = {
+    {"add_scaled", py_add_scaled, METH_VARARGS, NULL}, {"scatter", py_scatter, METH_VARARGS, NULL}, {NULL}};

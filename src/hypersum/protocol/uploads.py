@@ -1,0 +1,151 @@
+"""The calls by which a sender spreads a file over many nodes. All but the first two are MessagePack.
+
+The sender does the errands, and is trusted with nothing. What a node has stored or counted comes back
+sealed, so that the sender can only pass it on, and the node that ends the upload checks all of it together.
+"""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from hypersum.errors import HypersumError, from_status
+from hypersum.plan.receipt import CAPTURES, Ack, Parent, Stripe
+from hypersum.protocol.api import Call, Day, Name
+from hypersum.protocol.stripes import DATA_SHARDS
+
+MAX_SHARD_BYTES = 2**26
+MAX_PLACED = 16  # Stripes in one call.
+LEASE_S = 300.0  # An upload that isn't heard of for this long is given up.
+PAD = b"\xc1"  # The one byte that starts no MessagePack value. A node sends it while it works on a reply.
+
+Index = Annotated[int, Meta(ge=0, lt=2**20)]
+
+
+def stripe_blob(upload: str, first_piece: int, pieces: int) -> str:
+    return f"{CAPTURES}/{upload}.{'stripe' if pieces > 1 else 'piece'}-{first_piece}"
+
+
+def unwrap(reply: bytes) -> msgspec.Raw:
+    """Return a padded reply's value, or raise its error."""
+    status, value = msgspec.msgpack.decode(reply.lstrip(PAD), type=tuple[int, msgspec.Raw])
+    if status != 200:
+        raise from_status(status, msgspec.msgpack.decode(value, type=str))
+    return value
+
+
+class Target(Struct, frozen=True, array_like=True):
+    """Where a shard may go."""
+
+    slot: str
+    node: str
+    endpoint: str
+    zone: str
+
+
+class Placement(Struct, frozen=True):
+    """Where one stripe goes. All its targets are in one placement group."""
+
+    pieces: int  # 4, or 1 if it is kept as copies.
+    targets: tuple[Target, ...]  # One for each shard.
+    spares: tuple[Target, ...]
+    most_in_zone: int
+    idle: bool = False  # The group has time to make the parity itself.
+
+
+class Lease(Struct, frozen=True):
+    upload: str
+    # For each run that was asked for: one stripe, or one for each of its pieces.
+    placements: tuple[tuple[Placement, ...], ...]
+    down: frozenset[str]  # Among the doubted nodes.
+    ticket: bytes = b""  # It opens the calls below.
+
+
+class OpenUpload(Call[Lease], frozen=True):
+    """Begin an upload or renew its lease, and place its next stripes. One that was given up gets a new id."""
+
+    role = "tap"
+    tap: Name
+    runs: Annotated[tuple[Annotated[int, Meta(ge=1, le=DATA_SHARDS)], ...], Meta(max_length=MAX_PLACED)]
+    ticket: bytes = b""
+    afresh: bool = False  # Give that upload up, and begin another.
+    doubted: frozenset[str] = frozenset()  # Nodes that have just failed.
+    avoid: frozenset[str] = frozenset()  # Those that keep failing.
+    day: Day | None = None  # Of the first packet. An upload holds up the sign-off of no earlier day.
+
+
+class DropUpload(Call[None], frozen=True):
+    role = "tap"
+    ticket: bytes
+
+
+class PutShard(Struct, frozen=True, array_like=True):
+    """Heads a shard's bytes. The reply is sealed, and says that they are synced."""
+
+    ticket: bytes
+    node: str
+    first_piece: Index
+    pieces: Annotated[int, Meta(ge=1, le=DATA_SHARDS)]
+    index: Annotated[int, Meta(ge=0, le=5)]
+    size: Annotated[int, Meta(ge=0, le=MAX_SHARD_BYTES)]
+
+    def path(self, root: str) -> str:
+        return f"{root}/shards/{msgspec.msgpack.encode(self).hex()}"
+
+    @classmethod
+    def parse(cls, text: str) -> "PutShard":
+        try:
+            return msgspec.msgpack.decode(bytes.fromhex(text), type=cls)
+        except ValueError as error:
+            raise HypersumError(f"the request is malformed: {error}") from None
+
+    def blob(self, upload: str) -> str:
+        blob = stripe_blob(upload, self.first_piece, self.pieces)
+        return Stripe(blob, (), (0,) * self.pieces, ()).shard(self.index)
+
+
+class PieceCount(Struct, frozen=True):
+    sealed: bytes  # Empty if the file's compression allows no carry, so that one node must count it all.
+    passed: bool  # The next node has the carry.
+    day: str | None = None  # Of its first packet.
+
+
+class CountPiece(Call[PieceCount], frozen=True):
+    """Count a piece that this node keeps, once its carry has come, and pass the next carry on."""
+
+    role = "tap"
+    ticket: bytes
+    index: Index
+    kept: bytes
+    next_node: str | None  # None for the last piece.
+    parent: Parent | None = None
+
+    @property
+    def hasty(self) -> bool:
+        return True
+
+
+class MakeParity(Call[tuple[bytes, bytes]], frozen=True):
+    """Fetch a stripe's data shards, keep the first parity shard, and send the second to another node."""
+
+    role = "tap"
+    ticket: bytes
+    first_piece: Index
+    kept: Annotated[tuple[bytes, ...], Meta(min_length=DATA_SHARDS, max_length=DATA_SHARDS)]
+    other_node: str
+
+
+class Ending(Struct, frozen=True):
+    ack: Ack | None
+    lost: frozenset[str] = frozenset()  # Nodes whose shards must first be sent again.
+
+
+class EndUpload(Call[Ending], frozen=True):
+    """Check the whole upload, and have it recorded. With no counts, this node counts the file."""
+
+    role = "tap"
+    ticket: bytes
+    name: Name
+    stripes: tuple[tuple[tuple[str, bytes], ...], ...]  # Each shard's slot, and what its node replied.
+    counts: tuple[bytes, ...]
+    parent: Parent | None = None
