@@ -5,6 +5,7 @@ import shlex
 import shutil
 import subprocess
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -193,7 +194,8 @@ def test_verify_notices_wrong_cells_under_right_totals_and_checksums(tmp_path):
         "hour 2: packets and fingerprint": {"periods": true.periods | {2: wrong.periods[2]}},
         f"{DAY}: packets and fingerprint": {"periods": true.periods | {WHOLE_DAY: wrong.periods[WHOLE_DAY]}},
         "the manifest's totals": {"periods": true.periods | {1: replace(true.periods[1], cells=7)}},
-        "receipts are not those": {"coverage": wrong.coverage},
+        ": packets and fingerprint": {"lists": wrong.lists},
+        "lists 0 receipts": {"lists": ()},
         "packets by tap": {"taps": {}},
     }
     for message, lie in lies.items():
@@ -272,10 +274,10 @@ def test_taps_shows_gaps_and_a_fast_clock(tmp_path, monkeypatch):
     source = open_source(tmp_path / "store")
     delays = {"a": 5, "b": 5, "fast": -295}
     sent = [
-        replace(r, path=None, received_s=r.census.hours[0].last_s + delays[r.tap])
+        replace(r, segment=replace(r.segment, path=None, received_s=r.hours[0].last_s + delays[r.tap]))
         for r in source.receipts(DAY)
     ]
-    monkeypatch.setattr(source, "receipts", lambda _: sent)
+    monkeypatch.setattr("hypersum.analysis.query.taps.Receipts", lambda *_: SimpleNamespace(included=sent))
     assert [(r.tap, r.packets, r.gaps, r.skew_s) for r in taps(View.open(source, Selection.parse(DAY)))] == [
         ("a", 2400, [], 0),
         ("b", 2200, [(5 * 3600, 7 * 3600)], 0),

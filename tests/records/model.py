@@ -73,7 +73,9 @@ class MemoryPieces:
         pieces = [self._piece(upload, at, edges[at], edges[at + 1], 0) for at in range(len(edges) - 1)]
         starts = identity(packets[:1]), identity(packets[:SHARED_START])
         parent = Parent(*starts, first, identity(packets[:first]), 0) if first else None
-        return Segment(upload, tap, upload, float(len(self.contents)), tuple(pieces), Stored(()), parent=parent)
+        return Segment(
+            upload, tap, upload, float(len(self.contents)), tuple(pieces), Stored(()), parent=parent
+        )
 
     def _piece(self, upload, offset, first, end, skip):
         packets, hours, leaves = self.contents[upload], [], []

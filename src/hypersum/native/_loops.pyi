@@ -103,3 +103,9 @@ def inflate(address: int, state: bytearray, data: memoryview, out: memoryview, /
 
 def xxh64_stripes(sums: tuple[int, ...], data: bytes | memoryview, /) -> tuple[int, ...]:
     """XXH64's four accumulators after the whole 32-byte stripes of `data`."""
+
+def add_scaled(out: bytearray | memoryview, data: _Bytes, factor: int, /) -> None:
+    """Add `factor` times `data` to the start of `out`, bytewise in GF(256)."""
+
+def scatter(buckets: bytearray, blocks: _Bytes, seed: int, first: int, /) -> None:
+    """Add each block of 64 bytes to one bucket of each table, chosen by the seed and the block's number."""

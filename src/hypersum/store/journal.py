@@ -15,7 +15,7 @@ from contextlib import suppress
 import zstandard
 from msgspec import Struct
 
-from hypersum.errors import Busy, HypersumError, Unavailable
+from hypersum.errors import HypersumError, Unavailable
 from hypersum.plan import records
 from hypersum.plan.changes import Changes
 from hypersum.plan.receipt import Ref
@@ -121,7 +121,7 @@ class Journal:
             self._unwritten, self._changed = self._unwritten.then(puts, deletes), commit
 
     async def secure(self) -> None:
-        """Return once all staged changes are committed and on the nodes. Raises Busy if they can't be yet."""
+        """Return once all staged changes are committed and on the nodes."""
         await self._commits.flush()
         if (wanted := self._changed) > self.written:
             self._wanted.set()
@@ -130,7 +130,7 @@ class Journal:
                     await self._progressed.wait_for(lambda: self.written >= wanted)
             except TimeoutError:
                 cause = self._failure or "the nodes are slow to answer"
-                raise Busy(f"the catalog's last changes are not yet copied to the nodes: {cause}") from None
+                raise Unavailable(f"the catalog's last changes are not yet copied to the nodes: {cause}") from None
 
     def mend(self) -> None:
         """Write a new checkpoint, since a blob of the journal is lost."""
