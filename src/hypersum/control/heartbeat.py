@@ -1,10 +1,11 @@
-"""The coordinator's pulses: who is alive, who has been gone too long, and whether the catalog is sound.
+"""The coordinator's heartbeats: who is alive, who has been gone too long, and whether the catalog is sound.
 
 Being found down costs a node only its share of new work. Nothing is ever deleted because of it.
 """
 
 import asyncio
 import logging
+import os
 from collections import Counter
 from collections.abc import Container, Sequence
 from contextlib import suppress
@@ -14,20 +15,22 @@ from time import monotonic
 
 from msgspec.structs import replace
 
-from hypersum.control.speeds import CRAWLING, slower_than
+from hypersum.control.balance import grown
+from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.state import State
-from hypersum.errors import Busy, Unavailable
+from hypersum.errors import Unavailable
 from hypersum.node.follower import ECHO_S
+from hypersum.node.label import incarnation_of
 from hypersum.node.relay import RELAY_TRIES
 from hypersum.node.transport import first_answer
 from hypersum.plan.bands import TEAM
-from hypersum.protocol.messages import Echo, Join, Pulse, PulseTeam
+from hypersum.protocol.api import Member
+from hypersum.protocol.messages import Echo, Heartbeat, HeartbeatTeam, Join, Refusal
 from hypersum.protocol.placement import Layout
-from hypersum.store.pacing import paced
 
 log = logging.getLogger(__name__)
 
-PULSE_S = 0.5
+HEARTBEAT_S = 0.5
 DOWN_MISSES, DOWN_S = 2, 2.5  # Both must be passed, so that one slow relay condemns nobody.
 TEAM_PATIENCE_S = 4.0
 SETTLE_S = 5.0
@@ -59,7 +62,7 @@ class Teams:
         return [some for team in self._teams if (some := [node for node in team if node in nodes])]
 
 
-class Heartbeat:
+class Heartbeats:
     def __init__(self, state: State) -> None:
         self.ahead: dict[str, int] = {}  # Nodes that saw commits which the catalog lacks.
         self.unaware: set[str] = set()  # Those whose disks, as of their last echo, saw none.
@@ -70,7 +73,9 @@ class Heartbeat:
         self._misses: Counter[str] = Counter()
         self._begun = 0
         self._teams = Teams()
+        self._grown: Layout | None = None
         self._hurry, self._ended = asyncio.Event(), asyncio.Condition()
+        self._admit(Join(state.follower.me, restarted=False))
 
     async def fresh(self) -> None:
         """Return after a beat that began after this call: live nodes have then heard and reported."""
@@ -93,20 +98,26 @@ class Heartbeat:
                 self.beats += 1
                 self._ended.notify_all()
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._hurry.wait(), max(0.05, started_s + PULSE_S - monotonic()))
+                await asyncio.wait_for(self._hurry.wait(), max(0.05, started_s + HEARTBEAT_S - monotonic()))
 
     async def _beat(self) -> None:
         state, me = self._state, self._state.follower.me
-        bulletin, layout, halted = state.bulletin(), state.layout, bool(state.halted)
+        if state.layout is not self._grown and not state.halted:
+            # Here, so that a node which has had a heartbeat has somewhere to write.
+            for group in grown(state.layout, lambda: os.urandom(5).hex()):
+                state.put_group(group)
+            self._grown = state.layout
+        view, layout, halted = state.view(), state.layout, bool(state.halted)
         await state.commits.flush()
-        state.follower.offer_bulletin(bulletin)
-        down, quiet = frozenset(state.down), frozenset(state.quiet | slower_than(CRAWLING, state.reports))
-        pulse = Pulse(me.address, state.witness, bulletin.id, me.address, down, halted, quiet - down)
-        self._on_echo(me.id, await state.follower.on_pulse(pulse))
+        state.follower.offer_view(view)
+        quiet = (state.quiet | slower_than(STALLING, state.reports)) - state.down
+        liveness = view.pack(state.down, quiet, state.full)
+        beat = Heartbeat(me.address, state.witness, view.number, me.address, liveness, halted, state.closing)
+        self._on_echo(me.id, await state.follower.on_heartbeat(beat))
         # A node that has been given up on says so itself when it is back.
-        nodes = {m.id for m in bulletin.members if m.state == "in" or m.id not in state.down}
+        nodes = {m.id for m in view.members if m.state == "in" or m.id not in state.down}
         teams = self._teams.arrange(layout, nodes, monotonic())
-        await asyncio.gather(*(self._pulse_team(pulse, team, direct=len(teams) == 1) for team in teams))
+        await asyncio.gather(*(self._beat_team(beat, team, direct=len(teams) == 1) for team in teams))
         if self.ahead and not state.halted:
             node, commit = max(self.ahead.items(), key=lambda pair: pair[1])
             reason = (
@@ -116,11 +127,12 @@ class Heartbeat:
             state.put_halted(reason, state.lineage)
             await state.commits.flush()
             log.error(reason)
-        await self._give_up()
+        state.count_votes()
+        self._give_up()
 
-    async def _pulse_team(self, pulse: Pulse, team: Sequence[str], *, direct: bool) -> None:
+    async def _beat_team(self, beat: Heartbeat, team: Sequence[str], *, direct: bool) -> None:
         state = self._state
-        call = PulseTeam(pulse, {node: state.members[node].address for node in team})
+        call = HeartbeatTeam(beat, {node: state.members[node].endpoint for node in team})
         # Control nodes come last: in a large cluster they are kept free for this side of the work.
         relays = sorted(team, key=lambda node: (self._misses[node], state.members[node].control))[
             :RELAY_TRIES
@@ -137,66 +149,86 @@ class Heartbeat:
         for node in missed:
             if node not in echoes:
                 self._misses[node] += 1
-                state.quiet.add(node)
-                if (
-                    self._misses[node] >= DOWN_MISSES
-                    and self._silence_s(node) > DOWN_S
-                    and node not in state.down
-                ):
+                state.note_quiet(node)
+                overdue = self._misses[node] >= DOWN_MISSES and self.silence_s(node) > DOWN_S
+                if overdue and node not in state.down:
                     log.warning("node %s is down", node)
-                    state.down.add(node)
-                    state.disturbances += 1
+                    state.note_down(node)
 
-    def _silence_s(self, node: str) -> float:
+    def silence_s(self, node: str) -> float:
         return monotonic() - self._heard_s.get(node, self._started_s)
 
     def is_long_gone(self, node: str) -> bool:
-        return node in self._state.down and self._silence_s(node) > self._state.settings.give_up_node_s
+        return node in self._state.down and self.silence_s(node) > self._state.settings.give_up_node_s
 
     def _on_echo(self, node: str, echo: Echo) -> None:
-        state, report = self._state, echo.report
-        before, state.reports[node] = state.reports.get(node), report
-        if before is None or (before.boot, before.damaged) != (report.boot, report.damaged):
-            state.disturbances += 1
+        state = self._state
+        if echo.report.disk != (member := state.members[node]).disk:
+            return  # Another disk has taken its id since this heartbeat left.
         if echo.ahead and echo.ahead > state.lineage.forgotten:
             self.ahead[node] = echo.ahead
             self.unaware.discard(node)
         else:
             self.unaware.add(node)
-        self._is_up(node)
-        if (member := state.members[node]).state == "out":
+        self._heard_s[node], self._misses[node] = monotonic(), 0
+        state.note_report(node, echo.report)
+        if member.state == "out":
             state.put_member(replace(member, state="in"))
 
-    def _is_up(self, node: str) -> None:
-        self._heard_s[node], self._misses[node] = monotonic(), 0
-        self._state.quiet.discard(node)
-        if node in self._state.down:
-            log.info("node %s is up", node)
-            self._state.down.remove(node)
-            self._state.disturbances += 1
+    @property
+    def mostly_silent(self) -> bool:
+        """Then the fault is more likely here, and the rest have no room. Retired nodes don't count."""
+        serving = [node for node, member in self._state.members.items() if member.state == "in"]
+        return 2 * len(self._state.down.intersection(serving)) > len(serving)
 
-    async def _give_up(self) -> None:
+    def _give_up(self) -> None:
         state = self._state
-        # With most of the cluster silent, the fault is more likely here, and the rest have no room.
-        if state.halted or 2 * len(state.down) > len(state.members):
-            return
-        layout = state.layout  # Each change would otherwise have the whole ring sorted again.
-        async for node in paced(list(state.down)):
-            member = state.members[node]
-            if member.state == "in" and self.is_long_gone(node):
-                state.put_member(replace(member, state="out", heirs=layout.heirs(member, state.down)))
+        gone = [node for node in state.down if state.members[node].state == "in" and self.is_long_gone(node)]
+        if gone and not state.halted and not self.mostly_silent:
+            for node in sorted(gone):
+                state.put_member(replace(state.members[node], state="out"))
 
-    def join(self, call: Join) -> None:
+    async def join(self, call: Join) -> Refusal | None:
+        """Admit a node, unless a running one has its id. One whose address or disk it has is retired."""
+        state, member = self._state, call.member
+        before = state.members.get(member.id)
+        if before and before.address != member.address and await self._answers(member.id):
+            reason = f"the node at {before.address} has the id {member.id}: stop it, or give another --id"
+            return Refusal(reason, rival=before)
+        if not before or before.endpoint != member.endpoint:
+            for other in [m for m in state.members.values() if _is_forerunner(m, member)]:
+                if not await self._answers(other.id):
+                    self._replace(state.members[other.id], member)
+        self._admit(call)
+        return None
+
+    async def _answers(self, node: str) -> bool:
+        """Give it as long as any node gets before it is found down."""
+        asked_s = monotonic()
+        while node not in self._state.down and self._heard_s.get(node, 0) <= asked_s + ECHO_S:
+            await self.fresh()
+        return node not in self._state.down
+
+    def _replace(self, old: Member, new: Member) -> None:
+        """The new node takes the old one's slots. If it has the old disk, then nothing has to move."""
+        state = self._state
+        log.info("node %s replaces node %s", new.id, old.id)
+        self._admit(Join(new, restarted=True))
+        for group in [state.groups[name] for name in state.layout.groups_of(old.id)]:
+            if new.id not in group.nodes:
+                state.put_group(replace(group, nodes=tuple(new.id if n == old.id else n for n in group.nodes)))
+        state.put_member(replace(old, state="draining", drained=True))
+
+    def _admit(self, call: Join) -> None:
         member, before = call.member, self._state.members.get(call.member.id)
-        if before:
-            answers = member.id in self._state.reports and member.id not in self._state.quiet
-            if answers and before.address != member.address:
-                raise Busy(
-                    f"the node at {before.address} has the id {member.id}: stop it, or give another --id"
-                )
-            # A drained node goes back into service when it is started again.
-            draining = before.state == "draining" and not call.restarted
-            member = before if draining else replace(member, heirs=before.heirs, state="in")
-        self._state.put_member(member)
-        if before is None or call.restarted or before.state != "in":
-            self._is_up(member.id)
+        # A drained node goes back into service when it is started again.
+        if not before or before.state != "draining" or call.restarted:
+            self._state.put_member(member)
+        if before is None or call.restarted or before.state != "in" or before.disk != member.disk:
+            self._heard_s[member.id], self._misses[member.id] = monotonic(), 0
+            self._state.note_up(member.id)
+
+
+def _is_forerunner(old: Member, new: Member) -> bool:
+    same_disk = bool(old.disk) and incarnation_of(old.disk) == incarnation_of(new.disk)
+    return old.id != new.id and not old.drained and (same_disk or old.address == new.address)

@@ -1,108 +1,125 @@
-"""What a coordinator holds in memory for one term: the catalog's contents, and who is alive."""
+"""What a coordinator knows of the cluster for one term: its members, placement, settings and tokens.
+
+Others read the attributes, and change them only through the methods, which stage the same change
+in the catalog. The days are not here: see `store/index.py`.
+"""
 
 import logging
-from collections.abc import Iterable, Iterator
+import time
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from time import monotonic
 from typing import TypeVar
 
+from msgspec.structs import replace
+
+from hypersum.control.clock import Clock
 from hypersum.errors import Unavailable
 from hypersum.node.storage import Storage
 from hypersum.plan import records
 from hypersum.plan.bands import Shape
 from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
-from hypersum.protocol.bulletin import Bulletin, Grant
 from hypersum.protocol.config import Settings
-from hypersum.protocol.horizon import Horizon
 from hypersum.protocol.placement import Layout
+from hypersum.protocol.view import Grant, View
+from hypersum.protocol.watermark import Watermark
 from hypersum.protocol.witness import Lineage, Witness
-from hypersum.store import layout
 from hypersum.store.blobs import new_owner
-from hypersum.store.books import Books
 from hypersum.store.commits import Commits
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-LINEAGE, HORIZON, HALTED = "state/lineage", "state/horizon", "state/halted"
-MEMBERS, TOKENS, TAPS = "member/", "token/", "tap/"
+LINEAGE, WATERMARK, HALTED = "state/lineage", "state/watermark", "state/halted"
+MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS = "member/", "group/", "token/", "tap/", "settings"
+PREFIXES = "state/", MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS
 
 
 def shape_of(settings: Settings) -> Shape:
     return Shape(tile_cells=settings.tile_cells, fan_in=settings.fan_in)
 
 
-class State:
-    def __init__(self, storage: Storage, commits: Commits, entries: dict[str, bytes]) -> None:
-        def under(prefix: str, kind: type[T]) -> dict[str, T]:
-            keys = sorted(key for key in entries if key.startswith(prefix))
-            return {key.removeprefix(prefix): records.decode(entries[key], kind) for key in keys}
+def _under(entries: Mapping[str, bytes], prefix: str, kind: type[T]) -> list[T]:
+    return [records.decode(entries[key], kind) for key in sorted(entries) if key.startswith(prefix)]
 
-        self.storage, self.follower, self.settings, self.commits = (
-            storage,
-            storage.follower,
-            storage.settings,
-            commits,
-        )
-        days = layout.days({key: data for key, data in entries.items() if key.startswith(layout.DAYS)})
-        self.books = Books(commits, days, storage.part)
-        self.members = {member.id: member for member in under(MEMBERS, api.Member).values()}
-        self.grants = {grant.token.name: grant for grant in under(TOKENS, Grant).values()}
-        self.taps = under(TAPS, api.Tap)
-        self.lineage = under(LINEAGE, Lineage)[""]
-        self.horizon = under(HORIZON, Horizon).get("", Horizon())
-        self.halted = under(HALTED, str).get("", "")
+
+class State:
+    def __init__(self, storage: Storage, commits: Commits, entries: Mapping[str, bytes]) -> None:
+        self.storage, self.follower, self.commits = storage, storage.follower, commits
+        self.members = {member.id: member for member in _under(entries, MEMBERS, api.Member)}
+        self.groups = {group.id: group for group in _under(entries, GROUPS, api.Group)}
+        self.grants = {grant.token.name: grant for grant in _under(entries, TOKENS, Grant)}
+        self.taps = {tap.name: tap for tap in _under(entries, TAPS, api.Tap)}
+        (self.lineage,) = _under(entries, LINEAGE, Lineage) or [Lineage()]
+        (self.watermark,) = _under(entries, WATERMARK, Watermark) or [Watermark()]
+        (self.halted,) = _under(entries, HALTED, str) or [""]
+        stored = _under(entries, SETTINGS, Settings)
+        self.settings = stored[0] if stored else storage.settings.shared()
+        self.settings_agreed = bool(stored)  # Until then they are only this node's, and nothing expires.
+        self.clock = Clock(time.time(), monotonic())
         self.reports: dict[str, api.NodeReport] = {}
         self.down: set[str] = set()
-        self.quiet: set[str] = set()  # Missed the last pulse, so they are asked last and not waited for.
-        self.running: set[str] = set()  # Ids of this coordinator's own rounds.
-        self.disturbances = 0  # Goes up whenever copies may have gone missing.
-        self._numbers = {node: number for number, node in enumerate(self.members)}
-        self._stamps = dict.fromkeys(self.members, 0)
-        self._next_bulletin = 0
-        self._bulletin: Bulletin | None = None
+        self.quiet: set[str] = set()  # Missed the last heartbeat, so they are asked last and not waited for.
+        self.full: set[str] = set()  # They take no uploads, for lack of room or a disk that fails.
+        self.closing = False  # Someone is waiting for a publication.
+        self._running: set[str] = set()  # Ids of this coordinator's own rounds and writes.
+        self._disturbed: set[str] = set()
+        self._regrouped: set[str] = set()
+        # Each heartbeat commits at least once and makes at most one view, so no earlier one is this high.
+        self._number = commits.head.commit + 1
+        self._view: View | None = None
         self._layout: Layout | None = None
 
     @classmethod
     async def load(cls, storage: Storage, commits: Commits) -> "State":
         entries: dict[str, bytes] = {}
-        for prefix in "state/", MEMBERS, TOKENS, TAPS, layout.DAYS:
+        for prefix in PREFIXES:
             entries |= await commits.catalog.read(prefix)
         return cls(storage, commits, entries)
 
+    def adopt(self, entries: Mapping[str, bytes]) -> None:
+        """Take in and stage what a restore has found. What a node has said of itself since then stands."""
+        for member in _under(entries, MEMBERS, api.Member):
+            if member.id not in self.reports:
+                self.put_member(member)
+        for group in _under(entries, GROUPS, api.Group):
+            self.put_group(group)
+        for grant in _under(entries, TOKENS, Grant):
+            self.put_grant(grant.token.name, grant)
+        for tap in _under(entries, TAPS, api.Tap):
+            self.put_tap(tap)
+        for settings in _under(entries, SETTINGS, Settings):
+            self._put_settings(settings)
+
+    def now_s(self) -> float:
+        """Return the time that most nodes agree on. Let nothing fall due by it until `clock.agreed`."""
+        return self.clock.now_s(monotonic())
+
     @property
     def witness(self) -> Witness:
-        return Witness(self.commits.head.reign, self.commits.head.commit)
+        return Witness(self.commits.head.term_id, self.commits.head.commit)
 
     @property
     def layout(self) -> Layout:
-        self._layout = self._layout or Layout(tuple(self.members.values()))
+        self._layout = self._layout or Layout(self.members.values(), self.groups.values())
         return self._layout
 
     @property
     def listed_taps(self) -> list[str]:
         return sorted(tap.name for tap in self.taps.values() if tap.listed)
 
-    @property
-    def crowded(self) -> bool:
-        """Whether the cluster as a whole is short of room, and not just a node or two."""
-        return 3 * sum(report.full for report in self.reports.values()) > len(self.layout.ring)
-
-    def bulletin(self) -> Bulletin:
-        """Return the newest bulletin, which may be told to others only after a flush."""
-        if self._bulletin is None:
-            self._bulletin = Bulletin(
-                f"{self.commits.head.reign}-{self._next_bulletin}",
-                tuple(self.members.values()),
-                tuple(self.grants.values()),
-                self.lineage,
-                tuple(self._stamps.values()),
-            )
-            self._next_bulletin += 1
-        return self._bulletin
+    def view(self) -> View:
+        """Return the newest cluster view, which may be told to others only after a flush."""
+        if self._view is None:
+            tables = tuple(self.members.values()), tuple(self.groups.values()), tuple(self.grants.values())
+            self._view = View(self.commits.head.term_id, self._number, *tables, self.lineage).sealed()
+            self._number += 1
+        return self._view
 
     def present(self) -> api.Roster:
-        """Leave out the drained nodes that are off. They are members only to name their heirs."""
+        """Leave out the drained nodes that are off."""
         members = {
             node: member
             for node, member in self.members.items()
@@ -118,26 +135,85 @@ class State:
     def open_ids(self) -> list[str]:
         """Return the ids of the rounds and uploads under way, as of the last heartbeat."""
         live = (report for node, report in self.reports.items() if node not in self.down)
-        return [*self.running, *(upload.id for report in live for upload in report.uploads)]
+        return [*self._running, *(upload.id for report in live for upload in report.uploads)]
 
     @contextmanager
     def owner(self) -> Iterator[str]:
         """Yield an id whose blobs are spared until the block ends."""
-        self.running.add(owner := new_owner(self.commits.head.commit))
+        self._running.add(owner := new_owner(self.commits.head.commit))
         try:
             yield owner
         finally:
-            self.running.remove(owner)
+            self._running.remove(owner)
+
+    def take_disturbed(self) -> tuple[set[str], set[str]]:
+        """Return the nodes and the groups whose copies may have changed since the last call."""
+        found, self._disturbed, self._regrouped = (self._disturbed, self._regrouped), set(), set()
+        return found
+
+    @property
+    def disturbed(self) -> bool:
+        return bool(self._disturbed or self._regrouped)
+
+    def note_report(self, node: str, report: api.NodeReport) -> None:
+        before, self.reports[node] = self.reports.get(node), report
+        if not before or (before.boot, before.damaged, before.failing) != (
+            (report.boot, report.damaged, report.failing)
+        ):
+            self._disturbed.add(node)
+        (self.full.add if report.full or report.failing else self.full.discard)(node)
+        self.clock.heard(node, report.clock_s, monotonic())
+        self.note_up(node)
+
+    def note_up(self, node: str) -> None:
+        self.quiet.discard(node)
+        if node in self.down:
+            log.info("node %s is up", node)
+            self.down.remove(node)
+            self._disturbed.add(node)
+
+    def note_quiet(self, node: str) -> None:
+        self.quiet.add(node)
+
+    def note_down(self, node: str) -> None:
+        if node in self.members and node not in self.down:
+            self.down.add(node)
+            self._disturbed.add(node)
+
+    def note_closing(self, closing: bool) -> None:
+        self.closing = closing
+
+    def count_votes(self) -> None:
+        """Take the time from most nodes in service, and the settings from most control nodes."""
+        self.clock.settle([node for node, member in self.members.items() if member.state == "in"])
+        for settings, count in Counter(self.wished_settings().values()).items():
+            if 2 * count > self.follower.control_count and not self.halted:
+                self._put_settings(settings)
+
+    def wished_settings(self) -> dict[str, Settings]:
+        return {n: r.settings for n, r in self.reports.items() if r.settings and n not in self.down}
+
+    def _put_settings(self, settings: Settings) -> None:
+        if settings != self.settings or not self.settings_agreed:
+            self.settings, self.settings_agreed = settings, True
+            self.commits.stage({SETTINGS: settings})
 
     def put_member(self, member: api.Member) -> None:
-        if member != self.members.get(member.id):
+        before = self.members.get(member.id)
+        if not before or replace(member, changed=before.changed) != before:
             log.info("node %s is %s", member.id, "drained" if member.drained else member.state)
-            # The key keeps the order of joining, which placement relies on.
-            number = self._numbers.setdefault(member.id, len(self._numbers))
-            self.members[member.id], self._bulletin, self._layout = member, None, None
-            self._stamps[member.id] = self._next_bulletin
-            self.disturbances += not member.drained
-            self.commits.stage({f"{MEMBERS}{number:06}": member})
+            self.members[member.id] = member = replace(member, changed=self._number)
+            self._view = self._layout = None
+            self._disturbed.add(member.id)
+            self.commits.stage({MEMBERS + member.id: member})
+
+    def put_group(self, group: api.Group) -> None:
+        before = self.groups.get(group.id)
+        self.groups[group.id] = group = replace(group, changed=self._number)
+        self._view = self._layout = None
+        if not before or before.nodes != group.nodes or not set(group.leaving) <= set(before.leaving):
+            self._regrouped.add(group.id)
+        self.commits.stage({GROUPS + group.id: group})
 
     def put_grant(self, name: str, grant: Grant | None) -> None:
         key = f"{TOKENS}{name}/"  # With the slash, deleting the prefix deletes one token.
@@ -147,16 +223,16 @@ class State:
         else:
             del self.grants[name]
             self.commits.stage({}, [key])
-        self._bulletin = None
+        self._view = None
 
     def put_tap(self, tap: api.Tap) -> None:
         self.taps[tap.name] = tap
         self.commits.stage({TAPS + tap.name: tap})
 
-    def put_horizon(self, horizon: Horizon) -> None:
-        self.horizon = horizon
-        self.commits.stage({HORIZON: horizon})
+    def put_watermark(self, watermark: Watermark) -> None:
+        self.watermark = watermark
+        self.commits.stage({WATERMARK: watermark})
 
     def put_halted(self, reason: str, lineage: Lineage) -> None:
-        self.halted, self.lineage, self._bulletin = reason, lineage, None
+        self.halted, self.lineage, self._view = reason, lineage, None
         self.commits.stage({HALTED: reason, LINEAGE: lineage})

@@ -1,9 +1,8 @@
-"""What one node knows of the cluster, from the coordinator's pulses, and how it reaches the coordinator."""
+"""What one node knows of the cluster, from the coordinator's heartbeats, and how it reaches the coordinator."""
 
 import asyncio
 import hashlib
 import logging
-import os
 import random
 from collections.abc import Callable
 from contextlib import suppress
@@ -12,68 +11,32 @@ from pathlib import Path
 from time import monotonic
 from typing import TypeVar
 
-import msgspec
-from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.errors import Busy, Denied, HypersumError, Unavailable
-from hypersum.node.joining import ASKS_A_SECOND, ask_in_turn, crowd_in, pause_s
+from hypersum.node.joining import ASKS_A_SECOND, ask_in_turn, pause_s
+from hypersum.node.label import copy_refusal, incarnation_of, read_label, write_label
 from hypersum.node.transport import Peers, first_answer
-from hypersum.plan.records import Versioned
 from hypersum.protocol import api
-from hypersum.protocol.bulletin import Bulletin
 from hypersum.protocol.config import ClusterConfig
-from hypersum.protocol.messages import CountInService, Echo, GetBulletin, Join, Pulse, PulseTeam
+from hypersum.protocol.messages import CountInService, Echo, GetView, Heartbeat, HeartbeatTeam, Join, Refusal
 from hypersum.protocol.placement import Layout
+from hypersum.protocol.view import View
 from hypersum.protocol.witness import Witness
-from hypersum.store import durable
-from hypersum.store.blobs import Blobs
-from hypersum.store.folder import CATALOG_FILE
 from hypersum.work.site import all_of
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-DISK_FORMAT = 1
 ECHO_S = 1.0  # How long a relay waits for each node.
 REJOIN_S = 3.0
 WARN_S = 10.0
-TRUST_BULLETIN_S = 60.0  # A node cut off for longer may have missed a revocation.
+TRUST_VIEW_S = 60.0  # A node cut off for longer may have missed a revocation.
 SAVE_WITNESS_S = 5.0
-
-
-class Disk(Struct, frozen=True):
-    """The label of a node's folder."""
-
-    cluster: str
-    incarnation: str
-    witness: Witness = Witness("", 0)
-    in_service: int = 0  # How many nodes then were, which tells a restore how many to wait for.
-    format: int = DISK_FORMAT
 
 
 def token_digest(secret: str) -> bytes:
     return hashlib.sha256(secret.encode(errors="replace")).digest()
-
-
-def _read_disk(path: Path, cluster: str) -> Disk:
-    try:
-        # The format is read first, since a newer label may have other fields and would pass for damaged.
-        label = path.read_bytes()
-        if (found := msgspec.json.decode(label, type=Versioned).format) > DISK_FORMAT:
-            raise HypersumError(f"{path.parent} has format {found}, from a newer hypersum: upgrade this one")
-        disk = msgspec.json.decode(label, type=Disk)
-    except (FileNotFoundError, ValueError, msgspec.DecodeError):
-        if path.with_name(CATALOG_FILE).exists() and Blobs(path.parent).days():
-            raise HypersumError(
-                f"{path.parent} was made by `build`, and a node would delete its matrices: "
-                "give this node another folder"
-            ) from None
-        # New, or damaged: its blobs are checked one by one.
-        return Disk(cluster, os.urandom(8).hex())
-    if disk.cluster != cluster:
-        raise HypersumError(f"{path.parent} belongs to cluster {disk.cluster}: give this node another folder")
-    return disk
 
 
 class Follower:
@@ -85,39 +48,43 @@ class Follower:
         peers: Peers,
         report: Callable[[], api.NodeReport],
     ) -> None:
-        self.me, self.peers = me, peers
+        self._config, self._report, self._folder = config, report, folder
+        self.disk = self._saved = read_label(folder, config.name)
+        if self.disk.copy_of == me.id:
+            raise copy_refusal(folder, me.id)
+        self.me, self.peers = replace(me, disk=self.disk.label(me.id)), peers
+        peers.disk = self.me.disk
         self.control_count = len(config.control)
-        self.layout = Layout([me])
+        self.layout = Layout([self.me])
         self.down: frozenset[str] = frozenset()
         self.quiet: frozenset[str] = frozenset()  # Worth asking only when no other node will do.
-        self.bulletin: Bulletin | None = None
-        self.pulse: Pulse | None = None
-        self._config, self._report, self._path = config, report, folder / "disk.json"
-        self.disk = self._saved = _read_disk(self._path, config.name)
+        self.full: frozenset[str] = frozenset()
+        self.view: View | None = None
+        self.heartbeat: Heartbeat | None = None
         self._grants: dict[bytes, api.Token] = {}
-        self._fetched: Bulletin | None = None
-        self._pulsed_s = self._saved_s = -TRUST_BULLETIN_S
+        self._fetched: View | None = None
+        self._heard_s = self._saved_s = -TRUST_VIEW_S
         self._saving = asyncio.Lock()
         self._joined_s: float | None = None
         self._warn_s = 0.0
         self._crowds: dict[str, int] = {}  # How many nodes each control node last said were asking.
-        self._stagger = random.uniform(1, 2)  # All nodes lose the pulses at the same moment.
+        self._stagger = random.uniform(1, 2)  # All nodes lose the heartbeats at the same moment.
 
-    def require_bulletin(self) -> Bulletin:
-        if self.bulletin is None or monotonic() - self._pulsed_s > TRUST_BULLETIN_S:
+    def require_view(self) -> View:
+        if self.view is None or monotonic() - self._heard_s > TRUST_VIEW_S:
             raise Unavailable(f"node {self.me.id} hasn't heard from a coordinator: try another node")
-        return self.bulletin
+        return self.view
 
     def epoch(self) -> int:
         """Return a recent commit's number, for the id of an upload."""
-        self.require_bulletin()
-        return self.pulse.witness.commit if self.pulse else 0
+        self.require_view()
+        return self.heartbeat.witness.commit if self.heartbeat else 0
 
     def token(self, secret: str, role: api.Role = "read") -> api.Token:
-        self.require_bulletin()
+        self.require_view()
         if token := self._grants.get(token_digest(secret)):
             return token
-        if self.pulse and self.pulse.halted:
+        if self.heartbeat and self.heartbeat.halted:
             # A tap that is denied stops for good, and a restore may bring its token back.
             raise (Unavailable if role == "tap" else Denied)(
                 "the token is revoked, or was lost with the catalog, which is halted: "
@@ -125,65 +92,74 @@ class Follower:
             )
         raise Denied("the token is unknown or revoked: ask an admin for one (`hypersum token create`)")
 
-    async def on_pulse(self, pulse: Pulse) -> Echo:
-        bulletin = known = self._fetched
-        if bulletin is None or bulletin.id != pulse.bulletin:
-            news = await self.peers.call(pulse.via, GetBulletin(known.id if known else ""))
-            bulletin = self._fetched = news.completed(known) if known and news.partial else news
-        if not bulletin.id.startswith(pulse.witness.reign):
-            raise Unavailable(f"{pulse.via} follows another coordinator")
+    def roster(self) -> api.Roster:
+        view = self.require_view()
+        members = tuple(m for m in view.members if not (m.drained and m.id in self.down))
+        return api.Roster(members, self.down & {m.id for m in members}, self.quiet, view.groups, self.full)
+
+    async def _fetch_view(self, heartbeat: Heartbeat) -> View:
+        view, wanted = self._fetched, (heartbeat.witness.term_id, heartbeat.view)
+        if view and (view.term_id, view.number) != wanted:
+            view = (await self.peers.call(heartbeat.via, GetView(view.number))).completed(view)
+        self._fetched = view = view or await self.peers.call(heartbeat.via, GetView())
+        if (view.term_id, view.number) != wanted:
+            raise Unavailable(f"{heartbeat.via} has had a later heartbeat, or follows another coordinator")
+        return view
+
+    async def on_heartbeat(self, heartbeat: Heartbeat) -> Echo:
+        view, witness = await self._fetch_view(heartbeat), heartbeat.witness
         seen = self.disk.witness
         # A deposed coordinator looks the same as a catalog that has gone backwards. It finds out
         # which it is when it tries to commit the halt.
-        ahead = not bulletin.lineage.includes(seen, pulse.witness.reign)
-        if not ahead and (pulse.witness.reign != seen.reign or pulse.witness.commit > seen.commit):
-            self.disk = replace(self.disk, witness=pulse.witness)
-        if not ahead or pulse.halted:
-            self._follow(pulse, bulletin, ahead=ahead)
+        ahead = not view.lineage.includes(seen, witness.term_id)
+        if not ahead and (witness.term_id != seen.term_id or witness.commit > seen.commit):
+            self.disk = replace(self.disk, witness=witness)
+        if not ahead or heartbeat.halted:
+            self._follow(heartbeat, view, ahead=ahead)
         return Echo(self._report(), ahead=seen.commit if ahead else 0)
 
-    def _follow(self, pulse: Pulse, bulletin: Bulletin, *, ahead: bool) -> None:
-        if bulletin is not self.bulletin:
+    def _follow(self, heartbeat: Heartbeat, view: View, *, ahead: bool) -> None:
+        if view is not self.view:
             if not ahead:
-                holders = {m.id for m in bulletin.members if m.state != "out" and not m.drained}
+                holders = {m.id for m in view.members if m.state != "out" and not m.drained}
                 self.disk = replace(self.disk, in_service=len(holders) if self.me.id in holders else 0)
-            self.bulletin, self.layout = bulletin, Layout(bulletin.members)
-            self._grants = {grant.digest: grant.token for grant in bulletin.grants}
-        members = self.layout.members
-        # The roster is right, and the echo's `boot` tells of the restart. A join that came a long pause
+            self.layout = Layout(view.members, view.groups)
+            self._grants = {grant.digest: grant.token for grant in view.grants}
+        if view is not self.view or not self.heartbeat or heartbeat.liveness != self.heartbeat.liveness:
+            down, quiet, self.full = view.unpack(heartbeat.liveness, 3)
+            self.down, self.quiet = down - {self.me.id}, quiet - {self.me.id}
+            # A dead node's address may have gone to its replacement.
+            up = {m.address for m in view.members if m.id not in self.down and m.id not in self.quiet}
+            self.peers.down, self.peers.quiet = (
+                frozenset(self.layout.members[node].address for node in nodes) - up
+                for nodes in (self.down, self.quiet)
+            )
+        self.view, self.heartbeat, self._heard_s = view, heartbeat, monotonic()
+        # The view is right, and the echo's `boot` tells of the restart. A join that came a long pause
         # later would cost the coordinator a connection, and undo a drain that had begun in between.
-        if (
-            self._joined_s is None
-            and self.me.id in members
-            and replace(members[self.me.id], heirs=()) == self.me
-        ):
+        listed = self.layout.members.get(self.me.id)
+        if self._joined_s is None and listed and replace(listed, changed=0) == self.me:
             self._joined_s = monotonic()
-        self.pulse, self.down, self._pulsed_s = pulse, pulse.down - {self.me.id}, monotonic()
-        self.quiet = pulse.quiet - {self.me.id}
-        self.peers.down, self.peers.quiet = (
-            frozenset(members[node].address for node in nodes if node in members)
-            for nodes in (self.down, self.quiet)
-        )
 
-    async def on_pulse_team(self, call: PulseTeam) -> dict[str, Echo]:
-        echoes = {self.me.id: await self.on_pulse(call.pulse)}
-        pulse = replace(call.pulse, via=self.me.address)
+    async def on_heartbeat_team(self, call: HeartbeatTeam) -> dict[str, Echo]:
+        echoes = {self.me.id: await self.on_heartbeat(call.heartbeat)}
+        heartbeat = replace(call.heartbeat, via=self.me.address)
 
         async def pass_on(node: str, address: str) -> None:
             with suppress(HypersumError, TimeoutError):
                 async with asyncio.timeout(ECHO_S):
-                    echoes[node] = await self.peers.call(address, pulse)
+                    echoes[node] = await self.peers.call(address, heartbeat)
 
         await asyncio.gather(*(pass_on(*pair) for pair in call.team.items() if pair[0] != self.me.id))
         return echoes
 
-    def offer_bulletin(self, bulletin: Bulletin) -> None:
-        """Take the bulletin of the coordinator on this node, for others to fetch."""
-        self._fetched = bulletin
+    def offer_view(self, view: View) -> None:
+        """Take the view of the coordinator on this node, for others to fetch."""
+        self._fetched = view
 
-    async def on_get_bulletin(self, call: GetBulletin) -> Bulletin:
+    async def on_get_view(self, call: GetView) -> View:
         if self._fetched is None:
-            raise Unavailable(f"node {self.me.id} has no bulletin yet")
+            raise Unavailable(f"node {self.me.id} has no view yet")
         return self._fetched.since(call.known)
 
     async def on_count_in_service(self, _: CountInService) -> int:
@@ -196,20 +172,17 @@ class Follower:
         await self.save()
 
     async def save(self) -> None:
-        def write(disk: Disk) -> None:
-            with durable.writing(self._path) as file:
-                file.write(msgspec.json.encode(disk))
-
         wanted = self.disk.witness.commit
         async with self._saving:
             if self._saved.witness.commit < wanted or self._saved_s < 0:
                 disk = self.disk
                 # A full disk costs one witness of many, and mustn't cost an acknowledgement.
                 with suppress(OSError):
-                    await asyncio.to_thread(write, disk)
+                    await asyncio.to_thread(write_label, self._folder, disk)
                 self._saved, self._saved_s = disk, monotonic()
 
     async def run(self) -> None:
+        await self.save()  # The label is on the disk before anyone is told of it.
         try:
             await all_of([self._stay_joined(), self._keep_saving()])
         finally:
@@ -221,7 +194,7 @@ class Follower:
             await asyncio.sleep(SAVE_WITNESS_S)
 
     async def _stay_joined(self) -> None:
-        """Join, and join again whenever the pulses stop."""
+        """Join, and join again whenever the heartbeats stop."""
         while True:
             if self._is_adrift():
                 self._warn_s = monotonic() + WARN_S
@@ -232,37 +205,51 @@ class Follower:
 
     def _cluster_size(self) -> int:
         """Return the most nodes that this one has heard of, or 0."""
-        known = len(self.bulletin.members) if self.bulletin else self.disk.in_service
+        known = len(self.view.members) if self.view else self.disk.in_service
         return max([known, *self._crowds.values()])
 
     def _is_adrift(self) -> bool:
         # A change of coordinator mustn't bring a large cluster's every node to the control nodes.
         patience_s = REJOIN_S + self._stagger * self._cluster_size() / ASKS_A_SECOND
-        # Nor must a first pulse that is late because many are joining.
-        return self._joined_s is None or monotonic() > max(self._pulsed_s, self._joined_s) + patience_s
+        # Nor must a first heartbeat that is late because many are joining.
+        return self._joined_s is None or monotonic() > max(self._heard_s, self._joined_s) + patience_s
 
     async def _join(self, address: str) -> None:
         """Ask one control node until it agrees, or there is no more need."""
         while self._is_adrift():
             call = Join(self.me, restarted=self._joined_s is None)
             try:
-                await ask_in_turn(self.peers, address, call, self._cluster_size())
-                self._joined_s = monotonic()
+                refusal = await ask_in_turn(self.peers, address, call, self._cluster_size())
             except Unavailable as error:
-                if monotonic() > self._warn_s:
-                    log.warning("can't join the cluster: %s", error)
-                    self._warn_s = monotonic() + WARN_S
-                self._crowds[address] = crowd_in(error) or self._crowds.get(address, 0)
-                await asyncio.sleep(pause_s(self._cluster_size()))
+                refusal = Refusal(str(error))
+            if refusal is None:
+                self._joined_s = monotonic()
+                return
+            if refusal.rival:
+                await self._give_way(refusal.rival, refusal.reason)
+            if monotonic() > self._warn_s:
+                log.warning("can't join the cluster: %s", refusal.reason)
+                self._warn_s = monotonic() + WARN_S
+            self._crowds[address] = refusal.crowd or self._crowds.get(address, 0)
+            await asyncio.sleep(pause_s(self._cluster_size()))
+
+    async def _give_way(self, rival: api.Member, reason: str) -> None:
+        """Stop this node. A copy of a disk stays stopped, or it would take over when its rival reboots."""
+        if incarnation_of(rival.disk) != self.disk.incarnation:
+            raise HypersumError(reason)
+        async with self._saving:
+            self.disk = replace(self.disk, copy_of=self.me.id)
+            await asyncio.to_thread(write_label, self._folder, self.disk)
+        raise copy_refusal(self._folder, self.me.id)
 
     async def ask(self, call: api.Call[T], patience_s: float) -> T:
         """Return the coordinator's answer, waiting up to `patience_s` for a new one to take over."""
         give_up_s = monotonic() + patience_s
         while True:
             try:
-                if self.pulse is None:
+                if self.heartbeat is None:
                     raise Unavailable("the cluster has no coordinator yet")
-                return await self.peers.call(self.pulse.coordinator, call)
+                return await self.peers.call(self.heartbeat.coordinator, call)
             except Unavailable as error:
                 if isinstance(error, Busy) or monotonic() > give_up_s:
                     raise

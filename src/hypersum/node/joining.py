@@ -6,13 +6,11 @@ So the more they are, the longer each one waits. A new node learns how many from
 """
 
 import random
-import re
 from collections import OrderedDict
 
-from hypersum.errors import Unavailable
 from hypersum.node.transport import Peers, peer_route
 from hypersum.plan import records
-from hypersum.protocol.messages import Join
+from hypersum.protocol.messages import Join, Refusal
 
 ASKS_A_SECOND = 40  # From all nodes together, to one control node.
 SHORTEST_S = 0.2
@@ -27,19 +25,12 @@ class Crowd:
     def __init__(self) -> None:
         self._asked_s: OrderedDict[str, float] = OrderedDict()
 
-    def refuse(self, node: str, reason: str, now_s: float) -> Unavailable:
-        """An error has only its text, which a node of release 0.3.0 just logs."""
+    def refuse(self, node: str, reason: str, now_s: float) -> Refusal:
         self._asked_s[node] = now_s
         self._asked_s.move_to_end(node)
         while next(iter(self._asked_s.values())) < now_s - FORGET_S:
             self._asked_s.popitem(last=False)
-        return Unavailable(f"{reason} (nodes asking to join: {len(self._asked_s)})")
-
-
-def crowd_in(refusal: Unavailable) -> int:
-    """Return the number that `Crowd.refuse` gave, or 0."""
-    found = re.search(r"\(nodes asking to join: ([0-9]+)\)$", str(refusal))
-    return int(found[1]) if found else 0
+        return Refusal(reason, crowd=len(self._asked_s))
 
 
 def pause_s(nodes: int) -> float:
@@ -47,7 +38,7 @@ def pause_s(nodes: int) -> float:
     return max(SHORTEST_S, nodes / ASKS_A_SECOND * random.uniform(0.5, 1.5))
 
 
-async def ask_in_turn(peers: Peers, address: str, call: Join, nodes: int) -> None:
+async def ask_in_turn(peers: Peers, address: str, call: Join, nodes: int) -> Refusal | None:
     """Ask, and allow for that many nodes ahead in the queue. 0 means that their number is unknown.
 
     A connection that is given up still costs its handshake. With a queue longer than the callers'
@@ -57,4 +48,5 @@ async def ask_in_turn(peers: Peers, address: str, call: Join, nodes: int) -> Non
         return await peers.call(address, call)
     async with peers.line(address) as line:
         line.heard_s += (nodes or PRESUMED_NODES) / ACCEPTS_A_SECOND
-        await peers.finish(line, "POST", peer_route(Join), records.encode(call))
+        reply = await peers.finish(line, "POST", peer_route(Join), records.encode(call))
+    return records.decode(reply, Join.reply())

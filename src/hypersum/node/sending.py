@@ -1,8 +1,8 @@
-"""Send copies of a blob to other nodes, and replace a copy that fails or stalls by one elsewhere."""
+"""Send copies of a blob to a group's slots, and replace a copy that fails or stalls by one on a spare."""
 
 import asyncio
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from time import monotonic
 
@@ -11,22 +11,21 @@ import xxhash
 from hypersum.errors import Unavailable
 from hypersum.node.transport import Line, Peers
 from hypersum.protocol.api import Member
-from hypersum.store.blobs import trailer
+from hypersum.store.blobs import CHUNK_BYTES, trailer
 
 STALL_S = 1.0
 MAX_STALL_S = 6.0
 FORGET_STALL_S = 15.0
 TICK_S = 0.2
 
-Chunks = Callable[[], AsyncIterator[bytes | memoryview]]
 Shortcut = Callable[[Member], Awaitable[bool]]  # Tries to make a copy there without sending it.
 
 
 @dataclass(eq=False)
 class _Attempt:
-    copy: int
     target: Member
-    blocked_s: float | None  # Since when it has waited for the target, and not for its own source.
+    blocked_s: float  # Since when it has waited for the target.
+    slot: str = ""
     replaced: bool = False
 
 
@@ -37,89 +36,77 @@ class Copier:
 
     def _note_wait(self, attempt: _Attempt) -> None:
         now_s = monotonic()
-        wait_s = now_s - (attempt.blocked_s or now_s)
+        wait_s, attempt.blocked_s = now_s - attempt.blocked_s, now_s
         if wait_s >= self._worst_wait_s or now_s - self._worst_at_s > FORGET_STALL_S:
             self._worst_wait_s, self._worst_at_s = wait_s, now_s
-        attempt.blocked_s = None
 
     def _stall_s(self) -> float:
         """Where long waits end by themselves the cluster is busy, and more copies would make it worse."""
         recent = monotonic() - self._worst_at_s < FORGET_STALL_S
         return min(MAX_STALL_S, max(STALL_S, 2 * self._worst_wait_s * recent))
 
-    async def _put(self, attempt: _Attempt, blob: str, chunks: Chunks, shortcut: Shortcut | None) -> None:
-        if shortcut and await shortcut(attempt.target):
-            return self._note_wait(attempt)
+    async def put(self, target: Member, blob: str, data: bytes | memoryview) -> None:
+        """Make one copy durable on a node."""
+        await self._put(_Attempt(target, monotonic()), blob, data, None)
 
+    async def _put(
+        self, attempt: _Attempt, blob: str, data: bytes | memoryview, shortcut: Shortcut | None
+    ) -> None:
         async def body(line: Line) -> AsyncIterator[bytes | memoryview]:
             digest = xxhash.xxh3_128()
-            self._note_wait(attempt)
-            line.heard_s = float("inf")
-            async for chunk in chunks():
-                digest.update(chunk)
-                attempt.blocked_s = line.heard_s = monotonic()
+            for at in range(0, len(data), CHUNK_BYTES):
+                digest.update(chunk := memoryview(data)[at : at + CHUNK_BYTES])
                 yield chunk
                 self._note_wait(attempt)
-                line.heard_s = float("inf")
-            attempt.blocked_s = line.heard_s = monotonic()
+                line.heard()
             yield trailer(digest.digest())
 
-        async with self._peers.line(attempt.target.address) as line:
-            await self._peers.finish(line, "PUT", f"/peer/blobs/{blob}", body(line))
+        if not shortcut or not await shortcut(attempt.target):
+            async with self._peers.line(attempt.target.endpoint) as line:
+                await self._peers.finish(line, "PUT", f"/peer/blobs/{blob}", body(line))
         self._note_wait(attempt)
 
     async def spread(
         self,
-        copies: Sequence[tuple[str, Chunks]],
-        partners: Sequence[Member],
-        allowance: Counter[str],
+        blob: str,
+        data: bytes,
+        slots: Mapping[str, Member],
+        *,
+        count: int,
+        zone_limit: int,
         shortcut: Shortcut | None = None,
-    ) -> list[str | None]:
-        """Make each (blob, chunks) durable on a different partner, and each zone take only its allowance.
+    ) -> list[str]:
+        """Make copies on `count` of the slots, which come best first, and return those in that order.
 
-        Returns who has each, or None if the partners ran out.
+        Returns fewer if the slots run out.
         """
-        holders: list[str | None] = [None] * len(copies)
-        unused, running = list(partners), dict[asyncio.Future[None], _Attempt]()
+        done, running, unused = set[str](), dict[asyncio.Future[None], _Attempt](), dict(slots)
 
-        def start(copy: int) -> bool:
-            # A zone that has an attempt at this very copy can take another, since only one will count.
-            own = {attempt.target.zone for attempt in running.values() if attempt.copy == copy}
-            taken = Counter(zone for other, zone in zones() if other != copy)
-            for target in unused:
-                if target.zone in own or taken[target.zone] < allowance[target.zone]:
-                    unused.remove(target)
-                    attempt = _Attempt(copy, target, monotonic())
-                    running[asyncio.ensure_future(self._put(attempt, *copies[copy], shortcut))] = attempt
-                    return True
-            return False
+        def expected() -> list[str]:
+            return [*done, *(attempt.slot for attempt in running.values() if not attempt.replaced)]
 
-        def zones() -> set[tuple[int, str]]:
-            return finished | {(attempt.copy, attempt.target.zone) for attempt in running.values()}
+        def fits(slot: str, others: list[str] | set[str]) -> bool:
+            return Counter(slots[other].zone for other in others)[slots[slot].zone] < zone_limit
 
-        finished: set[tuple[int, str]] = set()
         try:
-            while None in holders:
-                for copy, holder in enumerate(holders):
-                    if holder is None and not any(attempt.copy == copy for attempt in running.values()):
-                        start(copy)
+            while len(done) < count:
                 stalled_s = monotonic() - self._stall_s()
-                for attempt in list(running.values()):
-                    if not attempt.replaced and attempt.blocked_s and attempt.blocked_s < stalled_s:
-                        attempt.replaced = start(attempt.copy)
+                for attempt in running.values():
+                    attempt.replaced |= attempt.blocked_s < stalled_s
+                for slot in list(unused):
+                    if len(expected()) < count and fits(slot, expected()):
+                        attempt = _Attempt(unused.pop(slot), monotonic(), slot)
+                        running[asyncio.ensure_future(self._put(attempt, blob, data, shortcut))] = attempt
                 if not running:
                     break
                 await asyncio.wait(running, timeout=TICK_S, return_when=asyncio.FIRST_COMPLETED)
                 for future in [future for future in running if future.done()]:
-                    attempt = running.pop(future)
-                    if not isinstance(future.exception(), Unavailable) and holders[attempt.copy] is None:
+                    slot = running.pop(future).slot
+                    if not isinstance(future.exception(), Unavailable):
                         future.result()
-                        holders[attempt.copy] = attempt.target.id
-                        finished.add((attempt.copy, attempt.target.zone))
-                for future in [future for future, attempt in running.items() if holders[attempt.copy]]:
-                    del running[future]
-                    future.cancel()
+                        if len(done) < count and fits(slot, done):
+                            done.add(slot)
         finally:
             for future in running:
                 future.cancel()
-        return holders
+        return [slot for slot in slots if slot in done]

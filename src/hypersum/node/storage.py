@@ -3,16 +3,18 @@
 import asyncio
 import random
 import shutil
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Container, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from functools import partial
-from typing import TypeVar
+from itertools import chain, islice
+from typing import Literal, TypeVar
 
 from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
 from hypersum.matrix.add import add_tiles
 from hypersum.node.follower import Follower
-from hypersum.node.sending import Chunks, Copier
+from hypersum.node.sending import Copier
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
@@ -21,16 +23,24 @@ from hypersum.plan.task import Recipe
 from hypersum.protocol.api import Member
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Derive, Read
-from hypersum.store.blobs import CHUNK_BYTES, TRAILER_BYTES, Blobs, Draft, trailer
-from hypersum.work.site import all_of
+from hypersum.protocol.placement import GROUP_SLOTS, group_of
+from hypersum.store.blobs import TRAILER_BYTES, Blobs, Draft, trailer
 
 T = TypeVar("T")
 SLOW_READ_S = 0.7
 WRITE_BYTES = 2**20
 MAX_READ_BYTES = 2**28
 MAX_OFFSET = 2**61
-# Uploads stop this far short of full, which leaves room for the rounds that publish them.
+GROUP_TRIES = 3
+# Uploads stop this far short of full, which leaves room for repairs, and for the rounds that publish them.
 RESERVE_SHARE, MAX_RESERVE_BYTES = 0.15, 2**32
+Purpose = Literal["upload", "repair", "round"]
+RESERVE_LEFT: dict[Purpose, float] = {"upload": 1, "repair": 0.5, "round": 0}
+CATALOG_RESERVE = 0.25  # Of a control node's, which nothing may take: its catalog stops on a full disk.
+
+
+def reserve_bytes(total: int) -> float:
+    return min(total * RESERVE_SHARE, MAX_RESERVE_BYTES)
 
 
 class Storage:
@@ -41,18 +51,30 @@ class Storage:
         self.copier = Copier(follower.peers)
         self.cores = ThreadPoolExecutor(follower.me.cores, "compute")
 
+    def _space(self) -> tuple[int, float]:
+        """Return the bytes that blobs may yet take, and how many of those are the reserve."""
+        total, _, free = shutil.disk_usage(self.blobs.root)
+        if self.follower.me.control:
+            free -= int(CATALOG_RESERVE * reserve_bytes(total))
+        if quota := self.settings.disk_bytes:
+            total, free = min(total, quota), min(free, quota - self.blobs.used_bytes)
+        return max(0, free), reserve_bytes(total)
+
     def room(self) -> tuple[int, bool]:
         """Return the free bytes, and whether they are too few to take uploads."""
-        total, _, free = shutil.disk_usage(self.blobs.root)
-        if quota := self.settings.disk_bytes:
-            total, free = min(total, quota), max(0, min(free, quota - self.blobs.used_bytes))
-        return free, free < min(total * RESERVE_SHARE, MAX_RESERVE_BYTES)
+        free, reserve = self._space()
+        return free, free < reserve
 
-    def require_room(self) -> None:
-        if self.room()[1]:
+    def require_room(self, size: int = 0, purpose: Purpose = "upload") -> None:
+        free, reserve = self._space()
+        if free - size <= reserve * RESERVE_LEFT[purpose]:
             raise DiskFull(
                 f"node {self.follower.me.id} is full: add nodes, or free space with `hypersum delete`"
             )
+
+    def put_local(self, blob: str, data: bytes, *, synced: bool = True) -> None:
+        self.require_room(len(data), "round")
+        self.blobs.put(blob, data, synced=synced)
 
     async def compute(self, function: Callable[[], T]) -> T:
         return await asyncio.wrap_future(self.cores.submit(function))
@@ -78,23 +100,38 @@ class Storage:
     def sources(self, ref: Ref) -> list[Member]:
         """Return where to read: here if possible, and else any holder, so that they share the readers."""
         me, down, quiet = self.follower.me.id, self.follower.down, self.follower.quiet
-        members = self.follower.layout.candidates(ref, down)
-        return sorted(
-            members,
-            key=lambda m: (m.id in down, m.id not in ref.holders, m.id in quiet, m.id != me, random.random()),
-        )
+        members, count = self.follower.layout.candidates(ref, ()), len(ref.holders)
+        likely = sorted(members[:count], key=lambda m: (m.id in quiet, m.id != me, random.random()))
+        return sorted([*likely, *members[count:]], key=lambda member: member.id in down)
 
     async def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         call, peers = Read(ref, (lo, hi)), self.follower.peers
         return await first_answer(
-            (partial(peers.call, m.address, call) for m in self.sources(ref)), SLOW_READ_S
+            (partial(peers.call, m.endpoint, call) for m in self.sources(ref)), SLOW_READ_S
         )
 
     async def part(self, part: Part) -> bytes:
         async def read(member: Member) -> bytes:
-            return records.checked(part, await self.follower.peers.call(member.address, Read(part.ref)))
+            return records.checked(part, await self.follower.peers.call(member.endpoint, Read(part.ref)))
 
         return await first_answer((partial(read, member) for member in self.sources(part.ref)), SLOW_READ_S)
+
+    async def fetch(self, blob: str, nodes: Sequence[str]) -> None:
+        """Copy a whole blob to this disk, from the first of the nodes that has it sound."""
+        peers, members = self.follower.peers, self.follower.layout.members
+
+        async def fetch_from(member: Member) -> None:
+            with self.blobs.draft() as draft:
+                async with peers.line(member.endpoint) as line:
+                    async with aclosing(peers.exchange(line, "GET", f"/peer/blobs/{blob}")) as chunks:
+                        sound = await _write(draft, chunks)
+                if not sound:  # Have it check its copy, which would otherwise go on passing for one.
+                    await peers.call(member.endpoint, Read(Ref(blob, (), 0, 0), verified=True))
+                    raise Corrupt(f"{blob} was damaged on its way from node {member.id}")
+                await asyncio.to_thread(draft.commit, blob)
+
+        order = sorted(members.keys() & nodes, key=lambda n: (n in self.follower.down, random.random()))
+        await first_answer((partial(fetch_from, members[node]) for node in order), None)
 
     async def on_derive(self, call: Derive) -> None:
         def derive() -> bytes:
@@ -108,61 +145,90 @@ class Storage:
                 raise Corrupt(f"{call.blob} comes out differently on node {self.follower.me.id}")
             return data
 
-        await asyncio.to_thread(self.blobs.put, call.blob, await self.compute(derive))
+        await asyncio.to_thread(self.put_local, call.blob, await self.compute(derive))
 
-    async def spread(
-        self, copies: Sequence[tuple[str, Chunks]], derive: Derive | None = None
-    ) -> list[str | None]:
-        layout, me = self.follower.layout, self.follower.me
-        partners = layout.live_partners(me, self.follower.down)
-        partners.sort(key=lambda member: member.id in self.follower.quiet)
-        able = set.intersection(*(set(ref.holders) for ref in derive.recipe.old)) if derive else set()
-        # Only among the old tile's own holders, or tiles would drift out of their groups.
-        if not derive or me.id not in able:
-            return await self.copier.spread(copies, partners, layout.allowance(me, len(copies)))
+    def _slots(self, group: str, near: Container[str]) -> dict[str, Member]:
+        """Return a group's slots that are up, best first: here, beside the old tile, and in other zones."""
+        follower, me = self.follower, self.follower.me.id
+        slots = [pair for pair in follower.layout.slots(group).items() if pair[1].id not in follower.down]
+        slots.sort(key=lambda pair: (pair[1].id != me, pair[0] not in near, random.random()))
+        seen, ranks = Counter[str](), {}
+        for slot, member in slots:
+            hindered = member.id in follower.full, member.id in follower.quiet
+            ranks[slot] = *hindered, seen[member.zone]
+            seen[member.zone] += not any(hindered)
+        return dict(sorted(slots, key=lambda pair: ranks[pair[0]]))
+
+    def _groups(self, near: Sequence[str]) -> Iterator[dict[str, Member]]:
+        """Yield the slots of the groups to try: one with this node if any will do, and else any."""
+        follower, layout = self.follower, self.follower.layout
+        own = sorted(layout.groups_of(follower.me.id), key=lambda g: (g != group_of(near), random.random()))
+        hindered, second_best = follower.full | follower.quiet, []
+
+        def others() -> Iterator[str]:
+            rest = [group for group in layout.groups if group not in own]
+            yield from random.sample(rest, min(len(rest), 8 * GROUP_TRIES))
+
+        for group in chain(own, others()):
+            slots = self._slots(group, near)
+            if layout.choose((s for s, member in slots.items() if member.id not in hindered), layout.copies):
+                yield slots
+            else:
+                second_best.append(slots)
+        yield from sorted(second_best, key=lambda slots: not layout.choose(slots, layout.copies))
+
+    async def save(self, blob: str, data: bytes, *, durable: bool, recipe: Recipe | None = None) -> Ref:
+        if not durable:
+            return Ref(blob, (await self._save_one(blob, data),), 0, len(data))
+        follower, layout = self.follower, self.follower.layout
+        near = list(set.intersection(*(set(ref.holders) for ref in recipe.old))) if recipe else []
+        able = {member.id for slot in near if (member := layout.member(slot))}
+        derive = Derive(blob, recipe, records.digest(data)) if recipe and able else None
 
         async def shortcut(target: Member) -> bool:
-            if target.id in able:
+            if target.id == follower.me.id:
+                try:
+                    await asyncio.to_thread(self.put_local, blob, data)
+                except OSError as error:  # This disk is failing, which mustn't stop a publication.
+                    raise Unavailable(f"node {target.id} can't write: {error}") from error
+                return True
+            if derive and target.id in able:
                 with suppress(NotFound, Corrupt):
-                    await self.follower.peers.call(target.address, derive)
+                    await follower.peers.call(target.endpoint, derive)
                     return True
             return False
 
-        partners.sort(key=lambda member: member.id not in able or member.id in self.follower.quiet)
-        return await self.copier.spread(copies, partners, layout.allowance(me, len(copies)), shortcut)
-
-    async def save(self, blob: str, data: bytes, *, durable: bool, recipe: Recipe | None = None) -> Ref:
-        async def chunks() -> AsyncIterator[memoryview]:
-            for at in range(0, len(data), CHUNK_BYTES):
-                yield memoryview(data)[at : at + CHUNK_BYTES]
-
-        async def put() -> list[str | None]:
-            await asyncio.to_thread(self.blobs.put, blob, data, synced=durable)
-            return [self.follower.me.id]
-
-        layout = self.follower.layout
-        copies = layout.copies if durable else 1
-        derive = Derive(blob, recipe, records.digest(data)) if recipe else None
-        own: list[str | None] = []
-        me = self.follower.me
-        # A drained node may still coordinate, but a copy on it would count for nothing.
-        if not durable or layout.members.get(me.id, me).state == "in":
-            with suppress(OSError):  # This disk is full or failing, which mustn't stop a publication.
-                own, others = await all_of([put(), self.spread([(blob, chunks)] * (copies - 1), derive)])
-        if not own:
-            partners = layout.live_partners(me, self.follower.down)
-            allowance = layout.allowance(me, copies, keeps_one=False)
-            others = await self.copier.spread([(blob, chunks)] * copies, partners, allowance)
-        holders = tuple(holder for holder in own + others if holder)
         # These blobs can be computed again, so a tiny cluster needn't wait for a node that is down.
-        live = sum(m.id not in self.follower.down and (bool(own) or m.id != me.id) for m in layout.ring)
-        if len(holders) < max(1, min(copies, live)):
-            raise Unavailable(f"only {len(holders)} of {copies} copies of {blob} could be stored")
-        return Ref(blob, holders, 0, len(data))
+        count = max(1, len(list(islice((m for m in layout.ring if m.id not in follower.down), layout.copies))))
+        limit, holders = layout.zone_limit(layout.copies, striped=False), list[str]()
+        for slots in islice(self._groups(near), GROUP_TRIES if len(layout.ring) > GROUP_SLOTS else 1):
+            holders = await self.copier.spread(
+                blob, data, slots, count=count, zone_limit=limit, shortcut=shortcut
+            )
+            if len(holders) == count:
+                return Ref(blob, tuple(holders), 0, len(data))
+        raise Unavailable(f"only {len(holders)} of {count} copies of {blob} could be stored")
+
+    async def _save_one(self, blob: str, data: bytes) -> str:
+        """Return the node that took it, which is this one unless its disk is full or failing."""
+        me = self.follower.me.id
+        with suppress(OSError, DiskFull):
+            await asyncio.to_thread(self.put_local, blob, data, synced=False)
+            return me
+        for slots in islice(self._groups(()), GROUP_TRIES):
+            others = {slot: member for slot, member in slots.items() if member.id != me}
+            for slot in await self.copier.spread(blob, data, others, count=1, zone_limit=1):
+                return others[slot].id
+        raise DiskFull(f"no node has room for {blob}: add nodes, or free space with `hypersum delete`")
 
 
 async def receive(draft: Draft, chunks: AsyncIterator[bytes]) -> None:
     """Write a payload that arrives with its trailer, or raise if the two don't match."""
+    if not await _write(draft, chunks):
+        raise Unavailable("a blob was cut or damaged on its way")
+
+
+async def _write(draft: Draft, chunks: AsyncIterator[bytes]) -> bool:
     held, size = list[bytes](), 0
     async for chunk in chunks:
         held.append(chunk)
@@ -172,5 +238,4 @@ async def receive(draft: Draft, chunks: AsyncIterator[bytes]) -> None:
             await asyncio.to_thread(draft.write, memoryview(data)[:-TRAILER_BYTES])
     data = b"".join(held)
     await asyncio.to_thread(draft.write, memoryview(data)[:-TRAILER_BYTES])
-    if data[-TRAILER_BYTES:] != trailer(draft.checksum):
-        raise Unavailable("a blob was cut or damaged on its way")
+    return data[-TRAILER_BYTES:] == trailer(draft.checksum)

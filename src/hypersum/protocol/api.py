@@ -18,6 +18,7 @@ from msgspec import Meta, Struct
 from hypersum.capture.census import HourCount
 from hypersum.plan.manifest import DayInfo, Part
 from hypersum.plan.receipt import Receipt, Stored
+from hypersum.protocol.config import Settings
 
 R = TypeVar("R")
 
@@ -43,7 +44,7 @@ class Call(Struct, Generic[R], frozen=True):
 
     @property
     def hasty(self) -> bool:
-        """Whether little is lost by giving it up, so that one missed pulse is reason enough."""
+        """Whether little is lost by giving it up, so that one missed heartbeat is reason enough."""
         return False
 
 
@@ -95,7 +96,11 @@ class NodeReport(Struct, frozen=True):
     certificate_expires_s: float
     memory_bytes: int  # Its peak resident size.
     cpu_s: float
-    chore_s: float = 0  # How long a fixed small computation has lately taken there.
+    probe_s: float = 0  # How long a fixed small computation has lately taken there.
+    clock_s: float = 0  # What its clock says.
+    failing: bool = False  # Its disk can't be written, though it has room.
+    repairs: int = 0  # Blobs that it has yet to fetch or check.
+    settings: Settings | None = None  # On a control node, what its cluster.toml says for the whole cluster.
     etcd_waiting: bool = False  # It has an etcd member, which isn't serving.
 
 
@@ -111,7 +116,7 @@ class Roster(Struct, frozen=True):
 
 class DayUsage(Struct, frozen=True):
     day: str
-    capture_bytes: int  # With stripes and leaves.
+    capture_bytes: int  # With parity or copies, and leaves.
     matrix_bytes: int  # All copies of all kept snapshots.
     missing_copies: int  # As of the day's last audit.
     lost: tuple[str, ...]  # Captures and tiles with too few copies left to restore.
@@ -171,6 +176,20 @@ class Listed(Struct, frozen=True):
         return cls(segment.tap, segment.name, segment.received_s, census, segment.stored, days, receipt)
 
 
+class Upkeep(Struct, frozen=True):
+    """What is being done to keep every copy in its place, and what stands in the way."""
+
+    repairing_copies: int = 0  # Missing, and being made again now.
+    waiting_copies: int = 0  # On nodes that are silent, and not yet given up on.
+    waiting_s: float | None = None  # Until those are. None while half of the cluster is silent.
+    stuck_copies: int = 0  # Missing, and no disk that may take them has room.
+    moving_bytes: int = 0  # Yet to be copied, for repairs, drains and evening out.
+    moving_s: float = 0  # How long that takes at `repair_bytes_per_s`.
+    wrong_clocks: dict[str, float] = {}  # By how many seconds each is ahead of most nodes.
+    clocks_agree: bool = True  # Otherwise nothing expires.
+    other_settings: tuple[str, ...] = ()  # Control nodes whose cluster.toml differs from the catalog.
+
+
 class ClusterStatus(Struct, frozen=True):
     coordinator: str
     term: int
@@ -180,6 +199,7 @@ class ClusterStatus(Struct, frozen=True):
     days: tuple[DayStatus, ...]
     usage: tuple[DayUsage, ...]
     halted: str  # Why deletion and publication have stopped; or empty.
+    upkeep: Upkeep = Upkeep()
 
 
 class Tap(Struct, frozen=True):

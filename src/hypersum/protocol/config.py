@@ -54,6 +54,10 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tr
             if not least.get(name, 0) <= value < math.inf:
                 raise ValueError(f"{name} is {value}, but must be finite and at least {least.get(name, 0)}")
 
+    def shared(self) -> "Settings":
+        """Leave out what each node may choose for itself. The catalog holds the rest."""
+        return msgspec.structs.replace(self, disk_bytes=0, scrub_bytes_per_s=Settings().scrub_bytes_per_s)
+
     def changed(self, assignments: Iterable[str]) -> "Settings":
         """Return a copy with each `name=value` applied."""
         values = msgspec.structs.asdict(self)

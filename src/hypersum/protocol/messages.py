@@ -8,7 +8,7 @@ from hypersum.plan.receipt import Parent, Piece, Ref, Stored
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.task import Order, Recipe, Result
 from hypersum.protocol.api import Call, Day, Member, NodeReport
-from hypersum.protocol.bulletin import Bulletin
+from hypersum.protocol.view import View
 from hypersum.protocol.uploads import Lease, OpenUpload
 from hypersum.protocol.witness import Witness
 
@@ -20,29 +20,25 @@ class Echo(Struct, frozen=True):
     ahead: int  # If not 0, a commit that the node saw and the coordinator's catalog lacks.
 
 
-class Pulse(Call[Echo], frozen=True):
+class Heartbeat(Call[Echo], frozen=True):
     coordinator: str  # Its address.
     witness: Witness
-    bulletin: str = field(name="view")
-    via: str  # The address of a node that has that bulletin.
-    down: frozenset[str]
+    view: int  # The number of the newest cluster view.
+    via: str  # The address of a node that has it.
+    liveness: bytes  # Its members that are down, quiet and full: see `View.pack`.
     halted: bool
-    quiet: frozenset[str] = frozenset()  # Not down, but they missed the last pulse or are crawling.
+    closing: bool = False  # Someone is waiting for a publication, so background work holds back.
 
 
-class PulseTeam(Call[dict[str, Echo]], frozen=True):
-    """Take a pulse, pass it on, and return the echoes that come in time."""
+class HeartbeatTeam(Call[dict[str, Echo]], frozen=True):
+    """Take a heartbeat, pass it on, and return the echoes that come in time."""
 
-    pulse: Pulse
-    team: dict[str, str]  # Addresses by id.
+    heartbeat: Heartbeat
+    team: dict[str, str]  # Endpoints by id.
 
 
-class GetBulletin(Call[Bulletin], frozen=True):
-    known: str = ""  # The id of the one that the asker has.
-
-    @classmethod
-    def route(cls) -> str:
-        return "/v1/get-view"  # Its name in protocol 1.
+class GetView(Call[View], frozen=True):
+    known: int = 0  # The number of the one that the asker has.
 
 
 class Relay(Call[list[bytes | None]], frozen=True):
@@ -51,7 +47,13 @@ class Relay(Call[list[bytes | None]], frozen=True):
     calls: tuple[tuple[str, str, bytes], ...]
 
 
-class Join(Call[None], frozen=True):
+class Refusal(Struct, frozen=True):
+    reason: str
+    crowd: int = 0  # How many nodes have lately asked to join.
+    rival: Member | None = None  # A running node that has the asker's id. Asking again won't help.
+
+
+class Join(Call[Refusal | None], frozen=True):
     member: Member
     restarted: bool
 
@@ -155,20 +157,12 @@ class CountInService(Call[int], frozen=True):
 
 
 class ListFolders(Call[list[str]], frozen=True):
-    """Return the days of which a node has blobs."""
+    """Return the folders in which a node has blobs."""
 
 
 class Inventory(Call[dict[str, int]], frozen=True):
-    day: Day
+    """Return the size of each blob in one of a node's folders. It needs no coordinator."""
+
+    folder: str
 
 
-class Remove(Call[None], frozen=True):
-    reign: str
-    blobs: tuple[str, ...]
-
-
-class Repair(Call[int], frozen=True):
-    """Fetch missing copies, for a limited time and at a limited rate. Returns how many came."""
-
-    blobs: tuple[tuple[str, tuple[str, ...]], ...]  # Each with the nodes that have it.
-    captures: tuple[tuple[str, Stored], ...]  # A whole copy or a stripe, and what it belongs to.

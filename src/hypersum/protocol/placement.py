@@ -44,9 +44,7 @@ class Layout:
     @cached_property
     def ring(self) -> list[Member]:
         """The nodes that take work and data, with each zone spread evenly among the others."""
-        active = [member for member in self.members.values() if member.state == "in"]
-        if len(active) >= SPARE_CONTROL_FROM:
-            active = [member for member in active if not member.control]
+        active = [member for member in self._holders if member.state == "in"]
         zones: dict[str, list[Member]] = defaultdict(list)
         for member in sorted(active, key=lambda member: (len(member.id), member.id)):
             zones[member.zone].append(member)
@@ -59,13 +57,19 @@ class Layout:
         return [member for member in self.members.values() if member.state != "draining"]
 
     @cached_property
+    def _holders(self) -> list[Member]:
+        """Going by the promise, one node's coming and going never moves data on and off control nodes."""
+        workers = [member for member in self._promised if not member.control]
+        enough = sum(member.state == "in" for member in workers) >= SPARE_CONTROL_FROM // 2
+        return workers if enough and len(self._promised) >= SPARE_CONTROL_FROM else self._promised
+
+    @cached_property
     def copies(self) -> int:
         return min(COPIES, len(self._promised))
 
     @cached_property
     def zoned(self) -> bool:
-        spare = len(self.ring) < sum(member.state == "in" for member in self._promised)
-        return len({member.zone for member in self._promised if not (spare and member.control)}) > 1
+        return len({member.zone for member in self._holders}) > 1
 
     @cached_property
     def homes(self) -> dict[str, str]:

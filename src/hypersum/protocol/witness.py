@@ -2,27 +2,27 @@
 
 from msgspec import Struct
 
-KEPT_REIGNS = 64
+KEPT_TERMS = 64
 
 
 class Witness(Struct, frozen=True, array_like=True):
-    reign: str
+    term_id: str
     commit: int
 
 
 class Lineage(Struct, frozen=True):
-    """The last commit of each earlier reign. A bare number would go blind once it was passed again."""
+    """The last commit of each earlier term. A bare number would go blind once it was passed again."""
 
     ends: tuple[Witness, ...] = ()
     forgotten: int = 0  # Commits up to this one are too old to check, or have been recovered.
 
     def after(self, end: Witness) -> "Lineage":
         ends = (*self.ends, end)
-        dropped = [old.commit for old in ends[:-KEPT_REIGNS]]
-        return Lineage(ends[-KEPT_REIGNS:], max([self.forgotten, *dropped]))
+        dropped = [old.commit for old in ends[:-KEPT_TERMS]]
+        return Lineage(ends[-KEPT_TERMS:], max([self.forgotten, *dropped]))
 
-    def includes(self, seen: Witness, reign: str) -> bool:
-        """Whether a commit is in the past of the catalog that `reign` is writing."""
-        if seen.reign == reign or seen.commit <= self.forgotten:
+    def includes(self, seen: Witness, term_id: str) -> bool:
+        """Whether a commit is in the past of the catalog that `term_id` is writing."""
+        if seen.term_id == term_id or seen.commit <= self.forgotten:
             return True
-        return any(end.reign == seen.reign and seen.commit <= end.commit for end in self.ends)
+        return any(end.term_id == seen.term_id and seen.commit <= end.commit for end in self.ends)

@@ -69,7 +69,7 @@ async def _serve(node: Node, front: Link, lane: Lane, lanes: Sequence[Lane], sca
     node.counting.use_cores(1)
     assert isinstance(node.follower, LinkedFollower)
     node.follower.front = front
-    fronts = node.handlers.keys() - {*JOBS, *LOCAL, messages.Pulse}
+    fronts = node.handlers.keys() - {*JOBS, *LOCAL, messages.Heartbeat}
     node.handlers.update(dict.fromkeys(fronts, front.ask))
     public = await start(_LaneRoutes(node, scanner, front, lanes).application())
     node.handlers[CountAcknowledged] = lambda _: node.acknowledged_packets()

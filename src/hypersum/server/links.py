@@ -31,7 +31,7 @@ T = TypeVar("T")
 _forking = multiprocessing.get_context("fork")
 
 FOLLOW_S = 0.7  # How long an echo waits for the lanes' reports. A late lane's last one stands.
-STALL_S = 2.5  # A lane that leaves a pulse unanswered for longer is passed over.
+STALL_S = 2.5  # A lane that leaves a heartbeat unanswered for longer is passed over.
 POLL_S = 0.02
 PASSED_HEADERS = "Authorization", PROTOCOL_HEADER
 
@@ -103,29 +103,29 @@ class Lane:
             while descriptors := socket.recv_fds(self.dealt, 1, 1)[1]:
                 yield socket.socket(fileno=descriptors[0])
 
-    async def follow(self, pulse: messages.Pulse) -> None:
+    async def follow(self, heartbeat: messages.Heartbeat) -> None:
         self._unanswered_since_s = min(self._unanswered_since_s, monotonic())
         with suppress(HypersumError):
-            self.report, self._unanswered_since_s = (await self.link.ask(pulse)).report, inf
+            self.report, self._unanswered_since_s = (await self.link.ask(heartbeat)).report, inf
 
 
 def awake(lanes: Sequence[Lane]) -> Sequence[Lane]:
-    """If all seem stalled, all are tried, or no pulse could come in to show otherwise."""
+    """If all seem stalled, all are tried, or no heartbeat could come in to show otherwise."""
     return [lane for lane in lanes if not lane.stalled] or lanes
 
 
 class LinkedFollower(Follower):
-    """The front's passes each pulse on to the lanes'. Only the front's writes the disk's label."""
+    """The front's passes each heartbeat on to the lanes'. Only the front's writes the disk's label."""
 
     lanes: Sequence[Lane] = ()
     front: Link | None = None
 
-    async def on_pulse(self, pulse: messages.Pulse) -> messages.Echo:
-        echo = await super().on_pulse(pulse)
-        if not self.lanes or self.pulse is not pulse:
+    async def on_heartbeat(self, heartbeat: messages.Heartbeat) -> messages.Echo:
+        echo = await super().on_heartbeat(heartbeat)
+        if not self.lanes or self.heartbeat is not heartbeat:
             return echo
-        pulse = replace(pulse, via=self.me.address)
-        tasks = {lane: asyncio.create_task(lane.follow(pulse)) for lane in self.lanes}
+        heartbeat = replace(heartbeat, via=self.me.address)
+        tasks = {lane: asyncio.create_task(lane.follow(heartbeat)) for lane in self.lanes}
         await asyncio.wait([tasks[lane] for lane in awake(self.lanes)], timeout=FOLLOW_S)
         return replace(echo, report=self._report())
 

@@ -111,9 +111,9 @@ class Node:
             self.handlers.update(dict.fromkeys(coordinator.CALLS, self.election.answer))
         self.handlers.update(
             {
-                messages.Pulse: self.follower.on_pulse,
-                messages.PulseTeam: self.follower.on_pulse_team,
-                messages.GetBulletin: self.follower.on_get_bulletin,
+                messages.Heartbeat: self.follower.on_heartbeat,
+                messages.HeartbeatTeam: self.follower.on_heartbeat_team,
+                messages.GetView: self.follower.on_get_view,
                 messages.CountInService: self.follower.on_count_in_service,
                 messages.Relay: partial(relay.pass_on, self.peers),
                 messages.Lead: self._on_lead,
@@ -148,7 +148,7 @@ class Node:
             memory_bytes=used.ru_maxrss * 1024,
             cpu_s=used.ru_utime + used.ru_stime,
             etcd_waiting=self.etcd.waiting,
-            chore_s=statistics.median(self._chores_s),
+            probe_s=statistics.median(self._chores_s),
         )
 
     async def acknowledged_packets(self) -> int:

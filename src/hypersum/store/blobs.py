@@ -10,7 +10,7 @@ import io
 import os
 import re
 import threading
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
@@ -28,6 +28,7 @@ CHUNK_BYTES = 2**18
 SYNC_BYTES = 2**24
 DRAFT_SUFFIX = ".hypersum-draft"  # The root may be a folder of the user's, with drafts of their own.
 PARTIAL = "partial"  # Starts the part of a blob that has one copy, and lasts only for its round.
+SECTION_EPOCHS = 4096  # Half an hour of an idle cluster's commits.
 JOURNAL = "journal"
 _FOLDER = re.compile(rf"[0-9]{{4}}-[0-9]{{2}}-[0-9]{{2}}|{CAPTURES}|{JOURNAL}")
 _NAME = re.compile(f"(?:{_FOLDER.pattern})" r"/[0-9]{1,19}-[0-9a-f]{16}\.[a-z0-9-]{1,40}")
@@ -48,6 +49,16 @@ def owner_of(blob: str) -> str:
 
 def epoch_of(owner: str) -> int:
     return int(owner.partition("-")[0])
+
+
+def section_of(blob: str) -> str:
+    """Return the unit in which a blob is audited: its folder, or for captures a stretch of time."""
+    folder = folder_of(blob)
+    return capture_section(epoch_of(owner_of(blob))) if folder == CAPTURES else folder
+
+
+def capture_section(epoch: int) -> str:
+    return f"{CAPTURES}/{epoch // SECTION_EPOCHS}"
 
 
 def trailer(checksum: bytes) -> bytes:
@@ -101,6 +112,7 @@ class Draft:
 
     def commit(self, name: str, *, synced: bool = True) -> None:
         path = self._blobs.path(name)
+        replaced_bytes = path.stat().st_size if path.exists() else 0  # A repair may race with a retry.
         self._file.write(trailer(self.checksum))
         self._blobs.make_folder(path.parent)
         if synced:
@@ -109,7 +121,7 @@ class Draft:
             self._file.flush()
             self.path.replace(path)
         self._committed = True
-        self._blobs.account(self.size + TRAILER_BYTES)
+        self._blobs.added(name, self.size + TRAILER_BYTES - replaced_bytes)
 
     def close(self) -> None:
         self._closed = True
@@ -155,6 +167,7 @@ class Blobs:
         self.used_bytes = 0
         self.damaged = 0
         self._folders: set[Path] = set()
+        self._condemned: set[str] = set()  # Damaged, but can't be moved. They are in no inventory.
         self._lock = threading.Lock()
 
     def prepare(self) -> None:
@@ -176,7 +189,11 @@ class Blobs:
             durable.make_folder(folder)
             self._folders.add(folder)
 
-    def account(self, size: int) -> None:
+    def added(self, name: str, size: int) -> None:
+        self._condemned.discard(name)
+        self._account(size)
+
+    def _account(self, size: int) -> None:
         with self._lock:
             self.used_bytes += size
 
@@ -229,9 +246,12 @@ class Blobs:
     def verify(self, name: str) -> None:
         """Raise Corrupt for a damaged blob, and set it aside so that the next audit restores it."""
         if not self.is_sound(name):
-            (self.root / "quarantine").mkdir(exist_ok=True)
-            self._remove(name, self.root / "quarantine" / name.replace("/", "_"))
             self.damaged += 1
+            try:
+                (self.root / "quarantine").mkdir(exist_ok=True)
+                self._remove(name, self.root / "quarantine" / name.replace("/", "_"))
+            except OSError:  # The disk is read-only or full.
+                self._condemned.add(name)
             raise Corrupt(f"{name} fails its checksum, and has been quarantined")
 
     def delete(self, name: str) -> None:
@@ -242,7 +262,16 @@ class Blobs:
         with suppress(FileNotFoundError):
             size = path.stat().st_size
             path.replace(destination) if destination else path.unlink()
-            self.account(-size)
+            self._account(-size)
+
+    def is_writable(self) -> bool:
+        """Try a small write. A disk that is merely full passes."""
+        try:
+            with self.draft() as draft:
+                draft.write(MAGIC)
+        except OSError as error:
+            return error.errno not in (errno.EROFS, errno.EIO, errno.EACCES, errno.EPERM)
+        return True
 
     def empty_quarantine(self, before_s: float) -> None:
         for path in self.root.glob("quarantine/*_*-????????????????.*"):
@@ -260,6 +289,15 @@ class Blobs:
         with suppress(FileNotFoundError), os.scandir(self.root / "blobs" / folder) as entries:
             for entry in entries:
                 with suppress(FileNotFoundError):
-                    if _NAME.fullmatch(name := f"{folder}/{entry.name}"):
+                    if _NAME.fullmatch(name := f"{folder}/{entry.name}") and name not in self._condemned:
                         sizes[name] = entry.stat().st_size
+        return sizes
+
+    def survey(self, sections: Collection[str] | None) -> dict[str, int]:
+        """Return the size of each blob in these sections, or in all."""
+        sizes = {}
+        for folder in self.folders() if sections is None else {s.partition("/")[0] for s in sections}:
+            found = self.inventory(folder) if _FOLDER.fullmatch(folder) else {}
+            whole = sections is None or folder != CAPTURES
+            sizes.update({b: size for b, size in found.items() if whole or section_of(b) in (sections or ())})
         return sizes

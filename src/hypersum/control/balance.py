@@ -1,0 +1,252 @@
+"""Which node should have each slot. Pure functions, from the layout and the disks to changed groups.
+
+Data is lost when three machines of one group are, so the fewer different groups there are, the better.
+But a disk can be evened out only by whole slots. So groups are made in sets of ten on the same nine
+nodes, and a slot that moves prefers a node that already shares a group with its new neighbours.
+"""
+
+from bisect import insort
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from heapq import merge, nlargest
+from itertools import islice
+
+from msgspec.structs import replace
+
+from hypersum.protocol.api import Group
+from hypersum.protocol.placement import COPIES, GROUP_SLOTS, Layout
+
+SLOTS_PER_NODE = 10
+MIN_GROUPS = 32  # A small cluster can grow about fivefold before its old slots are too large to even out.
+TOLERANCE = 0.04  # Evening out leaves a disk alone that is this near to its share.
+CHOICES = 12
+
+Sizes = Mapping[str, Mapping[str, int]]  # By group and node, the bytes that belong there.
+
+
+@dataclass(frozen=True)
+class Space:
+    """A disk that may take slots."""
+
+    used: int
+    capacity: int  # What its blobs may grow to.
+    room: int  # What it can take now, and still accept uploads.
+
+
+class _Table:
+    """The groups as they are being changed, with each zone's nodes in order of emptiness."""
+
+    def __init__(self, layout: Layout, disks: Mapping[str, Space], sizes: Sizes) -> None:
+        self.layout, self.disks, self.changed = layout, disks, dict[str, Group]()
+        self.sizes = {group: dict(by_node) for group, by_node in sizes.items()}
+        self.used = {node: disk.used for node, disk in disks.items()}
+        self.groups_of = {node: dict.fromkeys(layout.groups_of(node)) for node in disks}
+        self._orders: dict[str, list[tuple[float, int, str]]] = defaultdict(list)
+        for node in disks:
+            self._orders[self.zone(node)].append(self._key(node))
+        for order in self._orders.values():
+            order.sort()
+        # With three zones, a stripe needs two slots in each and a spare. With two, copies need both.
+        self.zone_cap = {0: 0, 1: GROUP_SLOTS, 2: GROUP_SLOTS - COPIES}.get(len(self._orders), GROUP_SLOTS // 3)
+
+    def zone(self, node: str) -> str:
+        return self.layout.members[node].zone
+
+    def fill(self, node: str) -> float:
+        return self.used[node] / max(1, self.disks[node].capacity)
+
+    def _key(self, node: str) -> tuple[float, int, str]:
+        return self.fill(node), len(self.groups_of[node]), node
+
+    def group(self, name: str) -> Group:
+        return self.changed.get(name) or self.layout.groups[name]
+
+    def size(self, group: str, node: str) -> int:
+        return self.sizes.get(group, {}).get(node, 0)
+
+    def has_room(self, node: str, size: int) -> bool:
+        return self.used[node] - self.disks[node].used + size <= self.disks[node].room
+
+    def zones(self, nodes: Collection[str]) -> Counter[str]:
+        return Counter(self.zone(node) for node in nodes if node in self.layout.members)
+
+    def emptiest(self, zones: Collection[str] | None = None) -> Iterator[str]:
+        orders = (order for zone, order in self._orders.items() if zones is None or zone in zones)
+        return (node for _, _, node in merge(*orders))
+
+    def pick(self, staying: Sequence[str], size: int = 0, *, crowding: bool = True) -> str:
+        """Return the emptiest node with room that may join these. A full zone is the last resort."""
+        zones = self.zones(staying)
+        for most in (0 if len(zones) < COPIES else -1), self.zone_cap - 1, GROUP_SLOTS if crowding else -1:
+            for node in self.emptiest([zone for zone in self._orders if zones[zone] <= most]):
+                if node not in staying and self.has_room(node, size):
+                    return node
+        return ""
+
+    def _account(self, node: str, group: str, size: int, *, joins: bool) -> None:
+        if node in self.disks:
+            order = self._orders[self.zone(node)]
+            order.remove(self._key(node))
+            self.used[node] += size if joins else -size
+            if joins:
+                self.groups_of[node][group] = None
+            else:
+                del self.groups_of[node][group]
+            insort(order, self._key(node))
+
+    def assign(self, name: str, changes: Mapping[int, str]) -> None:
+        """Put slots on other nodes, or on none. A slot past the last is added."""
+        group = self.group(name)
+        before, nodes = dict(enumerate(group.nodes)), dict(enumerate(group.nodes)) | dict(changes)
+        sizes = {index: self.sizes.get(name, {}).pop(before.get(index, ""), 0) for index in changes}
+        for index in changes:
+            self._account(before.get(index, ""), name, sizes[index], joins=False)
+        for index, node in changes.items():
+            self._account(node, name, sizes[index], joins=True)
+            self.sizes.setdefault(name, {})[node] = sizes[index]
+        after = tuple(nodes.values())
+        leaving = (node for node in dict.fromkeys((*group.leaving, *group.nodes)) if node and node not in after)
+        self.changed[name] = replace(group, nodes=after, leaving=tuple(leaving))
+
+
+def _by_slots(layout: Layout) -> dict[str, Space]:
+    return {member.id: Space(0, 1, 0) for member in layout.ring}
+
+
+def grown(layout: Layout, new_id: Callable[[], str]) -> list[Group]:
+    """Widen the groups of a small cluster, and add groups to a large one. Neither moves a slot."""
+    width = min(GROUP_SLOTS, len(layout.ring))
+    wanted = max(MIN_GROUPS, len(layout.ring) // GROUP_SLOTS * SLOTS_PER_NODE) if width else 0
+    narrow = [group.id for group in layout.groups.values() if len(group.nodes) < width]
+    if not narrow and len(layout.groups) >= wanted:
+        return []
+    table = _Table(layout, _by_slots(layout), {})
+    for name in narrow:
+        while len(nodes := table.group(name).nodes) < width and (node := table.pick(nodes)):
+            table.assign(name, {len(nodes): node})
+    for made in range(len(layout.groups), wanted, SLOTS_PER_NODE):
+        chosen: list[str] = []
+        while len(chosen) < width:
+            chosen.append(table.pick(chosen))
+        for _ in range(min(SLOTS_PER_NODE, wanted - made)):
+            table.changed[name := new_id()] = Group(name, ())
+            table.assign(name, dict(enumerate(chosen)))
+    return list(table.changed.values())
+
+
+def unsound(layout: Layout, disks: Mapping[str, Space], keeping: Collection[str]) -> list[str]:
+    """Return the groups that `mended` may change: with a vacant or doomed slot, or too many in a zone."""
+    table = _Table(layout, disks, {})
+
+    def is_unsound(group: Group) -> bool:
+        if any(node not in keeping for node in group.nodes if node):
+            return True
+        if not all(group.nodes):
+            return bool(table.pick(group.nodes))
+        crowded = max(table.zones(group.nodes).values(), default=0) > table.zone_cap
+        return crowded and bool(table.pick(group.nodes, crowding=False))
+
+    return [group.id for group in layout.groups.values() if is_unsound(group)]
+
+
+def mended(
+    layout: Layout,
+    disks: Mapping[str, Space],
+    sizes: Sizes,
+    keeping: Collection[str],
+    stuck: Collection[tuple[str, str]] = (),
+) -> list[Group]:
+    """Mend the groups in `sizes`. Only nodes in `keeping` may keep slots, and only `disks` take them.
+
+    A (group, node) in `stuck` lacks room for copies that belong there. A slot that no node can take
+    is left vacant, and the group's other slots stand in for it.
+    """
+    table = _Table(layout, disks, sizes)
+    for name in sorted(sizes, key=lambda name: -max(sizes[name].values(), default=0)):
+        for index, node in enumerate(layout.groups[name].nodes):
+            others = [other for other in table.group(name).nodes if other != node]
+            staying = [other for other in others if other in keeping]
+            size = table.size(name, node) if node else sum(sizes[name].values()) // GROUP_SLOTS
+            if node in keeping and (name, node) not in stuck:
+                if table.zones(staying)[table.zone(node)] >= table.zone_cap:
+                    if better := table.pick([*staying, node], size, crowding=False):
+                        table.assign(name, {index: better})
+            elif better := table.pick([*others, node] if node in keeping else staying, size):
+                if better not in table.group(name).nodes:
+                    table.assign(name, {index: better})
+            elif node and _can_do_without(table, name, node, keeping):
+                table.assign(name, {index: ""})
+    return list(table.changed.values())
+
+
+def _can_do_without(table: _Table, name: str, node: str, keeping: Collection[str]) -> bool:
+    if node not in keeping:
+        return True
+    roomy = [n for n in table.group(name).nodes if n != node and n in table.disks and table.has_room(n, 1)]
+    return table.layout.is_safe([table.layout.members[other] for other in roomy])
+
+
+def deviations(disks: Mapping[str, Space]) -> dict[str, float]:
+    """Return how far each disk is above its share of the data, as a fraction of that share."""
+    fill = sum(disk.used for disk in disks.values()) / max(1, sum(disk.capacity for disk in disks.values()))
+    return {node: d.used / (fill * max(1, d.capacity)) - 1 if fill else 0 for node, d in disks.items()}
+
+
+def evened_by_count(layout: Layout, nodes: Collection[str]) -> list[Group]:
+    """Give the nodes of a cluster without data like numbers of slots."""
+    disks = {node: Space(len(layout.groups_of(node)), 1, 2**62) for node in nodes}
+    return evened(layout, disks, {g.id: dict.fromkeys(g.nodes, 1) for g in layout.groups.values()})
+
+
+def evened(layout: Layout, disks: Mapping[str, Space], sizes: Sizes) -> list[Group]:
+    """Move and swap slots of the groups in `sizes`, until each disk is near its share or can't get nearer."""
+    table = _Table(layout, disks, sizes)
+    mean = sum(table.used.values()) / max(1, sum(disk.capacity for disk in disks.values()))
+    by_zone = defaultdict(list)
+    for node in disks:
+        by_zone[table.zone(node)].append(node)
+    progress = True
+    while progress:
+        progress = False
+        for node in sorted(disks, key=lambda node: -abs(table.fill(node) - mean)):
+            while abs(table.fill(node) - mean) > TOLERANCE * mean:
+                if table.fill(node) > mean:
+                    near = islice(table.emptiest([table.zone(node)]), CHOICES)
+                    pairs = [(node, other) for other in {*near, *islice(table.emptiest(), CHOICES)}]
+                else:
+                    near = iter(nlargest(CHOICES, by_zone[table.zone(node)], key=table.fill))
+                    pairs = [(other, node) for other in {*near, *nlargest(CHOICES, disks, key=table.fill)}]
+                if not _move_one(table, sorted(pairs), mean):
+                    break
+                progress = True
+    return [group for name, group in table.changed.items() if group.nodes != layout.groups[name].nodes]
+
+
+def _move_one(table: _Table, pairs: Sequence[tuple[str, str]], mean: float) -> bool:
+    """Make the move from a source to a target that does the most for each byte, or say that none helps."""
+    best: tuple[float, str, str, str] | None = None
+    for source, target in pairs:
+        gap = table.fill(source) - table.fill(target)
+        per_byte = sum(1 / max(1, table.disks[node].capacity) for node in (source, target))
+        known = {node for name in table.groups_of[target] for node in table.group(name).nodes}
+        for name in table.groups_of[source]:
+            nodes = table.group(name).nodes
+            shift = table.size(name, source) - table.size(name, target)  # A swap, if it is in the group.
+            left = gap - shift * per_byte
+            if shift <= 0 or gap - abs(left) < TOLERANCE * mean / 4 or not table.has_room(target, shift):
+                continue
+            if target not in nodes and table.zone(target) != table.zone(source):
+                zones = table.zones(nodes)
+                last = zones[table.zone(source)] == 1 and len(zones) <= COPIES
+                if zones[table.zone(target)] >= table.zone_cap or last:
+                    continue
+            familiar = len(known.intersection(nodes)) / len(nodes)
+            worth = (gap**2 - left**2) * (0.25 if target in nodes else 1 + 2 * familiar)
+            best = max(best, (worth, name, source, target)) if best else (worth, name, source, target)
+    if best:
+        _, name, source, target = best
+        nodes = table.group(name).nodes
+        back = {nodes.index(target): source} if target in nodes else {}
+        table.assign(name, {nodes.index(source): target} | back)
+    return bool(best)

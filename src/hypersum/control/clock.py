@@ -1,0 +1,38 @@
+"""The time that most nodes agree on, so that no one machine's clock can delete data or end a day. No I/O."""
+
+from collections.abc import Collection
+from statistics import median_low
+
+AGREE_S = 60.0
+
+
+class Clock:
+    """Each node's clock is kept as its offset from the coordinator's steady clock, which never steps."""
+
+    def __init__(self, wall_s: float, steady_s: float) -> None:
+        self.agreed = False  # Whether, at some time in this term, most nodes have told the same time.
+        self._offset_s = wall_s - steady_s
+        self._offsets_s: dict[str, float] = {}
+
+    def now_s(self, steady_s: float) -> float:
+        return steady_s + self._offset_s
+
+    def heard(self, node: str, wall_s: float, steady_s: float) -> None:
+        self._offsets_s[node] = wall_s - steady_s
+
+    def settle(self, voters: Collection[str]) -> None:
+        """Take the time of most voters. Without such a majority, time runs on from the last one."""
+        if not (offsets_s := [self._offsets_s[node] for node in voters if node in self._offsets_s]):
+            return
+        middle_s = median_low(offsets_s)
+        majority = 2 * sum(abs(offset_s - middle_s) <= AGREE_S for offset_s in offsets_s) > len(voters)
+        if majority or not self.agreed:
+            # Reports take varying times to come, and following that would make time run backwards.
+            if abs(middle_s - self._offset_s) > 2:
+                self._offset_s = middle_s
+            self.agreed = majority
+
+    def errors_s(self, nodes: Collection[str]) -> dict[str, float]:
+        """Return how far ahead each wrong clock is."""
+        errors_s = {node: at_s - self._offset_s for node, at_s in self._offsets_s.items() if node in nodes}
+        return {node: error_s for node, error_s in errors_s.items() if abs(error_s) > AGREE_S}

@@ -1,0 +1,67 @@
+"""A disk's label: which cluster the disk belongs to, which node it is, and the last commit that it saw."""
+
+import os
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+from xxhash import xxh32_hexdigest
+
+from hypersum.errors import HypersumError
+from hypersum.plan.records import Versioned
+from hypersum.protocol.witness import Witness
+from hypersum.store import durable
+from hypersum.store.blobs import Blobs
+from hypersum.store.folder import CATALOG_FILE
+
+DISK_FORMAT = 1
+LABEL_FILE = "disk.json"
+
+
+class Disk(Struct, frozen=True):
+    cluster: str
+    incarnation: str
+    witness: Witness = Witness("", 0)
+    in_service: int = 0  # How many nodes then were, which tells a restore how many to wait for.
+    copy_of: str = ""  # A node that was found running on another copy of this disk.
+    format: int = DISK_FORMAT
+
+    def label(self, node: str) -> str:
+        """Copies of one disk that run under different ids are different nodes."""
+        return f"{self.incarnation}-{xxh32_hexdigest(node.encode(errors='replace'))}"
+
+
+def incarnation_of(label: str) -> str:
+    return label.rpartition("-")[0]
+
+
+def copy_refusal(folder: Path, node: str) -> HypersumError:
+    return HypersumError(
+        f"{folder} is a copy of the disk of node {node}, which was running elsewhere: "
+        "give this node another --id, or an empty folder"
+    )
+
+
+def read_label(folder: Path, cluster: str) -> Disk:
+    try:
+        # The format is read first, since a newer label may have other fields and would pass for damaged.
+        label = (folder / LABEL_FILE).read_bytes()
+        if (found := msgspec.json.decode(label, type=Versioned).format) > DISK_FORMAT:
+            raise HypersumError(f"{folder} has format {found}, from a newer hypersum: upgrade this one")
+        disk = msgspec.json.decode(label, type=Disk)
+    except (FileNotFoundError, ValueError, msgspec.DecodeError):
+        if (folder / CATALOG_FILE).exists() and Blobs(folder).folders():
+            raise HypersumError(
+                f"{folder} was made by `build`, and a node would delete its matrices: "
+                "give this node another folder"
+            ) from None
+        # New, or damaged: its blobs are checked one by one.
+        return Disk(cluster, os.urandom(8).hex())
+    if disk.cluster != cluster:
+        raise HypersumError(f"{folder} belongs to cluster {disk.cluster}: give this node another folder")
+    return disk
+
+
+def write_label(folder: Path, disk: Disk) -> None:
+    with durable.writing(folder / LABEL_FILE) as file:
+        file.write(msgspec.json.encode(disk))

@@ -1,0 +1,137 @@
+"""A node's part in keeping placement true: it lists, deletes, fetches and checks its own blobs.
+
+The coordinator decides what. The node decides how fast, so that a close hardly notices.
+"""
+
+import asyncio
+import logging
+import random
+from collections.abc import Awaitable, Callable
+from time import monotonic
+
+from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.node.storage import Storage
+from hypersum.plan.receipt import Stripe
+from hypersum.protocol.repairs import ListSections, Remove, Repair, Stock, Survey, Want
+from hypersum.store.blobs import section_of
+
+log = logging.getLogger(__name__)
+
+SLOW_SHARE = 0.25  # Of the repair rate: what a move gets, and what a repair gets during a close.
+HOLD_BACK_S = 30.0  # The longest that one blob waits for a close to end.
+POLL_S = 0.2
+TRUST_CHECK_S = 3600.0
+SEEK_BYTES = 2**17  # Opening a blob costs a disk as much as reading this.
+SCRUB_REST_S = 2.0
+
+
+class Repairer:
+    def __init__(self, storage: Storage, rebuild_shard: Callable[[Stripe, int], Awaitable[bytes]]) -> None:
+        self._storage, self._blobs, self._follower = storage, storage.blobs, storage.follower
+        self._rebuild_shard = rebuild_shard
+        self._urgent: dict[str, Want] = {}
+        self._moving: dict[str, Want] = {}
+        self._verified_s: dict[str, float] = {}
+        self._ticket = ""
+        self._wake, self._surveying = asyncio.Event(), asyncio.Lock()
+
+    @property
+    def queued(self) -> int:
+        return len(self._urgent) + len(self._moving)
+
+    def _require_term(self, term_id: str) -> None:
+        # A catalog that has gone backwards takes live blobs for garbage, and this node won't follow it.
+        heartbeat = self._follower.heartbeat
+        if term_id != self._follower.disk.witness.term_id or not heartbeat or heartbeat.halted:
+            raise Unavailable(f"node {self._follower.me.id} doesn't follow that coordinator")
+
+    async def on_list_sections(self, _: ListSections) -> list[str]:
+        return await asyncio.to_thread(lambda: sorted(set(map(section_of, self._blobs.survey(None)))))
+
+    async def on_survey(self, call: Survey) -> Stock:
+        async with self._surveying:
+            self._require_term(call.term_id)
+            self._ticket, sections = call.ticket, None if call.sections is None else frozenset(call.sections)
+            sizes = await asyncio.to_thread(self._blobs.survey, sections)
+        since_s = monotonic() - TRUST_CHECK_S
+        self._verified_s = {blob: at_s for blob, at_s in self._verified_s.items() if at_s > since_s}
+        return Stock(sizes, frozenset(self._verified_s.keys() & sizes.keys()))
+
+    async def on_remove(self, call: Remove) -> None:
+        """A late order could take a copy that a later survey has counted on."""
+
+        def remove() -> None:
+            for blob in call.blobs:
+                self._blobs.delete(blob)
+
+        async def locked() -> None:
+            async with self._surveying:
+                self._require_term(call.term_id)
+                if call.ticket != self._ticket:
+                    raise Unavailable(f"node {self._follower.me.id} has had a later survey")
+                await asyncio.to_thread(remove)
+
+        await asyncio.shield(locked())  # The thread would outlive a caller that gave up, and the lock.
+
+    async def on_repair(self, call: Repair) -> None:
+        for want in call.wants:
+            (self._urgent if want.urgent else self._moving)[want.blob] = want
+        self._wake.set()
+
+    @property
+    def _closing(self) -> bool:
+        return bool(self._follower.heartbeat and self._follower.heartbeat.closing)
+
+    async def _hold_back(self) -> None:
+        give_up_s = monotonic() + HOLD_BACK_S
+        while self._closing and not self._urgent and monotonic() < give_up_s:
+            await asyncio.sleep(POLL_S)
+
+    async def run(self) -> None:
+        while True:
+            await self._hold_back()
+            if not (queue := self._urgent or self._moving):
+                self._wake.clear()
+                await self._wake.wait()
+                continue
+            want, started_s = next(iter(queue.values())), monotonic()
+            try:
+                size = await self._provide(want)
+                self._verified_s[want.blob] = monotonic()
+            except (HypersumError, OSError) as error:
+                size = 0  # The next audit asks again, if it is still wanted.
+                log.log(logging.WARNING if want.urgent else logging.DEBUG, "can't restore a copy: %s", error)
+            del queue[want.blob]
+            share = 1 if want.urgent and not self._closing else SLOW_SHARE
+            rate = share * self._storage.settings.repair_bytes_per_s
+            await asyncio.sleep(started_s + size / rate - monotonic())
+
+    async def _provide(self, want: Want) -> int:
+        """Return how many bytes that took."""
+        try:
+            await asyncio.to_thread(self._blobs.verify, want.blob)
+        except (NotFound, Corrupt):
+            self._storage.require_room(want.size, "repair" if want.urgent else "upload")
+            if want.stripe:
+                data = await self._rebuild_shard(want.stripe, want.index)
+                await asyncio.to_thread(self._blobs.put, want.blob, data)
+                return sum(want.stripe.sizes)
+            await self._storage.fetch(want.blob, want.sources)
+        return want.size
+
+    async def scrub(self) -> None:
+        """Read every blob again, slowly, starting anywhere so that restarts don't starve the last ones."""
+        while True:
+            await asyncio.sleep(SCRUB_REST_S)
+            folders = await asyncio.to_thread(self._blobs.folders)
+            for folder in random.sample(folders, len(folders)):
+                sizes = await asyncio.to_thread(self._blobs.inventory, folder)
+                for blob in random.sample(list(sizes), len(sizes)):
+                    await asyncio.sleep((SEEK_BYTES + sizes[blob]) / self._storage.settings.scrub_bytes_per_s)
+                    await self._hold_back()
+                    try:
+                        await asyncio.to_thread(self._blobs.verify, blob)
+                    except (Corrupt, OSError) as error:
+                        log.warning("%s", error)
+                    except NotFound:
+                        pass

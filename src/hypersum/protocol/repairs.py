@@ -1,0 +1,46 @@
+"""What the coordinator asks of nodes to keep placement true, as MessagePack."""
+
+from msgspec import Struct
+
+from hypersum.plan.receipt import Stripe
+from hypersum.protocol.api import Call
+
+
+class ListSections(Call[list[str]], frozen=True):
+    """Return the sections in which a node has blobs: see `blobs.section_of`."""
+
+
+class Stock(Struct, frozen=True, gc=False):
+    sizes: dict[str, int]  # By blob.
+    verified: frozenset[str] = frozenset()  # Those that a `Want` has lately had read or written whole.
+
+
+class Survey(Call[Stock], frozen=True):
+    """List a node's blobs. From then on it takes no `Remove` that follows from an earlier survey."""
+
+    term_id: str
+    ticket: str
+    sections: tuple[str, ...] | None  # None means all.
+
+
+class Remove(Call[None], frozen=True):
+    term_id: str
+    ticket: str
+    blobs: tuple[str, ...]
+
+
+class Want(Struct, frozen=True, array_like=True, gc=False):
+    """That a node has a sound copy of a blob: it checks the one that it has, or gets one."""
+
+    blob: str
+    size: int
+    sources: tuple[str, ...]  # The nodes that have it.
+    urgent: bool  # Redundancy is lacking. Otherwise the blob is only moving.
+    stripe: Stripe | None = None  # Of which it is shard `index`, if it has to be worked out from the others.
+    index: int = 0
+
+
+class Repair(Call[None], frozen=True):
+    """Queue work, which the node does at its own pace. Its reports say how much is left."""
+
+    wants: tuple[Want, ...]
