@@ -28,13 +28,14 @@ from hypersum.store import durable
 from hypersum.store.blobs import DRAFT_SUFFIX, Blobs, new_owner
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits
-from hypersum.store.folder import CATALOG_FILE
+from hypersum.store.folder import CATALOG_FILE, is_old
 from hypersum.store.index import DayIndex
 from hypersum.store.sqlite import SqliteCatalog
 from hypersum.work.band import drive
 from hypersum.work.crew import HERE, Counting, Crew
 from hypersum.work.gathering import CapturesMissing, gather
 from hypersum.work.intake import admit
+from hypersum.work.old_folder import migrate_folder
 from hypersum.work.round import Contents, Round, read_contents
 from hypersum.work.site import all_of
 
@@ -48,6 +49,7 @@ class BuildResult:
     days: list[DayInfo] = field(default_factory=list)  # Those that the files touch, if published.
     refused: list[HypersumError] = field(default_factory=list)
     skipped: list[tuple[Path, str]] = field(default_factory=list)
+    notices: list[str] = field(default_factory=list)  # From the migration of an older folder.
 
 
 def build(
@@ -125,6 +127,9 @@ class _Builder:
         skip_refused: bool,
         on_file: Callable[[Ack | HypersumError], None],
     ) -> BuildResult:
+        migrated = (self.out / CATALOG_FILE).exists() and is_old(self.out / CATALOG_FILE)
+        if migrated:
+            await migrate_folder(self.crew, self.result.notices.append)
         catalog = SqliteCatalog(self.out / CATALOG_FILE, shared=False)
         commits = await Commits.take_over(catalog, (await catalog.read(HEAD)).get(HEAD), HERE, {})
         self.index = await DayIndex.load(commits, self.crew.part)
@@ -132,10 +137,11 @@ class _Builder:
         try:
             days = await self._count_all(captures, tap, on_file)
             if skip_refused or not self.result.refused:
+                days |= {name for name, day in self.index.days.items() if day.awaited}
                 for day in sorted(days):
                     await self._publish(day)
                 await commits.flush()
-                await self._sweep(days)
+                await self._sweep(set(self.index.days) if migrated else days)
                 self.result.days = [info for day in sorted(days) if (info := self.index.day(day).info())]
         finally:
             committing.cancel()
@@ -154,7 +160,7 @@ class _Builder:
             threads = max(1, min(self.jobs, self.jobs * _size(path) // max(1, all_bytes)))
             job = Counting(path.absolute(), tap, name, self.shape.sample_stride, threads)
             try:
-                ack = await admit(await self.crew.read(job), self.crew, self.index.offer)
+                ack = await admit(await self.crew.take(job), self.crew, self.index.offer)
             except (NotFound, Unavailable) as error:
                 raise Refused("it changed while it was read: try again") from error
             await self.index.commits.flush()
@@ -184,6 +190,8 @@ class _Builder:
 
     async def _publish(self, name: str) -> None:
         day = self.index.day(name)
+        if day.rebuild > day.last_version:
+            return await self._round(day, Contents(), recount=False)
         if day.has_old_rule(COUNTING_RULE):
             with suppress(CapturesMissing):  # Then it keeps its rule, and its manifest says so.
                 return await self._round(day, Contents(), recount=True)

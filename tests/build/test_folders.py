@@ -15,14 +15,14 @@ TRAFFIC = Traffic(DAY)
 
 
 def rewrite_after_reading(monkeypatch, data):
-    read = Crew.read
+    read = Crew.take
 
     async def reading(crew, job):
         segment = await read(crew, job)
         job.path.write_bytes(data)
         return segment
 
-    monkeypatch.setattr(Crew, "read", reading)
+    monkeypatch.setattr(Crew, "take", reading)
 
 
 def test_a_file_whose_name_is_reused_before_it_is_compared_is_refused(tmp_path, monkeypatch):

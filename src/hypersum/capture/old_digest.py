@@ -58,3 +58,14 @@ def digest_prefix(stream: Stream, size: int) -> bytes | None:
         digest.update(chunk)
         size -= len(chunk)
     return None if size else digest.digest()
+
+
+def digest_all(stream: Stream) -> tuple[bytes, int, bytes]:
+    """A receipt's `digest`, `size` and `head`."""
+    digest, size, head = xxh3_128(), 0, Head()
+    for chunk in Content(stream):
+        digest.update(chunk)
+        head.feed(chunk)
+        size += len(chunk)
+    head.feed(b"")
+    return digest.digest(), size, head.digest

@@ -52,6 +52,8 @@ def build(
     result = build(paths, out, jobs=jobs, tap=tap, skip_refused=skip_refused, on_file=_warn)
     for path, reason in result.skipped:
         note(f"{path}: skipped: {reason}")
+    for notice in result.notices:
+        note(notice)
     if result.refused and not skip_refused:
         raise HypersumError(
             f"{out}: nothing published, since {_files(len(result.refused))} could not be read: "

@@ -13,10 +13,11 @@ from hypersum.control.days import Days
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.janitor import Janitor
 from hypersum.control.losses import Losses
+from hypersum.control.migration import Migration
 from hypersum.control.recovery import DOUBT, RESTORING, Doubt, Restored, finish_restore, plan_restore
 from hypersum.control.rounds import Rounds
 from hypersum.control.slots import Slots
-from hypersum.control.state import LINEAGE, State
+from hypersum.control.state import LINEAGE, MIGRATING, State
 from hypersum.errors import Busy, HypersumError
 from hypersum.node.storage import Storage
 from hypersum.plan import records
@@ -61,6 +62,7 @@ class Coordinator:
         self._admin = admin = Admin(state, self.heartbeats, admin_token)
         self._days = days = Days(state, index, self.rounds, doubt)
         losses = Losses(index, self.rounds, self.janitor.redundancy)
+        self._migration = Migration(state, self.heartbeats, index, journal, pieces)
         self._restoring: asyncio.Task[None] | None = None
         self._restored: asyncio.Future[Restored] = asyncio.get_running_loop().create_future()
         self._handlers: dict[type[api.Call[Any]], Handler] = {
@@ -99,15 +101,14 @@ class Coordinator:
         state, index = await asyncio.gather(
             State.load(storage, commits), DayIndex.load(commits, storage.part)
         )
-        if absent in state.members:
-            state.down.add(absent)  # So that nobody waits for it, until it answers.
+        if absent:
+            state.note_down(absent)  # So that nobody waits for it, until it answers.
         stored = (await commits.catalog.read(DOUBT)).get(DOUBT)
         doubt = records.decode(stored, Doubt) if stored else Doubt()
         return cls(state, index, journal, pieces, doubt, admin_token)
 
     async def run(self) -> None:
         """Raises Restored to have the next term start from another catalog."""
-        await self.heartbeats.join(Join(self.state.follower.me, restarted=False))
         async with asyncio.TaskGroup() as group:
             group.create_task(self.heartbeats.run())
             await self.heartbeats.reach(1)
@@ -115,7 +116,11 @@ class Coordinator:
                 self._days.doubt = await finish_restore(
                     self.state, self.index, self._pieces, self._days.doubt
                 )
+                owed = await self._migration.is_owed()
+                self.state.put_halted(MIGRATING if owed else "", self.state.lineage)
             group.create_task(self.journal.run(self._save_to_journal))
+            if self.state.halted == MIGRATING:
+                group.create_task(self._migration.run())
             group.create_task(self.rounds.run())
             group.create_task(self.janitor.run())
             try:
@@ -125,7 +130,7 @@ class Coordinator:
                     self._restoring.cancel()
 
     async def _save_to_journal(self, part: str, data: bytes) -> Ref:
-        if self.state.halted:  # A history that is known to be false leaves no trace.
+        if self.state.halted not in ("", MIGRATING):  # A history that is known to be false leaves no trace.
             raise Busy(self.state.halted)
         with self.state.owner() as owner:
             return await self.state.storage.save(f"{JOURNAL}/{owner}.{part}", data, durable=True)
@@ -133,7 +138,7 @@ class Coordinator:
     async def answer(self, call: api.Call[T]) -> T:
         if not isinstance(call, ALWAYS):
             await self.heartbeats.reach(1)
-            if self.state.halted:
+            if self.state.halted and not self._is_import(call):
                 raise Busy(self.state.halted)
         try:
             return await self._handlers[type(call)](call)  # type: ignore[no-any-return]
@@ -141,6 +146,10 @@ class Coordinator:
             # Even a refusal may rest on memory that is stale or not yet committed.
             if not isinstance(call, (*ADVISORY, Admit)):
                 await (self.state.commits.flush() if isinstance(call, ALWAYS) else self.journal.secure())
+
+    def _is_import(self, call: api.Call[Any]) -> bool:
+        tap = call.call.tap if isinstance(call, Place) else isinstance(call, Admit) and call.offer.segment.tap
+        return bool(self._migration.disks and tap == self._migration.disks.tap)
 
     async def _reserve(self, call: ReserveFrom) -> str:
         return self.slots.reserve(call.avoid)
@@ -153,6 +162,9 @@ class Coordinator:
 
     async def _admit(self, call: Admit) -> Admitted:
         segment = call.offer.segment
+        if (disks := self._migration.disks) and self._is_import(call):
+            self.state.leases.end(segment.upload)
+            return Admitted(disks.on_offer(call.offer), self.state.witness)
 
         def check() -> None:
             if self.state.halted:
@@ -198,7 +210,7 @@ class Coordinator:
         if not self.state.halted:
             await self.journal.secure()
             return list(map(self._days.status, self._days.present()))
-        if self.state.halted != RESTORING:
+        if self.state.halted not in (RESTORING, MIGRATING):
             work = self._restoring = self._restoring or asyncio.create_task(self._plan_restore(call))
             if (await asyncio.wait([work], timeout=RESTORE_WAIT_S))[0]:
                 self._restoring = None

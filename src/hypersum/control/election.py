@@ -10,6 +10,7 @@ from time import monotonic
 from typing import Any, TypeVar
 
 from hypersum.control.coordinator import Coordinator
+from hypersum.control.migration import UNMOVED, move_aside
 from hypersum.control.recovery import Restored
 from hypersum.control.state import LINEAGE
 from hypersum.errors import Unavailable
@@ -97,14 +98,14 @@ class Election:
             lineage = lineage.after(Witness(before.term_id, before.commit))
         # It was worked out from this node's last term, so it is void if another has coordinated since.
         restored, self._restored = self._restored if before and before.writer == self._me else None, None
-        commits = await Commits.take_over(
-            self._catalog, old_head, self._me, {LINEAGE: records.encode(lineage)}
-        )
+        puts = {LINEAGE: records.encode(lineage)} | ({UNMOVED: b""} if before and before.format == 1 else {})
+        commits = await Commits.take_over(self._catalog, old_head, self._me, puts)
         log.info("coordinating term %d", commits.head.term)
         self._term_ended = asyncio.get_running_loop().create_future()
         try:
             async with asyncio.TaskGroup() as group:
                 group.create_task(commits.run())
+                await move_aside(commits)
                 if restored:
                     await restored.write(commits)
                 absent = before.writer if before and before.writer != self._me else None

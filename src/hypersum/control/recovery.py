@@ -16,6 +16,8 @@ from msgspec import Struct
 
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.merging import ORPHAN_DAYS, ORPHAN_RECEIPTS, histories, merge
+from hypersum.control.migration import FROM_DISKS, OLD, moved_aside
+from hypersum.control.old_disks import OldDisks
 from hypersum.control.state import HALTED, LINEAGE, MEMBERS, State
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.node.relay import ask_each
@@ -86,11 +88,7 @@ class Restored(Exception):
 
 async def plan_restore(state: State, heartbeats: Heartbeats, call: api.Restore) -> Restored:
     """Raises unless the journal is known to be whole, or the operator has given up what it lacks."""
-    if call.backup and HEAD not in call.backup:
-        raise HypersumError(
-            "the backup is of an earlier format: restore without it, since the nodes have it all"
-        )
-    backups = [Batch.of_catalog(call.backup, call.backup[LINEAGE])] if call.backup else []
+    backups = [Batch.of_catalog(call.backup, call.backup[LINEAGE])] if HEAD in call.backup else []
     give_up_s, read = monotonic() + JOIN_S, dict[str, Batch]()
     while True:
         await heartbeats.fresh()
@@ -101,10 +99,14 @@ async def plan_restore(state: State, heartbeats: Heartbeats, call: api.Restore) 
         current = Batch.of_catalog(entries, entries[LINEAGE])
         found = await asyncio.to_thread(histories, current, batches)
         merged = await asyncio.to_thread(merge, found)
-        bad, expected = _bad_disks(merged, state, answered - heartbeats.unaware)
+        if old := not batches and await _has_format_1(state):  # Its backups have no head.
+            kept = {key: value for key, value in call.backup.items() if not key.startswith(UNJOURNALLED)}
+            merged |= moved_aside(kept) | {FROM_DISKS: b""}
+        bad, expected = _bad_disks(merged, answered - heartbeats.unaware)
         folders = await ask_each(state.follower, dict.fromkeys(state.members, ListFolders()))
         reached = max((batch.through for batch in batches), default=0)
-        gap = not found[0].whole or (not batches and any(folders.values())) or reached < heartbeats.journalled
+        gap = not found[0].whole or (not batches and not old and any(folders.values()))
+        gap |= reached < heartbeats.journalled
         many = len(bad) >= COPIES and (len({m.zone for m in bad}) > 1 or len({m.zone for m in expected}) == 1)
         if not (gap or many) or call.without >= max(1, len(bad)):
             break
@@ -122,16 +124,23 @@ async def plan_restore(state: State, heartbeats: Heartbeats, call: api.Restore) 
     return Restored(merged, commit)
 
 
-def _bad_disks(
-    entries: Mapping[str, bytes], state: State, good: set[str]
-) -> tuple[list[api.Member], list[api.Member]]:
+def _bad_disks(entries: Mapping[str, bytes], good: set[str]) -> tuple[list[api.Member], list[api.Member]]:
     """Return the nodes that should hold data but show no sign of the lost commits, and all that should."""
-    members = [records.decode(value, api.Member) for key, value in entries.items() if key.startswith(MEMBERS)]
+    prefix = OLD + MEMBERS if any(key.startswith(OLD + MEMBERS) for key in entries) else MEMBERS
+    members = [records.decode(value, api.Member) for key, value in entries.items() if key.startswith(prefix)]
     members = [member for member in members if member.state != "out" and not member.drained]
     if len(members) >= SPARE_CONTROL_FROM:
         members = [member for member in members if not member.control]
-    disks = {state.members[node].disk for node in good}
-    return [member for member in members if member.disk not in disks], members
+    return [member for member in members if member.id not in good], members
+
+
+async def _has_format_1(state: State) -> bool:
+    listed = await ask_each(state.follower, dict.fromkeys(state.members, ListFolders()))
+    disks = OldDisks(state, {})
+    for folder in sorted({name for names in listed.values() for name in names}, reverse=True):
+        if any(".noted-" in blob or blob.endswith(".archive") for blob in await disks.folder(folder)):
+            return True
+    return False
 
 
 async def _list_journal(state: State) -> tuple[list[Ref], set[str]]:
@@ -164,7 +173,7 @@ async def _read_journal(state: State, refs: Sequence[Ref]) -> dict[str, Batch]:
 
 
 async def finish_restore(state: State, index: DayIndex, pieces: Pieces, doubt: Doubt) -> Doubt:
-    """Offer the receipts of side histories, and lift the halt. Returns the doubt that is left."""
+    """Offer the receipts of side histories. Returns the doubt that is left."""
     catalog, orphans = state.commits.catalog, list[Receipt]()
     for day in (records.decode(value, Day) for value in (await catalog.read(ORPHAN_DAYS)).values()):
         with suppress(NotFound, Corrupt, Unavailable):  # The main history has let that snapshot go.
@@ -179,8 +188,6 @@ async def finish_restore(state: State, index: DayIndex, pieces: Pieces, doubt: D
         if day.publication and day.published < day.receipts:
             index.put(day.request(state.now_s()))
     state.commits.stage({}, [ORPHAN_RECEIPTS, ORPHAN_DAYS])
-    state.put_halted("", state.lineage)
-    await state.commits.flush()
     return doubt
 
 

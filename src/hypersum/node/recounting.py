@@ -2,10 +2,10 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
-from typing import BinaryIO
+from typing import BinaryIO, TypeVar
 
 from msgspec.structs import replace
 
@@ -21,6 +21,8 @@ from hypersum.protocol.api import Member
 from hypersum.protocol.messages import CountPieces, CountStored, FindIdentities, HasBlobs, PieceSource, Read
 from hypersum.store.pacing import paced
 from hypersum.work.site import all_of
+
+T = TypeVar("T")
 
 TRIES = 3  # Nodes that are asked for one piece. Any of them can fetch it, or make it from parity.
 
@@ -115,7 +117,7 @@ class NodePieces:
             for node, pieces in (await ask_each(self._follower, calls)).items():
                 for at, piece in zip(shares[node], pieces, strict=True):
                     old = jobs[at].segment.pieces[jobs[at].index]
-                    if piece and (jobs[at].segment.old or _same_packets(piece, old)):
+                    if piece and _same_packets(piece, old):
                         results[at] = replace(
                             old, census=piece.census, leaves=piece.leaves, skip=jobs[at].skip
                         )
@@ -133,6 +135,11 @@ class NodePieces:
         call = FindIdentities(source := source_of(segment, index), tuple(after))
         attempts = (partial(self._follower.peers.call, m.endpoint, call) for m in self.nodes_for(source))
         return await first_answer(attempts, patience_s=None)
+
+    async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:
+        assert segment.stored
+        async with self._captures.open(segment.stored, 0, segment.stored.size) as stream:
+            return await self._counting.run(partial(reader, stream))
 
     async def on_has_blobs(self, call: HasBlobs) -> bool:
         def has_all() -> bool:

@@ -17,6 +17,7 @@ from hypersum.plan.receipt import Ack, Receipt, Segment
 class Offer(Struct, frozen=True):
     segment: Segment
     whole: Mapping[str, bool] = {}  # By upload: whether an equal segment was seen with all its copies.
+    old_head: bytes = b""  # What format 1 would have called its first packet, if a day has asked.
 
 
 class Verdict(Struct, frozen=True):
@@ -26,6 +27,7 @@ class Verdict(Struct, frozen=True):
     relatives: tuple[Segment, ...] = ()  # Compare it with these.
     equals: tuple[Segment, ...] = ()  # See whether these are whole.
     recounts: tuple[tuple[int, int], ...] = ()  # Count these pieces with these skips.
+    wants_old_head: bool = False
 
 
 class Decision(Struct, frozen=True):
@@ -36,7 +38,9 @@ class Decision(Struct, frozen=True):
 
 def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger]], epoch: int) -> Decision:
     """Decide on an offer, given each day that it has packets in."""
-    segment, compared = offer.segment, {fact.other for fact in offer.segment.comparisons}
+    segment, shared = offer.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}
+    if not (offer.old_head or segment.parent) and any(ledger.has_old for _, ledger in days.values()):
+        return Decision(Verdict(wants_old_head=True))
     relatives, equals, recounts = dict[str, Segment](), dict[str, Segment](), set[tuple[int, int]]()
     receipts, relocations, added = dict[str, Receipt](), dict[str, tuple[int, Segment]](), list[Receipt]()
     for name, (day, ledger) in days.items():
@@ -50,11 +54,18 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger]], epoch: int) -> D
             elif index >= day.expired and not offer.whole[equal.upload]:
                 relocations[name] = index, segment.within(name)
             continue
-        others = [(index, ledger.receipts[index].segment) for index in ledger.relatives(segment)]
-        if unseen := [(index, other) for index, other in others if other.key not in compared]:
+        others = [
+            (index, ledger.receipts[index].segment) for index in ledger.relatives(segment, offer.old_head)
+        ]
+        if unseen := [(index, other) for index, other in others if other.key not in shared]:
             relatives |= {other.key: other for index, other in unseen if index >= day.expired}
             relatives = {other.key: other.expired() for _, other in unseen} | relatives
             continue
+        if any(
+            other.old and at < day.published and shared[other.key] == other.end == segment.end
+            for at, other in others
+        ):
+            continue  # It is equal to a capture of format 1.
         own, first = segment.within(name), ledger.first_new(segment)
         pieces = {wanted: own.counted(*wanted) for wanted in own.added_from(first)}
         recounts.update(wanted for wanted, piece in pieces.items() if piece is None)

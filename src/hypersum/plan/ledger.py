@@ -22,6 +22,7 @@ class Ledger:
 
     def __init__(self, receipts: Iterable[Receipt] = ()) -> None:
         self.receipts: list[Receipt] = []
+        self.has_old = False  # Some have only the digest of format 1.
         self._indexes: dict[str, int] = {}
         self._families: dict[bytes, list[int]] = defaultdict(list)
         self._shared: dict[str, dict[str, int]] = {}  # The comparisons, by key and both ways round.
@@ -34,6 +35,7 @@ class Ledger:
         self.receipts.append(receipt)
         self._indexes[key := segment.key] = index
         self._families[segment.head].append(index)
+        self.has_old |= bool(segment.old and segment.head)
         for fact in segment.comparisons:
             if fact.shared and fact.other != key:
                 self._shared.setdefault(key, {})[fact.other] = fact.shared
@@ -44,10 +46,11 @@ class Ledger:
     def index_of(self, key: str) -> int | None:
         return self._indexes.get(key)
 
-    def relatives(self, segment: Segment) -> list[int]:
+    def relatives(self, segment: Segment, old_head: bytes = b"") -> list[int]:
         """Return the indexes of the receipts that may hold some of a segment's packets."""
         first, end, start = segment.first, segment.end, segment.start
-        family = ((index, self.receipts[index].segment) for index in self._families.get(segment.head, ()))
+        heads = filter(None, (segment.head, old_head))
+        family = ((at, self.receipts[at].segment) for head in heads for at in self._families.get(head, ()))
         return [
             index
             for index, other in family

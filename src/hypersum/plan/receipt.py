@@ -141,6 +141,8 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     @property
     def head(self) -> bytes:
         """The identity after one packet."""
+        if self.old:
+            return self.old.head
         return self.parent.head if self.parent else b"".join(piece.census.head for piece in self.pieces)
 
     @property

@@ -166,3 +166,20 @@ class Inventory(Call[dict[str, int]], frozen=True):
     folder: str
 
 
+class ImportCapture(Call[None], frozen=True):
+    """Upload a capture of format 1 again. Each ref has the nodes that hold it now."""
+
+    tap: str
+    name: str
+    whole: Ref
+    stripes: tuple[Ref, ...]
+    checksum: bytes
+
+
+class CopyOldBlob(Call[Ref], frozen=True):
+    ref: Ref
+    blob: str
+
+
+class DropOldBlobs(Call[None], frozen=True):
+    blobs: tuple[str, ...]

@@ -12,7 +12,7 @@ from contextlib import suppress
 from typing import Protocol
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.plan import records
@@ -35,10 +35,17 @@ class Head(Struct, frozen=True):
     format: int = CATALOG_FORMAT
 
 
+class _OldHead(Struct, frozen=True):
+    term: int
+    reign: str
+    writer: str
+    commit: int
+
+
 def decode_head(data: bytes) -> Head:
     if (found := records.decode(data, records.Versioned).format) > CATALOG_FORMAT:
         raise HypersumError(f"the catalog has format {found}, from a newer hypersum: upgrade this one")
-    return records.decode(data, Head)
+    return Head(*astuple(records.decode(data, _OldHead)), found) if found == 1 else records.decode(data, Head)
 
 
 class Observer(Protocol):

@@ -6,15 +6,29 @@ from typing import BinaryIO
 from hypersum.errors import NotFound
 from hypersum.plan import records
 from hypersum.plan.day import Day
-from hypersum.plan.manifest import DayInfo, Manifest, Part
+from hypersum.plan.manifest import DayInfo, Manifest, Part, ReceiptList
 from hypersum.plan.receipt import Receipt, Ref
-from hypersum.store import layout
+from hypersum.store import format1, layout
 from hypersum.store.blobs import Blobs
+from hypersum.store.catalog import HEAD
+from hypersum.store.commits import decode_head
 from hypersum.store.originals import open_original
 from hypersum.store.source import Scanner
 from hypersum.store.sqlite import read_file
 
 CATALOG_FILE = "catalog.sqlite"
+UNLISTED = b""  # As a digest: format 1 stored no list, so this stands for a day's first so many receipts.
+
+
+def is_old(catalog: Path) -> bool:
+    """Whether a folder has format 1. Readers take it as it is, and the next `build` migrates it."""
+    return any(decode_head(head).format == 1 for head in read_file(catalog, HEAD).values())
+
+
+def read_old_day(catalog: Path, name: str) -> tuple[format1.OldDay, list[format1.OldReceipt]]:
+    found = read_file(catalog, key := layout.day_key(name))
+    day = records.decode(found[key], format1.OldDay) if found else format1.OldDay(name)
+    return day, format1.old_receipts(day, None, read_file(catalog, layout.receipts_prefix(name)))
 
 
 class Folder:
@@ -27,9 +41,15 @@ class Folder:
         return [info for day in self._days().values() if (info := day.info())]
 
     def manifest(self, day: str, *, version: int | None = None, so_far: bool = False) -> Manifest:
-        return records.decode_manifest(self.part(self._day(day).find(version=version, so_far=so_far)))
+        data = self.part(self._day(day).find(version=version, so_far=so_far))
+        if records.decode(data, records.Versioned).format > 1:
+            return records.decode_manifest(data)
+        old = records.decode(data, format1.OldManifest)
+        return old.converted([ReceiptList(Part(Ref(day, (), 0, old.cutoff), UNLISTED), old.cutoff)])
 
     def part(self, part: Part) -> bytes:
+        if part.digest == UNLISTED:
+            return records.encode(self.receipts(part.ref.blob)[: part.ref.size])
         return records.checked(part, self._blobs.read(part.ref))
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
@@ -39,6 +59,8 @@ class Folder:
         return self._scanner(request, self.slice)
 
     def receipts(self, day: str) -> list[Receipt]:
+        if is_old(self._catalog):
+            return format1.converted(*read_old_day(self._catalog, day))
         # The record first: a `build` that runs meanwhile then only adds to what it names.
         record = self._day(day)
         entries = read_file(self._catalog, layout.receipts_prefix(day))

@@ -3,12 +3,16 @@
 import io
 import os
 from collections.abc import Callable, Sequence
+from contextlib import ExitStack, suppress
 from pathlib import Path
+from tempfile import TemporaryFile
 from typing import BinaryIO, cast
 
 from msgspec.structs import replace
+from xxhash import xxh3_128
 
 from hypersum.capture.census import Leaf
+from hypersum.capture.old_digest import read_prefix
 from hypersum.capture.pieces import count_piece, identities
 from hypersum.errors import NotFound, Refused
 from hypersum.plan.receipt import Piece, Recount, Segment
@@ -45,7 +49,23 @@ def open_original(segment: Segment) -> BinaryIO:
     """Open as much of a file as `build` read. It keeps no copy of its own."""
     if segment.path is None or not (path := Path(os.fsdecode(segment.path))).is_file():
         raise NotFound(f"{segment.origin} is no longer where `build` read it")
-    return open_start(path, segment.pieces[0].size)
+    return _open_old(path, segment) if segment.old else open_start(path, segment.pieces[0].size)
+
+
+def _open_old(path: Path, segment: Segment) -> BinaryIO:
+    """Format 1 knew only how much content it had read, so that much is decompressed into a file."""
+    assert segment.old
+    with ExitStack() as unless_sound, path.open("rb") as file:
+        start, digest = unless_sound.enter_context(TemporaryFile()), xxh3_128()
+        with suppress(Refused):
+            for chunk in read_prefix(file, segment.old.size):
+                digest.update(chunk)
+                start.write(chunk)
+        if digest.digest() != segment.old.digest:
+            raise _changed(segment)
+        start.seek(0)
+        unless_sound.pop_all()
+        return start
 
 
 def _changed(segment: Segment) -> NotFound:
@@ -56,6 +76,8 @@ def identities_of(segment: Segment, after: Sequence[int]) -> list[bytes]:
     """Raises NotFound unless the file still holds all the segment's packets, and so vouches for these."""
     counts = sorted({*after, segment.end})
     with open_original(segment) as file:
+        if segment.old:
+            return []
         try:
             found = dict(zip(counts, identities(file, None, last=True, after=counts), strict=True))
         except (Refused, ValueError):
@@ -76,6 +98,6 @@ def count_again(
             )
         except Refused:
             raise _changed(job.segment) from None
-    if census.identity != job.segment.identity:
+    if census.identity != job.segment.identity and not job.segment.old:
         raise _changed(job.segment)
     return replace(job.segment.pieces[0], census=census, leaves=(), skip=job.skip)

@@ -19,10 +19,11 @@ from dataclasses import dataclass
 from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
 from msgspec.structs import replace
 
+from hypersum.capture.old_digest import digest_all
 from hypersum.capture.pieces import count_piece
 from hypersum.errors import HypersumError, NotFound
 from hypersum.plan import records
@@ -31,7 +32,8 @@ from hypersum.plan.receipt import CAPTURES, Piece, Ref, Segment
 from hypersum.plan.task import Order, Result
 from hypersum.store import durable
 from hypersum.store.blobs import Blobs, new_owner
-from hypersum.store.originals import count_again, identities_of, open_start
+from hypersum.store.format1 import OldReceipt
+from hypersum.store.originals import count_again, identities_of, open_original, open_start
 from hypersum.work.adding import perform
 from hypersum.work.pieces import Packer, Recount
 from hypersum.work.site import all_of
@@ -89,12 +91,19 @@ class Crew(_WorkerSite):
             self._pool = ProcessPoolExecutor(processes, context, _start_process, (root, *self._lifeline))
             self._pool.submit(int)  # The first job starts them all.
 
-    async def read(self, job: Counting) -> Segment:
+    async def take(self, job: Counting) -> Segment:
         """Count a file and store its leaves."""
         segment = await self._run(partial(_read, job))
         self._uploads.add(segment.upload)
         await self._sync_leaves(segment.pieces)
         return segment
+
+    async def take_old(self, receipt: OldReceipt) -> Segment:
+        """Count a file of format 1 again. Raises NotFound unless it is just as it was."""
+        path, census = Path(os.fsdecode(receipt.path or b"")), receipt.census
+        if not path.is_file() or await self._run(partial(_old_digest, path)) != (census.digest, census.size):
+            raise NotFound(f"{receipt.name} has changed since `build` read it")
+        return await self.take(Counting(path, receipt.tap, receipt.name, self._sample_stride, 1))
 
     async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
         assert prefix
@@ -104,6 +113,10 @@ class Crew(_WorkerSite):
 
     async def identities(self, segment: Segment, index: int, after: Sequence[int]) -> list[bytes]:
         return await self._run(partial(identities_of, segment, after))
+
+    async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:
+        with open_original(segment) as file:
+            return await asyncio.to_thread(reader, file)
 
     async def is_whole(self, segment: Segment) -> bool:
         """Only a file that has just been read is known to be there, so its path replaces an older one."""
@@ -187,6 +200,11 @@ def _read(job: Counting) -> Segment:
     if size != (size := job.path.stat().st_size):  # Its tap is writing, so say exactly what is counted.
         return asyncio.run(count(size, may_grow=True))
     return segment
+
+
+def _old_digest(path: Path) -> tuple[bytes, int]:
+    with path.open("rb") as file:
+        return digest_all(file)[:2]
 
 
 def _recount(job: Recount, prefix: str, sample_stride: int) -> Piece | None:

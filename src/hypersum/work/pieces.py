@@ -3,12 +3,14 @@
 import asyncio
 import os
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Protocol
+from typing import BinaryIO, Protocol, TypeVar
 
 from hypersum.capture.census import Leaf
 from hypersum.plan.receipt import LeafEntry, Piece, Recount, Ref, Segment
 
 __all__ = ["Packer", "Pieces", "Recount"]
+
+T = TypeVar("T")
 
 PACK_BYTES = 16 * 2**20  # Leaves share blobs of about this size, which bounds memory and fsyncs.
 
@@ -26,6 +28,9 @@ class Pieces(Protocol):
 
         Raises NotFound if its bytes are gone for good, and Unavailable if they may yet come back.
         """
+
+    async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:
+        """Run a blocking function on a whole capture, as it was sent."""
 
     async def is_whole(self, segment: Segment) -> bool:
         """Whether every copy or shard of it is there now."""

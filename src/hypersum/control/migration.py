@@ -1,0 +1,126 @@
+"""A cluster's migration from format 1. It survives a kill at any step, since each can be done again.
+
+The old records are first moved aside in the catalog, and the cluster halts, so that nothing is deleted.
+Then each day is copied into placement groups, and committed in place of its old record. Its old blobs go
+only once that is in the journal, so no blob is ever less redundant than it was.
+"""
+
+import asyncio
+import logging
+from collections.abc import Mapping
+
+from hypersum.control.heartbeat import Heartbeats
+from hypersum.control.old_disks import IMPORTED, OldDisks
+from hypersum.control.old_records import noted_receipts, recovered_day
+from hypersum.control.state import HALTED, MEMBERS, MIGRATING, State
+from hypersum.errors import HypersumError, Unavailable
+from hypersum.node.relay import ask_each
+from hypersum.plan import records
+from hypersum.protocol import api
+from hypersum.protocol.messages import ListFolders
+from hypersum.protocol.placement import COPIES
+from hypersum.store import layout
+from hypersum.store.blobs import JOURNAL
+from hypersum.store.commits import Commits
+from hypersum.store.format1 import OldDay, OldReceipt, old_receipts
+from hypersum.store.index import DayIndex
+from hypersum.store.journal import Journal
+from hypersum.work.migrating import migrate_day
+from hypersum.work.pieces import Pieces
+
+log = logging.getLogger(__name__)
+
+UNMOVED = "state/format-1"  # Put with the first head of today's format.
+OLD = "old/"
+MOVED = layout.DAYS, layout.RECEIPTS, MEMBERS
+FROM_DISKS = "old/from-disks"  # The old records are a backup's or an old catalog's, so the disks have more.
+JOIN_S = 30.0  # For the last one or two nodes, which can't hold the only copy of anything.
+RETRY_S = 1.0
+
+
+def moved_aside(entries: Mapping[str, bytes]) -> dict[str, bytes]:
+    return {OLD + key if key.startswith(MOVED) else key: value for key, value in entries.items()}
+
+
+async def move_aside(commits: Commits) -> None:
+    """Do this before anything reads the catalog's days or members."""
+    if await commits.catalog.read(UNMOVED):
+        for prefix in MOVED:
+            for key, value in moved_aside(await commits.catalog.read(prefix)).items():
+                commits.stage_encoded({key: value})
+        halted = records.decode(found[HALTED], str) if (found := await commits.catalog.read(HALTED)) else ""
+        commits.stage({HALTED: halted or MIGRATING}, [*MOVED, UNMOVED])
+        await commits.flush()
+
+
+class Migration:
+    def __init__(
+        self, state: State, heartbeats: Heartbeats, index: DayIndex, journal: Journal, pieces: Pieces
+    ) -> None:
+        self.disks: OldDisks | None = None
+        self._state, self._heartbeats, self._index = state, heartbeats, index
+        self._journal, self._pieces, self._catalog = journal, pieces, state.commits.catalog
+
+    async def is_owed(self) -> bool:
+        return any([await self._catalog.read(key) for key in (OLD + MEMBERS, OLD + layout.DAYS, FROM_DISKS)])
+
+    async def run(self) -> None:
+        """Return when it is done, or the catalog has turned out to be an old one."""
+        state, told = self._state, ""
+        self.disks = disks = OldDisks(state, await self._catalog.read(IMPORTED))
+        while state.halted == MIGRATING:
+            try:
+                await self._await_nodes()
+                if state.halted == MIGRATING:
+                    await self._migrate(disks)
+                    state.commits.stage({}, [OLD])
+                    state.put_halted("", state.lineage)
+            except HypersumError as error:
+                if str(error) != told:
+                    log.warning("the migration waits: %s", told := str(error))
+                await asyncio.sleep(RETRY_S)
+        self.disks = None
+
+    async def _await_nodes(self) -> None:
+        state, stored = self._state, await self._catalog.read(OLD + MEMBERS)
+        members = [records.decode(value, api.Member) for value in stored.values()]
+        await self._heartbeats.fresh()
+        serving = [member for member in members if member.state != "out" and not member.drained]
+        absent = [m for m in serving if m.id not in state.reports or m.id in state.down]
+        one_zone = len({m.zone for m in absent}) == 1 < len({m.zone for m in serving})
+        late = all(self._heartbeats.silence_s(member.id) > JOIN_S for member in absent)
+        if absent and not (late and (len(absent) < min(COPIES, len(serving)) or one_zone)):
+            raise Unavailable(
+                f"{len(absent)} nodes have not started with this release, such as {absent[0].id}"
+            )
+
+    async def _migrate(self, disks: OldDisks) -> None:
+        state = self._state
+        disks.forget_listings()
+        names = {key.removeprefix(OLD + layout.DAYS) for key in await self._catalog.read(OLD + layout.DAYS)}
+        noted: dict[str, list[OldReceipt]] | None = None
+        if await self._catalog.read(FROM_DISKS):
+            listed = await ask_each(state.follower, dict.fromkeys(state.members, ListFolders()))
+            folders = {name for names in listed.values() for name in names if name[:1].isdigit()}
+            noted = await noted_receipts(disks, self._pieces, sorted(folders))
+            names |= folders | noted.keys()
+        for name in sorted(names - self._index.days.keys()):
+            await self._await_nodes()
+            disks.forget_listings()
+            prefixes = [OLD + layout.day_key(name), OLD + layout.receipts_prefix(name)]
+            found = await self._catalog.read(prefixes[0]) | await self._catalog.read(prefixes[1])
+            entries = {key.removeprefix(OLD): value for key, value in found.items()}
+            if noted is not None:
+                old, olds = await recovered_day(disks, name, entries, noted.get(name, []))
+            else:
+                old = records.decode(entries[layout.day_key(name)], OldDay)
+                olds = old_receipts(old, await disks.part(old.archive) if old.archive else None, entries)
+            disks.expendable = {r.census.digest for r in olds[: max((n for n, _ in old.secured), default=0)]}
+            with state.owner() as owner:
+                done = await migrate_day(old, olds, disks, state.storage, self._pieces, owner, state.now_s())
+            for key, value in done.entries().items():
+                state.commits.stage({key: value}, prefixes * (key == layout.day_key(name)))
+            self._index.days[name] = done.day
+            await self._journal.secure()
+            log.log(logging.WARNING if done.notice else logging.INFO, done.notice or f"{name} is migrated")
+            await disks.drop_replaced()

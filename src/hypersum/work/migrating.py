@@ -1,0 +1,189 @@
+"""One day of format 1, written again in today's format. Nothing old is changed or deleted here.
+
+Each receipt keeps its number, and each snapshot its version and cells. Captures that are still kept have
+been counted again, and are compared with each other by today's rule. If that gives what a snapshot holds,
+the snapshot stands. If not, format 1 miscounted, and the day is asked to be published again.
+"""
+
+import logging
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from hypersum.capture.census import COUNTING_RULE
+from hypersum.errors import Corrupt, InvariantError, NotFound
+from hypersum.plan import records, snapshot
+from hypersum.plan.day import Day, Snapshot
+from hypersum.plan.ledger import Ledger
+from hypersum.plan.manifest import Page, Part, ReceiptList
+from hypersum.plan.receipt import CAPTURES, Comparison, OldDigest, Receipt, Ref, Segment
+from hypersum.store import layout
+from hypersum.store.format1 import OldDay, OldManifest, OldReceipt, converted
+from hypersum.store.index import ARCHIVE_RECEIPTS
+from hypersum.work.comparing import compare
+from hypersum.work.gathering import CapturesMissing, gather
+from hypersum.work.pieces import Pieces
+from hypersum.work.round import save_parts
+from hypersum.work.site import Site, all_of
+
+log = logging.getLogger(__name__)
+
+
+class OldStore(Protocol):
+    async def part(self, part: Part) -> bytes:
+        """Raises NotFound or Corrupt if it is lost."""
+
+    async def capture(self, receipt: OldReceipt) -> Segment | None:
+        """Store and count a capture anew. Returns None if it is no longer to be had."""
+
+    async def adopt(self, ref: Ref, prefix: str) -> Ref:
+        """Return where a tile or a leaf is from now on. A copy's name starts with `prefix`."""
+
+
+@dataclass(frozen=True)
+class Migrated:
+    day: Day
+    receipts: Sequence[Receipt]
+    notice: str  # What an operator should know, if anything.
+
+    def entries(self) -> dict[str, object]:
+        """Return the catalog's records, with the day's own last."""
+        day, numbered = self.day, list(enumerate(self.receipts, 1))[self.day.archived :]
+        receipts = {layout.receipt_key(day.day, number): receipt for number, receipt in numbered}
+        return {**receipts, layout.day_key(day.day): day}
+
+
+async def migrate_day(
+    old: OldDay,
+    olds: Sequence[OldReceipt],
+    store: OldStore,
+    site: Site,
+    pieces: Pieces,
+    owner: str,
+    now_s: float,
+) -> Migrated:
+    name, prefix = old.day, f"{old.day}/{owner}"
+    published = max((found.cutoff for found in old.snapshots if found.version), default=0)
+    gone = [number for number, r in enumerate(olds[:published], 1) if not (r.stored or r.path)]
+    expired = max(gone, default=0)
+    ledger = await _identified(old, olds, store, pieces, owner, expired)
+    day = Day(
+        name,
+        receipts=len(olds),
+        first_received_s=old.first_received_s,
+        last_received_s=old.last_received_s,
+        last_version=old.last_version,
+        requested=old.requested,
+        requested_s=old.requested_s,
+        rebuild=old.rebuild,
+        signed_off=old.signed_off,
+        secured=old.secured,
+        expired=expired,
+        deleted=old.deleted,
+        recounted_for=COUNTING_RULE,
+    )
+    receipts, right = list(ledger.receipts), None
+    if not any(receipt.segment.old and receipt.segment.old.head for receipt in receipts):
+        with suppress(CapturesMissing):
+            right = (
+                await gather(pieces, day, ledger, start=0, prefix=prefix, distrusts=lambda _: False)
+            ).receipts
+    snapshots, tiles, sound = list[Snapshot](), dict[Ref, Ref](), True
+    for number, before in enumerate(old.snapshots):
+        try:
+            manifest = records.decode(await store.part(before.manifest), OldManifest)
+            pages = {n: records.decode(await store.part(p.page), Page) for n, p in manifest.periods.items()}
+        except (NotFound, Corrupt):
+            sound = False
+            continue
+        listed = receipts[: before.cutoff]
+        sound = not right or _adds_up(pages, right[: before.cutoff])
+        if right and sound:
+            listed = right[: before.cutoff]
+        elif not (before.version and _adds_up(pages, listed)) and (right or not sound):
+            continue  # Nobody is promised a snapshot that was never published.
+        refs = list({tile.ref for page in pages.values() for tile in page.tiles} - tiles.keys())
+        tiles.update(zip(refs, await all_of(store.adopt(ref, prefix) for ref in refs), strict=True))
+        moved = [
+            replace(p, tiles=tuple(replace(t, ref=tiles[t.ref]) for t in p.tiles)) for p in pages.values()
+        ]
+        *saved, part = await save_parts(
+            site, f"{prefix}.pages-{number}", [*map(records.encode, (*moved, listed))]
+        )
+        new = replace(
+            manifest.converted([ReceiptList(part, len(listed))]),
+            periods={
+                n: replace(manifest.periods[n], page=page) for n, page in zip(pages, saved, strict=True)
+            },
+            taps=snapshot.tap_hours(listed),
+            rules=tuple(sorted({rule for receipt in listed for rule in receipt.rules})),
+            signed_off=tuple(tap for tap in old.signed_off if tap not in manifest.unsigned_taps),
+        )
+        [root] = await save_parts(site, f"{prefix}.manifest-{number}", [records.encode(new)])
+        snapshots.append(replace(before, manifest=root, rules=new.rules))
+        included = listed
+    day = replace(day, snapshots=tuple(snapshots))
+    receipts = [*(included if snapshots else ()), *(right or receipts)[day.included :]]
+    archived = day.included if day.included >= ARCHIVE_RECEIPTS else min(expired, day.included)
+    day = replace(day, packets=sum(receipt.packets for receipt in receipts), archived=archived)
+    notice = ""
+    if published and not sound and right:
+        day = day.request_rebuild(now_s)
+        before_packets, packets = old.snapshots[-1].packets, sum(r.packets for r in right[:published])
+        notice = (
+            f"{name} is published again, since its captures hold other cells than its last version: "
+            f"{packets:,} packets, where that had {before_packets:,}"
+        )
+    elif published and not sound:
+        notice = f"{name} has lost its newest matrix, and captures that it needs"
+    elif _repeats(ledger):
+        notice = f"{name} counts some packets twice, and can't be mended, since not all its captures are kept"
+    return Migrated(day, receipts, notice)
+
+
+async def _identified(
+    old: OldDay, olds: Sequence[OldReceipt], store: OldStore, pieces: Pieces, owner: str, expired: int
+) -> Ledger:
+    """Return the receipts as they added, but each with today's identity if its capture could be read."""
+    segments = [None] * expired + await all_of(map(store.capture, olds[expired:]))
+    ledger, keys = Ledger(), dict[str, str]()
+    for index, (receipt, segment) in enumerate(zip(converted(old, olds), segments, strict=True)):
+        before = receipt.segment
+        facts = [Comparison(keys[fact.other], fact.shared) for fact in before.comparisons]
+        if segment and ledger.index_of(segment.key) is not None:
+            # It is another form of an earlier capture, so it needs no bytes, and no upload need meet it.
+            twin = OldDigest(before.identity, 0, b"")
+            segment = replace(before.expired(), old=twin, comparisons=(Comparison(segment.key, before.end),))
+        elif segment:
+            relatives = [ledger.receipts[at].segment for at in ledger.relatives(segment)]
+            compared = await compare(pieces, segment, relatives)
+            facts = [fact for fact in facts if fact.other not in {other.key for other in relatives}]
+            labels = {"tap": before.tap, "name": before.name, "received_s": before.received_s}
+            segment = replace(segment.within(old.day), comparisons=(*facts, *compared), **labels)
+        else:  # Its leaves can still be added.
+            [piece], prefix = before.pieces, f"{CAPTURES}/{owner}"
+            wanted = piece.leaves if index >= expired else ()
+            leaves = tuple([replace(leaf, ref=await store.adopt(leaf.ref, prefix)) for leaf in wanted])
+            piece = replace(piece, leaves=leaves)
+            segment = replace(before, upload=owner, pieces=(piece,), comparisons=tuple(facts))
+        keys[before.key] = segment.key
+        ledger.append(replace(receipt, segment=segment))
+    return ledger
+
+
+def _adds_up(pages: dict[int, Page], receipts: Sequence[Receipt]) -> bool:
+    try:
+        snapshot.check("", pages, receipts)
+    except InvariantError:
+        return False
+    return True
+
+
+def _repeats(ledger: Ledger) -> bool:
+    """Whether the captures that could be compared share packets that were added for more than one."""
+    firsts = ledger.share_out(0, len(ledger.receipts), (), adds_last=True)
+    return any(receipt.hours and firsts[at] > receipt.first for at, receipt in enumerate(ledger.receipts))
