@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 
 from hypersum.client.bodies import FileSource
-from hypersum.client.spreading import Progress
+from hypersum.client.progress import Progress
 
 SAVE_S = 2.0  # A shorter upload isn't worth one.
 KEEP_S = 86400

@@ -34,6 +34,7 @@ log = logging.getLogger(__name__)
 
 SENDER_SILENCE_S = 60.0
 WRITE_BYTES = 2**20
+CARRY_WAIT_S = 4.0
 POLL_S = 0.01  # For a carry, which another of the node's processes may receive.
 PARITY_JOBS = 3  # Each holds two shards in memory.
 
@@ -130,8 +131,8 @@ class Shards:
         self._carry_came = asyncio.Event()
 
     async def _await_carry(self, upload: str, index: int) -> bytes:
-        poll_s = POLL_S if self._follower.me.cores > 1 else SENDER_SILENCE_S
-        while True:
+        poll_s, give_up_s = POLL_S if self._follower.me.cores > 1 else 1, time.monotonic() + CARRY_WAIT_S
+        while time.monotonic() < give_up_s:
             came = self._carry_came
             for blob in _carry_blobs(upload, index):
                 with suppress(NotFound):
@@ -140,6 +141,7 @@ class Shards:
             with suppress(TimeoutError):
                 async with asyncio.timeout(poll_s):
                     await came.wait()
+        raise TimeoutError
 
     async def _keep_carry(self, upload: str, index: int, carry: bytes | None) -> Ref | None:
         if not index or carry is None:
@@ -155,7 +157,9 @@ class Shards:
             try:
                 return await self._count(ticket.upload, call)
             except NoHandOver:
-                return PieceCount(b"", passed=False)
+                return PieceCount("uncuttable")
+            except TimeoutError:
+                return PieceCount("no carry")
 
     async def _count(self, upload: str, call: CountPiece) -> PieceCount:
         kept, times = self._seals.open(call.kept, Kept, upload), [time.time()]
@@ -163,7 +167,7 @@ class Shards:
 
         async def pass_on() -> tuple[bytes, bool]:
             if call.next_node is None:
-                return b"", False
+                return b"", True
             carry, passed = await made, False
             with suppress(Unavailable):
                 await self._follower.peers.call(
@@ -192,7 +196,7 @@ class Shards:
         carry_in = records.digest(carry) if carry else b""
         counted = Counted(kept.checksum, carry_in, carry_out, Piece(0, kept.size, census, leaves, ref))
         day = day_of(census.hours[0].epoch_hour) if census.hours else None
-        return PieceCount(self._seals.seal(counted, upload), passed, day)
+        return PieceCount("done" if passed else "not passed", self._seals.seal(counted, upload), day)
 
     async def on_make_parity(self, call: MakeParity) -> tuple[bytes, bytes]:
         times = [time.time()]

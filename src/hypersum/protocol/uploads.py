@@ -4,7 +4,7 @@ The sender does the errands, and is trusted with nothing. What a node has stored
 sealed, so that the sender can only pass it on, and the node that ends the upload checks all of it together.
 """
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
@@ -105,8 +105,10 @@ class PutShard(Struct, frozen=True, array_like=True):
 
 
 class PieceCount(Struct, frozen=True):
-    sealed: bytes  # Empty if the file's compression allows no carry, so that one node must count it all.
-    passed: bool  # The next node has the carry.
+    # "not passed": counted, but the next node didn't take the carry. "no carry": none has come for seconds.
+    # "uncuttable": the file's compression allows no carry, so one node must count it all.
+    outcome: Literal["done", "not passed", "no carry", "uncuttable"]
+    sealed: bytes = b""
     day: str | None = None  # Of its first packet.
 
 

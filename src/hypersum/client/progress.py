@@ -1,0 +1,160 @@
+"""How a file is cut, and how far each of its shards has got. It is all that a sender needs to resume."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import pairwise
+
+from msgspec import Struct
+
+from hypersum.protocol.stripes import DATA_SHARDS
+from hypersum.protocol.uploads import Placement, Target
+
+PIECE_BYTES = 2**24
+
+
+def cut(size: int) -> list[tuple[int, ...]]:
+    """Return the sizes of a file's pieces, in runs of four. A small file is one piece.
+
+    The last run is half as long, since its counting and its parity are what the sender waits for.
+    """
+    if size < PIECE_BYTES // 4:
+        return [(size,)]
+    # Each piece has a carry and leaves, so a large file saves disk with larger ones.
+    run_bytes = DATA_SHARDS * min(2 * PIECE_BYTES, max(PIECE_BYTES, size // 32))
+    full_runs = int(size / run_bytes + 0.1)
+    step = max(1, PIECE_BYTES // 128)  # A gzip carry is smallest at multiples of 128 KiB.
+    steps = [int(size * runs / (full_runs + 0.5)) // (DATA_SHARDS * step) for runs in range(full_runs + 1)]
+    rest = size - steps[-1] * DATA_SHARDS * step
+    short = rest // DATA_SHARDS // step * step
+    return [*(((b - a) * step,) * DATA_SHARDS for a, b in pairwise(steps)), (*[short] * 3, rest - 3 * short)]
+
+
+class Shard(Struct, eq=False):
+    target: Target
+    kept: bytes = b""  # Its node's reply.
+    count: bytes = b""  # That to counting it, if it is a piece.
+    passed_to: str | None = None  # The node that has the carry from it.
+
+
+class Run(Struct, eq=False):
+    """Pieces in a row that form a stripe, or that have no place yet."""
+
+    first_piece: int
+    offset: int
+    sizes: tuple[int, ...]
+    shards: list[Shard] = []
+    spares: list[Target] = []
+    most_in_zone: int = 0
+    delegated: bool = False  # A node makes its parity.
+
+    @property
+    def pieces(self) -> list[Shard]:
+        return self.shards[: len(self.sizes)]
+
+    def spares_for(self, shard: Shard) -> list[Target]:
+        zones = Counter(other.target.zone for other in self.shards if other is not shard)
+        return [spare for spare in self.spares if zones[spare.zone] < self.most_in_zone]
+
+    def placed(self, placements: Sequence[Placement], *, delegate: bool) -> Iterator["Run"]:
+        at = 0
+        for place in placements:
+            run = Run(
+                self.first_piece + at, self.offset + sum(self.sizes[:at]), self.sizes[at:][: place.pieces]
+            )
+            run.shards, run.spares = list(map(Shard, place.targets)), list(place.spares)
+            run.most_in_zone, run.delegated = place.most_in_zone, delegate and place.idle
+            at += place.pieces
+            yield run
+
+
+class Progress(Struct):
+    upload: str = ""  # Empty with a ticket, once that upload has been given up.
+    ticket: bytes = b""
+    runs: list[Run] = []
+    all_cut: bool = False
+    counted_whole: bool = False  # The node that ends the upload counts it.
+    day: str | None = None
+    settled: int = 0  # The runs before this one need nothing more.
+
+    def cut_more(self, size: int | None, arrived: int) -> int | None:
+        """Add the runs whose bytes have arrived. Returns how many bytes the next one needs."""
+        while not self.all_cut:
+            last = self.runs[-1] if self.runs else Run(0, 0, ())
+            first_piece, offset = last.first_piece + len(last.sizes), last.offset + sum(last.sizes)
+            plan = [(PIECE_BYTES,) * DATA_SHARDS] if size is None else cut(size - offset)
+            for sizes in plan:
+                # A stream's last run mustn't be a scrap, so a piece more must have come.
+                if (needed := offset + sum(sizes) + PIECE_BYTES * (size is None)) > arrived:
+                    return needed
+                self.runs.append(Run(first_piece, offset, sizes))
+                first_piece, offset = first_piece + len(sizes), offset + sum(sizes)
+            self.all_cut = offset == size
+            self.counted_whole |= self.all_cut and offset < PIECE_BYTES  # Carries would outweigh its pieces.
+        return None
+
+    def place(self, placements: Iterable[Sequence[Placement]]) -> None:
+        """Give the first runs that have no place one each."""
+        left, runs = iter(placements), list[Run]()
+        for run in self.runs:
+            offered = () if run.shards else next(left, ())
+            # One that has lost its place since the call has taken another's turn.
+            if sum(placement.pieces for placement in offered) != len(run.sizes):
+                runs.append(run)
+            else:
+                runs += run.placed(offered, delegate=not self.all_cut or run is not self.runs[-1])
+        self.runs, self.settled = runs, 0
+
+    def run_of(self, piece: int) -> Run:
+        return next(run for run in reversed(self.runs) if run.first_piece <= piece)
+
+    def piece(self, index: int) -> Shard | None:
+        run = self.run_of(index) if index >= 0 else None
+        return run.shards[index - run.first_piece] if run and run.shards else None
+
+    def uncounted(self, at: int) -> Iterator[tuple[int, Shard, Shard | None]]:
+        """Yield a run's pieces that owe a count or a carry, with their numbers and the pieces after them."""
+        run, following = self.runs[at], self.runs[at + 1 : at + 2]
+        later: list[Shard | None] = [*run.pieces[1:], *(following[0].shards[:1] if following else ())]
+        later += [None] * (self.all_cut and not following)
+        for index, (piece, after) in enumerate(zip(run.pieces, later, strict=False), run.first_piece):
+            owes_carry = after and not after.count and piece.passed_to != after.target.node
+            if not self.counted_whole and (not piece.count or owes_carry):
+                yield index, piece, after
+
+    def settle(self) -> None:
+        for run in self.runs[self.settled :]:
+            counted = self.counted_whole or all(piece.count for piece in run.pieces)
+            if not (run.shards and counted and all(s.kept for s in run.shards)) or any(
+                self.uncounted(self.settled)
+            ):
+                return
+            self.settled += 1
+
+    def shards_on(self, node: str, *, outstanding: bool) -> list[tuple[Run, Shard]]:
+        return [
+            (run, shard)
+            for run in self.runs
+            for shard in run.shards
+            if shard.target.node == node
+            if not (
+                outstanding and shard.kept and (shard.count or self.counted_whole or shard not in run.pieces)
+            )
+        ]
+
+    def forget(self, run: Run, shard: Shard) -> None:
+        """Have a shard sent again, and its carry too."""
+        if shard in run.pieces and (before := self.piece(run.first_piece + run.pieces.index(shard) - 1)):
+            before.passed_to = None
+        shard.kept, shard.count, shard.passed_to, self.settled = b"", b"", None, 0
+
+    def move(self, run: Run, shard: Shard, spare: Target) -> None:
+        self.forget(run, shard)
+        run.spares[run.spares.index(spare)], shard.target = shard.target, spare
+
+    def unplace(self, run: Run) -> None:
+        for shard in run.shards:
+            self.forget(run, shard)
+        run.shards, run.delegated = [], False
+
+    def start_afresh(self) -> None:
+        self.upload, self.runs, self.all_cut, self.settled = "", [], False, 0

@@ -1,0 +1,274 @@
+"""A sender's decisions, against a model of the nodes on virtual time. The real checks end each upload."""
+
+import heapq
+import os
+import random
+from collections import Counter
+from itertools import count
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from hypersum.client.progress import PIECE_BYTES, Progress, cut
+from hypersum.client.spreading import Ask, Put, Reach, Spreading
+from hypersum.errors import Busy, Corrupt, Refused, Unavailable
+from hypersum.plan import records
+from hypersum.plan.receipt import Ack
+from hypersum.protocol.uploads import (
+    MAX_SHARD_BYTES,
+    CountPiece,
+    Ending,
+    Lease,
+    MakeParity,
+    OpenUpload,
+    PieceCount,
+    Placement,
+    Target,
+)
+
+MIB = 2**20
+ACK = Ack("name", "id", 1, 1, 1, False, False, {}, ())
+PUT_S, COUNT_S, FOUND_DOWN_S = 0.4, 0.1, 2.5
+
+
+class World:
+    """Groups of nine nodes in three zones. A stopped node is silent, and a slow one 100 times slower."""
+
+    def __init__(self, size, *, nodes=18, idle=False, stream=False, seed=0):
+        self.size, self.idle, self.rng = size, idle, random.Random(seed)
+        self.targets = [Target(f"@{n // 9}.{n % 9}", f"n{n}", f"n{n}", "abc"[n % 3]) for n in range(nodes)]
+        self.sender = Spreading("tap", "name", None if stream else size, arrived=0 if stream else size)
+        self.now_s, self.upload, self.sent, self.ended = 0.0, 0, 0, None
+        self.stopped, self.slow, self.link_up, self.carries = {}, set(), True, set()
+        self.events, self.order, self.running = [], count(), {}
+        self.uncuttable, self.refusals = False, []
+
+    def at(self, when_s, action):
+        heapq.heappush(self.events, (when_s, next(self.order), action))
+
+    def stop(self, *nodes):
+        self.stopped |= dict.fromkeys(nodes, self.now_s)
+
+    def restart(self, node):
+        self.stopped.pop(node, None)
+        self.carries = {carry for carry in self.carries if carry[0] != node}
+
+    def down(self):
+        return {node for node, since_s in self.stopped.items() if self.now_s > since_s + FOUND_DOWN_S}
+
+    def run(self, until_s=1000):
+        while not self.sender.ack and self.now_s < until_s:
+            self.running = {
+                job: self.running.get(job) or self.start(job) for job in self.sender.jobs(self.now_s)
+            }
+            if self.events and self.events[0][0] < self.now_s + 0.25:
+                when_s, _, action = heapq.heappop(self.events)
+                self.now_s = max(self.now_s, when_s)
+                action()
+            else:
+                self.now_s += 0.25
+        return self.sender.ack
+
+    def start(self, job):
+        def step():
+            if self.running.get(job) is not steps:
+                return
+            try:
+                self.at(self.now_s + next(steps), step)
+            except StopIteration as stop:
+                del self.running[job]
+                self.sender.on_reply(job, stop.value, self.now_s)
+            except (Unavailable, Corrupt, Refused) as error:
+                del self.running[job]
+                self.sender.on_failure(job, error)
+
+        steps = self.perform(job)
+        self.at(self.now_s, step)
+        return steps
+
+    def perform(self, job):
+        if isinstance(job, Reach):
+            yield 0.3
+            return min(self.size, job.end)
+        if isinstance(job, OpenUpload):
+            yield 0.01 + 0.05 * self.sender.setbacks
+            while not self.link_up or not all(
+                places := [self.place(pieces, job.avoid) for pieces in job.runs]
+            ):
+                yield 0.5
+            self.upload += job.afresh
+            return Lease(str(self.upload), tuple(places), job.doubted & self.down(), b"%d" % self.upload)
+        if isinstance(job, Put):
+            self.sent += job.head.size
+            yield from self.work(job.node, PUT_S * job.head.size / PIECE_BYTES)
+            self.sender.on_written(job)
+            return f"{job.node} {job.head.blob(job.head.ticket.decode())}".encode()
+        if isinstance(job.call, CountPiece):
+            return (yield from self.count(job))
+        if isinstance(job.call, MakeParity):
+            for node in (
+                job.node,
+                job.call.other_node,
+                *(kept.split()[0].decode() for kept in job.call.kept),
+            ):
+                yield from self.work(node, PUT_S / 5)
+            name = f"captures/{job.call.ticket.decode()}.stripe-{job.call.first_piece}"
+            return f"{job.node} {name}-4".encode(), f"{job.call.other_node} {name}-5".encode()
+        yield from self.work(job.node, 0.02)
+        return self.end(job.call)
+
+    def work(self, node, seconds):
+        yield seconds * self.rng.uniform(0.8, 1.2) * (100 if node in self.slow else 1)
+        if node in self.stopped or not self.link_up:
+            yield self.sender.silence_s(node)
+            raise Unavailable(f"{node} is silent")
+
+    def count(self, job: Ask):
+        call, began_s = job.call, self.now_s
+        assert call.kept.split()[0].decode() == job.node
+        while call.index and (job.node, call.ticket, call.index) not in self.carries:
+            yield from self.work(job.node, 0.02)
+            if self.now_s > began_s + 4:
+                return PieceCount("no carry")
+        yield from self.work(job.node, COUNT_S)
+        if self.uncuttable:
+            return PieceCount("uncuttable")
+        if call.next_node in self.stopped:
+            yield 2
+            return PieceCount("not passed", b"%d" % call.index)
+        self.carries.add((call.next_node, call.ticket, call.index + 1))
+        return PieceCount("done", b"%d" % call.index)
+
+    def place(self, pieces, avoid):
+        start = self.rng.randrange(0, len(self.targets), 9)
+        live = [target for target in self.targets[start : start + 9] if target.node not in self.down()]
+        self.rng.shuffle(live)
+        for usable in [target for target in live if target.node not in avoid], live:
+            zones = Counter()
+            safe = [target for target in usable if zones.update([target.zone]) or zones[target.zone] <= 2]
+            held, shards = (4, 6) if pieces == 4 and len(safe) == 6 else (1, 3)
+            if len(safe) >= shards:
+                spares = tuple(target for target in usable if target not in safe[:shards])
+                return (Placement(held, tuple(safe[:shards]), spares, 2, self.idle and held > 1),) * (
+                    pieces // held
+                )
+        return ()
+
+    def end(self, call):
+        if self.refusals:
+            raise self.refusals.pop()
+        pieces, by_slot = 0, {target.slot: target for target in self.targets}
+        for stripe in call.stripes:
+            targets, coded = [by_slot[slot] for slot, _ in stripe], len(stripe) == 6
+            for index, (target, (_, kept)) in enumerate(zip(targets, stripe, strict=True)):
+                part = f"stripe-{pieces}-{index}" if coded else f"piece-{pieces}"
+                assert kept.decode() == f"{target.node} captures/{self.upload}.{part}"
+            assert len(set(targets)) == len(stripe) and max(Counter(t.zone for t in targets).values()) <= 2
+            pieces += 4 if coded else 1
+        assert list(map(int, call.counts)) in ([], list(range(pieces)))
+        assert sum(sum(run.sizes) for run in self.sender.progress.runs) == self.size
+        self.ended = call
+        lost = {by_slot[slot].node for stripe in call.stripes for slot, _ in stripe} & self.down()
+        return Ending(None if lost else ACK, frozenset(lost))
+
+    def holder(self, piece):
+        return self.sender.progress.piece(piece).target.node
+
+
+@given(st.one_of(st.integers(0, 2**30), st.integers(0, 2**40)))
+def test_a_file_is_cut_into_whole_stripes_of_bounded_shards(size):
+    runs = cut(size)
+    assert sum(map(sum, runs)) == size and max(map(max, runs)) <= MAX_SHARD_BYTES
+    assert len(runs) == 1 or all(len(run) == 4 and min(run) > PIECE_BYTES // 4 for run in runs)
+    assert size < PIECE_BYTES or sum(6 * max(run) for run in runs) < 1.6 * size
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize(
+    ("size", "times"), [(0, 3), (MIB, 3), (8 * MIB, 1.5), (80 * MIB, 1.5), (999 * MIB, 1.5)]
+)
+def test_each_shard_is_sent_once(size, times, stream):
+    world = World(size, stream=stream)
+    assert world.run() == ACK
+    assert world.sent == pytest.approx(times * size, rel=0.01)
+    assert bool(world.ended.counts) == (size >= PIECE_BYTES)
+
+
+def test_idle_nodes_make_all_parity_but_the_last():
+    world = World(size := 960 * MIB, idle=True)
+    assert world.run() == ACK and world.sent == size + 2 * max(cut(size)[-1])
+
+
+@pytest.mark.parametrize("fault", ["stop", "slow"])
+@pytest.mark.parametrize("piece", [4, 7, 15])
+def test_a_stopped_or_slow_node_costs_a_piece_and_little_time(fault, piece):
+    healthy, world = World(232 * MIB, nodes=900), World(232 * MIB, nodes=900)
+    world.at(0.1, lambda: (world.stop if fault == "stop" else world.slow.add)(world.holder(piece)))
+    assert healthy.run() == world.run() == ACK
+    assert world.sent <= healthy.sent + 1.1 * PIECE_BYTES and world.now_s < healthy.now_s + 2.5
+
+
+def test_a_zone_that_is_lost_midway_leaves_copies_in_the_others():
+    world = World(500 * MIB)
+    world.at(2, lambda: world.stop(*(target.node for target in world.targets if target.zone == "a")))
+    assert world.run() == ACK
+    assert {len(stripe) for stripe in world.ended.stripes} == {3}
+
+
+def test_ten_gigabytes_get_through_a_link_that_keeps_dropping():
+    world = World(size := 10**10, nodes=117)
+    for start_s in range(20, 1000, 20):
+        world.at(start_s, lambda: setattr(world, "link_up", False))
+        world.at(start_s + 5, lambda: setattr(world, "link_up", True))
+    assert world.run() == ACK and world.sent < 1.15 * 1.5 * size
+
+
+def test_a_restarted_sender_goes_on_from_its_progress():
+    world = World(size := 2000 * MIB)
+    assert not world.run(until_s=15)
+    saved = records.decode(records.encode(world.sender.progress), Progress)
+    world.sender, world.running = Spreading("tap", "name", size, arrived=size, progress=saved), {}
+    assert world.run() == ACK and world.upload == 1 and world.sent < 1.5 * size + 8 * PIECE_BYTES
+
+
+def test_a_file_that_allows_no_carry_is_left_to_one_node():
+    world = World(200 * MIB)
+    world.uncuttable = True
+    assert world.run() == ACK and world.ended.counts == ()
+
+
+@pytest.mark.parametrize("error", [Busy("given up"), Corrupt("false parity")])
+def test_an_upload_that_cannot_end_starts_afresh(error):
+    world = World(100 * MIB)
+    world.refusals = [error]
+    assert world.run() == ACK and world.upload == 2
+
+
+@pytest.mark.parametrize("errors", [[Refused("not a capture")], [Corrupt("false parity")] * 3])
+def test_a_hopeless_upload_ends(errors):
+    world = World(100 * MIB)
+    world.refusals = list(errors)
+    with pytest.raises(type(errors[0])):
+        world.run()
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("HYPERSUM_SEEDS", 100))))
+def test_every_upload_ends_well_once_the_faults_do(seed):
+    rng = random.Random(seed)
+    size = rng.choice([5, 5 * MIB, 40 * MIB, 600 * MIB])
+    options = {"nodes": rng.choice([3, 6, 9, 27]), "idle": rng.random() < 0.5, "stream": rng.random() < 0.3}
+    world = World(size, seed=seed, **options)
+    for _ in range(rng.randrange(12)):
+        node, start_s = rng.choice(world.targets).node, rng.uniform(0, size / 50 / MIB)
+        end_s = start_s + rng.choice([0.01, 1, 5, 30])
+        begin, end = rng.choice(
+            [
+                (lambda node=node: world.stop(node), lambda node=node: world.restart(node)),
+                (lambda node=node: world.slow.add(node), lambda node=node: world.slow.discard(node)),
+                (lambda: setattr(world, "link_up", False), lambda: setattr(world, "link_up", True)),
+            ]
+        )
+        world.at(start_s, begin)
+        world.at(end_s, end)
+    assert world.run(until_s=300) == ACK
