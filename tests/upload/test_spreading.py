@@ -81,7 +81,7 @@ class World:
                 self.sender.on_reply(job, stop.value, self.now_s)
             except (Unavailable, Corrupt, Refused) as error:
                 del self.running[job]
-                self.sender.on_failure(job, error)
+                self.sender.on_failure(job, error, self.now_s)
 
         steps = self.perform(job)
         self.at(self.now_s, step)

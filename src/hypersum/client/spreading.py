@@ -25,6 +25,7 @@ RUNS_AT_ONCE = 4  # In one call for places. A tap's usual file then needs no coo
 RENEW_S = uploads.LEASE_S / 10
 IDLE_RENEW_S = 1.5  # While no node is at work on an upload, only this shows that it is under way.
 SILENCE_S, MAX_SILENCE_S = 1.25, 15.0  # A node that is at work says so twice a second.
+PROOF_S = 1.0  # A reply this soon after a failure shows that the link was up.
 NODE_FAULTS = 3  # Failures of one upload that no outage explains, such as a bad disk's.
 
 
@@ -76,8 +77,9 @@ class Spreading:
         self._sending: dict[Put, bool] = {}  # Whether its bytes have all been handed to the network.
         self._stragglers = Stragglers[Put | Ask]()
         self._failures: Counter[str] = Counter()
-        self._doubted: set[str] = set()  # They have failed, but it may be our own link that is down.
-        self._faults = self._doubts = 0
+        # When each of these failed. It may be our own link that is down, until something else answers.
+        self._doubted: dict[str, float] = {}
+        self._faults, self._doubts = 0, 0.0
 
     def silence_s(self, node: str) -> float:
         """Return how long to bear a node's silence. Where many fall silent, the cause is load or the link."""
@@ -85,7 +87,8 @@ class Spreading:
 
     def jobs(self, now_s: float) -> list[Job]:
         progress = self.progress
-        for job in self._stragglers.late(now_s):
+        # Silence is noticed first: a stopped node holds up the count before its own too.
+        for job in self._stragglers.late(now_s, self.silence_s("")):
             self._overtake(job, now_s)
         if needed := progress.cut_more(self._size, self._arrived):
             self._reaching = self._reaching or Reach(needed)  # To cancel one would lose bytes.
@@ -156,7 +159,9 @@ class Spreading:
             return None
         before = self.progress.piece(job.call.index - 1)
         after = self.progress.piece(job.call.index + 1) if job.call.next_node else None
-        waits = (job.call.index and not (before and before.passed_to == job.node)) or (after and not after.kept)
+        waits = (job.call.index and not (before and before.passed_to == job.node)) or (
+            after and not after.kept
+        )
         return None if waits else CountPiece
 
     def _overtake(self, job: Put | Ask, now_s: float) -> None:
@@ -179,15 +184,23 @@ class Spreading:
                 raise HypersumError(f"it ended after {reply:,} of its {self._size:,} bytes")
             self._reaching, self._arrived, self._size = None, reply, reply if reply < job.end else self._size
             return
+        at_fault = [node for node, failed_s in self._doubted.items() if now_s - failed_s < PROOF_S]
         if isinstance(job, OpenUpload):
             self._opening, self._renewed_s = None, now_s
-            return self._on_lease(job, reply)
+            self._on_lease(job, reply)
+        else:
+            self._on_done(job, reply, now_s)
+        for node in at_fault:
+            self._move_from(node)
+
+    def _on_done(self, job: Put | Ask, reply: Any, now_s: float) -> None:
         self._stragglers.end(job, now_s)
         if isinstance(job, Put):
             self.progress.run_of(job.head.first_piece).shards[job.head.index].kept = reply
             self._failures[job.node] = self.setbacks = 0
+            self._doubts *= 0.9
         elif isinstance(job.call, CountPiece):
-            self._on_count(job.call, reply)
+            self._on_count(job.call, reply, now_s)
         elif isinstance(job.call, MakeParity):
             run = self.progress.run_of(job.call.first_piece)
             (run.shards[-2].kept, run.shards[-1].kept), run.delegated = reply, False
@@ -197,9 +210,9 @@ class Spreading:
                 for run, shard in self.progress.shards_on(node, outstanding=False):
                     self.progress.forget(run, shard)
                 self._failures[node] += 2  # It may well answer, but its slot has moved.
-                self._doubt(node)
+                self._doubt(node, now_s)
 
-    def _on_count(self, call: CountPiece, reply: uploads.PieceCount) -> None:
+    def _on_count(self, call: CountPiece, reply: uploads.PieceCount, now_s: float) -> None:
         progress = self.progress
         progress.counted_whole |= reply.outcome == "uncuttable"
         progress.day = min(filter(None, (progress.day, reply.day)), default=None)
@@ -208,7 +221,7 @@ class Spreading:
         if piece := progress.piece(call.index):
             piece.count, piece.passed_to = reply.sealed, call.next_node if reply.outcome == "done" else None
         if reply.outcome == "not passed" and call.next_node:
-            self._doubt(call.next_node)
+            self._doubt(call.next_node, now_s)
 
     def _on_lease(self, call: OpenUpload, lease: uploads.Lease) -> None:
         progress = self.progress
@@ -217,14 +230,15 @@ class Spreading:
         if not progress.upload:  # Another ticket for the same upload would make every job a new one.
             progress.upload, progress.ticket = lease.upload, lease.ticket
         progress.place(lease.placements)
-        self._doubted -= call.doubted
         for node in call.doubted:
+            del self._doubted[node]
             self._failures[node] += node in lease.down
-            if self._failures[node] > 1:  # It is gone, and these stripes have no spare for it.
-                for run, _ in progress.shards_on(node, outstanding=True):
+            if self._failures[node] > 1:
+                self._move_from(node)
+                for run, _ in progress.shards_on(node, outstanding=True):  # These have no spare.
                     progress.unplace(run)
 
-    def on_failure(self, job: Put | Ask, error: HypersumError) -> None:
+    def on_failure(self, job: Put | Ask, error: HypersumError, now_s: float) -> None:
         """Raises the error, unless another attempt could end differently."""
         if not isinstance(error, Unavailable):
             self._faults += 1
@@ -239,22 +253,26 @@ class Spreading:
             return
         elif isinstance(job.call, CountPiece):
             run = progress.run_of(job.call.index)
-            progress.forget(run, run.shards[job.call.index - run.first_piece])
+            piece = run.shards[job.call.index - run.first_piece]
+            piece.count, progress.settled = b"", 0
+            if not isinstance(error, Unavailable):
+                progress.forget(run, piece)
         elif isinstance(error, Busy | Corrupt | NotFound):
             self._opening, self.setbacks = None, self.setbacks + 1
             return progress.start_afresh()
-        self._doubt(job.node)
+        self._doubt(job.node, now_s)
 
-    def _doubt(self, node: str) -> None:
+    def _doubt(self, node: str, now_s: float) -> None:
         """The next lease tells whether the node is down. Until then it is given nothing new."""
         if node not in self._doubted:
-            self._doubted.add(node)
+            self._doubted[node] = now_s
             self._failures[node] += 1
             self._doubts += 1
             self.setbacks += 1
-        self._move_from(node)
+        self._move_from(node, kept_too=False)
 
-    def _move_from(self, node: str) -> None:
+    def _move_from(self, node: str, *, kept_too: bool = True) -> None:
         for run, shard in self.progress.shards_on(node, outstanding=True):
-            if (best := min([shard.target, *run.spares_for(shard)], key=self._mistrust)) != shard.target:
+            best = min([shard.target, *run.spares_for(shard)], key=self._mistrust)
+            if best != shard.target and (kept_too or not shard.kept):
                 self.progress.move(run, shard, best)

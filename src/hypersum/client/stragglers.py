@@ -2,13 +2,13 @@
 
 from collections import defaultdict, deque
 from collections.abc import Hashable, Mapping
+from math import inf
 from typing import Generic, TypeVar
 
 J = TypeVar("J", bound=Hashable)
 
-SLACK_S = 1.3  # Above the silence of a stopped node, which holds up the count before its own too.
 FACTOR = 2.5
-SAMPLES, LEAST_SAMPLES = 8, 2
+SAMPLES = 8
 
 
 class Stragglers(Generic[J]):
@@ -20,14 +20,11 @@ class Stragglers(Generic[J]):
         """These are the jobs that now wait for nothing but their node."""
         self._watched = {job: self._watched.get(job, (kind, now_s)) for job, kind in kinds.items()}
 
-    def late(self, now_s: float) -> list[J]:
-        return [
-            job for job, (kind, began_s) in self._watched.items() if now_s - began_s > self._limit_s(kind)
-        ]
-
-    def _limit_s(self, kind: type) -> float:
-        took_s = sorted(self._took_s[kind])
-        return SLACK_S + FACTOR * took_s[len(took_s) // 2] if len(took_s) >= LEAST_SAMPLES else float("inf")
+    def late(self, now_s: float, slack_s: float) -> list[J]:
+        limits_s = {
+            kind: slack_s + FACTOR * sorted(t)[len(t) // 2] for kind, t in self._took_s.items() if len(t) > 1
+        }
+        return [job for job, (kind, at_s) in self._watched.items() if now_s - at_s > limits_s.get(kind, inf)]
 
     def end(self, job: J, now_s: float) -> None:
         """One that is overtaken counts too, so that the limit rises when everything slows down."""

@@ -122,7 +122,8 @@ class Upload:
         if not isinstance(outcome, HypersumError) or not isinstance(job, Put | Ask) or not self._left_s():
             raise outcome
         # One node's certificate may be bad. If all are, the next lease says so.
-        self._spreading.on_failure(job, Corrupt(str(outcome)) if isinstance(outcome, Untrusted) else outcome)
+        failure = Corrupt(str(outcome)) if isinstance(outcome, Untrusted) else outcome
+        self._spreading.on_failure(job, failure, monotonic())
         self.on_retry(outcome)
 
     def _left_s(self) -> float:

@@ -147,7 +147,7 @@ class _Relay:
         except HypersumError as error:
             if not isinstance(job, Put | Ask) or self._spreading.setbacks > MAX_SETBACKS:
                 raise
-            self._spreading.on_failure(job, error)
+            self._spreading.on_failure(job, error, time.monotonic())
         else:
             self._spreading.on_reply(job, reply, time.monotonic())
 
