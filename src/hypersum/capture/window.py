@@ -39,7 +39,7 @@ class Position(Struct, frozen=True, array_like=True):
     suspect: bool = False  # Whether the latest record may have swallowed the start of the next.
 
     def is_possible(self) -> bool:
-        return 0 <= self.packets < 2**62 and len(self.identity) == 16 and UNTIMED <= self.latest_s < 2**38
+        return 0 <= self.packets < 2**48 and len(self.identity) == 16 and UNTIMED <= self.latest_s < 2**38
 
 
 class Window:

@@ -134,19 +134,22 @@ INLINE int read_pcapng(Record *r, Bytes p, int64_t left, int big, const Interfac
 INLINE uint64_t microseconds(uint64_t ticks, uint64_t ticks_per_s) {
     return OFTEN(ticks_per_s == 1000000) ? ticks
            : ticks_per_s == 1000000000   ? ticks / 1000
-                                         : (uint64_t)((Wide)ticks * 1000000 / ticks_per_s);
+                                         : (uint64_t)((unsigned __int128)ticks * 1000000 / ticks_per_s);
 }
 
 /* Raw IP and PPP have several numbers each, and a converter writes the one that it prefers. */
 INLINE uint64_t usual_link(int64_t link) { return link == 12 || link == 14 ? LINK_RAW : link == 50 ? LINK_PPP : link; }
 
-/* Count a packet that carries mirrored traffic. Its IP header's fixed part lies before `end`. */
-static void note_tunnel(Bytes ip, Bytes end, uint64_t *tunnelled) {
-    int v4 = ip[0] >> 4 == 4, protocol = ip[v4 ? 9 : 6], size = v4 ? 4 * (ip[0] & 15) : 40;
-    if (end - ip < size + 4 || (v4 && be16(ip + 6) & 0x1fff)) return; /* A later fragment has no ports. */
-    uint32_t kind = be16(ip + size + 2); /* GRE's payload type, or UDP's destination port */
-    if (protocol == 47 && (kind == 0x88be || kind == 0x22eb)) tunnelled[ERSPAN]++;
-    if (protocol == 17 && (kind == 37008 || kind == 4789)) tunnelled[kind == 4789 ? VXLAN : TZSP]++;
+/* By the low byte of GRE's payload type or UDP's destination port: its high byte, the IP protocol, and the kind. */
+static const struct { uint8_t high, protocol, kind, unused; } MIRRORS[256] = {
+    [0xbe] = {0x88, 47, ERSPAN}, [0xeb] = {0x22, 47, ERSPAN}, [0x90] = {0x90, 17, TZSP}, [0xb5] = {0x12, 17, VXLAN}};
+
+/* Count a packet that carries mirrored traffic. Its IP header of `size` bytes, and 4 more, may be read. */
+INLINE void note_tunnel(Bytes ip, int64_t size, Bytes end, uint64_t *tunnelled) {
+    uint8_t low = ip[size + 3];
+    if (OFTEN(MIRRORS[low].high != ip[size + 2]) || !MIRRORS[low].protocol || end - ip < size + 4) return;
+    int protocol = ip[0] >> 4 == 6 ? ip[6] : be16(ip + 6) & 0x1fff ? 0 : ip[9]; /* A later fragment has no ports. */
+    tunnelled[MIRRORS[low].kind] += protocol == MIRRORS[low].protocol;
 }
 
 /* A little-endian record's time as it is stored: pcap's second, or the ticks of a pcapng packet block. */
@@ -158,8 +161,8 @@ INLINE int on_first_interface(Bytes p) { return load32(p, 0) == 6 && !load32(p +
 
 /* What the records of a stretch share: one of the `span` stamps from `from`, and 0 or 4 bytes of VLAN tag. */
 typedef struct { uint64_t from, span, second_us, ticks_per_s; int64_t tag; } Plain;
-/* The packets so far: how many, their identity, and the last one's record. */
-typedef struct { uint64_t packets; Wide identity; Bytes latest; uint64_t *tunnelled; } Seen;
+/* The packets so far: how many, those that wait in the batch, and the last one's record. */
+typedef struct { uint64_t packets; int64_t waiting; Batch *batch; Bytes latest; uint64_t *tunnelled; } Seen;
 
 /* Step over such records, if the general loop would find them whole, sound, and IP on Ethernet.
  * Most captures hold little else, and this needs few tests. */
@@ -181,12 +184,11 @@ INLINE Bytes walk_plain(int ng, int words, Plain plain, Bytes p, Bytes end, uint
                : captured > wire || wire > MAX_RECORD - header)
             break;
         for (int i = 0; i < words; i++) key[i] = be64(p + header + needed - 8 * (words - i));
-        uint32_t port = be16(p + header + needed + 2);
-        if (!OFTEN((port != 0x88be) & (port != 0x22eb) & (port != 37008) & (port != 4789)))
-            note_tunnel(p + header + plain.tag + 14, p + header + captured, seen->tunnelled);
+        note_tunnel(p + header + plain.tag + 14, words == 1 ? 20 : 40, p + header + captured, seen->tunnelled);
         uint64_t ticks = ng ? stamp(ng, p) - plain.from : load32(p + 4, 0);
         uint64_t time_us = plain.second_us + microseconds(ticks, plain.ticks_per_s);
-        seen->identity += hash_packet(seen->packets++, LINK_ETHERNET, time_us, wire, p + header, captured);
+        uint64_t place = (uint64_t)LINK_ETHERNET << 48 | seen->packets++;
+        seen->waiting = identify(seen->batch, seen->waiting, place, time_us, (uint64_t)wire << 32 | captured, p + header);
         seen->latest = p, p += size;
     }
     *filled += (key - first) / words, *limit -= (key - first) / words;
@@ -201,7 +203,9 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
     Bytes data = buffers[DATA].buf, p = data + *at, end = data + buffers[DATA].len;
     uint64_t known = buffers[INTERFACES].len / sizeof(Interface);
     Filled *kept = buffers[FILLED].buf, filled = *kept;
-    Seen seen = {filled.packets, (Wide)filled.identity[1] << 64 | filled.identity[0], NULL, kept->tunnelled};
+    Batch batch;
+    batch.end = end, batch.sums[0] = batch.sums[1] = 0;
+    Seen seen = {filled.packets, 0, &batch, NULL, kept->tunnelled};
     Run *runs = buffers[RUNS].buf;
     uint64_t *reasons = buffers[REASONS].buf, *keys4 = buffers[KEYS4].buf, *keys6 = buffers[KEYS6].buf;
     Record r = {0};
@@ -225,10 +229,12 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
         else if (found.outcome == UNADDRESSED) reasons[filled.keys[UNADDRESSED]++] = found.reason;
         else for (int64_t i = 0, n = filled.keys[SRC6]++; i < 4; i++) keys6[4 * n + i] = be64(found.addresses + 8 * i);
         Bytes ip = found.outcome == UNADDRESSED ? r.frame : found.addresses - (found.outcome == SRC4 ? 12 : 8);
-        if (found.outcome != UNADDRESSED) note_tunnel(ip, r.end, seen.tunnelled);
+        int64_t ip_size = found.outcome == SRC4 ? 4 * (ip[0] & 15) : 40;
+        if (found.outcome != UNADDRESSED && r.end - ip >= ip_size + 4) note_tunnel(ip, ip_size, r.end, seen.tunnelled);
         uint64_t second_us = r.second * 1000000;
         uint64_t time_us = r.timed ? second_us + microseconds(r.ticks, r.ticks_per_s) : NO_TIME;
-        seen.identity += hash_packet(seen.packets++, usual_link(r.link), time_us, r.wire, r.frame, r.end - r.frame);
+        uint64_t place = usual_link(r.link) << 48 | seen.packets++;
+        seen.waiting = identify(&batch, seen.waiting, place, time_us, r.wire << 32 | (r.end - r.frame), r.frame);
         seen.latest = p, limit--;
         int ng = format == PCAPNG;
         int64_t tag = ip - r.frame - 14;
@@ -242,7 +248,8 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
             *detail++ = (Detail){p - data, r.frame - data, r.end - r.frame, r.wire,        r.link,
                                  r.second, r.ticks,        r.ticks_per_s,   found.outcome, ip - data};
     }
-    filled.packets = seen.packets, filled.identity[0] = seen.identity, filled.identity[1] = seen.identity >> 64;
+    hash_batch(&batch, seen.waiting);
+    filled.packets = seen.packets, filled.identity[0] += batch.sums[0], filled.identity[1] += batch.sums[1];
     if (seen.latest && format <= PCAP_MODIFIED) filled.suspect = is_suspect(seen.latest, big, format == PCAP ? 16 : 24);
     memcpy(kept, &filled, offsetof(Filled, tunnelled));
     *at = p - data, last->size = r.size, last->link = r.link;

@@ -1,53 +1,87 @@
-/* A capture's identity: the sum, modulo 2^128, of a hash of each packet and its index (journal/identity.md).
- * Identities are stored, so any change here needs a new capture.census.IDENTITY_VERSION.
+/* A capture's identity: two sums, modulo 2^64, of hashes of each packet and its index (journal/identity.md).
+ * Identities are stored, so any change to their value needs a new capture.census.IDENTITY_VERSION.
  *
- * The hash is UMAC's NH on 64-bit words, and then a permutation, without which the sum would be linear.
- * Its keys are public: it tells apart captures that differ by accident, and is no signature. */
-typedef unsigned __int128 Wide;
+ * Each is UMAC's NH of the captured bytes, with keys that are drawn from the packet's other fields. It tells apart
+ * captures that differ by accident, and is no signature. tests/capture/test_identity.py has it in plain Python. */
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
 
 #define NO_TIME UINT64_MAX
-#define BLOCK 2048 /* Bytes of a packet that have keys of their own. */
+#define BATCH 256 /* Packets wait in batches, so that the walk and the hash are each a short loop. */
+#define BLOCK 128 /* A packet is padded with zeros to whole blocks. Most headers need one, so no branch is missed. */
 
-static uint64_t nh_keys[BLOCK / 8 + 4];
+typedef struct {
+    uint64_t place[BATCH], time_us[BATCH], lengths[BATCH]; /* Link << 48 | index; wire << 32 | captured */
+    Bytes frame[BATCH], end;                               /* All before `end` may be read. */
+    uint64_t sums[2];
+} Batch;
 
-__attribute__((constructor)) static void make_nh_keys(void) { /* SplitMix64 */
-    for (uint64_t i = 0; i < BLOCK / 8 + 4; i++) {
-        uint64_t z = (i + 1) * 0x9e3779b97f4a7c15;
-        z = (z ^ z >> 30) * 0xbf58476d1ce4e5b9, z = (z ^ z >> 27) * 0x94d049bb133111eb;
-        nh_keys[i] = z ^ z >> 31;
+INLINE uint64_t mix(uint64_t z) { /* SplitMix64's permutation */
+    z += 0x9e3779b97f4a7c15;
+    z = (z ^ z >> 30) * 0xbf58476d1ce4e5b9, z = (z ^ z >> 27) * 0x94d049bb133111eb;
+    return z ^ z >> 31;
+}
+
+static uint32_t factors[BLOCK / 4]; /* From a word's key to that of the next block's. Each has the longest period. */
+static uint8_t masks[2 * BLOCK];
+
+__attribute__((constructor)) static void fill_tables(void) {
+    for (int i = 0; i < BLOCK / 4; i++) factors[i] = mix(i) << 3 | 5;
+    memset(masks, 0xff, BLOCK);
+}
+
+/* Defines a function that adds a batch's first `count` packets to its sums, with vectors of `WIDTH` bytes.
+ * `MULTIPLY` gives the 64-bit products of the low halves of two vectors' lanes. */
+#define DEFINE_HASH(name, WIDTH, MULTIPLY)                                                                     \
+    static void name(Batch *batch, int64_t count) {                                                            \
+        typedef uint32_t Words __attribute__((vector_size(WIDTH), aligned(1), may_alias));                     \
+        typedef uint64_t Lanes __attribute__((vector_size(WIDTH)));                                            \
+        uint32_t seeds[2][BATCH];                                                                              \
+        uint64_t firsts = 0, seconds = 0;                                                                      \
+        for (int64_t i = 0; i < count; i++) {                                                                  \
+            uint64_t first = mix(mix(batch->place[i]) ^ batch->time_us[i]), second = mix(first ^ batch->lengths[i]); \
+            firsts += first, seconds += second, seeds[0][i] = second | 1, seeds[1][i] = second >> 32 | 1;      \
+        }                                                                                                      \
+        Lanes sums[2] = {{firsts}, {seconds}};                                                                 \
+        for (int64_t i = 0; i < count; i++) {                                                                  \
+            Words keys[2][BLOCK / WIDTH];                                                                      \
+            for (int v = 0; v < BLOCK / WIDTH; v++)                                                            \
+                keys[0][v] = (Words){0} + seeds[0][i], keys[1][v] = (Words){0} + seeds[1][i];                  \
+            uint8_t copy[BLOCK];                                                                               \
+            Bytes p = batch->frame[i];                                                                         \
+            for (int64_t left = (uint32_t)batch->lengths[i]; left > 0; left -= BLOCK, p += BLOCK) {            \
+                if (!OFTEN(batch->end - p >= BLOCK)) p = memcpy(copy, p, left);                                \
+                const Words *mask = (const Words *)(masks + (left < BLOCK ? BLOCK - left : 0));                \
+                for (int v = 0; v < BLOCK / WIDTH; v++)                                                        \
+                    for (int h = 0; h < 2; h++) {                                                              \
+                        keys[h][v] *= ((const Words *)factors)[v];                                             \
+                        Lanes keyed = (Lanes)((((const Words *)p)[v] & mask[v]) + keys[h][v]);                 \
+                        sums[h] += (Lanes)MULTIPLY(keyed, keyed >> 32);                                        \
+                    }                                                                                          \
+            }                                                                                                  \
+        }                                                                                                      \
+        for (int v = 0; v < WIDTH / 8; v++) batch->sums[0] += sums[0][v], batch->sums[1] += sums[1][v];        \
     }
-}
 
-INLINE uint64_t le64(Bytes p) { return __builtin_bswap64(be64(p)); }
-INLINE Wide nh(uint64_t a, uint64_t b, const uint64_t *keys) { return (Wide)(a + keys[0]) * (b + keys[1]); }
+#ifdef __x86_64__
+#define TIMES_128(a, b) _mm_mul_epu32((__m128i)(a), (__m128i)(b))
+#define TIMES_256(a, b) _mm256_mul_epu32((__m256i)(a), (__m256i)(b))
+#define TIMES_512(a, b) _mm512_mul_epu32((__m512i)(a), (__m512i)(b))
+__attribute__((target("avx2"))) DEFINE_HASH(hash_256, 32, TIMES_256)
+__attribute__((target("avx512f,avx512dq,avx512vl"))) DEFINE_HASH(hash_512, 64, TIMES_512)
+extern int vector_bits __attribute__((visibility("hidden")));
+#define hash_batch (vector_bits == 512 ? hash_512 : vector_bits == 256 ? hash_256 : hash_128)
+#else
+_Static_assert(__BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "identities are defined on little-endian words");
+#define TIMES_128(a, b) (((a) & UINT32_MAX) * (b))
+#define hash_batch hash_128
+#endif
+DEFINE_HASH(hash_128, 16, TIMES_128)
 
-INLINE Wide nh32(Bytes p, const uint64_t *keys) {
-    return nh(le64(p), le64(p + 8), keys) + nh(le64(p + 16), le64(p + 24), keys + 2);
-}
-
-INLINE uint64_t fold(uint64_t word, uint64_t factor) {
-    Wide product = (Wide)word * factor;
-    return (uint64_t)product ^ (uint64_t)(product >> 64);
-}
-
-INLINE Wide permute(Wide value) { /* Three Feistel rounds */
-    uint64_t low = value, high = value >> 64;
-    high ^= fold(low, 0x9e3779b97f4a7c15), low ^= fold(high, 0xbf58476d1ce4e5b9), high ^= fold(low, 0x94d049bb133111eb);
-    return (Wide)high << 64 | low;
-}
-
-/* `wire` and `captured` are below 2^32. The last 32 bytes may overlap those before, which the length makes safe. */
-INLINE Wide hash_packet(uint64_t index, uint64_t link, uint64_t time_us, uint64_t wire, Bytes p, uint64_t captured) {
-    Wide sum = nh(time_us, wire << 32 | captured, nh_keys) + nh(index, link, nh_keys + 2);
-    const uint64_t *keys = nh_keys + 4;
-    if (!OFTEN(captured >= 32)) {
-        uint8_t padded[32] = {0};
-        memcpy(padded, p, captured);
-        return permute(sum + nh32(padded, keys));
-    }
-    Bytes last = p + captured - 32;
-    for (; !OFTEN(last - p < BLOCK - 32); p += BLOCK - 32, sum = permute(sum))
-        for (int i = 0; i < BLOCK - 32; i += 32) sum += nh32(p + i, keys + i / 8);
-    for (; p < last; p += 32, keys += 4) sum += nh32(p, keys);
-    return permute(sum + nh32(last, keys));
+/* Put a packet in a batch that has `count`, and return how many it has then. */
+INLINE int64_t identify(Batch *batch, int64_t count, uint64_t place, uint64_t time_us, uint64_t lengths, Bytes frame) {
+    batch->place[count] = place, batch->time_us[count] = time_us;
+    batch->lengths[count] = lengths, batch->frame[count] = frame;
+    return OFTEN(count + 1 < BATCH) ? count + 1 : (hash_batch(batch, BATCH), 0);
 }
