@@ -88,7 +88,9 @@ def main():
         for path in options.captures or own_captures(folder):
             runs = {way: [] for way in pythons}
             for way in list(pythons) * options.runs:
-                runs[way].append(json.loads(subprocess.check_output([pythons[way], __file__, "-", way, path])))
+                runs[way].append(
+                    json.loads(subprocess.check_output([pythons[way], __file__, "-", way, path]))
+                )
             if any(run[0] != runs["baseline"][0][0] for each in runs.values() for run in each):
                 sys.exit(f"{path}: the counts differ")
             columns = [[run[1] for run in each] for each in runs.values()] + [[r[2] for r in runs["pieces"]]]

@@ -16,6 +16,7 @@ import sysconfig
 import tempfile
 import time
 from collections import Counter
+from contextlib import suppress
 from itertools import cycle
 from pathlib import Path
 from unittest import mock
@@ -26,10 +27,11 @@ import hypersum
 from hypersum.capture import parallel
 from hypersum.capture.count import count_capture
 from hypersum.capture.evidence import PcapngWriter, copy_packets
+from hypersum.capture.pieces import NoHandOver
 from hypersum.capture.records import DETAIL
 from hypersum.errors import Refused
 from hypersum.native import _loops
-from tests.capture import forms
+from tests.capture import counting, forms
 from tests.capture.counting import Trickle
 
 WORDS = [0, 1, 2, 3, 6, 12, 16, 20, 28, 32, 197, 0xFFFF, 2**24, 2**31 - 1, 2**31, 2**32 - 4, 2**32 - 1]
@@ -48,6 +50,9 @@ TOKENS = [struct.pack(order + "I", word) for word in WORDS for order in "<>"] + 
         "0281",
         "45",
         "60",
+        "88be",
+        "12b5",
+        "d4c3b2a102000400",
     ]
 ]
 FRAMES = [
@@ -104,9 +109,10 @@ def walk_exactly(rng, files):
         format, big, data = 0, False, forms.pcap([(1, mutate(rng, frame))], link)[24:]
     else:
         file = rng.choice(files)
-        format = 2 if file[:1] == b"\n" else rng.choice([0, 0, 1, 3])
+        format = 2 if file[:1] == b"\n" else rng.choice([0, 0, 1, 3, 4])
         big = rng.random() < 0.4
         data = mutate(rng, file)[rng.choice([0, 24]) if format != 2 else rng.choice([0, 84, 140]) :]
+    _loops.use_vectors(rng.choice([0, 256, 512]))
     limit = rng.choice([1, 2, 20])
     interfaces = struct.pack(
         "qqQq", link, rng.choice([0, 40]), rng.choice([1, 10**6]), rng.choice([0, -9, 2**63 - 1])
@@ -161,12 +167,32 @@ def read_whole(rng, files):
     return "cut short" if census.cut_short else "counted"
 
 
+def read_in_pieces(rng, files):
+    """Any cuts agree with one pass, and a damaged carry is at worst refused."""
+    data = mutate(rng, rng.choice(files)) + rng.choice(
+        [b"", b"", bytes(rng.randrange(99)), b"9 packets captured\n"]
+    )
+    whole = counting.outcome(data)
+    compress = rng.choice([bytes, bytes, forms.COMPRESSORS["gzip"], forms.COMPRESSORS["zstd"]])
+    data = compress(data)
+    cuts = [rng.randint(0, len(data)) for _ in range(rng.randint(1, 4))]
+    with suppress(NoHandOver):
+        assert counting.outcome(data, cuts) == whole, (data.hex(), cuts)
+    with suppress(NoHandOver, Refused):
+        piece = counting.count_pieces(rng.choice(files), [rng.randrange(400)])[1]
+        carry = bytearray(piece.carry)
+        carry[rng.randrange(len(carry))] = rng.choice([0, 1, 4, 0xC2, 0xC3, 0xFF, rng.randrange(256)])
+        counting.count_pieces(piece.data, carry=rng.choice([bytes(carry), mutate(rng, piece.carry)]))
+
+
 def fuzz(seed, more):
     rng, files, outcomes = random.Random(seed), seeds(), Counter()
     while more(outcomes):
         outcomes[read_whole(rng, files)] += 1
+        read_in_pieces(rng, files)
         for _ in range(100):
             walk_exactly(rng, files)
+    _loops.use_vectors(512)
     return outcomes
 
 

@@ -34,7 +34,11 @@ def check(data, packets, *, cut_short=False, step=29):
 
 
 def record(second, frame, *, fraction=250_000, wire=None, extra=b""):
-    return struct.pack("<4I", second, fraction, len(frame + extra), len(frame) if wire is None else wire) + frame + extra
+    return (
+        struct.pack("<4I", second, fraction, len(frame + extra), len(frame) if wire is None else wire)
+        + frame
+        + extra
+    )
 
 
 @pytest.mark.parametrize("name", SOME_FORMATS)
@@ -89,7 +93,9 @@ def test_filler_holds_no_packet():
 
 @pytest.mark.parametrize("size", [4, 8, 12, 16, 24])
 def test_a_footer_may_begin_with_the_packets_second(size):
-    records = [record(s, frame, extra=struct.pack("<6I", s, 123_456_789, 9, 0, 1, 2)[:size]) for s, frame in PACKETS]
+    records = [
+        record(s, frame, extra=struct.pack("<6I", s, 123_456_789, 9, 0, 1, 2)[:size]) for s, frame in PACKETS
+    ]
     check(pcap([]) + record(0, b"\xff" * 8, wire=0).join(records), 12)
 
 
@@ -101,7 +107,11 @@ def test_a_length_that_swallows_the_next_header_is_no_footer(extra):
 
 
 def test_nanoseconds_under_the_magic_for_microseconds_may_be_cut():
-    check(pcap([]) + b"".join(record(*packet, fraction=999_000_000) for packet in PACKETS)[:-5], 11, cut_short=True)
+    check(
+        pcap([]) + b"".join(record(*packet, fraction=999_000_000) for packet in PACKETS)[:-5],
+        11,
+        cut_short=True,
+    )
 
 
 @pytest.mark.parametrize("macs", [MACS, bytes(12), forms.VENDOR_MACS], ids=["local", "loopback", "vendor"])
@@ -155,7 +165,10 @@ OTHER_FORMS = {
     "GNU tar": (archive(tarfile.GNU_FORMAT), "a tar archive: unpack it"),
     "POSIX tar": (archive(tarfile.PAX_FORMAT), "a tar archive: unpack it"),
     "zip": (archive("zip"), "a zip archive: unpack it"),
-    "snoop": (b"snoop\0\0\0" + struct.pack(">2I", 2, 4), "a snoop capture, which is not supported: convert it"),
+    "snoop": (
+        b"snoop\0\0\0" + struct.pack(">2I", 2, 4),
+        "a snoop capture, which is not supported: convert it",
+    ),
     "messages": (b"tcpdump: listening on eth0\n" + pcap(PACKETS), "tcpdump's messages"),
 }
 

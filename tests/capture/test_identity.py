@@ -59,7 +59,9 @@ def record(frame=FRAME, second=NOON, fraction=0, wire=None):
 def hashes(records, index):
     """Each record's own share of an identity, as packet `index` of a capture."""
     carry, header = resumed(packets=index, identity=bytes(16), latest_s=NOON), forms.pcap([])
-    found = [identities(io.BytesIO(header + each), carry, last=True, after=[index + 1])[0] for each in records]
+    found = [
+        identities(io.BytesIO(header + each), carry, last=True, after=[index + 1])[0] for each in records
+    ]
     return np.frombuffer(b"".join(found), np.uint64).reshape(-1, 2)
 
 
@@ -78,7 +80,7 @@ def test_every_width_of_vector_follows_the_definition(bits):
 
 def test_stored_identities_keep_their_value():
     assert identity(forms.pcap([])) == bytes(16)
-    assert identity(forms.pcap([(NOON, FRAME)] * 3)).hex() == "PINNED"
+    assert identity(forms.pcap([(NOON, FRAME)] * 3)).hex() == "6ce7ed7bcd2b28f33b2e4a80a86626ba"
 
 
 def test_format_resolution_and_compression_do_not_matter():
@@ -88,7 +90,9 @@ def test_format_resolution_and_compression_do_not_matter():
         return ng.section() + ng.interface(1, resolution, offset_s) + b"".join(blocks)
 
     nanoseconds = [record(frame, second, 250_000_999) for second, frame in PACKETS]
-    files = [FORMATS[name](PACKETS) for name in ("pcap", "pcap-big-endian", "pcap-modified", "erf", "erf-in-pcap")]
+    files = [
+        FORMATS[name](PACKETS) for name in ("pcap", "pcap-big-endian", "pcap-modified", "erf", "erf-in-pcap")
+    ]
     files += [forms.pcap([], magic=0xA1B23C4D) + b"".join(nanoseconds), forms.pcap(PACKETS, snap_length=999)]
     files += [ng("<", 6, 10**6), ng(">", 9, 10**9), ng("<", 2, 100), ng("<", 0x80 | 20, 2**20, NOON)]
     files += [compress(files[0]) for compress in COMPRESSORS.values()]

@@ -23,7 +23,7 @@ PACKETS, KEYS = forms.traffic(130)
 FRAME = ethernet(ip(*V4))
 NG = Ng()
 START = NG.section() + NG.interface()
-PACKINGS = {"plain": bytes}
+PACKINGS = {"plain": bytes, "gzip": COMPRESSORS["gzip"], "zstd": COMPRESSORS["zstd"]}
 
 
 @pytest.mark.parametrize("name", FORMATS)

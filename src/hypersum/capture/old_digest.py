@@ -3,26 +3,35 @@
 Receipts of format 1 whose captures have expired have no other, so an upload is compared with them by this.
 """
 
+import re
 from collections.abc import Iterator
 
 import numpy as np
 from xxhash import xxh3_128, xxh3_128_digest
 
 from hypersum.capture.compression import Chunk, Content, Stream
-from hypersum.capture.records import DETAIL, Bookmark, Records
+from hypersum.capture.records import DETAIL, USUAL_SNAP_LENGTH, Bookmark, Records
 from hypersum.capture.window import Position, Window
+
+_FILLER = re.compile(rb"(?:\xd4\xc3|\x4d\x3c)\xb2\xa1.{28}(?!\0{4})(....)\0{4}", re.DOTALL)  # No wire length.
 
 
 class Head:
     """Finds the digest of the first packet's record, which a file shares with its longer self."""
 
     def __init__(self) -> None:
-        self.digest = b""
+        self.digest = self._start = b""
         self._records, self._window = Records(Bookmark()), Window(Position())
 
     def feed(self, chunk: Chunk) -> None:
         """Take the next chunk. An empty one is the capture's end."""
         if self.digest:
+            return
+        self._start += chunk[: 40 + USUAL_SNAP_LENGTH - len(self._start)]
+        if (filler := _FILLER.match(self._start)) and len(self._start) >= (
+            end := 40 + int.from_bytes(filler[1], "little")
+        ):
+            self.digest = xxh3_128_digest(self._start[24:end])  # Counting rule 1 took it for a packet.
             return
         records, detail = self._records, np.empty(1, DETAIL)
         records.feed(chunk)

@@ -75,6 +75,9 @@ static int is_suspect(Bytes p, int big, int header) {
     return ends_with_time(p, big, header);
 }
 
+/* Whether a frame ends with a pcap file's header, as when a restarted writer has exactly filled a cut record. */
+INLINE int ends_with_header(Bytes end) { return !OFTEN(be64(end - 22) != 0xb2a1020004000000); }
+
 /* `before` is the latest packet's record, if this walk has seen one. Otherwise `suspect` speaks of it. */
 INLINE int read_pcap(Record *r, Bytes p, int64_t left, int format, int big, const Interface *interface, Bytes before,
                      int suspect) {
@@ -183,6 +186,7 @@ INLINE Bytes walk_plain(int ng, int words, Plain plain, Bytes p, Bytes end, uint
                      || load32(p + size - 4, 0) != size
                : captured > wire || wire > MAX_RECORD - header)
             break;
+        if (ends_with_header(p + header + captured)) break;
         for (int i = 0; i < words; i++) key[i] = be64(p + header + needed - 8 * (words - i));
         note_tunnel(p + header + plain.tag + 14, words == 1 ? 20 : 40, p + header + captured, seen->tunnelled);
         uint64_t ticks = ng ? stamp(ng, p) - plain.from : load32(p + 4, 0);
@@ -220,7 +224,7 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
         if (read == PACKET && r.link == LINK_ERF) read = r.end - r.frame < 16 ? DAMAGED : open_erf(&r);
         if (read == OTHER || (read == PACKET && !r.wire && r.end > r.frame)) continue; /* The second is filler. */
         if (read != PACKET) { stop = read; break; }
-        Found found = find_addresses(r.link, r.frame, r.end);
+        Found found = find_addresses(r.link, r.frame, r.end - (r.end - r.frame >= 24 && ends_with_header(r.end) ? 24 : 0));
         if (found.outcome > SRC6) { stop = found.outcome == UNKNOWN_LINK ? BAD_LINK : DEEP; break; }
 
         if (r.second != filled.second || !filled.runs)
