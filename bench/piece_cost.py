@@ -23,34 +23,36 @@ PIECE_BYTES = 16 << 20
 OPTIONS = {"on_leaf": id, "sample_stride": 4096}
 
 
-def count(way, data):
+def count(way, parts):
     """The censuses, and the CPU seconds until each carry. Imports are late, since releases differ."""
     if way == "baseline":
         from hypersum.capture.count import count_capture
 
-        return [count_capture(io.BytesIO(data), **OPTIONS)], 0
+        return [count_capture(io.BytesIO(parts[0]), **OPTIONS)], 0
     from hypersum.capture.pieces import count_piece
 
-    size, censuses, carries, waited = PIECE_BYTES if way == "pieces" else len(data), [], [None], []
+    censuses, carries, waited = [], [None], []
 
     def on_carry(carry):
         carries.append(carry)
         waited[-1] += time.process_time()
 
-    for at in range(0, len(data), size):
-        stream, last = io.BytesIO(data[at : at + size]), at + size >= len(data)
+    for part in parts:
+        stream, last = io.BytesIO(part), part is parts[-1]
         waited.append(0 if last else -time.process_time())
         censuses.append(count_piece(stream, carries[-1], last=last, on_carry=on_carry, **OPTIONS))
-    return censuses, sum(waited) * len(data) / max(at, 1)
+    return censuses, sum(waited) * sum(map(len, parts)) / max(sum(map(len, parts[:-1])), 1)
 
 
 def measure(way, path):
     from hypersum.matrix.cells import reuse_memory
 
     reuse_memory()
-    count(way, data := Path(path).read_bytes())
+    with Path(path).open("rb") as file:
+        parts = list(iter(lambda: file.read(PIECE_BYTES if way == "pieces" else -1), b""))
+    count(way, parts)
     start = time.process_time()
-    censuses, until_carry = count(way, data)
+    censuses, until_carry = count(way, parts)
     spent, packets, fingerprint = time.process_time() - start, Counter(), 0
     for hour in (hour for census in censuses for hour in census.hours):
         packets[hour.epoch_hour] += hour.packets

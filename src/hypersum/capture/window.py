@@ -108,20 +108,24 @@ class Window:
             yield HourKeys(index, first_s, last_s, self.keys())
             return
 
-        seconds = np.unique(self.seconds)
-        hours, firsts = np.unique(seconds // 3600, return_index=True)
-        # NumPy sorts narrow integers by radix, so a clock that jumps at every packet costs little.
-        run_ranks = np.searchsorted(hours, self.seconds // 3600).astype(np.min_scalar_type(len(hours)))
-        grouped = {}
-        for section, keys in self.keys().items():
-            ranks = np.repeat(run_ranks, self.run_lengths(section))
-            ends = np.bincount(ranks, minlength=len(hours)).cumsum().tolist()
-            grouped[section] = keys.take(np.argsort(ranks, kind="stable"), axis=0), [0, *ends]
-        spans = zip(seconds[firsts].tolist(), seconds[np.roll(firsts, -1) - 1].tolist(), strict=True)
-        for rank, (first_s, last_s) in enumerate(spans):
-            parts = {
-                section: keys[bounds[rank] : bounds[rank + 1]]
-                for section, (keys, bounds) in grouped.items()
-                if bounds[rank] < bounds[rank + 1]
-            }
-            yield HourKeys(index, first_s, last_s, parts)
+        seconds, hours, keys = self.seconds, self.seconds // 3600, self.keys()
+        lengths = {section: self.run_lengths(section) for section in keys}
+        if (hours[1:] < hours[:-1]).any():
+            # NumPy sorts narrow integers by radix, so a clock that jumps at every packet costs little.
+            distinct = np.unique(hours)
+            ranks = np.searchsorted(distinct, hours).astype(np.min_scalar_type(len(distinct)))
+            runs = np.argsort(ranks, kind="stable")
+            for section in keys:
+                order = np.argsort(np.repeat(ranks, lengths[section]), kind="stable")
+                keys[section], lengths[section] = keys[section].take(order, axis=0), lengths[section][runs]
+            seconds, hours = seconds[runs], hours[runs]
+        starts = np.flatnonzero(np.diff(hours, prepend=UNTIMED - 1))  # Each hour's first run.
+        bounds = {
+            section: [0, *np.add.reduceat(lengths[section], starts).cumsum().tolist()] for section in keys
+        }
+        firsts, lasts = (extreme.reduceat(seconds, starts).tolist() for extreme in (np.minimum, np.maximum))
+        for rank, (first_s, last_s) in enumerate(zip(firsts, lasts, strict=True)):
+            parts = {section: keys[section][at[rank] : at[rank + 1]] for section, at in bounds.items()}
+            yield HourKeys(
+                index, first_s, last_s, {section: part for section, part in parts.items() if len(part)}
+            )
