@@ -24,7 +24,7 @@ from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, undecodabl
 from hypersum.errors import Refused
 
 MAX_CARRIED_WINDOW = 8 << 20  # That of level 19.
-WINDOW_LEVEL = 1  # The window crosses the network and is stored. See journal/hand-over.md.
+WINDOW_LEVEL = -3  # The least time for packing, sending and unpacking together: see journal/hand-over.md.
 _MAGIC = b"\x28\xb5\x2f\xfd"
 _SKIPPABLE_HEAD_BYTES = 8  # No frame is shorter.
 _CHECKSUM_BYTES = 4
