@@ -70,7 +70,7 @@ class _ControlNode(Storage):
         self.process.spawn(self.election.run())
         self.process.spawn(peers.watch())
 
-    async def save(self, blob, data, *, durable, recipe=None):
+    async def save(self, blob, data, *, durable):
         self.fleet.blobs[blob] = data
         return self.fleet.keep(self.fleet.workers[0], blob, len(data), 3, sender=self.me)
 

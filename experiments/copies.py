@@ -1,10 +1,9 @@
-"""Ways to keep captures, or to copy rewritten tiles, alternately. It needs root, and pyeclib.
+"""Ways to keep captures, alternately. It needs root, and pyeclib.
 
     python -m experiments.copies captures --machines 16 --packets-each 7.8e6 --file-packets 2.6e6 --closes 1
-    python -m experiments.copies tiles --machines 16 --packets-each 1.2e7 --file-packets 4e5 --closes 4
 
 The options are those of `python -m bench.day namespaces`, which checks every answer.
-journal/capture-copies.md and journal/tile-copies.md have the results.
+journal/capture-copies.md has the results.
 """
 
 import json
@@ -16,10 +15,6 @@ WAYS = {
         "three whole copies": ["--set=data_stripes=1"],
         "whole and 4+1": [],
         "Reed-Solomon 4+2": ["--module=experiments.reed_solomon"],
-    },
-    "tiles": {
-        "additions": ["--rebuilds=0"],
-        "whole tiles": ["--rebuilds=0", "--module=experiments.whole_tiles"],
     },
 }
 

@@ -42,7 +42,7 @@ class Memory:
     async def part(self, part: Part) -> bytes:
         return self.blobs[part.ref.blob][part.ref.offset : part.ref.offset + part.ref.size]
 
-    async def save(self, blob: str, data: bytes, *, durable: bool, recipe: object = None) -> Ref:
+    async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
         return self.keep(blob, data)
 
     async def compute(self, function: Callable[[], T]) -> T:

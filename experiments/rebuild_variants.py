@@ -68,11 +68,11 @@ def install(chosen: mmap.mmap) -> None:
             near = runs[0].leaf.ref.holders
         return add(self, runs, period=period, near=near)
 
-    def save_varied(self, blob, data, *, durable, recipe=None):
+    def save_varied(self, blob, data, *, durable):
         storage.CHUNK_BYTES = 2**20 if on("chunks") else 2**18
         if on("one-copy") and ".tile" in blob:
             return save_alone(self, blob, data)
-        return save(self, blob, data, durable=durable, recipe=recipe)
+        return save(self, blob, data, durable=durable)
 
     async def save_alone(self, blob, data):
         await storage.asyncio.to_thread(self.blobs.put, blob, data)

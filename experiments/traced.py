@@ -23,7 +23,7 @@ from hypersum.server import node
 from hypersum.store import blobs
 
 SAMPLE_S = 0.25
-CALLS = messages.Add, messages.Derive, messages.Read, messages.Lead, messages.Offer, messages.CountAgain
+CALLS = messages.Add, messages.Read, messages.Lead, messages.Offer, messages.CountAgain
 spans = deque()
 task = contextvars.ContextVar("task", default="")
 
@@ -66,7 +66,7 @@ def name_of(order):
 
 def describe_task(site, order):
     task.set(name_of(order))
-    return order.final, len(order.pieces), sum(piece.covers == (0, 1) for piece in order.pieces)
+    return order.final, len(order.pieces), len(order.old), len(order.kept)
 
 
 def describe_call(peers, address, call):
@@ -101,7 +101,6 @@ def sample(path):
 if __name__ == "__main__":
     trace(node, "perform", describe_task)
     trace(transport.Peers, "call", describe_call)
-    trace(storage.Storage, "on_derive", lambda *_: (), "derive")
     trace(storage.Storage, "read_local", lambda *_: (), "read")
     trace(
         sending.Copier, "_put", lambda _, attempt, blob, *rest: (attempt.target.address, blob[-14:]), "copy"

@@ -218,7 +218,7 @@ def _parser() -> argparse.ArgumentParser:
     }
     apart = {
         "mbit": {"type": int, "default": 2000, "help": "each machine's link, each way"},
-        "module": {"default": "hypersum", "help": "to start nodes from, such as experiments.whole_tiles"},
+        "module": {"default": "hypersum", "help": "to start nodes from, such as experiments.traced"},
         "set": {"action": "append", "default": [], "help": "a setting, as for `hypersum cluster init`"},
     }
     everything = JOB_OPTIONS | whole | OFFER_OPTIONS | CLOSE_OPTIONS

@@ -175,7 +175,7 @@ def test_a_long_list_of_sources(hours):
         pack(Scan(Section.SRC4, (), REFS, Take())),
         pack(Scan(Section.SRC4, ((b"", b"\xff"),), REFS, Take())),
         pack(Scan(Section.SRC4, WHOLE * 2, REFS, Take())),
-        pack(Scan(Section.SRC4, WHOLE, (REFS[0] * 2000,), Take())),
+        pack(Scan(Section.SRC4, WHOLE, (REFS[0] * 10_000,), Take())),
         pack(Scan(Section.SRC4, WHOLE, REFS, Take(10**9))),
         pack(Together((Scan(Section.SRC4, WHOLE, REFS, Take()),) * 5)),
         pack(Together((Scan(Section.SRC4, WHOLE * 2, REFS, Take()),))),

@@ -43,7 +43,7 @@ def node(start_cluster, tile):
 
 def scanned(node):
     request = pack(Scan(Section.SRC4, (WHOLE,), ((node.ref,),), Take()))
-    return unpack(node.client.scan(node.ref, request), Take()).result.tile
+    return unpack(node.client.scan(node.ref, request), Take()).result.tiles[0]
 
 
 @pytest.mark.parametrize("kind", ["tile", "scan"])

@@ -6,14 +6,13 @@ import ssl
 import pytest
 
 from hypersum.errors import Unavailable
-from hypersum.matrix.tile import decode
 from hypersum.node import transport
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
 from hypersum.plan.manifest import Page
 from hypersum.protocol import api
 from hypersum.protocol.messages import GetBulletin
-from tests.matrix.oracle import items
+from tests.matrix.oracle import summed
 from tests.ops.days import Day, connect
 from tests.simulation.captures import SCANNER_ROW, file_of, truth
 from tests.simulation.loop import DAY
@@ -30,7 +29,9 @@ def test_a_deep_tree_adds_a_row_that_spans_several_tiles(start_cluster):
         found = {}
         for period, entry in manifest.periods.items():
             tiles = records.decode(client.part(entry.page), Page).tiles
-            found[period] = [items(decode(client.slice(tile.ref, tile.lo, tile.hi))) for tile in tiles]
+            found[period] = [
+                summed(client.slice(ref, tile.lo, tile.hi) for ref in tile.refs) for tile in tiles
+            ]
     for period, cells in truth(files, DAY).items():
         assert [cell for tile in found[period] for cell in tile] == sorted(cells.items())
     assert found.keys() == {0, 1, WHOLE_DAY}

@@ -7,6 +7,7 @@ import numpy as np
 
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section
+from hypersum.matrix.tile import decode
 
 ADDRESSED = [Section.SRC4, Section.SRC6, Section.DST4, Section.DST6]
 
@@ -78,3 +79,8 @@ def split(key):
 
 def transposed(matrix):
     return {Section(key[0]).transposed.prefix + b"".join(split(key)[::-1]): n for key, n in matrix.items()}
+
+
+def summed(tiles):
+    """The items of the tiles' sum, by Python's own addition."""
+    return sorted(sum((Counter(dict(items(decode(tile)))) for tile in tiles), Counter()).items())

@@ -10,6 +10,7 @@ from hypersum.plan import bands
 from hypersum.plan.bands import Shape, Worker, plan_bands
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import LeafEntry, Ref
+from hypersum.plan.task import Result
 from hypersum.plan.tree import levels
 
 
@@ -50,13 +51,27 @@ def _stay_home(planned):
 
 
 def test_tiles_stay_with_their_team_while_the_bands_are_near_even():
-    planned = _bands_after(2_000_000, down=(0, 1, 2, 40))
+    planned = _bands_after(500_000, down=(0, 1, 2, 40))
     assert _stay_home(planned)
     assert [len(band.team) for band in planned] == [29, 31, 32]
 
 
 def test_a_band_that_outgrows_its_share_is_cut_again():
     assert not _stay_home(_bands_after(20_000_000))
+
+
+def test_a_tile_that_changes_band_is_kept_and_added_to_on_its_own_node():
+    planned = _bands_after(20_000_000)
+    tasks = [task for band in planned for task in _last_level(band) if task.kept]
+    assert [task.near for task in tasks] == [task.old[0].ref.holders for task in tasks]
+    assert sum(len(task.old) for task in tasks) == 29  # All but the swamped one.
+
+
+def _last_level(band):
+    results = {}
+    for tasks in levels(band, results):
+        results |= {task.id: Result() for task in tasks}
+    return tasks
 
 
 def test_the_tiles_of_a_team_that_is_down_go_to_the_others():
@@ -86,7 +101,7 @@ def test_a_worker_gathers_the_leaves_of_one_team_only():
 def test_a_band_of_ipv6_tiles_has_a_quarter_of_the_cells():
     cuts = [FIRST, *(bytes([1, at]) for at in range(1, 80)), *(bytes([2, at]) for at in range(20)), LAST]
     tiles = tuple(
-        TileEntry(lo, hi, Ref("day/tile", ("gone",), 0, (17 if lo >= b"\x02" else 4) * 10**6), 10**6)
+        TileEntry(lo, hi, Ref("day/tile", ("gone",), 0, (17 if lo >= b"\x02" else 4) * 1_200_000), 1_200_000)
         for lo, hi in pairwise(cuts)
     )
     leaves, old = [LeafEntry(0, Ref("day/leaf", ("0",), 0, 1), 1, ())], {WHOLE_DAY: Page(merge([]), tiles)}

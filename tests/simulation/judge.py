@@ -10,14 +10,13 @@ from itertools import combinations
 import xxhash
 
 from hypersum.matrix.keys import FIRST, LAST
-from hypersum.matrix.tile import decode
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Page
 from hypersum.protocol.placement import stripe_name
 from hypersum.store import layout
-from tests.matrix.oracle import items
+from tests.matrix.oracle import summed
 from tests.simulation.captures import longest, truth
 
 BY_SOURCE = 2  # Keys with a higher first byte are the same cells by destination.
@@ -98,10 +97,11 @@ class Judge:
         found, refs = {}, [snapshot.manifest.ref, manifest.coverage.ref]
         for period, entry in manifest.periods.items():
             tiles = records.decode(self._read(entry.page.ref), Page).tiles
-            refs += [entry.page.ref, *(tile.ref for tile in tiles)]
+            refs += [entry.page.ref, *(ref for tile in tiles for ref in tile.refs)]
             whole = [FIRST, *(tile.hi for tile in tiles)] == [*(tile.lo for tile in tiles), LAST]
             self.require(whole, "P5", f"{name} period {period} has a gap or an overlap")
-            found[period] = [cell for tile in tiles for cell in items(decode(self._read(tile.ref)))]
+            found[period] = [cell for tile in tiles for cell in summed(map(self._read, tile.refs))]
+            self.tally["tiles with additions"] += sum(bool(tile.additions) for tile in tiles)
         expected = {period: sorted(cells.items()) for period, cells in matrices.items()}
         self.require(found == expected, "P2", f"{name}: the cells are not those of its coverage")
         for ref in refs:

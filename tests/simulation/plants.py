@@ -21,8 +21,8 @@ def _double_count():
     """A leaf is added twice, and the product's own check is off."""
     add = Round.add
 
-    def twice(self, base, leaves, *rest):
-        return add(self, base, [*leaves, *leaves[:1]], *rest)
+    def twice(self, base, leaves, *rest, **options):
+        return add(self, base, [*leaves, *leaves[:1]], *rest, **options)
 
     return [patch.object(Round, "add", twice), patch.object(snapshot, "check", lambda *_: None)]
 

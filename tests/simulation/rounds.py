@@ -61,7 +61,7 @@ class Site:
     async def part(self, part):
         return records.checked(part, await self._read(part.ref))
 
-    async def save(self, blob, data, *, durable, recipe=None):
+    async def save(self, blob, data, *, durable):
         await asyncio.sleep(self.world.network.delay_s())
         self.world.blobs[blob] = data
         self.world.judge.written(self.name, blob, data, durable)
@@ -131,7 +131,11 @@ class World:
         base = await read_contents(site, newest.manifest) if newest else Contents()
         leaves = [leaf for receipt in receipts[base.cutoff :] for leaf in receipt.leaves]
         contents = await round_.add(
-            base, leaves, workers, lambda band: drive(band, self.dispatch, lambda: self.down)
+            base,
+            leaves,
+            workers,
+            lambda band: drive(band, self.dispatch, lambda: self.down),
+            merge=len(receipts) % 2 == 1,
         )
         pointer, _ = await round_.write(contents, version=books.day(DAY).last_version + 1, unsigned_taps=())
         books.put(books.day(DAY).pointed_at(pointer))

@@ -43,7 +43,13 @@ async def add_twice(kind):
         contents = await round_.add(contents, leaves, [Worker(name, 8) for name in sites], lead)
         extra += sum(band.attempts - sum(level.tasks for level in band.levels) for band in round_.bands)
     tiles = {
-        period: (page.summary, [(tile.lo, tile.hi, world.blobs[tile.ref.blob]) for tile in page.tiles])
+        period: (
+            page.summary,
+            [
+                (tile.lo, tile.hi, [world.blobs[ref.blob][ref.offset :][: ref.size] for ref in tile.refs])
+                for tile in page.tiles
+            ],
+        )
         for period, page in contents.pages.items()
     }
     return tiles, extra

@@ -1,14 +1,11 @@
 """Bugs that a seed once found, as short schedules that don't depend on one."""
 
 import asyncio
-from types import SimpleNamespace
-from unittest.mock import Mock, patch
 
 import pytest
 
 from hypersum.control import expiry
 from hypersum.errors import Unavailable
-from hypersum.node import storage
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.captures import file_of
@@ -132,25 +129,6 @@ def test_an_upload_that_loses_its_copies_before_a_recount_is_sent_again():
         await sending
         await cluster.publish(api.Publish, DAY)
         assert not cluster.judge.broken and cluster.judge.covered(DAY) == [FILES[0], longer]
-
-    simulate(scenario(), 0)
-
-
-def test_a_tile_that_its_holders_would_make_with_other_bytes_is_sent_to_them():
-    """A node of another release may code the same cells differently."""
-    files = [file_of(0, start_s=0, packets=1000), FILES[1]]  # Only small additions are sent instead.
-
-    async def scenario():
-        cluster = Cluster(files, "abc", Settings())
-        await cluster.start_all()
-        other_release = Mock(side_effect=lambda *_, **__: iter([SimpleNamespace(data=b"other bytes")]))
-        with patch.object(storage, "add_tiles", other_release):
-            for file in files:
-                await cluster.send(file)
-                await cluster.publish(api.Publish, DAY)
-        tiles = [{name for name in disk.blobs if ".tile" in name} for disk in cluster.disks.values()]
-        assert other_release.called and tiles[0] == tiles[1] == tiles[2]
-        assert not cluster.judge.broken and cluster.judge.covered(DAY) == files
 
     simulate(scenario(), 0)
 

@@ -24,7 +24,10 @@ def test_rounds_keep_the_promises(first):
     broken, summary = run("rounds", first, first + ROUNDS)
     assert not broken
     met = {"publications", "second attempts", "reads of lost partials", "rounds of several bands"}
-    assert met | {"trees of three or more levels", "writer pause"} <= summary["tally"].keys()
+    assert (
+        met | {"trees of three or more levels", "writer pause", "tiles with additions"}
+        <= summary["tally"].keys()
+    )
 
 
 @pytest.mark.parametrize("first", range(0, 200, NODES))

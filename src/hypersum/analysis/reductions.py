@@ -4,7 +4,7 @@ A reduction is a pure function of one `Cells` for each layer of the scan. A rang
 inside a row, so a reduction that judges rows always reports the first and the last.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Annotated, Generic, Literal, TypeVar
 
 import numpy as np
@@ -13,11 +13,12 @@ from msgspec import Meta, Struct
 from hypersum.analysis.addresses import Words
 from hypersum.analysis.rows import Rows, largest, prefixes_of, rows_of, table
 from hypersum.analysis.selection import Count, Rollup
+from hypersum.matrix.add import sum_tiles
 from hypersum.matrix.cells import Cells, add
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.summarize import summarize
 from hypersum.matrix.summary import Summary
-from hypersum.matrix.tile import encode
+from hypersum.matrix.tile import decode, encode
 
 R = TypeVar("R")
 
@@ -43,11 +44,17 @@ class Reduction(Struct, Generic[R], frozen=True, tag=True):
 
 
 class Piece(Struct, frozen=True, array_like=True):
-    """The cells of a tile with keys in [lo, hi)."""
+    """The sum of some tiles, with keys in [lo, hi)."""
 
-    tile: bytes
+    tiles: tuple[bytes, ...]
     lo: bytes = FIRST
     hi: bytes = LAST
+
+    def cells(self) -> Iterator[Cells]:
+        """Chunks in key order, none of them empty."""
+        if len(self.tiles) == 1:
+            return decode(self.tiles[0], self.lo, self.hi)
+        return sum_tiles(self.tiles, self.lo, self.hi)
 
 
 class Take(Reduction[Piece], frozen=True):
@@ -64,7 +71,7 @@ class Take(Reduction[Piece], frozen=True):
         if self.top is not None:
             kept = largest(cells.counts, self.top)
             cells = Cells(cells.section, cells.keys[kept], cells.counts[kept])
-        return Piece(encode([cells]))
+        return Piece((encode([cells]),))
 
 
 class Summarize(Reduction[Summary], frozen=True):

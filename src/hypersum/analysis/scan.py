@@ -22,14 +22,14 @@ from hypersum.analysis.reductions import Compare, Piece, Reduction, Summarize, T
 from hypersum.analysis.rows import filtered, rolled_up
 from hypersum.analysis.selection import Count, Filter, Rollup
 from hypersum.errors import Corrupt, HypersumError
-from hypersum.matrix.add import sum_tiles
+from hypersum.matrix.add import sum_tiles, summarize_sum
 from hypersum.matrix.block import Block
 from hypersum.matrix.cells import Cells, concatenate
 from hypersum.matrix.keys import FIRST, LAST, Section
-from hypersum.matrix.summarize import summarize
 from hypersum.matrix.summary import Summary
-from hypersum.matrix.tile import block_index, decode, encode
+from hypersum.matrix.tile import block_index, encode
 from hypersum.plan.manifest import TileEntry
+from hypersum.plan.merging import HARD
 from hypersum.plan.receipt import Ref
 from hypersum.store.source import Slicer
 
@@ -38,6 +38,7 @@ Span = tuple[bytes, bytes]
 
 SCAN_CELLS = 4_000_000  # Two tiles: 64 MB of IPv4, or 160 MB of IPv6.
 MAX_SLICES = 1024  # Each may add a block to SCAN_CELLS.
+MAX_LAYERS = 1 + HARD.additions  # Of one tile, whose additions don't count towards MAX_SLICES.
 MAX_TOGETHER = 4
 REMEMBER_BYTES = 16 << 20
 REMEMBER_CPU_S = 0.01
@@ -144,7 +145,7 @@ def _respond(asked: Request, slicer: Slicer) -> bytes:
     if isinstance(asked, Together):
         with _computing:  # Readers send it to the node that holds its tiles, so there is no wait to overlap.
             return pack([_respond(scan, slicer) for scan in asked.scans])
-    if len(asked.spans) * sum(map(len, asked.layers)) > MAX_SLICES:
+    if len(asked.spans) * sum(map(len, asked.layers)) > MAX_SLICES * MAX_LAYERS:
         raise HypersumError(f"a scan may read {MAX_SLICES} slices at most: select fewer periods")
     bounds = [
         asked.section.prefix,
@@ -162,8 +163,11 @@ def evaluate(scan: Scan, slicer: Slicer) -> Answer[Any]:
     rolls = section is not Section.UNADDRESSED and bits < 8 * section.address_size
     count = len(scan.spans) * sum(map(len, scan.layers))
     unchanged = scan.filter == Filter() and not rolls and scan.min_packets <= 1
-    if count == 1 and scan.layers[0] and unchanged and reduction == Take():
-        return Answer(result=Piece(slicer(scan.layers[0][0], *scan.spans[0]), *scan.spans[0]))
+    if unchanged and reduction == Take() and len(scan.spans) == len(scan.layers) == 1:
+        sizes, span = [ref.size for ref in scan.layers[0]], scan.spans[0]
+        # A tile and its additions are less work for the reader to add than for this node to encode.
+        if 0 < len(sizes) <= MAX_LAYERS and sum(sizes) <= 2 * sizes[0]:
+            return Answer(result=Piece(tuple(slicer(ref, *span) for ref in scan.layers[0]), *span))
 
     slices: dict[tuple[Ref, Span], bytes] = {}
     blocks: list[Block] = []
@@ -238,15 +242,20 @@ def _take_edge(layers: list[Cells], *, first: bool) -> tuple[Edge | None, list[C
 
 
 def _check(entry: TileEntry, slicer: Slicer) -> Summary:
-    name = f"{entry.ref.blob}: the tile at offset {entry.ref.offset}"
-    tile = slicer(entry.ref, FIRST, LAST)
-    blocks = block_index(tile)
-    if blocks and not entry.lo <= blocks[0].first <= blocks[-1].last < entry.hi:
-        raise Corrupt(f"{name} holds keys outside its range")
-    if (cell_count := sum(block.cells for block in blocks)) != entry.cells:
-        raise Corrupt(f"{name} holds {cell_count} cells, and its page says {entry.cells}")
+    def name(ref: Ref) -> str:
+        return f"{ref.blob}: the tile at offset {ref.offset}"
+
+    layers = [slicer(ref, FIRST, LAST) for ref in entry.refs]
+    for ref, blocks in zip(entry.refs, map(block_index, layers), strict=True):
+        if blocks and not entry.lo <= blocks[0].first <= blocks[-1].last < entry.hi:
+            raise Corrupt(f"{name(ref)} holds keys outside its range")
     with _computing:
-        return summarize(decode(tile))  # Decoding checks each block's keys against the index.
+        summary = summarize_sum(layers, FIRST, LAST)  # Decoding checks each block's keys against the index.
+    if summary.stored_cells != entry.cells:
+        raise Corrupt(
+            f"{name(entry.ref)} holds {summary.stored_cells} cells, and its page says {entry.cells}"
+        )
+    return summary
 
 
 _REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)

@@ -38,7 +38,7 @@ from hypersum.analysis.selection import Filter, Rollup, Selection
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import concatenate, transpose
 from hypersum.matrix.keys import Section, addressed_sections
-from hypersum.matrix.tile import decode, encode, slice_tile
+from hypersum.matrix.tile import encode, slice_tile
 from hypersum.plan.manifest import Part, TileEntry
 from hypersum.plan.receipt import Ref
 from hypersum.store.source import Source
@@ -121,7 +121,7 @@ def any_selected(source: Source, tiles: Sequence[Ref], by: Filter) -> bool:
 def by_holder(source: Source, layers: Layers, keys: Sequence[bytes]) -> list[Group]:
     """Share each layer's tile at each key among a few nodes. What no node holds comes last."""
     holders = {
-        (k, n): _overlapping(layer[0], key, after(key))[0].ref.holders if layer else ()
+        (k, n): _holders(_overlapping(layer[0], key, after(key))[0].refs) if layer else ()
         for k, key in enumerate(keys)
         for n, layer in enumerate(layers)
     }
@@ -144,6 +144,11 @@ def parallelism(refs: Sequence[Ref]) -> int:
     """One request for each core of a folder, and two for each node of a cluster."""
     nodes = len({node for ref in refs[:256] for node in ref.holders})
     return min(max(2 * nodes, LOCAL_WORKERS), 64)
+
+
+def _holders(refs: Sequence[Ref]) -> Sequence[str]:
+    """Return the holders of the first that hold the others too, or else all of them."""
+    return [node for node in refs[0].holders if all(node in ref.holders for ref in refs)] or refs[0].holders
 
 
 def _spans(section: Section, by: Filter) -> list[Span]:
@@ -214,7 +219,7 @@ def _gather(source: Source, layers: Layers, section: Section, by: Filter) -> lis
         for read, narrowed in passes:
             model = Scan(read, (), (), Take(), narrowed)
             for piece in _results(model, _ask(source, [layer], model)):
-                if chunks := list(decode(piece.tile, piece.lo, piece.hi)):
+                if chunks := list(piece.cells()):
                     cells = concatenate(chunks)
                     if (room := room - len(cells)) < 0:
                         return None
@@ -262,7 +267,8 @@ def _plan(layers: Layers, model: Scan) -> list[Scan]:
         if inside := _clip(spans, start, end):
             hull = inside[0][0], inside[-1][1]
             refs = tuple(
-                tuple(t.ref for page in layer for t in _overlapping(page, *hull)) for layer in layers
+                tuple(ref for page in layer for t in _overlapping(page, *hull) for ref in t.refs)
+                for layer in layers
             )
             if len(inside) <= min(MAX_SPANS, MAX_SLICES // sum(map(len, refs))):
                 scans.append(replace(model, spans=inside, layers=refs, filter=exact))
@@ -313,7 +319,7 @@ def _sites(scans: Sequence[Scan]) -> dict[tuple[tuple[Ref, ...], ...], Ref]:
     for scan in scans:
         refs = [ref for layer in scan.layers for ref in layer]
         most = max(refs, key=lambda ref: ref.size / uses[ref])
-        nodes = [node for node in most.holders if all(node in ref.holders for ref in refs)] or most.holders
+        nodes = _holders([most, *refs])
         best = sorted(nodes, key=lambda node: (load[node], crc32(scan.spans[0][0] + node.encode())))[:1]
         load.update(best)
         sites[scan.layers] = replace(most, holders=tuple(dict.fromkeys((*best, *most.holders))))

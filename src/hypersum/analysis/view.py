@@ -22,7 +22,6 @@ from hypersum.analysis.sweep import Clustered, Job, sweep
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary, merge
-from hypersum.matrix.tile import decode
 from hypersum.plan.manifest import Manifest, Part
 from hypersum.store.source import Source
 
@@ -85,7 +84,7 @@ class View:
         """Stream the cells in key order, the unaddressed first. No chunk is empty."""
         for section in (Section.UNADDRESSED, *addressed_sections(by_destination)):
             for piece in self.reduce(section, Take()):
-                yield from filter(len, decode(piece.tile, piece.lo, piece.hi))
+                yield from piece.cells()
 
     def rows(self, by_destination: bool = False) -> Iterator[Rows]:
         """Stream the packets and degree of each source, or of each destination, in order."""

@@ -211,7 +211,8 @@ class Rounds:
         able = up - slower_than(CRAWLING, state.reports) or up
         workers = [Worker(member.id, member.cores * (member.id in able)) for member in state.layout.ring]
         try:
-            contents = await round_.add(base, leaves, workers, self._lead)
+            merge = not running.awaited and not running.day.publication
+            contents = await round_.add(base, leaves, workers, self._lead, merge=merge)
         except InputLost as error:
             if owners := [r for r in new if any(pack.blob == error.ref.blob for pack in r.packs)]:
                 self.troubles[name].lost_leaves.add(error.ref.blob)

@@ -28,9 +28,9 @@ from hypersum.generate.truth import (
     sampled_hosts,
     sum_by_key,
 )
+from hypersum.matrix import add
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section, addressed_sections
-from hypersum.matrix.tile import decode
 from hypersum.periods import HOURS, WHOLE_DAY
 from hypersum.plan import records
 from hypersum.plan.manifest import Manifest, Page, TileEntry
@@ -99,7 +99,7 @@ def _tiles(source: Source, manifest: Manifest, period: int) -> Sequence[TileEntr
 
 def _read(source: Source, tiles: Iterable[TileEntry]) -> Iterator[Cells]:
     for tile in tiles:
-        yield from decode(source.slice(tile.ref, tile.lo, tile.hi), tile.lo, tile.hi)
+        yield from add.sum_tiles([source.slice(ref, tile.lo, tile.hi) for ref in tile.refs], tile.lo, tile.hi)
 
 
 def _swapped(keys: Words) -> Words:

@@ -71,6 +71,14 @@ def sum_tiles(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Iterator[Cells]:
     return filter(len, (Addends(span.inputs).sum(span.lo, span.hi) for span in spans))
 
 
+def summarize_sum(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Summary:
+    """Summarize the sum over [lo, hi) without writing it."""
+    outlines = Outlines()
+    for cells in sum_tiles(inputs, lo, hi):
+        outlines.take(cells)
+    return outlines.summary()
+
+
 class _Span(Struct, frozen=True):
     """A key range in one section, and each input's blocks in it."""
 

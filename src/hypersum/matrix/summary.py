@@ -71,6 +71,11 @@ class Summary(Struct, frozen=True, array_like=True):
         return sum(part.cells for part in self._parts(addressed_sections(False)))
 
     @property
+    def stored_cells(self) -> int:
+        """Cells over all sections."""
+        return sum(part.cells for part in self.sections.values())
+
+    @property
     def unaddressed(self) -> int:
         """Packets without addresses."""
         return sum(part.packets for part in self._parts([Section.UNADDRESSED]))

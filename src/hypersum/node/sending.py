@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from time import monotonic
 
@@ -19,7 +19,6 @@ FORGET_STALL_S = 15.0
 TICK_S = 0.2
 
 Chunks = Callable[[], AsyncIterator[bytes | memoryview]]
-Shortcut = Callable[[Member], Awaitable[bool]]  # Tries to make a copy there without sending it.
 
 
 @dataclass(eq=False)
@@ -47,10 +46,7 @@ class Copier:
         recent = monotonic() - self._worst_at_s < FORGET_STALL_S
         return min(MAX_STALL_S, max(STALL_S, 2 * self._worst_wait_s * recent))
 
-    async def _put(self, attempt: _Attempt, blob: str, chunks: Chunks, shortcut: Shortcut | None) -> None:
-        if shortcut and await shortcut(attempt.target):
-            return self._note_wait(attempt)
-
+    async def _put(self, attempt: _Attempt, blob: str, chunks: Chunks) -> None:
         async def body(line: Line) -> AsyncIterator[bytes | memoryview]:
             digest = xxhash.xxh3_128()
             self._note_wait(attempt)
@@ -73,7 +69,6 @@ class Copier:
         copies: Sequence[tuple[str, Chunks]],
         partners: Sequence[Member],
         allowance: Counter[str],
-        shortcut: Shortcut | None = None,
     ) -> list[str | None]:
         """Make each (blob, chunks) durable on a different partner, and each zone take only its allowance.
 
@@ -90,7 +85,7 @@ class Copier:
                 if target.zone in own or taken[target.zone] < allowance[target.zone]:
                     unused.remove(target)
                     attempt = _Attempt(copy, target, monotonic())
-                    running[asyncio.ensure_future(self._put(attempt, *copies[copy], shortcut))] = attempt
+                    running[asyncio.ensure_future(self._put(attempt, *copies[copy]))] = attempt
                     return True
             return False
 

@@ -10,17 +10,15 @@ from functools import partial
 from typing import TypeVar
 
 from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
-from hypersum.matrix.add import add_tiles
 from hypersum.node.follower import Follower
 from hypersum.node.sending import Chunks, Copier
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Ref
-from hypersum.plan.task import Recipe
 from hypersum.protocol.api import Member
 from hypersum.protocol.config import Settings
-from hypersum.protocol.messages import Derive, Read
+from hypersum.protocol.messages import Read
 from hypersum.store.blobs import CHUNK_BYTES, TRAILER_BYTES, Blobs, Draft, trailer
 from hypersum.work.site import all_of
 
@@ -96,42 +94,13 @@ class Storage:
 
         return await first_answer((partial(read, member) for member in self.sources(part.ref)), SLOW_READ_S)
 
-    async def on_derive(self, call: Derive) -> None:
-        def derive() -> bytes:
-            lo, hi = call.recipe.lo, call.recipe.hi
-            inputs = [
-                *(self.read_local(Read(ref, (lo, hi))) for ref in call.recipe.old),
-                *call.recipe.additions,
-            ]
-            data = next(add_tiles(inputs, lo, hi, max_cells=self.settings.tile_cells, summarize=False)).data
-            if records.digest(data) != call.digest:
-                raise Corrupt(f"{call.blob} comes out differently on node {self.follower.me.id}")
-            return data
-
-        await asyncio.to_thread(self.blobs.put, call.blob, await self.compute(derive))
-
-    async def spread(
-        self, copies: Sequence[tuple[str, Chunks]], derive: Derive | None = None
-    ) -> list[str | None]:
+    async def spread(self, copies: Sequence[tuple[str, Chunks]]) -> list[str | None]:
         layout, me = self.follower.layout, self.follower.me
         partners = layout.live_partners(me, self.follower.down)
         partners.sort(key=lambda member: member.id in self.follower.quiet)
-        able = set.intersection(*(set(ref.holders) for ref in derive.recipe.old)) if derive else set()
-        # Only among the old tile's own holders, or tiles would drift out of their groups.
-        if not derive or me.id not in able:
-            return await self.copier.spread(copies, partners, layout.allowance(me, len(copies)))
+        return await self.copier.spread(copies, partners, layout.allowance(me, len(copies)))
 
-        async def shortcut(target: Member) -> bool:
-            if target.id in able:
-                with suppress(NotFound, Corrupt):
-                    await self.follower.peers.call(target.address, derive)
-                    return True
-            return False
-
-        partners.sort(key=lambda member: member.id not in able or member.id in self.follower.quiet)
-        return await self.copier.spread(copies, partners, layout.allowance(me, len(copies)), shortcut)
-
-    async def save(self, blob: str, data: bytes, *, durable: bool, recipe: Recipe | None = None) -> Ref:
+    async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
         async def chunks() -> AsyncIterator[memoryview]:
             for at in range(0, len(data), CHUNK_BYTES):
                 yield memoryview(data)[at : at + CHUNK_BYTES]
@@ -142,13 +111,12 @@ class Storage:
 
         layout = self.follower.layout
         copies = layout.copies if durable else 1
-        derive = Derive(blob, recipe, records.digest(data)) if recipe else None
         own: list[str | None] = []
         me = self.follower.me
         # A drained node may still coordinate, but a copy on it would count for nothing.
         if not durable or layout.members.get(me.id, me).state == "in":
             with suppress(OSError):  # This disk is full or failing, which mustn't stop a publication.
-                own, others = await all_of([put(), self.spread([(blob, chunks)] * (copies - 1), derive)])
+                own, others = await all_of([put(), self.spread([(blob, chunks)] * (copies - 1))])
         if not own:
             partners = layout.live_partners(me, self.follower.down)
             allowance = layout.allowance(me, copies, keeps_one=False)

@@ -8,20 +8,22 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from itertools import accumulate, pairwise
 from math import isqrt
+from types import MappingProxyType
 from typing import TypeVar
 
 from msgspec import Struct, field
 
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan.cuts import Mark, marks_within, overlapping, split, tile_weight, weight
+from hypersum.plan.cuts import READ_SHARE, Mark, marks_within, overlapping, split, tile_weight, weight
 from hypersum.plan.manifest import Page, TileEntry
-from hypersum.plan.receipt import LeafEntry
+from hypersum.plan.receipt import LeafEntry, Ref
 
 T = TypeVar("T")
 MAX_SAMPLES = 50_000  # Hundreds for each band. Sorting all of a full day's would take seconds.
 TEAM = 32
-# A tile that changes team crosses the network three times, which costs more than such a lopsided round.
+NO_HOMES: Mapping[str, str] = MappingProxyType({})
+# Moving a band's edge rewrites the hours' tiles that lie across it, and gives its lead more peers.
 MAX_KEPT_SHARE = 1.5
 
 
@@ -58,6 +60,13 @@ class Band(Struct, frozen=True):
     task_weight: int = field(name="task_cells")
     alone: bool  # No other band reads these leaves.
     origins: bytes = b""  # For each leaf, how far round the cluster it lies, in 256ths.
+    guests: tuple[Worker, ...] = ()  # Outside the team. They only add to old tiles that they hold.
+    homes: dict[str, str] = {}  # The node of each holder of an old tile, where their names differ.
+    merge: bool = False  # Nobody waits for this round, so it may merge old additions.
+
+
+def nodes_of(ref: Ref, homes: Mapping[str, str]) -> list[str]:
+    return [homes.get(holder, holder) for holder in ref.holders]
 
 
 def teams_of(nodes: Sequence[T], size: int = TEAM) -> list[Sequence[T]]:
@@ -74,8 +83,13 @@ def plan_bands(
     leaves: Sequence[LeafEntry],
     workers: Sequence[Worker],
     shape: Shape,
+    homes: Mapping[str, str] = NO_HOMES,
+    merge: bool = False,
 ) -> list[Band]:
-    """Plan adding `leaves` to the `old` pages. `workers` come in the order that copies are placed in."""
+    """Plan adding `leaves` to the `old` pages. `workers` come in the order that copies are placed in.
+
+    `homes` gives the node for each holder that a `Ref` names. It only guides where tasks run.
+    """
     if not leaves:
         return []
     touched = {leaf.epoch_hour % 24 for leaf in leaves} | {WHOLE_DAY}
@@ -84,53 +98,81 @@ def plan_bands(
     # leaf to leaf, or leaves of one size would all offer the same few quantiles.
     step = 1 + sum(len(leaf.samples) for leaf in leaves) // MAX_SAMPLES
     stride = 2 * shape.sample_stride * step
-    marks = [(key, stride) for at, leaf in enumerate(leaves) for key in leaf.samples[at % step :: step]]
-    marks += [(tile.lo, tile_weight(tile)) for run in tiles.values() for tile in run]
-    marks.sort()
-    total = weight(marks)
+    new = [(key, stride) for at, leaf in enumerate(leaves) for key in leaf.samples[at % step :: step]]
+    new.sort()
+    held = [(tile.lo, tile_weight(tile)) for run in tiles.values() for tile in run]
+    marks = sorted([*new, *((key, cells // READ_SHARE) for key, cells in held)])
+    total = weight(new) + weight(held)
 
     teams = [team for team in teams_of(workers, shape.fan_in) if any(worker.cores for worker in team)]
     count = max(1, min(len(teams), total // (4 * shape.tile_cells)))
-    shares = _as_before(tiles[WHOLE_DAY], teams, marks, count) or _afresh(teams, marks, count)
+    shares = _as_before(tiles[WHOLE_DAY], teams, marks, count, homes) or _afresh(
+        tiles[WHOLE_DAY], teams, marks, count
+    )
     # Tasks are small enough to keep every core busy, and leave their tiles room to grow.
     fair_share = total // (2 * sum(worker.cores for worker in workers))
     task_weight = max(1, shape.tile_cells // 8, min(fair_share, shape.tile_cells * 6 // 10))
 
     position = {worker.id: index for index, worker in enumerate(workers)}
-    leaves = sorted(leaves, key=lambda leaf: (leaf.epoch_hour, position.get(leaf.ref.holders[0], 0)))
-    origins = bytes(256 * position.get(leaf.ref.holders[0], 0) // len(workers) for leaf in leaves)
-    return [
-        Band(
+
+    def origin(leaf: LeafEntry) -> int:
+        return position.get(nodes_of(leaf.ref, homes)[0], 0)
+
+    leaves = sorted(leaves, key=lambda leaf: (leaf.epoch_hour, origin(leaf)))
+    origins = bytes(256 * origin(leaf) // len(workers) for leaf in leaves)
+
+    def band(lo: bytes, hi: bytes, team: Team) -> Band:
+        own = {period: tuple(overlapping(run, lo, hi)) for period, run in tiles.items()}
+        holders = {h for run in own.values() for tile in run for ref in tile.refs for h in ref.holders}
+        others = {homes.get(holder, holder) for holder in holders} - {worker.id for worker in team}
+        guests = (workers[at] for at in sorted(position[node] for node in others if node in position))
+        return Band(
             day=day,
             round_id=round_id,
             lo=lo,
             hi=hi,
-            old={period: tuple(overlapping(run, lo, hi)) for period, run in tiles.items()},
+            old=own,
             leaves=tuple(_sampled_within(leaf, lo, hi) for leaf in leaves),
             team=tuple(worker for worker in team if worker.cores),
             shape=shape,
             task_weight=task_weight,
             alone=len(shares) == 1,
             origins=origins,
+            guests=tuple(worker for worker in guests if worker.cores),
+            homes={holder: homes[holder] for holder in holders if holder in homes},
+            merge=merge,
         )
-        for lo, hi, team in shares
-    ]
+
+    return [band(*share) for share in shares]
 
 
-def _afresh(teams: Sequence[Team], marks: Sequence[Mark], count: int) -> list[Share]:
-    stretches = split(FIRST, LAST, marks, count)
-    return [(lo, hi, teams[at * len(teams) // len(stretches)]) for at, (lo, hi, _) in enumerate(stretches)]
+def _afresh(
+    tiles: Sequence[TileEntry], teams: Sequence[Team], marks: Sequence[Mark], count: int
+) -> list[Share]:
+    def at_an_edge(cut: bytes) -> bytes:
+        """A tile that lies across a cut is written again, which only a swamped one is worth."""
+        for tile in overlapping(tiles, cut, cut):
+            if weight(marks_within(marks, tile.lo, tile.hi)) <= 2 * tile_weight(tile):
+                return tile.lo
+        return cut
+
+    cuts = sorted({LAST, *(at_an_edge(lo) for lo, _, _ in split(FIRST, LAST, marks, count))})
+    return [(lo, hi, teams[at * len(teams) // (len(cuts) - 1)]) for at, (lo, hi) in enumerate(pairwise(cuts))]
 
 
 def _as_before(
-    tiles: Sequence[TileEntry], teams: Sequence[Team], marks: Sequence[Mark], count: int
+    tiles: Sequence[TileEntry],
+    teams: Sequence[Team],
+    marks: Sequence[Mark],
+    count: int,
+    homes: Mapping[str, str],
 ) -> list[Share]:
     """Leave each team the run of the day's tiles that it made, or return nothing if that is too uneven."""
     team_of = {worker.id: at for at, team in enumerate(teams) for worker in team}
     # Counting them, rather than following their makers, lets a stray tile shift the cuts by just one.
     made, maker = Counter[int](), 0
     for tile in tiles:
-        made[maker := team_of.get(tile.ref.holders[0], maker)] += 1
+        made[maker := team_of.get(nodes_of(tile.ref, homes)[0], maker)] += 1
     owners = sorted(made.items())
     edges = pairwise(accumulate((number for _, number in owners), initial=0))
     shares = [

@@ -18,6 +18,7 @@ from hypersum.plan.manifest import TileEntry
 
 Mark = tuple[bytes, int]  # A key, and about what the cells weigh from there to the next mark.
 WORD_BYTES = 4  # About what a tile stores for each word of its keys.
+READ_SHARE = 6  # Reading a kept tile for its summary costs about a sixth of adding and storing as much.
 SLACK = 0.25  # The part of a share that a range may have too much. At a half, a task had twice the mean.
 
 
@@ -35,6 +36,11 @@ def tile_weight(tile: TileEntry) -> int:
     if tile.lo[:1] == tile.hi[:1]:
         return tile.cells * Section(tile.lo[0]).words
     return max(tile.cells, min(tile.ref.size // WORD_BYTES, tile.cells * Section.SRC6.words))
+
+
+def is_swamped(tile: TileEntry, new_weight: int, target: int) -> bool:
+    """Whether so much is new that the tile is better written again, perhaps by several tasks."""
+    return new_weight > min(tile_weight(tile), (1 + SLACK) * target)
 
 
 def marks_within(marks: Sequence[Mark], lo: bytes, hi: bytes) -> Sequence[Mark]:

@@ -8,13 +8,23 @@ from hypersum.plan.receipt import Ref
 FORMAT_VERSION = 1
 
 
-class TileEntry(Struct, frozen=True, array_like=True):
-    """The cells of one period with keys in [lo, hi)."""
+class TileEntry(Struct, frozen=True, array_like=True, gc=False):
+    """The cells of one period with keys in [lo, hi): the sum of a base and of later rounds' additions."""
 
     lo: bytes
     hi: bytes
-    ref: Ref
-    cells: int  # Over all sections.
+    ref: Ref  # The base.
+    cells: int  # Of the sum, over all sections.
+    additions: tuple[Ref, ...] = ()  # Oldest first. Each is in the tile format, with keys in [lo, hi).
+
+    @property
+    def refs(self) -> tuple[Ref, ...]:
+        """Its layers."""
+        return self.ref, *self.additions
+
+    @property
+    def size(self) -> int:
+        return sum(ref.size for ref in self.refs)
 
 
 class Page(Struct, frozen=True):

@@ -40,12 +40,15 @@ class Attempt:
 
 
 class Schedule:
-    def __init__(self, team: Sequence[Worker]) -> None:
+    def __init__(self, team: Sequence[Worker], guests: Sequence[Worker] = ()) -> None:
+        """Guests only add to the old tiles that they hold."""
         self.results: dict[int, Result] = {}
         self.tasks: dict[int, Task] = {}
-        self._cores = {worker.id: worker.cores for worker in team}
-        self._free = {worker.id: TASKS_PER_CORE * worker.cores for worker in team}
-        self._queues: dict[str, deque[Task]] = {worker.id: deque() for worker in team}
+        self._team = [worker.id for worker in team]
+        self._guests = {worker.id for worker in guests}
+        self._cores = {worker.id: worker.cores for worker in (*team, *guests)}
+        self._free = {worker: TASKS_PER_CORE * cores for worker, cores in self._cores.items()}
+        self._queues: dict[str, deque[Task]] = {worker: deque() for worker in self._cores}
         self._blocked: list[Task] = []  # Waiting for a lost partial to be made again.
         self._running: dict[int, list[Attempt]] = defaultdict(list)
         self._took_s: dict[int, list[float]] = defaultdict(list)
@@ -53,7 +56,8 @@ class Schedule:
         self._progressed_s: dict[str, float] = {}
         self._rests_until_s: dict[str, float] = {}
         self._silent_since_s: dict[int, float] = {}  # When each task first found a stored input silent.
-        self._producers: dict[str, int] = {}  # Of every blob that was ever a result.
+        self._makers: dict[int, str] = {}  # The worker whose result was taken.
+        self._producers: dict[str, int] = {}  # Of every new tile that was ever a result.
 
     @property
     def finished(self) -> bool:
@@ -62,10 +66,12 @@ class Schedule:
     def add(self, tasks: Sequence[Task]) -> None:
         """Queue each task near its inputs, unless that would overload a worker."""
         load = dict.fromkeys(self._cores, 0.0)
-        fair = sum(task.stretch.weight for task in tasks) / sum(self._cores.values())
-        for task in sorted(tasks, key=lambda task: -task.stretch.weight):
-            near = [worker for worker in task.near if worker in load and load[worker] <= fair]
-            worker = min(near or load, key=load.__getitem__)
+        fair = sum(task.stretch.weight for task in tasks) / sum(map(self._cores.__getitem__, self._team))
+        # Fetching the tiles that a task keeps would cost several times the task, so those are placed first.
+        for task in sorted(tasks, key=lambda task: (not task.kept, -task.stretch.weight)):
+            near = [w for w in task.near if self._may(w, task) and (task.kept or load[w] <= fair)]
+            spare = near[:1] if near and task.kept and load[near[0]] <= fair else near
+            worker = min(spare or self._team, key=load.__getitem__)
             load[worker] += (task.stretch.weight + 1) / self._cores[worker]
             self.tasks[task.id] = task
             self._queues[worker].append(task)
@@ -73,8 +79,8 @@ class Schedule:
     def start(self, now_s: float, down: Collection[str]) -> list[Attempt]:
         """Return the attempts to start now."""
         usable = [w for w in self._free if w not in down and self._rests_until_s.get(w, 0) <= now_s]
-        if all(worker in down for worker in self._free):
-            raise Unavailable(f"no worker of {', '.join(self._free)} answers")
+        if all(worker in down for worker in self._team):
+            raise Unavailable(f"no worker of {', '.join(self._team)} answers")
         started = []
         for worker in usable:
             while self._free[worker] and (task := self._next(self._queues[worker])):
@@ -85,8 +91,9 @@ class Schedule:
                     started.append(self._begin(task, worker, now_s))
         for task in self._slow(now_s):
             busy = {attempt.worker for attempt in self._running[task.id]}
-            if idle := [worker for worker in usable if self._free[worker] and worker not in busy]:
-                started.append(self._begin(task, max(idle, key=self._free.__getitem__), now_s))
+            if idle := [w for w in usable if self._free[w] and w not in busy and self._may(w, task)]:
+                near = [worker for worker in idle if worker in task.near]
+                started.append(self._begin(task, max(near or idle, key=self._free.__getitem__), now_s))
         return started
 
     def on_result(self, attempt: Attempt, result: Result, now_s: float) -> None:
@@ -95,15 +102,15 @@ class Schedule:
         if task.id in self.results:
             return  # Another attempt has won.
         if result.lost is None:
-            self.results[task.id] = result
-            self._producers.update({tile.ref.blob: task.id for tile in result.tiles})
+            self.results[task.id], self._makers[task.id] = result, attempt.worker
+            self._producers.update({tile.ref.blob: task.id for tile in result.tiles if not task.kept})
             self._took_s[task.level].append(now_s - attempt.started_s)
             blocked, self._blocked = self._blocked, []
             for waiting in blocked:
                 self._requeue(waiting)
             return
         producer = self._producers.get(result.lost.blob)
-        if producer is None or any(piece.ref == result.lost for piece in task.stored):
+        if producer is None:
             # One worker may be cut off from the holders, so a second must agree.
             self._rests_until_s[attempt.worker] = now_s + REST_S
             hoped = result.silent and now_s < self._silent_since_s.setdefault(task.id, now_s) + SILENT_INPUT_S
@@ -111,7 +118,7 @@ class Schedule:
             return
         if producer in self.results and any(t.ref == result.lost for t in self.results[producer].tiles):
             del self.results[producer]
-            self._rests_until_s[result.lost.holders[0]] = now_s + REST_S
+            self._rests_until_s[self._makers[producer]] = now_s + REST_S
             self._requeue(self.tasks[producer])
         self._retry(task, Unavailable(f"the partial {result.lost.blob} keeps getting lost"))
 
@@ -129,7 +136,10 @@ class Schedule:
             self._requeue(task)
 
     def _requeue(self, task: Task) -> None:
-        min(self._queues.values(), key=len).appendleft(task)
+        min((self._queues[worker] for worker in self._team), key=len).appendleft(task)
+
+    def _may(self, worker: str, task: Task) -> bool:
+        return worker not in self._guests or (bool(task.kept) and worker in task.near)
 
     def _is_ready(self, task: Task) -> bool:
         return all(task_id in self.results for task_id, _ in task.computed)
@@ -152,7 +162,8 @@ class Schedule:
         for owner, queue in sorted(self._queues.items(), key=lambda pair: -len(pair[1])):
             stuck = now_s - self._progressed_s.get(owner, 0) > SLOW_S or len(queue) > LONG_QUEUE
             for task in list(reversed(queue)):
-                if worker in task.near or (far and (stuck or owner not in task.near or task.period is None)):
+                movable = far and (stuck or owner not in task.near or task.period is None)
+                if (worker in task.near or movable) and self._may(worker, task):
                     queue.remove(task)
                     if self._take(task):
                         return task

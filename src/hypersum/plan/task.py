@@ -38,15 +38,9 @@ class Order(Struct, frozen=True):
     tile_cells: int
     sample_stride: int
     final: bool  # Its tiles are summarised and made durable. A partial is neither.
-
-
-class Recipe(Struct, frozen=True):
-    """How a node that has the old tiles can make a new one, which is less to send than the tile."""
-
-    lo: bytes
-    hi: bytes
-    old: tuple[Ref, ...]
-    additions: tuple[bytes, ...]
+    old: tuple[TileEntry, ...] = ()
+    # For each old tile, how many of its layers stay. Without it they are all written again, as new tiles.
+    kept: tuple[int, ...] = ()
 
 
 class Result(Struct, frozen=True):

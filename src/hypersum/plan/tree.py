@@ -5,16 +5,33 @@ tasks are bounded in cells at every level and no worker holds the top of the tre
 """
 
 from bisect import bisect_left
-from collections.abc import Generator, Mapping, Sequence
+from collections import Counter
+from collections.abc import Generator, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import count, groupby
+from typing import NamedTuple
 
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan.bands import Band
-from hypersum.plan.cuts import Mark, Stretch, overlapping, recut
+from hypersum.plan.bands import Band, nodes_of
+from hypersum.plan.cuts import (
+    READ_SHARE,
+    SLACK,
+    WORD_BYTES,
+    Mark,
+    Stretch,
+    is_swamped,
+    marks_within,
+    overlapping,
+    recut,
+    tile_weight,
+    weight,
+)
 from hypersum.plan.manifest import TileEntry
-from hypersum.plan.task import OLD, Coverage, Order, Piece, Result
+from hypersum.plan.merging import paced_merges
+from hypersum.plan.task import Coverage, Order, Piece, Result
 
+MAX_RUNS_APPENDED = 4  # More are added up first, or each period's tasks would all fetch from each of them.
+FULL_SHARE = 0.8  # Of a tile's cells. A background round splits a fuller tile, so that a close needn't.
 MIN_LEAVES_EACH = 4  # With fewer for each worker, the first level would hardly shrink anything.
 
 
@@ -24,18 +41,29 @@ class Task:
     level: int
     period: int | None  # None for a partial.
     stretch: Stretch
-    stored: tuple[Piece, ...]  # Leaves and old tiles.
+    stored: tuple[Piece, ...]  # Leaves.
     computed: tuple[tuple[int, Coverage], ...]  # Earlier tasks, whose tiles move if they run again.
-    near: tuple[str, ...]  # Workers that would save a transfer.
+    near: tuple[str, ...]  # Workers that would save a transfer, the best first.
+    old: tuple[TileEntry, ...] = ()
+    kept: tuple[int, ...] = ()  # As in `Order`.
 
     def order(self, band: Band, results: Mapping[int, Result]) -> Order:
         lo, hi, _ = self.stretch
         pieces = list(self.stored)
         for task_id, covers in self.computed:
-            pieces += _pieces(overlapping(results[task_id].tiles, lo, hi), covers)
+            pieces += [Piece(t.lo, t.hi, t.ref, covers) for t in overlapping(results[task_id].tiles, lo, hi)]
         shape, final = band.shape, self.period is not None
         return Order(
-            band.day, band.round_id, lo, hi, tuple(pieces), shape.tile_cells, shape.sample_stride, final
+            band.day,
+            band.round_id,
+            lo,
+            hi,
+            tuple(pieces),
+            shape.tile_cells,
+            shape.sample_stride,
+            final,
+            self.old,
+            self.kept,
         )
 
 
@@ -47,6 +75,15 @@ class _Run:
     leaf: Piece | None = None
     leaf_marks: Sequence[Mark] = ()
     tasks: Sequence[Task] = ()
+
+
+class _Cut(NamedTuple):
+    """A task to be, without its new inputs."""
+
+    stretch: Stretch
+    near: tuple[str, ...] = ()
+    old: tuple[TileEntry, ...] = ()
+    kept: tuple[int, ...] = ()
 
 
 def levels(band: Band, results: Mapping[int, Result]) -> Generator[list[Task], None, None]:
@@ -70,8 +107,11 @@ def levels(band: Band, results: Mapping[int, Result]) -> Generator[list[Task], N
         if shared or len(runs) > band.shape.fan_in:
             hours[hour] = tree.gather_leaves(runs)
     yield from tree.flush()
-    while any(len(runs) > band.shape.fan_in for runs in hours.values()):
-        hours = {h: tree.gather(runs) if len(runs) > band.shape.fan_in else runs for h, runs in hours.items()}
+    most = dict.fromkeys(hours, band.shape.fan_in)
+    if len(band.team) > MAX_RUNS_APPENDED:
+        most |= {hour: min(most[hour], MAX_RUNS_APPENDED) for hour in hours if band.old[hour]}
+    while any(len(runs) > most[hour] for hour, runs in hours.items()):
+        hours = {hour: tree.gather(runs) if len(runs) > most[hour] else runs for hour, runs in hours.items()}
         yield from tree.flush()
 
     day: list[_Run] = []
@@ -97,6 +137,7 @@ class _Tree:
         self.ids, self.level = count(), 1
         self.planned: list[Task] = []
         self.team = [worker.id for worker in band.team]
+        self.workers = {*self.team, *(worker.id for worker in band.guests)}
 
     def flush(self) -> Generator[list[Task], None, None]:
         if self.planned:
@@ -126,31 +167,94 @@ class _Tree:
 
     def add(self, runs: list[_Run], *, period: int | None, near: Sequence[str] = ()) -> _Run:
         band = self.band
-        old = () if period is None else band.old[period]
         marks = [mark for run in runs for mark in run.leaf_marks]
         marks += [mark for run in runs for task in run.tasks for mark in self.results[task.id].marks]
-        tasks = []
-        for stretch in recut(band.lo, band.hi, old, sorted(marks), band.task_weight):
-            tiles = overlapping(old, stretch.lo, stretch.hi)
-            tasks.append(
-                Task(
-                    id=next(self.ids),
-                    level=self.level,
-                    period=period,
-                    stretch=stretch,
-                    stored=(*_pieces(tiles, OLD), *(run.leaf for run in runs if run.leaf)),
-                    computed=tuple((task.id, run.covers) for run in runs for task in _feeding(run, stretch)),
-                    near=max(tiles, key=lambda tile: tile.cells).ref.holders if tiles else tuple(near),
-                )
+        marks.sort()
+        if period is None:
+            cuts = [_Cut(part, tuple(near)) for part in recut(band.lo, band.hi, (), marks, band.task_weight)]
+        else:
+            cuts = self._placed(list(self._cuts(band.old[period], marks)))
+        tasks = [
+            Task(
+                id=next(self.ids),
+                level=self.level,
+                period=period,
+                stretch=cut.stretch,
+                stored=tuple(run.leaf for run in runs if run.leaf),
+                computed=tuple((task.id, run.covers) for run in runs for task in _feeding(run, cut.stretch)),
+                near=cut.near,
+                old=cut.old,
+                kept=cut.kept,
             )
+            for cut in cuts
+        ]
         self.planned += tasks
         return _Run((runs[0].covers[0], runs[-1].covers[1]), tasks=tasks)
+
+    def _cuts(self, old: Sequence[TileEntry], marks: Sequence[Mark]) -> Iterator[_Cut]:
+        """Cut the band into runs of tiles that are kept, and stretches that are written."""
+        band = self.band
+        new = [weight(marks_within(marks, tile.lo, tile.hi)) for tile in old]
+        kept = self._layers_kept(old, new)
+        nears = [self._holders(tile) if layers else None for tile, layers in zip(old, kept, strict=True)]
+        if not old:
+            yield from self._written(band.lo, band.hi, old, marks)
+        for near, group in groupby(range(len(old)), nears.__getitem__):
+            run = list(group)
+            if near is None:
+                lo, hi = max(band.lo, old[run[0]].lo), min(band.hi, old[run[-1]].hi)
+                yield from self._written(lo, hi, old[run[0] : run[-1] + 1], marks)
+                continue
+            start, cost = run[0], 0
+            for at in run:
+                merged = sum(ref.size for ref in old[at].refs[kept[at] :]) // WORD_BYTES
+                cost += new[at] + merged + tile_weight(old[at]) // READ_SHARE
+                if at == run[-1] or cost >= band.task_weight:
+                    stretch = Stretch(old[start].lo, old[at].hi, cost)
+                    yield _Cut(stretch, near, tuple(old[start : at + 1]), tuple(kept[start : at + 1]))
+                    start, cost = at + 1, 0
+
+    def _layers_kept(self, old: Sequence[TileEntry], new: Sequence[int]) -> list[int]:
+        band = self.band
+        kept = [len(tile.refs) for tile in old]
+        if band.merge:
+            most = FULL_SHARE * band.shape.tile_cells
+            full = [tile_weight(tile) > max(most, (1 + SLACK) * band.task_weight) for tile in old]
+            kept = paced_merges(old, [cells * WORD_BYTES for cells in new], full)
+        return [
+            0
+            if tile.lo < band.lo or band.hi < tile.hi or is_swamped(tile, cells, band.task_weight)
+            else layers
+            for tile, cells, layers in zip(old, new, kept, strict=True)
+        ]
+
+    def _written(
+        self, lo: bytes, hi: bytes, old: Sequence[TileEntry], marks: Sequence[Mark]
+    ) -> Iterator[_Cut]:
+        for stretch in recut(lo, hi, old, marks, self.band.task_weight):
+            tiles = tuple(overlapping(old, stretch.lo, stretch.hi))
+            yield _Cut(stretch, self._holders(max(tiles, key=tile_weight)) if tiles else (), tiles)
+
+    def _placed(self, cuts: list[_Cut]) -> list[_Cut]:
+        """Give each worker neighbouring tiles to write, so that later rounds add to them all in one task."""
+        sizes = [sum(map(tile_weight, cut.old)) if cut.kept else cut.stretch.weight for cut in cuts]
+        if (total := sum(sizes)) < 2 * len(self.team) * self.band.task_weight:
+            return cuts
+        placed, passed = [], 0
+        for cut, size in zip(cuts, sizes, strict=True):
+            worker = self.team[(passed + size // 2) * len(self.team) // (total + 1)]
+            placed.append(cut if cut.kept else cut._replace(near=(worker,)))
+            passed += size
+        return placed
+
+    def _holders(self, tile: TileEntry) -> tuple[str, ...]:
+        """Return the workers that hold the most of it."""
+        held = Counter[str]()
+        for ref in tile.refs:
+            held.update({node: ref.size for node in nodes_of(ref, self.band.homes) if node in self.workers})
+        return tuple(node for node, size in held.items() if size == max(held.values()))
 
 
 def _feeding(run: _Run, stretch: Stretch) -> Sequence[Task]:
     first = bisect_left(run.tasks, True, key=lambda task: task.stretch.hi > stretch.lo)
     return run.tasks[first : bisect_left(run.tasks, stretch.hi, key=lambda task: task.stretch.lo)]
-
-
-def _pieces(tiles: Sequence[TileEntry], covers: Coverage) -> list[Piece]:
-    return [Piece(tile.lo, tile.hi, tile.ref, covers) for tile in tiles]

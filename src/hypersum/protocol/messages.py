@@ -6,7 +6,7 @@ from hypersum.plan.bands import Band
 from hypersum.plan.ledger import Verdict
 from hypersum.plan.receipt import LeafEntry, Receipt, Ref, Stored
 from hypersum.plan.snapshot import BandResult
-from hypersum.plan.task import Order, Recipe, Result
+from hypersum.plan.task import Order, Result
 from hypersum.protocol.api import Call, Day, Member, NodeReport
 from hypersum.protocol.bulletin import Bulletin
 from hypersum.protocol.witness import Witness
@@ -81,14 +81,6 @@ class Lead(Call[BandResult], frozen=True):
 
 class Add(Call[Result], frozen=True):
     order: Order
-
-
-class Derive(Call[None], frozen=True):
-    """Store a copy of a tile by making it again from local ones. Fails unless it will come out the same."""
-
-    blob: str
-    recipe: Recipe
-    digest: bytes
 
 
 class Read(Call[bytes], frozen=True):

@@ -31,7 +31,7 @@ from hypersum.store.source import Scanner
 
 log = logging.getLogger(__name__)
 
-JOBS = messages.Add, messages.Derive, messages.DigestPrefix, Count  # Each goes to the least busy lane.
+JOBS = messages.Add, messages.DigestPrefix, Count  # Each goes to the least busy lane.
 PR_SET_PDEATHSIG = 1
 
 

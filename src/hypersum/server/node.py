@@ -117,7 +117,6 @@ class Node:
                 messages.Relay: partial(relay.pass_on, self.peers),
                 messages.Lead: self._on_lead,
                 messages.Add: lambda call: perform(self.storage, call.order),
-                messages.Derive: self.storage.on_derive,
                 messages.Read: self.storage.on_read,
                 messages.DigestPrefix: self.captures.on_digest_prefix,
                 messages.CountAgain: self.recounter.on_count_again,

@@ -1,71 +1,115 @@
 """A worker's attempt at one task."""
 
 import os
+from collections.abc import Iterable, Sequence
+from functools import partial
+
+from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, NotFound, Unavailable
-from hypersum.matrix.add import Tile, add_tiles
-from hypersum.matrix.summary import merge
-from hypersum.matrix.tile import block_index, decode
+from hypersum.matrix.add import Tile, add_tiles, summarize_sum
+from hypersum.matrix.summary import Summary, merge
+from hypersum.matrix.tile import block_index
 from hypersum.plan.cuts import Mark, block_mark, thin
 from hypersum.plan.manifest import TileEntry
+from hypersum.plan.merging import HARD, layers_kept
+from hypersum.plan.receipt import Ref
 from hypersum.plan.schedule import InputLost
-from hypersum.plan.task import OLD, Order, Piece, Recipe, Result, refuse_overlap
+from hypersum.plan.task import OLD, Order, Piece, Result, refuse_overlap
 from hypersum.store.blobs import PARTIAL
 from hypersum.work.site import Site, all_of
 
+_ANY_SIZE = 1 << 62
+
 
 async def perform(site: Site, order: Order) -> Result:
-    refuse_overlap(order.pieces)
-
-    async def fetch(piece: Piece) -> bytes:
-        try:
-            return await site.slice(piece.ref, order.lo, order.hi)
-        except (Corrupt, NotFound, Unavailable) as error:
-            raise InputLost(piece.ref) from error
-
+    refuse_overlap([*(Piece(tile.lo, tile.hi, tile.ref, OLD) for tile in order.old), *order.pieces])
     try:
-        inputs = await all_of(map(fetch, order.pieces))
+        return await (_append if order.kept else _write)(site, order)
     except InputLost as error:
         return Result(lost=error.ref, silent=isinstance(error.__cause__, Unavailable))
 
-    def add() -> tuple[list[Tile], list[Mark], Piece | None]:
+
+async def _write(site: Site, order: Order) -> Result:
+    """Make new tiles of all the inputs."""
+    refs = [*(ref for tile in order.old for ref in tile.refs), *(piece.ref for piece in order.pieces)]
+    inputs = await _fetch(site, refs, order.lo, order.hi)
+
+    def add() -> tuple[list[Tile], list[Mark]]:
         tiles = list(add_tiles(inputs, order.lo, order.hi, max_cells=order.tile_cells, summarize=order.final))
         blocks = (block for tile in tiles for block in block_index(tile.data))
-        marks = thin(map(block_mark, blocks), order.sample_stride)
-        return tiles, marks, _untouched(order, inputs) if len(tiles) == 1 else None
+        return tiles, thin(map(block_mark, blocks), order.sample_stride)
 
-    tiles, marks, untouched = await site.compute(add)
-    if untouched:
-        refs = [untouched.ref]
-    else:
-        # Each attempt has its own names, so a late one can't overwrite what was taken.
-        name = f"{order.day}/{order.round_id}.{'tile' if order.final else PARTIAL}-{os.urandom(6).hex()}"
-        recipe = _recipe(order, inputs, tiles)
-        refs = await all_of(
-            site.save(f"{name}-{i}", t.data, durable=order.final, recipe=recipe) for i, t in enumerate(tiles)
-        )
+    tiles, marks = await site.compute(add)
     return Result(
-        tiles=tuple(TileEntry(t.lo, t.hi, ref, t.cells) for t, ref in zip(tiles, refs, strict=True)),
+        tiles=tuple(await _save_tiles(site, order, tiles)),
         summary=merge([tile.summary for tile in tiles if tile.summary]) if order.final else None,
         marks=tuple(marks),
     )
 
 
-def _recipe(order: Order, inputs: list[bytes], tiles: list[Tile]) -> Recipe | None:
-    old = tuple(piece.ref for piece in order.pieces if piece.covers == OLD)
-    additions = tuple(inputs[len(old) :])  # The old tiles come first.
-    # Adding again costs a copy's holder about a third of what receiving the tile would.
-    if old and len(tiles) == 1 and sum(map(len, additions)) < len(tiles[0].data) // 2:
-        return Recipe(order.lo, order.hi, old, additions)
-    return None
+async def _append(site: Site, order: Order) -> Result:
+    """Keep the old tiles, and store the new cells beside them. All the additions share one blob."""
+    inputs = await _fetch(site, [piece.ref for piece in order.pieces], order.lo, order.hi)
+    entries: list[TileEntry] = []
+    summaries: list[Summary] = []
+    additions: dict[int, bytes] = {}  # By position in `entries`.
+    for tile, kept in zip(order.old, order.kept, strict=True):
+        layers = await _fetch(site, tile.refs, tile.lo, tile.hi)
+        kept, made, summary = await site.compute(partial(_grow, order, tile, kept, layers, inputs))
+        summaries.append(summary)
+        if not kept:
+            entries += await _save_tiles(site, order, made)
+            continue
+        if made[0].cells:
+            additions[len(entries)] = made[0].data
+        entries.append(replace(tile, cells=summary.stored_cells, additions=tile.additions[: kept - 1]))
+    if additions:
+        blob, offset = await site.save(_name(order), b"".join(additions.values()), durable=True), 0
+        for at, data in additions.items():
+            ref = replace(blob, offset=offset, size=len(data))
+            entries[at] = replace(entries[at], additions=(*entries[at].additions, ref))
+            offset += len(data)
+    return Result(tiles=tuple(entries), summary=merge(summaries))
 
 
-def _untouched(order: Order, inputs: list[bytes]) -> Piece | None:
-    """Return the old tile if the task adds nothing to it, as with most tiles after a small late file."""
-    old = None
-    for piece, data in zip(order.pieces, inputs, strict=True):
-        if piece.covers == OLD and (piece.lo, piece.hi) == (order.lo, order.hi):
-            old = piece
-        elif old is None or any(len(cells.counts) for cells in decode(data, order.lo, order.hi)):
-            return None
-    return old
+def _grow(
+    order: Order, tile: TileEntry, kept: int, layers: Sequence[bytes], inputs: Sequence[bytes]
+) -> tuple[int, list[Tile], Summary]:
+    """Return the layers really kept, what takes the others' place, and the summary of the whole.
+
+    The plan knew the new cells only by samples, so the hard limits are applied here.
+    """
+
+    def add(parts: Sequence[bytes], max_cells: int = _ANY_SIZE) -> list[Tile]:
+        return list(add_tiles(parts, tile.lo, tile.hi, max_cells=max_cells, summarize=False))
+
+    [new] = add(inputs)
+    summary = summarize_sum([*layers, new.data], tile.lo, tile.hi)
+    if new.cells:
+        overfull = summary.stored_cells > order.tile_cells
+        kept = 0 if overfull else min(kept, layers_kept(tile, len(new.data), HARD))
+    if kept == len(layers):
+        return kept, [new], summary
+    return kept, add([*layers[kept:], new.data], _ANY_SIZE if kept else order.tile_cells), summary
+
+
+async def _fetch(site: Site, refs: Iterable[Ref], lo: bytes, hi: bytes) -> list[bytes]:
+    async def fetch(ref: Ref) -> bytes:
+        try:
+            return await site.slice(ref, lo, hi)
+        except (Corrupt, NotFound, Unavailable) as error:
+            raise InputLost(ref) from error
+
+    return await all_of(map(fetch, refs))
+
+
+async def _save_tiles(site: Site, order: Order, tiles: Sequence[Tile]) -> list[TileEntry]:
+    refs = await all_of(site.save(_name(order), tile.data, durable=order.final) for tile in tiles)
+    return [TileEntry(tile.lo, tile.hi, ref, tile.cells) for tile, ref in zip(tiles, refs, strict=True)]
+
+
+def _name(order: Order) -> str:
+    """Each attempt has its own names, so a late one can't overwrite what was taken."""
+    kind = "tile" if order.final else PARTIAL
+    return f"{order.day}/{order.round_id}.{kind}-{os.urandom(6).hex()}"

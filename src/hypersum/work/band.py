@@ -18,7 +18,7 @@ Dispatch = Callable[[str, Order], Awaitable[Result]]
 async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[str]]) -> BandResult:
     """Run the band's tree on its team. `dispatch` has a worker perform an order."""
     clock = asyncio.get_running_loop().time
-    schedule, started_s = Schedule(band.team), clock()
+    schedule, started_s = Schedule(band.team, band.guests), clock()
     running: dict[asyncio.Future[Result], Attempt] = {}
     done_levels, attempts = [], 0
     try:

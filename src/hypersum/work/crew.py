@@ -60,7 +60,7 @@ class _WorkerSite:
     async def part(self, part: Part) -> bytes:
         return records.checked(part, self.blobs.read(part.ref))
 
-    async def save(self, blob: str, data: bytes, *, durable: bool, recipe: object = None) -> Ref:
+    async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
         self.blobs.put(blob, data, synced=False)
         return Ref(blob, (HERE,), 0, len(data))
 
@@ -93,11 +93,13 @@ class Crew(_WorkerSite):
     async def perform(self, order: Order) -> Result:
         result = await self._run(partial(_perform, order))
         if order.final:
+            blobs = {ref.blob for tile in result.tiles for ref in tile.refs}
+            blobs -= {ref.blob for tile in order.old for ref in tile.refs}
             # The next level can read the tiles meanwhile.
-            self._syncing.append(self._disk.submit(self._sync, [tile.ref.blob for tile in result.tiles]))
+            self._syncing.append(self._disk.submit(self._sync, sorted(blobs)))
         return result
 
-    async def save(self, blob: str, data: bytes, *, durable: bool, recipe: object = None) -> Ref:
+    async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
         """Save a page or a manifest, once the tiles that it may name are on disk."""
         syncing, self._syncing = self._syncing, []
         await all_of(map(asyncio.wrap_future, syncing))

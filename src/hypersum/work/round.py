@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from hypersum.plan import records, snapshot
-from hypersum.plan.bands import Band, Shape, Worker, plan_bands
+from hypersum.plan.bands import NO_HOMES, Band, Shape, Worker, plan_bands
 from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Manifest, Page, Part, Period
 from hypersum.plan.receipt import LeafEntry, Receipt, Ref
@@ -30,9 +30,8 @@ class Contents:
 
     def refs(self) -> list[Ref]:
         parts = [*self.parts.values(), *([self.coverage] if self.coverage else [])]
-        return [part.ref for part in parts] + [
-            tile.ref for page in self.pages.values() for tile in page.tiles
-        ]
+        tiles = (tile for page in self.pages.values() for tile in page.tiles)
+        return [part.ref for part in parts] + [ref for tile in tiles for ref in tile.refs]
 
 
 async def read_contents(site: Site, root: Part) -> Contents:
@@ -71,8 +70,14 @@ class Round:
         leaves: Sequence[LeafEntry],
         workers: Sequence[Worker],
         lead: Callable[[Band], Awaitable[BandResult]],
+        *,
+        homes: Mapping[str, str] = NO_HOMES,
+        merge: bool = False,
     ) -> Contents:
-        """Return `base` plus `leaves`, which must be those of the receipts that it lacks."""
+        """Return `base` plus `leaves`, which must be those of the receipts that it lacks.
+
+        With `merge` it also merges some old additions, which only a round that nobody awaits should do.
+        """
 
         async def run(band: Band) -> BandResult:
             if (result := await lead(band)).lost:
@@ -87,6 +92,8 @@ class Round:
                 leaves=leaves,
                 workers=workers,
                 shape=self.shape,
+                homes=homes,
+                merge=merge,
             )
         )
         planned_s = self.note("planned")

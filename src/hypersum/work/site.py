@@ -6,7 +6,6 @@ from typing import Protocol, TypeVar
 
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Ref
-from hypersum.plan.task import Recipe
 
 T = TypeVar("T")
 
@@ -18,7 +17,7 @@ class Site(Protocol):
     async def part(self, part: Part) -> bytes:
         """Return a verified record, from any copy."""
 
-    async def save(self, blob: str, data: bytes, *, durable: bool, recipe: Recipe | None = None) -> Ref:
+    async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
         """Store a blob. One that isn't durable has a single copy, and no fsync."""
 
     async def compute(self, function: Callable[[], T]) -> T:

@@ -23,7 +23,6 @@ from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import Cells, Words, add, concatenate
 from hypersum.matrix.keys import LAST, Section
-from hypersum.matrix.tile import decode
 
 Values = NDArray[np.int64]
 Operator = Callable[..., NDArray[Any]]
@@ -100,7 +99,7 @@ class Stored(Term):
 
     def _unaddressed(self) -> Iterator[Cells]:
         pieces = self.view.reduce(Section.UNADDRESSED, Take())
-        return (self._valued(cells) for piece in pieces for cells in decode(piece.tile, piece.lo, piece.hi))
+        return (self._valued(cells) for piece in pieces for cells in piece.cells())
 
     def _valued(self, cells: Cells) -> Cells:
         section = cells.section.transposed if self.transposed else cells.section

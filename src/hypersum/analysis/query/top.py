@@ -13,7 +13,6 @@ from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import addressed_sections
 from hypersum.matrix.summary import TOP
-from hypersum.matrix.tile import decode
 
 T = TypeVar("T")
 Measure = Literal["fan-out", "fan-in", "src-packets", "dst-packets", "links"]
@@ -64,7 +63,7 @@ def top_cells(pieces: Iterable[Piece], n: int) -> list[tuple[bytes, int]]:
     """Rank the cells of pieces that come in key order. The keys are without their section."""
     ranking: list[tuple[bytes, int]] = []
     for piece in pieces:
-        for cells in decode(piece.tile):
+        for cells in piece.cells():
             found = ((cells.key(i)[1:], int(cells.counts[i])) for i in contenders(cells.counts, ranking, n))
             ranking = best(ranking, found, n)
     return ranking
