@@ -227,7 +227,7 @@ class Fleet:
 
     async def _add(self, node: api.Member, order) -> bytes:
         lo, hi, inputs, cells = _place(order.lo), _place(order.hi), 0, 0.0
-        for piece in order.pieces:
+        for piece in order.inputs:
             start, end = (0, SPACE) if ".noted" in piece.ref.blob else (_place(piece.lo), _place(piece.hi))
             share = piece.ref.size * (min(hi, end) - max(lo, start)) // (end - start)
             inputs, cells = inputs + share, cells + share * (1 if piece.covers == OLD else KEPT_SHARE)

@@ -24,7 +24,7 @@ from hypersum.matrix.keys import Section
 from hypersum.plan import bands, cuts
 from hypersum.plan.bands import Band, Shape, Worker
 from hypersum.plan.receipt import Receipt, Ref
-from hypersum.plan.task import OLD, Order, Result
+from hypersum.plan.task import Order, Result
 from hypersum.work import adding
 from hypersum.work.band import drive
 from hypersum.work.round import Contents, Round
@@ -53,7 +53,7 @@ async def add(site: Memory, base: Contents, receipts: list[Receipt], machines: i
                 started_s = time.thread_time()
                 result = await adding.perform(Machine(site.blobs, worker), order)
                 cpu_s[band.lo] += time.thread_time() - started_s
-            old = {piece.ref for piece in order.pieces if piece.covers == OLD}
+            old = {tile.ref for tile in order.old}
             written[band.lo] += sum(tile.ref.size for tile in result.tiles if tile.ref not in old)
             tiles.update(ref.holders[0] in team for ref in old)
             return result

@@ -66,7 +66,7 @@ def run_task(site: Memory, level: int, order: Order) -> Done:
     started_s = time.thread_time()
     result = asyncio.run(perform(site, order))
     cpu_s = time.thread_time() - started_s
-    inputs = (asyncio.run(site.slice(piece.ref, order.lo, order.hi)) for piece in order.pieces)
+    inputs = (asyncio.run(site.slice(piece.ref, order.lo, order.hi)) for piece in order.inputs)
     return Done(
         level, order, result, cpu_s, sum(block.cells for data in inputs for block in block_index(data))
     )

@@ -19,12 +19,12 @@ from hypersum.generate.traffic import Traffic, plan_files
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan.receipt import Ref
-from hypersum.plan.task import Order, Piece
+from hypersum.plan.task import Input, Order
 from hypersum.work.round import Contents
 
 
 def one_tree(site: Memory, leaves: list[Ref], jobs: int) -> list[Done]:
-    pieces = [Piece(FIRST, LAST, ref, (number, number + 1)) for number, ref in enumerate(leaves, 1)]
+    pieces = [Input(FIRST, LAST, ref, (number, number + 1)) for number, ref in enumerate(leaves, 1)]
     done: list[Done] = []
     while len(pieces) > 1:
         count = -(-len(pieces) // SHAPE.fan_in)
@@ -36,7 +36,7 @@ def one_tree(site: Memory, leaves: list[Ref], jobs: int) -> list[Done]:
             ran = list(pool.map(partial(run_task, site, done[-1].level + 1 if done else 1), orders))
         done += ran
         pieces = [
-            Piece(FIRST, LAST, one.result.tiles[0].ref, (group[0].covers[0], group[-1].covers[1]))
+            Input(FIRST, LAST, one.result.tiles[0].ref, (group[0].covers[0], group[-1].covers[1]))
             for one, group in zip(ran, groups, strict=True)
         ]
     return done

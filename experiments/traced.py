@@ -61,12 +61,12 @@ def trace(owner, name, describe, kind=None):
 
 
 def name_of(order):
-    return f"{order.lo.hex()}-{order.hi.hex()}-{order.pieces[0].ref.blob[-12:]}"
+    return f"{order.lo.hex()}-{order.hi.hex()}-{order.inputs[0].ref.blob[-12:]}"
 
 
 def describe_task(site, order):
     task.set(name_of(order))
-    return order.final, len(order.pieces), len(order.old), len(order.kept)
+    return order.final, len(order.inputs), len(order.old), len(order.kept)
 
 
 def describe_call(peers, address, call):

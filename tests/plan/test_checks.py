@@ -15,7 +15,7 @@ from hypersum.periods import WHOLE_DAY
 from hypersum.plan import snapshot
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import Receipt, Ref
-from hypersum.plan.task import OLD, Piece, refuse_overlap
+from hypersum.plan.task import OLD, Input, refuse_overlap
 from tests.matrix.oracle import to_cells, to_chunks, transposed
 
 REF = Ref("day/blob", ("0",), 0, 1)
@@ -72,7 +72,7 @@ def test_a_snapshot_that_lacks_a_receipt_is_refused():
 
 @pytest.mark.parametrize("covers", [OLD, (2, 3), (3, 6), (0, 9)])
 def test_pieces_that_share_a_contribution_and_a_key_are_refused(covers):
-    pieces = [Piece(FIRST, B, REF, OLD), Piece(B, LAST, REF, OLD), Piece(FIRST, LAST, REF, (1, 4))]
-    refuse_overlap([*pieces, Piece(A, C, REF, (4, 6))])
+    pieces = [Input(FIRST, B, REF, OLD), Input(B, LAST, REF, OLD), Input(FIRST, LAST, REF, (1, 4))]
+    refuse_overlap([*pieces, Input(A, C, REF, (4, 6))])
     with pytest.raises(InvariantError, match="twice"):
-        refuse_overlap([Piece(A, C, REF, covers), *pieces])
+        refuse_overlap([Input(A, C, REF, covers), *pieces])

@@ -18,7 +18,7 @@ Coverage = tuple[int, int]
 OLD: Coverage = (0, 1)
 
 
-class Piece(Struct, frozen=True, array_like=True):
+class Input(Struct, frozen=True, array_like=True):
     """Stored cells with keys in [lo, hi), and what they are the sum of."""
 
     lo: bytes
@@ -34,7 +34,7 @@ class Order(Struct, frozen=True):
     round_id: str
     lo: bytes
     hi: bytes
-    pieces: tuple[Piece, ...]
+    inputs: tuple[Input, ...]
     tile_cells: int
     sample_stride: int
     final: bool  # Its tiles are summarised and made durable. A partial is neither.
@@ -51,12 +51,12 @@ class Result(Struct, frozen=True):
     silent: bool = False  # Some holder of it didn't answer at all, and may only be busy.
 
 
-def refuse_overlap(pieces: Sequence[Piece]) -> None:
-    """Raise if any key could get one contribution from two pieces."""
-    pieces = sorted(pieces, key=lambda piece: piece.covers)
-    for index, piece in enumerate(pieces):
-        for other in pieces[index + 1 :]:
-            if other.covers[0] >= piece.covers[1]:
+def refuse_overlap(inputs: Sequence[Input]) -> None:
+    """Raise if any key could get one contribution from two inputs."""
+    inputs = sorted(inputs, key=lambda one: one.covers)
+    for index, one in enumerate(inputs):
+        for other in inputs[index + 1 :]:
+            if other.covers[0] >= one.covers[1]:
                 break
-            if piece.lo < other.hi and other.lo < piece.hi:
-                raise InvariantError(f"{piece.ref.blob} and {other.ref.blob} would count packets twice")
+            if one.lo < other.hi and other.lo < one.hi:
+                raise InvariantError(f"{one.ref.blob} and {other.ref.blob} would count packets twice")

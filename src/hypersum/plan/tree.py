@@ -28,7 +28,7 @@ from hypersum.plan.cuts import (
 )
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.merging import paced_merges
-from hypersum.plan.task import Coverage, Order, Piece, Result
+from hypersum.plan.task import Coverage, Input, Order, Result
 
 MAX_RUNS_APPENDED = 4  # More are added up first, or each period's tasks would all fetch from each of them.
 FULL_SHARE = 0.8  # Of a tile's cells. A background round splits a fuller tile, so that a close needn't.
@@ -41,7 +41,7 @@ class Task:
     level: int
     period: int | None  # None for a partial.
     stretch: Stretch
-    stored: tuple[Piece, ...]  # Leaves.
+    stored: tuple[Input, ...]  # Leaves.
     computed: tuple[tuple[int, Coverage], ...]  # Earlier tasks, whose tiles move if they run again.
     near: tuple[str, ...]  # Workers that would save a transfer, the best first.
     old: tuple[TileEntry, ...] = ()
@@ -49,16 +49,16 @@ class Task:
 
     def order(self, band: Band, results: Mapping[int, Result]) -> Order:
         lo, hi, _ = self.stretch
-        pieces = list(self.stored)
+        inputs = list(self.stored)
         for task_id, covers in self.computed:
-            pieces += [Piece(t.lo, t.hi, t.ref, covers) for t in overlapping(results[task_id].tiles, lo, hi)]
+            inputs += [Input(t.lo, t.hi, t.ref, covers) for t in overlapping(results[task_id].tiles, lo, hi)]
         shape, final = band.shape, self.period is not None
         return Order(
             band.day,
             band.round_id,
             lo,
             hi,
-            tuple(pieces),
+            tuple(inputs),
             shape.tile_cells,
             shape.sample_stride,
             final,
@@ -72,7 +72,7 @@ class _Run:
     """A sum over the whole band: one leaf, or the output of neighbouring tasks."""
 
     covers: Coverage
-    leaf: Piece | None = None
+    leaf: Input | None = None
     leaf_marks: Sequence[Mark] = ()
     tasks: Sequence[Task] = ()
 
@@ -94,7 +94,7 @@ def levels(band: Band, results: Mapping[int, Result]) -> Generator[list[Task], N
         hours[hour] = [
             _Run(
                 covers := (number, number + 1),
-                leaf=Piece(band.lo, band.hi, leaf.ref, covers),
+                leaf=Input(band.lo, band.hi, leaf.ref, covers),
                 leaf_marks=[(key, band.shape.sample_stride) for key in leaf.samples],
             )
             for number, leaf in numbered

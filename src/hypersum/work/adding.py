@@ -15,7 +15,7 @@ from hypersum.plan.manifest import TileEntry
 from hypersum.plan.merging import HARD, layers_kept
 from hypersum.plan.receipt import Ref
 from hypersum.plan.schedule import InputLost
-from hypersum.plan.task import OLD, Order, Piece, Result, refuse_overlap
+from hypersum.plan.task import OLD, Input, Order, Result, refuse_overlap
 from hypersum.store.blobs import PARTIAL
 from hypersum.work.site import Site, all_of
 
@@ -23,7 +23,7 @@ _ANY_SIZE = 1 << 62
 
 
 async def perform(site: Site, order: Order) -> Result:
-    refuse_overlap([*(Piece(tile.lo, tile.hi, tile.ref, OLD) for tile in order.old), *order.pieces])
+    refuse_overlap([*(Input(tile.lo, tile.hi, tile.ref, OLD) for tile in order.old), *order.inputs])
     try:
         return await (_append if order.kept else _write)(site, order)
     except InputLost as error:
@@ -32,7 +32,7 @@ async def perform(site: Site, order: Order) -> Result:
 
 async def _write(site: Site, order: Order) -> Result:
     """Make new tiles of all the inputs."""
-    refs = [*(ref for tile in order.old for ref in tile.refs), *(piece.ref for piece in order.pieces)]
+    refs = [*(ref for tile in order.old for ref in tile.refs), *(one.ref for one in order.inputs)]
     inputs = await _fetch(site, refs, order.lo, order.hi)
 
     def add() -> tuple[list[Tile], list[Mark]]:
@@ -50,7 +50,7 @@ async def _write(site: Site, order: Order) -> Result:
 
 async def _append(site: Site, order: Order) -> Result:
     """Keep the old tiles, and store the new cells beside them. All the additions share one blob."""
-    inputs = await _fetch(site, [piece.ref for piece in order.pieces], order.lo, order.hi)
+    inputs = await _fetch(site, [one.ref for one in order.inputs], order.lo, order.hi)
     entries: list[TileEntry] = []
     summaries: list[Summary] = []
     additions: dict[int, bytes] = {}  # By position in `entries`.
