@@ -42,7 +42,7 @@ class Memory:
     async def part(self, part: Part) -> bytes:
         return self.blobs[part.ref.blob][part.ref.offset : part.ref.offset + part.ref.size]
 
-    async def save(self, blob: str, data: bytes, *, durable: bool, recipe: object = None) -> Ref:
+    async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
         return self.keep(blob, data)
 
     async def compute(self, function: Callable[[], T]) -> T:
@@ -66,7 +66,7 @@ def run_task(site: Memory, level: int, order: Order) -> Done:
     started_s = time.thread_time()
     result = asyncio.run(perform(site, order))
     cpu_s = time.thread_time() - started_s
-    inputs = (asyncio.run(site.slice(piece.ref, order.lo, order.hi)) for piece in order.pieces)
+    inputs = (asyncio.run(site.slice(piece.ref, order.lo, order.hi)) for piece in order.inputs)
     return Done(
         level, order, result, cpu_s, sum(block.cells for data in inputs for block in block_index(data))
     )

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from hypersum.control.balance import grown
 from hypersum.control.speeds import STALLING, slower_than
-from hypersum.control.state import State
+from hypersum.control.state import MIGRATING, State
 from hypersum.errors import Unavailable
 from hypersum.node.follower import ECHO_S
 from hypersum.node.label import incarnation_of
@@ -102,7 +102,7 @@ class Heartbeats:
 
     async def _beat(self) -> None:
         state, me = self._state, self._state.follower.me
-        if state.layout is not self._grown and not state.halted:
+        if state.layout is not self._grown and state.halted in ("", MIGRATING):
             # Here, so that a node which has had a heartbeat has somewhere to write.
             for group in grown(state.layout, lambda: os.urandom(5).hex()):
                 state.put_group(group)
@@ -118,7 +118,7 @@ class Heartbeats:
         nodes = {m.id for m in view.members if m.state == "in" or m.id not in state.down}
         teams = self._teams.arrange(layout, nodes, monotonic())
         await asyncio.gather(*(self._beat_team(beat, team, direct=len(teams) == 1) for team in teams))
-        if self.ahead and not state.halted:
+        if self.ahead and state.halted in ("", MIGRATING):
             node, commit = max(self.ahead.items(), key=lambda pair: pair[1])
             reason = (
                 f"the catalog has gone backwards: node {node} saw commit {commit}, which it lacks. "

@@ -222,7 +222,13 @@ class Rounds:
         round_.note("counted")
         try:
             contents = await round_.add(
-                base, ledger.receipts[: base.cutoff], new, self._workers(), self._lead
+                base,
+                ledger.receipts[: base.cutoff],
+                new,
+                self._workers(),
+                self._lead,
+                homes=state.layout.homes,
+                merge=not running.awaited and not running.day.publication,
             )
         except InputLost as error:
             if any(leaf.ref.blob == error.ref.blob for leaf in new.leaves):

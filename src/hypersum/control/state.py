@@ -34,6 +34,7 @@ log = logging.getLogger(__name__)
 
 LINEAGE, WATERMARK, HALTED = "state/lineage", "state/watermark", "state/halted"
 MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS = "member/", "group/", "token/", "tap/", "settings"
+MIGRATING = "the data of format 1 is being migrated, which waits while more than two nodes are absent"
 PREFIXES = "state/", MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS
 
 

@@ -31,7 +31,7 @@ from hypersum.store.source import Scanner
 log = logging.getLogger(__name__)
 
 # Each of these goes to the least busy lane.
-JOBS = messages.Add, messages.Derive, messages.CountStored, messages.FindIdentities
+JOBS = messages.Add, messages.CountStored, messages.FindIdentities
 # These stay in the lane that has their connection.
 LOCAL = messages.Read, messages.PassCarry, uploads.CountPiece, uploads.MakeParity, uploads.EndUpload
 PR_SET_PDEATHSIG = 1

@@ -118,7 +118,6 @@ class Node:
                 messages.Relay: partial(relay.pass_on, self.peers),
                 messages.Lead: self._on_lead,
                 messages.Add: lambda call: perform(self.storage, call.order),
-                messages.Derive: self.storage.on_derive,
                 messages.Read: self.storage.on_read,
                 messages.PassCarry: self.ingest.shards.on_pass_carry,
                 uploads.CountPiece: self.ingest.shards.on_count_piece,

@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
 from hypersum.plan import records, snapshot
-from hypersum.plan.bands import Band, Shape, Worker, plan_bands
+from hypersum.plan.bands import NO_HOMES, Band, Shape, Worker, plan_bands
 from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Manifest, Overlap, Page, Part, Period, ReceiptList, TapHours
 from hypersum.plan.receipt import Receipt, Ref
@@ -38,9 +38,8 @@ class Contents:
 
     def refs(self) -> list[Ref]:
         parts = [*self.parts.values(), *(run.part for run in self.lists)]
-        return [part.ref for part in parts] + [
-            tile.ref for page in self.pages.values() for tile in page.tiles
-        ]
+        tiles = (tile for page in self.pages.values() for tile in page.tiles)
+        return [part.ref for part in parts] + [ref for tile in tiles for ref in tile.refs]
 
 
 async def read_contents(site: Site, root: Part) -> Contents:
@@ -83,11 +82,17 @@ class Round:
         new: Gathered,
         workers: Sequence[Worker],
         lead: Callable[[Band], Awaitable[BandResult]],
+        *,
+        homes: Mapping[str, str] = NO_HOMES,
+        merge: bool = False,
     ) -> Contents:
-        """Return `base`, whose receipts are the `earlier`, plus the `new` ones."""
+        """Return `base`, whose receipts are the `earlier`, plus the `new` ones.
+
+        With `merge` it also merges some old additions, which only a round that nobody awaits should do.
+        """
         listing = asyncio.ensure_future(self._list(base.lists, earlier, new.receipts))
         try:
-            changed = await self._add_leaves(base, new, workers, lead)
+            changed = await self._add_leaves(base, new, workers, lead, homes, merge)
             lists = await listing
         finally:
             listing.cancel()
@@ -127,6 +132,8 @@ class Round:
         new: Gathered,
         workers: Sequence[Worker],
         lead: Callable[[Band], Awaitable[BandResult]],
+        homes: Mapping[str, str],
+        merge: bool,
     ) -> dict[int, Page]:
         """Return the pages that change."""
 
@@ -143,6 +150,8 @@ class Round:
                 leaves=new.leaves,
                 workers=workers,
                 shape=self.shape,
+                homes=homes,
+                merge=merge,
             )
         )
         planned_s = self.note("planned")
