@@ -20,10 +20,11 @@ from hypersum.protocol.uploads import (
     CountPiece,
     Ending,
     Lease,
-    MakeParity,
     OpenUpload,
     PieceCount,
     Placement,
+    Protect,
+    PutShard,
     Target,
 )
 
@@ -98,7 +99,12 @@ class World:
             ):
                 yield 0.5
             self.upload += job.afresh
-            return Lease(str(self.upload), tuple(places), job.doubted & self.down(), b"%d" % self.upload)
+            return Lease(
+                str(self.upload),
+                tuple(places),
+                frozenset(self.down() if job.doubted else ()),
+                b"%d" % self.upload,
+            )
         if isinstance(job, Put):
             self.sent += job.head.size
             yield from self.work(job.node, PUT_S * job.head.size / PIECE_BYTES)
@@ -106,15 +112,15 @@ class World:
             return f"{job.node} {job.head.blob(job.head.ticket.decode())}".encode()
         if isinstance(job.call, CountPiece):
             return (yield from self.count(job))
-        if isinstance(job.call, MakeParity):
-            for node in (
-                job.node,
-                job.call.other_node,
-                *(kept.split()[0].decode() for kept in job.call.kept),
-            ):
+        if isinstance(job.call, Protect):
+            call = job.call
+            for node in (*call.nodes, *(kept.split()[0].decode() for kept in call.kept)):
                 yield from self.work(node, PUT_S / 5)
-            name = f"captures/{job.call.ticket.decode()}.stripe-{job.call.first_piece}"
-            return f"{job.node} {name}-4".encode(), f"{job.call.other_node} {name}-5".encode()
+            pieces, upload = len(call.kept), call.ticket.decode()
+            heads = [
+                PutShard(b"", n, call.first_piece, pieces, at, 0) for at, n in enumerate(call.nodes, pieces)
+            ]
+            return [f"{head.node} {head.blob(upload)}".encode() for head in heads]
         yield from self.work(job.node, 0.02)
         return self.end(job.call)
 

@@ -45,7 +45,7 @@ class Run(Struct, eq=False):
     shards: list[Shard] = []
     spares: list[Target] = []
     most_in_zone: int = 0
-    delegated: bool = False  # A node makes its parity.
+    delegated: bool = False  # A node makes its parity or its copies.
 
     @property
     def pieces(self) -> list[Shard]:
@@ -55,14 +55,17 @@ class Run(Struct, eq=False):
         zones = Counter(other.target.zone for other in self.shards if other is not shard)
         return [spare for spare in self.spares if zones[spare.zone] < self.most_in_zone]
 
-    def placed(self, placements: Sequence[Placement], *, delegate: bool) -> Iterator["Run"]:
+    def placed(self, placements: Sequence[Placement], *, is_last: bool) -> Iterator["Run"]:
         at = 0
         for place in placements:
             run = Run(
                 self.first_piece + at, self.offset + sum(self.sizes[:at]), self.sizes[at:][: place.pieces]
             )
             run.shards, run.spares = list(map(Shard, place.targets)), list(place.spares)
-            run.most_in_zone, run.delegated = place.most_in_zone, delegate and place.idle
+            # Copies cost a sender three times the piece. The last parity costs less than waiting for it.
+            worthwhile = len(run.shards) > 1 and run.sizes[0] >= PIECE_BYTES // 4
+            run.delegated = place.idle and not is_last if place.pieces > 1 else worthwhile
+            run.most_in_zone = place.most_in_zone
             at += place.pieces
             yield run
 
@@ -101,7 +104,7 @@ class Progress(Struct):
             if sum(placement.pieces for placement in offered) != len(run.sizes):
                 runs.append(run)
             else:
-                runs += run.placed(offered, delegate=not self.all_cut or run is not self.runs[-1])
+                runs += run.placed(offered, is_last=self.all_cut and run is self.runs[-1])
         self.runs, self.settled = runs, 0
 
     def run_of(self, piece: int) -> Run:

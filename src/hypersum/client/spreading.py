@@ -16,8 +16,8 @@ from hypersum.client.stragglers import Stragglers
 from hypersum.errors import Busy, Corrupt, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol import uploads
-from hypersum.protocol.stripes import DATA_SHARDS, shard_size
-from hypersum.protocol.uploads import CountPiece, EndUpload, MakeParity, OpenUpload, PutShard, Target
+from hypersum.protocol.stripes import shard_size
+from hypersum.protocol.uploads import CountPiece, EndUpload, OpenUpload, Protect, PutShard, Target
 
 STREAMS = 3  # Shards on their way at once. Fewer leave a link idle, and more hold up the carry.
 OPEN_RUNS = 6  # How far sending may run ahead of counting.
@@ -49,7 +49,7 @@ class Put(Struct, frozen=True):
 class Ask(Struct, frozen=True):
     endpoint: str
     node: str
-    call: CountPiece | MakeParity | EndUpload
+    call: CountPiece | Protect | EndUpload
 
 
 Job = Reach | OpenUpload | Put | Ask
@@ -137,8 +137,9 @@ class Spreading:
                 count = CountPiece(ticket, index, piece.kept, next_node, self._parent)
                 yield Ask(piece.target.endpoint, piece.target.node, count)
         if run.delegated and all(kept := tuple(piece.kept for piece in run.pieces)):
-            first, second = (shard.target for shard in run.shards[DATA_SHARDS:])
-            yield Ask(first.endpoint, first.node, MakeParity(ticket, run.first_piece, kept, second.node))
+            targets = [shard.target for shard in run.shards[len(kept) :]]
+            call = Protect(ticket, run.first_piece, kept, tuple(target.node for target in targets))
+            yield Ask(targets[0].endpoint, targets[0].node, call)
 
     def _ending(self) -> Ask:
         progress, last = self.progress, self.progress.runs[-1]
@@ -153,7 +154,7 @@ class Spreading:
 
     def _kind_if_ready(self, job: Put | Ask) -> type | None:
         """Return which jobs its time compares with, unless it is waiting for another."""
-        if isinstance(job, Put) or isinstance(job.call, MakeParity):
+        if isinstance(job, Put) or isinstance(job.call, Protect):
             return Put
         if isinstance(job.call, EndUpload):
             return None
@@ -167,7 +168,7 @@ class Spreading:
     def _overtake(self, job: Put | Ask, now_s: float) -> None:
         """Give a slow node's job to a spare, if there is one."""
         self._stragglers.end(job, now_s)
-        if isinstance(job, Ask) and isinstance(job.call, MakeParity):
+        if isinstance(job, Ask) and isinstance(job.call, Protect):
             self.progress.run_of(job.call.first_piece).delegated = False
         else:
             self._failures[job.node] = max(1, self._failures[job.node])
@@ -201,15 +202,15 @@ class Spreading:
             self._doubts *= 0.9
         elif isinstance(job.call, CountPiece):
             self._on_count(job.call, reply, now_s)
-        elif isinstance(job.call, MakeParity):
+        elif isinstance(job.call, Protect):
             run = self.progress.run_of(job.call.first_piece)
-            (run.shards[-2].kept, run.shards[-1].kept), run.delegated = reply, False
+            for shard, kept in zip(run.shards[len(run.sizes) :], reply, strict=True):
+                shard.kept, run.delegated = kept, False
         else:
             self.ack = reply.ack
             for node in reply.lost:
-                for run, shard in self.progress.shards_on(node, outstanding=False):
-                    self.progress.forget(run, shard)
-                self._failures[node] += 2  # It may well answer, but its slot has moved.
+                self._give_up_on(node)  # It may well answer, but its slot has moved.
+            for node in reply.lost:
                 self._doubt(node, now_s)
 
     def _on_count(self, call: CountPiece, reply: uploads.PieceCount, now_s: float) -> None:
@@ -232,11 +233,18 @@ class Spreading:
         progress.place(lease.placements)
         for node in call.doubted:
             del self._doubted[node]
-            self._failures[node] += node in lease.down
+        for node in lease.down:
+            self._give_up_on(node)
+        for node in call.doubted | lease.down:
             if self._failures[node] > 1:
                 self._move_from(node)
                 for run, _ in progress.shards_on(node, outstanding=True):  # These have no spare.
                     progress.unplace(run)
+
+    def _give_up_on(self, node: str) -> None:
+        self._failures[node] = max(2, self._failures[node])
+        for run, shard in self.progress.shards_on(node, outstanding=False):
+            self.progress.forget(run, shard)
 
     def on_failure(self, job: Put | Ask, error: HypersumError, now_s: float) -> None:
         """Raises the error, unless another attempt could end differently."""
@@ -248,7 +256,7 @@ class Spreading:
         self._stragglers.drop(job)
         if isinstance(job, Put):
             self._sending.pop(job, None)
-        elif isinstance(job.call, MakeParity):
+        elif isinstance(job.call, Protect):
             progress.run_of(job.call.first_piece).delegated = False  # Any of six nodes may be the cause.
             return
         elif isinstance(job.call, CountPiece):
@@ -273,6 +281,7 @@ class Spreading:
 
     def _move_from(self, node: str, *, kept_too: bool = True) -> None:
         for run, shard in self.progress.shards_on(node, outstanding=True):
-            best = min([shard.target, *run.spares_for(shard)], key=self._mistrust)
+            spares = [spare for spare in run.spares_for(shard) if self._mistrust(spare) <= 1]
+            best = min([shard.target, *spares], key=self._mistrust)
             if best != shard.target and (kept_too or not shard.kept):
                 self.progress.move(run, shard, best)

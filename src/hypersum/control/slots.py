@@ -52,7 +52,7 @@ class Slots:
             state.leases.end(upload)
             upload = new_owner(state.commits.head.commit)
         state.leases.renew(upload, request.tap, request.day or "")
-        return Lease(upload, placements, request.doubted & state.down)
+        return Lease(upload, placements, frozenset(state.down if request.doubted else ()))
 
     def reserve(self, avoid: Collection[str]) -> str:
         """Return the address of a node that can act as a file's sender."""

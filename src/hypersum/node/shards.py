@@ -26,7 +26,7 @@ from hypersum.plan.receipt import CAPTURES, Piece, Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import PassCarry, Read
 from hypersum.protocol.stripes import DATA_SHARDS, ROWS, Bytes, Sketch
-from hypersum.protocol.uploads import CountPiece, MakeParity, PieceCount, PutShard
+from hypersum.protocol.uploads import CountPiece, PieceCount, Protect, PutShard
 from hypersum.store.blobs import CHUNK_BYTES, PARTIAL, Draft, trailer
 from hypersum.work.site import all_of
 
@@ -107,7 +107,6 @@ class Shards:
         with suppress(NotFound), self._blobs.open(blob) as earlier:
             if earlier.recorded_trailer() != trailer(draft.checksum):
                 raise Corrupt(f"{blob} was sent before, with other bytes")
-            self._blobs.account(-earlier.size - len(trailer(draft.checksum)))
         draft.commit(blob)
 
     async def send(self, endpoint: str, head: PutShard, chunks: AsyncIterator[Bytes]) -> bytes:
@@ -198,33 +197,33 @@ class Shards:
         day = day_of(census.hours[0].epoch_hour) if census.hours else None
         return PieceCount("done" if passed else "not passed", self._seals.seal(counted, upload), day)
 
-    async def on_make_parity(self, call: MakeParity) -> tuple[bytes, bytes]:
-        times = [time.time()]
+    async def on_protect(self, call: Protect) -> tuple[bytes, ...]:
+        times, pieces = [time.time()], len(call.kept)
         with self.working_on(call.ticket) as ticket:
             sources = [self._seals.open(sealed, Kept, ticket.upload) for sealed in call.kept]
-            size, nodes = max(kept.size for kept in sources), (self._follower.me.id, call.other_node)
+            size, rows = max(kept.size for kept in sources), ROWS[DATA_SHARDS:] if pieces > 1 else [(1,)]
             async with self._coding:
-                parity = [memoryview(bytearray(size)) for _ in nodes]
-                await all_of(self._add_shard(parity, index, kept) for index, kept in enumerate(sources))
+                made = {row: memoryview(bytearray(size)) for row in rows}
+                await all_of(self._add_shard(made, index, kept) for index, kept in enumerate(sources))
                 times.append(time.time())
-                first, second = await all_of(
+                replies = await all_of(
                     self.send(
                         self._member(node).endpoint,
-                        PutShard(call.ticket, node, call.first_piece, DATA_SHARDS, DATA_SHARDS + at, size),
-                        _in_chunks(parity[at]),
+                        PutShard(call.ticket, node, call.first_piece, pieces, pieces + at, size),
+                        _in_chunks(made[rows[at % len(rows)]]),
                     )
-                    for at, node in enumerate(nodes)
+                    for at, node in enumerate(call.nodes)
                 )
-        _trace("coded", sources[0].blob, times, "fetched_s", "done_s")
-        return first, second
+        _trace("protected", sources[0].blob, times, "fetched_s", "done_s")
+        return tuple(replies)
 
-    async def _add_shard(self, parity: list[memoryview], index: int, kept: Kept) -> None:
-        """A shard that is damaged on the way gives false parity, which its sketch then shows."""
+    async def _add_shard(self, made: dict[tuple[int, ...], memoryview], index: int, kept: Kept) -> None:
+        """A shard that is damaged on the way shows in a sketch or a checksum, when the upload ends."""
         offset = 0
         async with aclosing(self._captures.chunks_from(self._member(kept.node), kept.blob)) as chunks:
             async for chunk in chunks:
                 data = memoryview(chunk)[: kept.size - offset]
-                for total, row in zip(parity, ROWS[DATA_SHARDS:], strict=True):
+                for row, total in made.items():
                     _loops.add_scaled(total[offset:], data, row[index])
                 offset += len(data)
         if offset < kept.size:

@@ -10,7 +10,14 @@ from functools import cache
 from hypersum.native import _loops
 
 DATA_SHARDS, SHARDS = 4, 6
-ROWS = (1, 0, 0, 0), (0, 1, 0, 0), (0, 0, 1, 0), (0, 0, 0, 1), (1, 1, 1, 1), (1, 2, 4, 8)
+ROWS: list[tuple[int, ...]] = [
+    (1, 0, 0, 0),
+    (0, 1, 0, 0),
+    (0, 0, 1, 0),
+    (0, 0, 0, 1),
+    (1, 1, 1, 1),
+    (1, 2, 4, 8),
+]
 BLOCK_BYTES, TABLES = 64, 5  # As in parity.c.
 
 Bytes = bytes | bytearray | memoryview

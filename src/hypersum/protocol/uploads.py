@@ -50,14 +50,14 @@ class Placement(Struct, frozen=True):
     targets: tuple[Target, ...]  # One for each shard.
     spares: tuple[Target, ...]
     most_in_zone: int
-    idle: bool = False  # The group has time to make the parity itself.
+    idle: bool = False  # The group has time to make the redundancy itself.
 
 
 class Lease(Struct, frozen=True):
     upload: str
     # For each run that was asked for: one stripe, or one for each of its pieces.
     placements: tuple[tuple[Placement, ...], ...]
-    down: frozenset[str]  # Among the doubted nodes.
+    down: frozenset[str]  # Only if any node was doubted.
     ticket: bytes = b""  # It opens the calls below.
 
 
@@ -127,14 +127,14 @@ class CountPiece(Call[PieceCount], frozen=True):
         return True
 
 
-class MakeParity(Call[tuple[bytes, bytes]], frozen=True):
-    """Fetch a stripe's data shards, keep the first parity shard, and send the second to another node."""
+class Protect(Call[tuple[bytes, ...]], frozen=True):
+    """Fetch a stripe's data shards, and make its parity or its copies. The reply is as if they were put."""
 
     role = "tap"
     ticket: bytes
     first_piece: Index
-    kept: Annotated[tuple[bytes, ...], Meta(min_length=DATA_SHARDS, max_length=DATA_SHARDS)]
-    other_node: str
+    kept: Annotated[tuple[bytes, ...], Meta(min_length=1, max_length=DATA_SHARDS)]
+    nodes: Annotated[tuple[str, ...], Meta(min_length=1, max_length=2)]  # The first is best asked.
 
 
 class Ending(Struct, frozen=True):

@@ -122,7 +122,7 @@ class Node:
                 messages.Read: self.storage.on_read,
                 messages.PassCarry: self.ingest.shards.on_pass_carry,
                 uploads.CountPiece: self.ingest.shards.on_count_piece,
-                uploads.MakeParity: self.ingest.shards.on_make_parity,
+                uploads.Protect: self.ingest.shards.on_protect,
                 uploads.EndUpload: self.ingest.on_end_upload,
                 messages.CountStored: self.pieces.on_count_stored,
                 messages.CountPieces: self.pieces.on_count_pieces,
