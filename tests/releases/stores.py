@@ -19,9 +19,9 @@ SETTINGS = Settings(
 )
 
 
-def make_blank_cluster(directory):
-    """Leave a stopped one-node cluster, with new ports and keys, but with no catalog or disk yet."""
-    config = local.up(directory, 1, "sqlite", SETTINGS).config
+def make_blank_cluster(directory, nodes=1):
+    """Leave a stopped cluster, with new ports and keys, but with no catalog or disk yet."""
+    config = local.up(directory, nodes, "sqlite", SETTINGS).config
     local.down(directory)
     setup.save(directory, replace(config, name=NAME, admin_token=ADMIN_TOKEN), ADMIN_TOKEN)
     shutil.rmtree(directory / "nodes")

@@ -12,7 +12,7 @@ from contextlib import suppress
 from typing import Protocol
 
 from msgspec import Struct
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.plan import records
@@ -45,7 +45,10 @@ class _OldHead(Struct, frozen=True):
 def decode_head(data: bytes) -> Head:
     if (found := records.decode(data, records.Versioned).format) > CATALOG_FORMAT:
         raise HypersumError(f"the catalog has format {found}, from a newer hypersum: upgrade this one")
-    return Head(*astuple(records.decode(data, _OldHead)), found) if found == 1 else records.decode(data, Head)
+    if found == 1:
+        old = records.decode(data, _OldHead)
+        return Head(old.term, old.reign, old.writer, old.commit, found)
+    return records.decode(data, Head)
 
 
 class Observer(Protocol):
