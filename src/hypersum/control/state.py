@@ -15,6 +15,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from hypersum.control.clock import Clock
+from hypersum.control.leases import LEASES, Leases
 from hypersum.errors import Unavailable
 from hypersum.node.storage import Storage
 from hypersum.plan import records
@@ -35,7 +36,7 @@ log = logging.getLogger(__name__)
 LINEAGE, WATERMARK, HALTED = "state/lineage", "state/watermark", "state/halted"
 MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS = "member/", "group/", "token/", "tap/", "settings"
 MIGRATING = "the data of format 1 is being migrated, which waits while more than two nodes are absent"
-PREFIXES = "state/", MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS
+PREFIXES = "state/", MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS, LEASES
 
 
 def shape_of(settings: Settings) -> Shape:
@@ -59,6 +60,7 @@ class State:
         stored = _under(entries, SETTINGS, Settings)
         self.settings = stored[0] if stored else storage.settings.shared()
         self.settings_agreed = bool(stored)  # Until then they are only this node's, and nothing expires.
+        self.leases = Leases(commits, entries)
         self.clock = Clock(time.time(), monotonic())
         self.reports: dict[str, api.NodeReport] = {}
         self.down: set[str] = set()
@@ -136,7 +138,11 @@ class State:
     def open_ids(self) -> list[str]:
         """Return the ids of the rounds and uploads under way, as of the last heartbeat."""
         live = (report for node, report in self.reports.items() if node not in self.down)
-        return [*self._running, *(upload.id for report in live for upload in report.uploads)]
+        return [
+            *self._running,
+            *self.leases.open_ids(),
+            *(upload.id for report in live for upload in report.uploads),
+        ]
 
     @contextmanager
     def owner(self) -> Iterator[str]:
