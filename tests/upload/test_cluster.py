@@ -1,0 +1,256 @@
+"""Files sent in pieces to real nodes, by honest senders and by others."""
+
+import gzip
+import lzma
+import os
+import signal
+from contextlib import contextmanager
+from itertools import combinations
+from pathlib import Path
+
+import numpy as np
+import pytest
+import zstandard
+from msgspec.structs import replace
+
+from hypersum.client import resuming, spreading, upload
+from hypersum.client.cluster import Cluster
+from hypersum.client.spreading import Spreading
+from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
+from hypersum.periods import start_s
+from hypersum.protocol import api
+from hypersum.protocol.placement import Layout
+from tests.capture import forms
+from tests.client.commands import cells_of, wait_for
+
+pytestmark = pytest.mark.usefixtures("small_pieces")
+PACKETS = 150_000
+FORMS = {
+    "plain": bytes,
+    "gzip": gzip.compress,
+    "zstd": zstandard.compress,
+    "zstd frames": lambda data: forms.members(zstandard.compress, data, 100_001),
+    "xz": lambda data: lzma.compress(data, preset=0),
+}
+
+
+def capture(day, packets=PACKETS):
+    """Return a pcap over three hours, and its cells."""
+    rng = np.random.default_rng(start_s(day))
+    seconds = start_s(day) + np.sort(rng.integers(3 * 3600, size=packets))
+    sources = rng.integers(2**32, size=2000)[rng.integers(2000, size=packets)]
+    return forms.bulk(seconds, sources), forms.bulk_cells(seconds, sources)
+
+
+def saved(tmp_path, data):
+    (path := tmp_path / "file").write_bytes(data)
+    return path
+
+
+def published(cluster, client, day):
+    client.publish(day, 120)
+    return cells_of(cluster.client_file, day)
+
+
+def files(cluster, blob):
+    return [path for node in cluster.nodes for path in Path(node.dir, "blobs").glob(blob)]
+
+
+@contextmanager
+def hidden(paths):
+    for path in paths:
+        path.rename(path.with_name(path.name + "~"))
+    yield
+    for path in paths:
+        path.with_name(path.name + "~").replace(path)
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("as_stream", [False, True])
+def test_a_file_is_counted_exactly_and_kept_as_it_was(nine, client, day, tmp_path, form, as_stream):
+    plain, cells = capture(day)
+    data = FORMS[form](plain)
+    ack = client.upload(
+        "tap", "name", (lambda: [data[:7], b"", data[7:]]) if as_stream else saved(tmp_path, data)
+    )
+    assert (ack.packets, ack.new_packets, ack.cut_short) == (PACKETS, PACKETS, False)
+    assert published(nine, client, day) == cells
+    (receipt,) = client.receipts(day)
+    stripes = receipt.stored.stripes
+    assert {len(stripe.holders) for stripe in stripes} == {6}
+    assert len(receipt.segment.pieces) == (1 if form == "xz" else 4 * len(stripes))
+    assert client.capture(receipt).read() == data
+    assert client.upload("other", "name", plain).duplicate
+
+
+def test_any_two_shards_of_a_stripe_can_be_lost(nine, client, day):
+    data = zstandard.compress(capture(day, 40_000)[0])
+    client.upload("tap", "name", data)
+    (receipt,) = client.receipts(day)
+    stripe = receipt.stored.stripes[-1]
+    shards = [files(nine, stripe.shard(index)) for index in range(6)]
+    for first, second in combinations(shards, 2):
+        with hidden(first + second):
+            assert client.capture(receipt).read() == data
+    with hidden([*shards[0], *shards[1], *shards[5]]), pytest.raises(NotFound, match="too few shards"):
+        client.capture(receipt).read()
+
+
+def test_a_rebuild_needs_no_carry_nor_leaf_and_no_one_shard(nine, client, day):
+    plain, cells = capture(day)
+    client.upload("tap", "name", zstandard.compress(plain))
+    segment = client.receipts(day)[0].segment
+    for pattern in "carry-[1-6]", "leaves-*", "stripe-4-1":
+        assert (paths := files(nine, f"captures/{segment.upload}.{pattern}"))
+        for path in paths:
+            path.unlink()
+    assert published(nine, client, day) == cells
+    assert client.rebuild(day, 120).version == 2 and cells_of(nine.client_file, day) == cells
+
+
+@pytest.mark.parametrize("form", ["plain", "gzip", "xz"])
+def test_damage_in_a_late_piece_refuses_the_whole_file(client, day, form):
+    plain = bytearray(capture(day)[0])
+    plain[24 + 36 * (PACKETS - 100) + 11] = 0x7F  # A record of 2 GB.
+    with pytest.raises(Refused, match=f"{24 + 36 * (PACKETS - 100):,}"):
+        client.upload("late damage", "name", FORMS[form](plain))
+    client.call(api.SignOff("late damage", day), busy_s=60)
+    assert client.receipts(day) == []
+
+
+def test_a_node_spreads_a_whole_file_that_it_is_given(nine, client, day):
+    plain, cells = capture(day, 600_000)
+    connection = client._transport.connect(client.call(api.Reserve()), 60)
+    connection.request("PUT", "/v1/captures/tap/name", plain, client._transport.headers)
+    assert connection.getresponse().status == 200
+    assert len(client.receipts(day)[0].segment.pieces) == 4
+    assert published(nine, client, day) == cells
+
+
+@pytest.fixture
+def own_parity(monkeypatch):
+    """The sender makes every shard itself."""
+    on_lease = Spreading._on_lease
+
+    def never_idle(self, call, lease):
+        placements = tuple(tuple(replace(p, idle=False) for p in run) for run in lease.placements)
+        on_lease(self, call, replace(lease, placements=placements))
+
+    monkeypatch.setattr(Spreading, "_on_lease", never_idle)
+
+
+@pytest.mark.parametrize(
+    ("packets", "index", "cause"), [(PACKETS, 4, "parity"), (PACKETS, 5, "parity"), (50, 2, "copies")]
+)
+def test_false_redundancy_is_never_acknowledged(client, day, monkeypatch, own_parity, packets, index, cause):
+    def falsified(source, offset, sizes, at, honest=upload.shard_chunks):
+        data = bytearray().join(honest(source, offset, sizes, at))
+        data[-1] ^= at == index and not offset
+        return [data]
+
+    monkeypatch.setattr(upload, "shard_chunks", falsified)
+    with pytest.raises(Corrupt, match=cause):
+        client.upload("tap", "name", capture(day, packets)[0])
+    assert client.receipts(day) == []
+
+
+LIES = {
+    "no last stripe": lambda end: replace(end, stripes=end.stripes[:-1], counts=end.counts[:-4]),
+    "no first stripe": lambda end: replace(end, stripes=end.stripes[1:], counts=end.counts[4:]),
+    "a count twice": lambda end: replace(end, counts=(end.counts[0], *end.counts[:-1])),
+    "a count too few": lambda end: replace(end, counts=end.counts[:-1]),
+    "no parity": lambda end: replace(end, stripes=(end.stripes[0][:4], *end.stripes[1:])),
+    "a forged count": lambda end: replace(end, counts=(end.counts[0][:-1] + b"?!", *end.counts[1:])),
+    "a shard for a count": lambda end: replace(end, counts=(end.stripes[0][0][1], *end.counts[1:])),
+    "nothing": lambda end: replace(end, stripes=(), counts=()),
+}
+
+
+@pytest.mark.parametrize("lie", LIES)
+def test_a_false_account_of_an_upload_is_never_acknowledged(client, day, monkeypatch, lie):
+    def ending(self, honest=Spreading._ending):
+        return replace(ask := honest(self), call=LIES[lie](ask.call))
+
+    monkeypatch.setattr(Spreading, "_ending", ending)
+    with pytest.raises(HypersumError, match=r"send the file again|no node gave"):
+        client.upload("tap", "name", capture(day, 20_000)[0])
+    assert client.receipts(day) == []
+
+
+def test_an_acknowledged_shard_cannot_be_replaced(client, day, monkeypatch):
+    puts, on_reply = [], Spreading.on_reply
+    monkeypatch.setattr(
+        Spreading, "on_reply", lambda self, job, *rest: (puts.append(job), on_reply(self, job, *rest))
+    )
+    client.upload("tap", "name", data := capture(day, 50)[0])
+    for put in (job for job in puts if isinstance(job, spreading.Put)):
+        exchange = upload.Exchange(client._transport, put.endpoint, 60)
+        with pytest.raises(Corrupt, match="other bytes"):
+            exchange.run("PUT", put.head.path("/v1"), len(data), [data[::-1]], lambda: None)
+    assert client.capture(client.receipts(day)[0]).read() == data
+
+
+def test_a_stopped_sender_resumes_at_a_piece(nine, client, day, tmp_path, monkeypatch):
+    plain, cells = capture(day)
+    path, stored, on_reply = saved(tmp_path, plain), [], Spreading.on_reply
+
+    def stop_midway(self, job, *rest):
+        if isinstance(job, spreading.Put):
+            stored.append((job.head.first_piece, job.head.index))
+            if len(stored) == 30:
+                raise KeyboardInterrupt
+        on_reply(self, job, *rest)
+
+    monkeypatch.setattr(resuming, "SAVE_S", 0)
+    monkeypatch.setattr(Spreading, "on_reply", stop_midway)
+    with pytest.raises(KeyboardInterrupt):
+        client.upload("tap", "name", path)
+    assert client.upload("tap", "name", path).new_packets == PACKETS
+    assert not {(0, 0), (0, 1)} <= set(stored[30:])
+    assert published(nine, client, day) == cells and not list(tmp_path.glob("cache/*/*/*"))
+
+
+@pytest.mark.parametrize("victims", ["a holder", "a zone", "the coordinator"])
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP])
+def test_an_upload_outlasts_a_loss(start_cluster, day, tmp_path, victims, how):
+    cluster, (plain, cells) = start_cluster(9), capture(day)
+    members = cluster.status.roster.members
+    lost = {
+        "a holder": [members[-1].id],
+        "a zone": [member.id for member in members if member.zone == members[-1].zone],
+        "the coordinator": [cluster.status.coordinator],
+    }[victims]
+    pids = [node.pid for node in cluster.nodes if node.id in lost]
+
+    def strike(sent):
+        while sent > len(plain) / 2 and pids:
+            os.kill(pids.pop(), how)
+
+    with Cluster(cluster.client_file) as client:
+        assert client.upload("tap", "name", saved(tmp_path, plain), on_sent=strike).new_packets == PACKETS
+        assert not pids and published(cluster, client, day) == cells
+        assert client.capture(client.receipts(day)[0]).read() == plain
+
+
+def test_with_a_zone_away_copies_outlast_the_loss_of_another(start_cluster, day):
+    cluster, (plain, _) = start_cluster(9), capture(day)
+    zones = {member.id: member.zone for member in cluster.status.roster.members}
+    away = {node for node in zones if zones[node] == "c"}
+    for node in cluster.nodes:
+        if node.id in away:
+            os.kill(node.pid, signal.SIGKILL)
+    with Cluster(cluster.client_file) as client:
+        wait_for(lambda: client.call(api.GetRoster()).down == away, "the zone's being missed")
+        client.upload("tap", "name", plain)
+        roster = client.call(api.GetRoster())
+        for stripe in client.receipts(day)[0].stored.stripes:
+            holders = [Layout(roster.members, roster.groups).member(slot) for slot in stripe.holders]
+            assert len(stripe.sizes) == 1 and {holder.zone for holder in holders} == {"a", "b"}
+            assert len(files(cluster, stripe.blob)) >= len({holder.id for holder in holders}) == 3
+
+
+def test_the_timeout_ends_an_upload_that_cannot_be_made_safe(start_cluster, day):
+    cluster = start_cluster(3)
+    os.kill(next(n.pid for n in cluster.nodes if n.id != cluster.status.coordinator), signal.SIGKILL)
+    with Cluster(cluster.client_file, patience_s=2) as client, pytest.raises(Unavailable):
+        client.upload("tap", "name", capture(day, 50)[0], timeout_s=3)
