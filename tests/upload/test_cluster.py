@@ -101,7 +101,8 @@ def test_a_rebuild_needs_no_carry_nor_leaf_and_no_one_shard(nine, client, day):
     client.upload("tap", "name", zstandard.compress(plain))
     segment = client.receipts(day)[0].segment
     for pattern in "carry-[1-6]", "leaves-*", "stripe-4-1":
-        assert (paths := files(nine, f"captures/{segment.upload}.{pattern}"))
+        paths = files(nine, f"captures/{segment.upload}.{pattern}")
+        assert paths
         for path in paths:
             path.unlink()
     assert published(nine, client, day) == cells

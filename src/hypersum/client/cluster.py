@@ -13,7 +13,7 @@ from functools import lru_cache, partial
 from itertools import chain
 from pathlib import Path
 from time import monotonic
-from typing import BinaryIO, NamedTuple, Self, TypeVar, cast
+from typing import TYPE_CHECKING, BinaryIO, NamedTuple, Self, TypeVar, cast
 from urllib.parse import quote
 
 import msgspec
@@ -29,8 +29,11 @@ from hypersum.periods import parse_day
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Manifest, Part
 from hypersum.plan.receipt import Ack, Parent, Receipt, Ref, Stored
-from hypersum.protocol import api, placement
+from hypersum.protocol import api
 from hypersum.protocol.config import ClientConfig, load
+
+if TYPE_CHECKING:
+    from hypersum.protocol.placement import Layout
 
 T = TypeVar("T")
 
@@ -48,12 +51,14 @@ MANIFESTS_KEPT = 32
 
 
 class _Map(NamedTuple):
-    layout: placement.Layout
+    layout: "Layout"
     down: frozenset[str]
 
     @classmethod
     def of(cls, roster: api.Roster) -> "_Map":
-        return cls(placement.Layout(roster.members, roster.groups), roster.down)
+        from hypersum.protocol.placement import Layout  # It brings NumPy, which a sender needn't wait for.
+
+        return cls(Layout(roster.members, roster.groups), roster.down)
 
 
 class Cluster:

@@ -91,7 +91,8 @@ class Spreading:
         for job in self._stragglers.late(now_s, self.silence_s("")):
             self._overtake(job, now_s)
         if needed := progress.cut_more(self._size, self._arrived):
-            self._reaching = self._reaching or Reach(needed)  # To cancel one would lose bytes.
+            # To cancel one would lose bytes. The last reads past the end, where a stream may yet fail.
+            self._reaching = self._reaching or Reach(needed + (needed == self._size))
         progress.settle()
         self._opening = self._opening or self._open_if_due(now_s)
         window = range(len(progress.runs))[progress.settled :][:OPEN_RUNS] if progress.upload else ()
@@ -181,10 +182,7 @@ class Spreading:
 
     def on_reply(self, job: Job, reply: Any, now_s: float) -> None:
         if isinstance(job, Reach):
-            if self._size is not None and reply < job.end:
-                raise HypersumError(f"it ended after {reply:,} of its {self._size:,} bytes")
-            self._reaching, self._arrived, self._size = None, reply, reply if reply < job.end else self._size
-            return
+            return self._on_reach(reply, ended=reply < job.end)
         at_fault = [node for node, failed_s in self._doubted.items() if now_s - failed_s < PROOF_S]
         if isinstance(job, OpenUpload):
             self._opening, self._renewed_s = None, now_s
@@ -193,6 +191,12 @@ class Spreading:
             self._on_done(job, reply, now_s)
         for node in at_fault:
             self._move_from(node)
+
+    def _on_reach(self, arrived: int, *, ended: bool) -> None:
+        if self._size is not None and (arrived > self._size or (ended and arrived < self._size)):
+            raise HypersumError(f"it doesn't have the {self._size:,} bytes that were announced")
+        self._reaching, self._size = None, arrived if ended else self._size
+        self._arrived = arrived - (arrived == self._size and not ended)
 
     def _on_done(self, job: Put | Ask, reply: Any, now_s: float) -> None:
         self._stragglers.end(job, now_s)

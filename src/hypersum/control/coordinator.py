@@ -148,7 +148,11 @@ class Coordinator:
                 await (self.state.commits.flush() if isinstance(call, ALWAYS) else self.journal.secure())
 
     def _is_import(self, call: api.Call[Any]) -> bool:
-        tap = call.call.tap if isinstance(call, Place) else isinstance(call, Admit) and call.offer.segment.tap
+        tap = (
+            call.request.tap
+            if isinstance(call, Place)
+            else isinstance(call, Admit) and call.offer.segment.tap
+        )
         return bool(self._migration.disks and tap == self._migration.disks.tap)
 
     async def _reserve(self, call: ReserveFrom) -> str:

@@ -1,0 +1,90 @@
+"""One request of an upload, against nodes that die, stop or are merely slow. And what it reads from."""
+
+import random
+import threading
+import time
+
+import msgspec
+import pytest
+
+from hypersum.client.bodies import CHUNK_BYTES, FileSource, Overwritten, shard_chunks
+from hypersum.client.exchange import Exchange
+from hypersum.client.transport import Unreachable
+from hypersum.errors import Denied, DiskFull
+from hypersum.protocol.uploads import PAD
+from tests.client.conftest import fakes  # noqa: F401
+from tests.client.fakes import fail
+
+DATA = random.Random(2).randbytes(24_000_000)  # More than loopback's socket buffers hold.
+
+
+@pytest.fixture
+def put(fakes):  # noqa: F811
+    def put(route, silence_s=30, on_exchange=lambda _: None):
+        node = fakes.node(upload=route)
+        on_exchange(exchange := Exchange(fakes.client(node)._transport, f"disk@{node.address}", silence_s))
+        return msgspec.msgpack.decode(exchange.run("PUT", "/v1/shards/00", len(DATA), [DATA], lambda: None))
+
+    return put
+
+
+def reply(status, value):
+    return lambda request: (request.read(), request.reply(PAD + msgspec.msgpack.encode((status, value))))
+
+
+def test_a_reply_is_a_value_or_an_error(put):
+    assert put(reply(200, b"kept")) == b"kept"
+    with pytest.raises(DiskFull, match="no room"):
+        put(reply(507, "no room"))
+    with pytest.raises(Denied, match="revoked"):
+        put(lambda request: (request.read(), fail(403, "revoked")(request)))
+
+
+def test_a_node_that_takes_nothing_but_shows_signs_of_life_is_waited_for(put):
+    def dawdle(request):
+        answer, pads = msgspec.msgpack.encode((200, b"kept")), 100
+        request.send_response(200)
+        request.send_header("Content-Length", str(pads + len(answer)))
+        request.end_headers()
+        for _ in range(pads):
+            request.wfile.write(PAD)
+            time.sleep(0.05)
+        request.wfile.write(answer if request.read() == DATA else b"")
+
+    assert put(dawdle, silence_s=2) == b"kept"
+
+
+@pytest.mark.parametrize("taken", [0, 1_000_000, len(DATA)])
+@pytest.mark.parametrize("dies", [False, True])
+def test_a_node_that_stops_or_dies_is_left(put, taken, dies):
+    def fail_midway(request):
+        request.rfile.read(taken)
+        request.close_connection = dies or request.hang() or True
+
+    with pytest.raises(Unreachable):
+        put(fail_midway, silence_s=0.5)
+
+
+def test_another_thread_can_end_a_request(put):
+    with pytest.raises(Unreachable):
+        put(lambda request: request.hang(), 1000, lambda exchange: threading.Timer(0.3, exchange.cancel).start())
+
+
+def test_a_growing_file_is_read_up_to_its_first_size(tmp_path):
+    (path := tmp_path / "file").write_bytes(DATA)
+    with path.open("rb") as file:
+        source = FileSource(file)
+        with path.open("ab") as growing:
+            growing.write(b"more")
+        assert b"".join(shard_chunks(source, 0, [source.size], 0)) == DATA
+
+
+@pytest.mark.parametrize("successor", [b"short", DATA[::-1]], ids=["shorter", "as long"])
+def test_no_byte_of_a_file_that_overwrites_it_is_given_out(tmp_path, successor):
+    (path := tmp_path / "file").write_bytes(DATA)
+    with path.open("rb") as file:
+        chunks = shard_chunks(FileSource(file), 0, [len(DATA)], 0)
+        assert next(chunks) == DATA[:CHUNK_BYTES]
+        path.write_bytes(successor)
+        with pytest.raises(Overwritten):
+            next(chunks)
