@@ -9,7 +9,6 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import msgspec
 
 from hypersum.client.cluster import Cluster
-from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 from hypersum.protocol.config import ClientConfig, to_toml
 from hypersum.protocol.tls_issue import Authority
@@ -38,12 +37,6 @@ class Request(BaseHTTPRequestHandler):
 
     def read(self):
         """Return the request's body, or raise if it is cut."""
-        if self.headers["Transfer-Encoding"] == "chunked":
-            chunks = []
-            while size := int(self.rfile.readline(), 16):
-                chunks.append(self.rfile.read(size + 2)[:size])
-            self.rfile.readline()
-            return b"".join(chunks)
         size = int(self.headers["Content-Length"] or 0)
         if len(body := self.rfile.read(size)) < size:
             raise ConnectionError
@@ -70,7 +63,7 @@ class FakeNode(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Request)
         self.context, self.routes = context, routes
         self.address = f"127.0.0.1:{self.server_port}"
-        self.asked, self.connections, self.received = [], [], []
+        self.asked, self.connections = [], []
         self.released = threading.Event()
         threading.Thread(target=self.serve_forever, args=[0.01], daemon=True).start()
 
@@ -96,7 +89,7 @@ class Fakes:
 
     def node(self, **routes):
         routes = {name.replace("_", "-"): route for name, route in routes.items()}
-        usual = {"get-roster": self._roster, "reserve": self._reserve, "upload": accept}
+        usual = {"get-roster": self._roster}
         self.nodes.append(FakeNode(self.context, usual | routes))
         return self.nodes[-1]
 
@@ -125,16 +118,6 @@ class Fakes:
     def _roster(self, request):
         members = tuple(api.Member(node.address, node.address, "a", 1) for node in self.nodes)
         request.reply(api.Roster(members, frozenset(self.down), frozenset(self.quiet)))
-
-    def _reserve(self, request):
-        avoid = msgspec.json.decode(request.body, type=api.Reserve).avoid
-        request.reply(min((node.address for node in self.nodes), key=avoid.__contains__))
-
-
-def accept(request):
-    body = request.read()
-    request.server.received.append(body)
-    request.reply(Ack(request.path, "id", len(body), len(body), 1, False, False, {}, ()))
 
 
 def answer(value):

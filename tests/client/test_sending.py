@@ -11,7 +11,7 @@ import pytest
 
 from hypersum.client.bodies import Body
 from hypersum.client.cluster import Cluster
-from hypersum.client.upload import Transfer
+from hypersum.client.exchange import Exchange
 from hypersum.errors import NotFound, Unavailable
 from hypersum.protocol import api
 from tests.client.commands import COMMAND, Traffic, cells_of, json_lines, run, wait_for, write
@@ -54,16 +54,18 @@ def test_done_can_be_given_for_several_days(client):
 
 
 def test_a_lost_acknowledgement_counts_once(client, day, monkeypatch):
-    attempts, attempt = [], Transfer.run
+    lost, run_exchange = [], Exchange.run
 
-    def lose_the_first(*arguments):
-        attempts.append(attempt(*arguments))
-        if len(attempts) == 1:
-            raise Unavailable("lost")
-        return attempts[-1]
+    def lose_the_first(self, method, path, *rest):
+        reply = run_exchange(self, method, path, *rest)
+        if path.endswith("end-upload"):
+            lost.append(reply)
+            if len(lost) == 1:
+                raise Unavailable("lost")
+        return reply
 
-    monkeypatch.setattr(Transfer, "run", lose_the_first)
-    assert client.upload("east", "a", Traffic(day).pcap()).duplicate
+    monkeypatch.setattr(Exchange, "run", lose_the_first)
+    assert client.upload("east", "a", Traffic(day).pcap()).packets == 300 and len(lost) == 2
     assert client.publish(day).packets == 300
 
 
@@ -73,7 +75,6 @@ def test_an_upload_cut_in_transit_counts_nothing(client, day, chunked):
 
     def cut_between_records():
         yield traffic.pcap(15_000)
-        wait_for(lambda: any(r.uploads for r in client.call(api.GetStatus()).reports.values()), "the upload")
         raise InterruptedError
 
     with pytest.raises(InterruptedError):

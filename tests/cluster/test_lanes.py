@@ -4,13 +4,12 @@ import json
 import os
 import re
 import signal
-import threading
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from hypersum.client import progress
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import find_nodes, has_ended, spawn
@@ -90,34 +89,12 @@ def test_every_lane_learns_of_tokens(alone):
                 reader.days()
 
 
-def test_uploads_share_the_nodes_slots_and_are_all_reported(alone):
-    cluster, _ = alone
-    slots, go_on = 3 * CORES, threading.Event()
-
-    def upload(seed):
-        def chunks():
-            data = Traffic(DAY, seed=seed).pcap()
-            yield (data := data + data[24:] * 100)[:-1]  # Enough for the node to start counting.
-            go_on.wait()
-            yield data[-1:]
-
-        with connect(cluster) as client:
-            return client.upload("tap", f"{seed}.pcap", chunks)
-
-    with ThreadPoolExecutor(slots + 2) as pool, connect(cluster) as client:
-
-        def begun():
-            uploads = report_of(client).uploads
-            return len(uploads) == slots + 2 and sum(bool(upload.day) for upload in uploads)
-
-        try:
-            acks = pool.map(upload, range(slots + 2))
-            wait_for(lambda: begun() >= slots, "the slots fill")
-            client.call(api.CreateToken("pause", "s" * 32, "read"))  # It waits for a new heartbeat.
-            assert begun() == slots
-        finally:
-            go_on.set()
-        assert len({ack.receipt for ack in acks}) == slots + 2
+def test_a_carry_reaches_whichever_process_counts_the_next_piece(alone, monkeypatch):
+    monkeypatch.setattr(progress, "PIECE_BYTES", 2**12)
+    cluster, traffic = alone[0], Traffic(DAY, 2000, seed=1)
+    with connect(cluster) as client:
+        assert client.upload("tap", "pieces.pcap", traffic.pcap()).new_packets == 2000
+        assert len(client.receipts(DAY)[-1].segment.pieces) > 4 * CORES
 
 
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM])

@@ -18,7 +18,11 @@ from hypersum.server.routes import Routes
 from tests.client.commands import run
 from tests.ops.days import connect
 
-TAP = {"POST /v1/reserve", "POST /v1/sign-off", "PUT /v1/captures/x/x", "POST /v1/get-roster"}
+TAP = {
+    *("PUT /v1/captures/x/x", "PUT /v1/shards/x"),
+    *(f"POST /v1/{name}" for name in ("reserve", "sign-off", "get-roster", "open-upload", "drop-upload")),
+    *(f"POST /v1/{name}" for name in ("count-piece", "protect", "end-upload")),
+}
 READ = {
     *("GET /v1/blobs/x/x", "GET /v1/metrics"),
     *(f"POST /v1/{name}" for name in ("get-roster", "get-status", "list-days", "get-day", "find-manifest")),

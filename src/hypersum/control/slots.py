@@ -92,7 +92,7 @@ class Slots:
         state, layout, choices = self._state, self._state.layout, list[_Choice]()
         # Even before the others have joined, the control nodes say how large the cluster is at least.
         copies = max(layout.copies, min(COPIES, state.follower.control_count))
-        shapes = [(SHARDS, True)] * (pieces == DATA_SHARDS) + [(copies, False)]
+        shapes = [(SHARDS, True)] * (pieces == DATA_SHARDS and state.settings.data_stripes > 1) + [(copies, False)]
         for turn in range(len(self._turns)):
             self._turns.rotate(-1)
             ranks = {

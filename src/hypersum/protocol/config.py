@@ -43,7 +43,7 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tr
     repair_bytes_per_s: float = 50e6  # For each node.
     scrub_bytes_per_s: float = 2e6  # For each node.
     disk_bytes: int = 0  # A node's quota. 0 means the whole file system.
-    data_stripes: int = 4  # 1 keeps three whole copies, as clusters under six nodes always do.
+    data_stripes: int = 4  # 1 keeps three copies, as clusters under six nodes do. Any other means 4+2.
     tile_cells: int = 2_000_000
     fan_in: int = 32
 
