@@ -55,6 +55,8 @@ def node(
     except ExceptionGroup as failures:
         if failures.subgroup(Denied):
             raise HypersumError(f"{config}: a control node refuses its secret; copy the file again") from None
+        if isinstance(first := failures.exceptions[0], HypersumError):
+            raise first from None
         raise
     os._exit(0)  # Threads may be blocked on uploads that will never go on, and nothing needs flushing.
 

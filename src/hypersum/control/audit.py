@@ -1,108 +1,139 @@
-"""Compare what the catalog says should be on the disks with what is. No I/O."""
+"""Compare where blobs should be with where they are, and say what to do about it. No I/O.
 
-from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+A surplus copy is deleted only once the blob is safe without it, and the copies that stay have been read.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from hypersum.plan.receipt import Receipt, Ref, Stored
-from hypersum.protocol.horizon import Horizon
-from hypersum.protocol.placement import Layout, stripe_names
-from hypersum.store.blobs import owner_of
-from hypersum.store.pacing import paced
-
-COPIES_A_TURN = 5000
+from hypersum.control.holdings import Kept
+from hypersum.plan.receipt import Stripe
+from hypersum.protocol.placement import Homes, Layout
+from hypersum.protocol.repairs import Stock, Want
 
 
 @dataclass
-class Findings:
-    garbage: dict[str, list[str]] = field(default_factory=lambda: defaultdict(list))  # By node.
-    pending: int = 0  # Blobs that nothing names, but whose upload or round may still commit.
-    missing: int = 0
-    hopeless: int = 0  # Those of the missing copies that are of lost captures.
-    blob_repairs: dict[str, list[tuple[str, tuple[str, ...]]]] = field(
-        default_factory=lambda: defaultdict(list)
-    )
-    capture_repairs: dict[str, list[tuple[str, Stored]]] = field(default_factory=lambda: defaultdict(list))
-    lost_captures: list[Receipt] = field(default_factory=list)
-    lost_leaves: set[str] = field(default_factory=set)
-    lost_blobs: set[str] = field(default_factory=set)
-    capture_bytes: int = 0
-    matrix_bytes: int = 0
+class Trouble:
+    """What is not as it should be in one placement group."""
+
+    missing: Counter[str] = field(default_factory=Counter)  # Copies that redundancy lacks, by day.
+    weak: set[str] = field(default_factory=set)  # Days whose newest matrix is short of full redundancy.
+    lost: list[Kept] = field(default_factory=list)
+    waiting: int = 0  # Missing copies that belong on silent nodes.
+    repairs: Counter[str] = field(default_factory=Counter)  # The other missing copies, by node.
+    inflow: Counter[str] = field(default_factory=Counter)  # Bytes to be copied, by node.
+    absent: int = 0  # Copies that aren't where they belong, whether or not redundancy lacks them.
+    surplus: Counter[str] = field(default_factory=Counter)  # Copies that belong elsewhere, by node.
+    orders: int = 0
+    busy: set[str] = field(default_factory=set)  # The nodes that have those.
 
 
-async def audit(
-    *,
-    receipts: Sequence[Receipt],
-    needed: Iterable[Ref],
-    lingering: Collection[str],
-    inventories: Mapping[str, Mapping[str, int]],
-    layout: Layout,
-    horizon: Horizon,
-    rest_s: Callable[[], float],
-) -> Findings:
-    """Audit one day's folder.
-
-    `receipts` are those whose blobs are in it. `needed` must be at full redundancy, and `lingering`
-    is only kept. All three must have been read after `horizon` was set, and before `inventories`.
-    It rests for `rest_s()` between short stretches of work.
-    """
-    found, holders = Findings(), defaultdict[str, list[str]](list)
-    async for node, blob, _ in paced(_copies(inventories), rest_s, COPIES_A_TURN):
-        holders[blob].append(node)
-    silent = {node for node, member in layout.members.items() if member.state == "in"} - inventories.keys()
-
-    def require(ref: Ref) -> bool:
-        """Return whether a copy is left, or may be on a node that is merely silent."""
-        homes, have = layout.homes(ref), holders.get(ref.blob, ())
-        for node in homes:
-            if node not in have:
-                found.missing += 1
-                if have and node in inventories:
-                    found.blob_repairs[node].append((ref.blob, tuple(have)))
-        return bool(have) or not silent.isdisjoint(homes)
-
-    captured: set[str] = set()
-    async for receipt in paced(receipts, rest_s):
-        if (stored := receipt.stored) is None:
-            continue
-        whole, stripes = stored.whole.blob, stripe_names(stored)
-        captured.update((whole, *stripes, *(pack.blob for pack in receipt.packs)))
-        absent = [
-            (blob, node) for blob, node in layout.capture_homes(stored) if node not in holders.get(blob, ())
-        ]
-        found.missing += len(absent)
-        if absent and can_rebuild(whole, stripes, holders):
-            for blob, node in absent:
-                if node in inventories:
-                    found.capture_repairs[node].append((blob, stored))
-        elif absent:
-            hoped = {blob for blob, node in absent if node in silent} | (holders.keys() & {whole, *stripes})
-            if not can_rebuild(whole, stripes, hoped):
-                found.lost_captures.append(receipt)
-                found.hopeless += len(absent)
-        for pack in receipt.packs:
-            if not require(pack):
-                # No copy will ever come back, and none is needed: the capture is counted again.
-                found.missing -= len(layout.homes(pack))
-                found.lost_leaves.add(pack.blob)
-
-    refs = {ref.blob: ref for ref in needed}
-    found.lost_blobs = {ref.blob async for ref in paced(refs.values(), rest_s) if not require(ref)}
-    async for node, blob, size in paced(_copies(inventories), rest_s, COPIES_A_TURN):
-        if blob in captured:
-            found.capture_bytes += size
-        elif blob in refs or blob in lingering:
-            found.matrix_bytes += size
-        elif horizon.is_aborted(owner_of(blob)):
-            found.garbage[node].append(blob)
-        else:
-            found.pending += 1
-    return found
+def homes_of(stripe: Stripe, layout: Layout) -> Homes:
+    return layout.shard_homes(stripe) if len(stripe.sizes) > 1 else (layout.copy_homes(stripe.holders),)
 
 
-def _copies(inventories: Mapping[str, Mapping[str, int]]) -> Iterator[tuple[str, str, int]]:
-    return ((node, blob, size) for node, held in inventories.items() for blob, size in held.items())
+def shard_size(stripe: Stripe, index: int) -> int:
+    return stripe.sizes[index] if index < len(stripe.sizes) else max(stripe.sizes)
 
 
-def can_rebuild(whole: str, stripes: Sequence[str], present: Collection[str]) -> bool:
-    return whole in present or (bool(stripes) and sum(stripe not in present for stripe in stripes) <= 1)
+class Audit:
+    """Give it each kept blob, read before the `stocks` were. Copies on `failing` disks are only sources."""
+
+    def __init__(self, layout: Layout, stocks: Mapping[str, Stock], failing: Collection[str]) -> None:
+        self.troubles: dict[str, Trouble] = defaultdict(Trouble)  # By group.
+        self.wants: dict[str, list[Want]] = defaultdict(list)  # By node, as are the removals.
+        self.removals: dict[str, list[str]] = defaultdict(list)
+        self.strays: dict[str, set[str]] = defaultdict(set)  # By group, other nodes that have its blobs.
+        self.unclaimed: dict[str, list[str]] = defaultdict(list)  # By blob, the nodes that have it.
+        self._layout, self._stocks, self._failing = layout, stocks, failing
+        self._plans: dict[tuple[tuple[str, ...], int], tuple[Homes, bool]] = {}
+
+    def take_stock(self, node: str, only: Collection[str] | None = None) -> None:
+        """Call it for each node first. With `only`, other blobs are ignored."""
+        sizes = self._stocks[node].sizes
+        for blob in sizes if only is None else filter(only.__contains__, sizes):
+            self.unclaimed[blob].append(node)
+
+    def _is_safe(self, stripe: Stripe, places: Sequence[Sequence[str]]) -> bool:
+        """Whether it is coded over enough machines and zones, or each data shard has enough copies."""
+        layout = self._layout
+        members = [[layout.members[n] for n in nodes if n not in self._failing] for nodes in places]
+        if len(members) > 1 and all(members) and layout.is_safe([some[0] for some in members], striped=True):
+            return True
+        return all(map(layout.is_safe, members[: len(stripe.sizes)]))
+
+    def add(self, kept: Kept) -> int:
+        """Return the bytes that it takes on the disks."""
+        stripe, blobs = kept.stripe, kept.blobs
+        if not (plan := self._plans.get(key := (stripe.holders, len(stripe.sizes)))):
+            plan = self._plans[key] = (homes := homes_of(stripe, self._layout)), self._is_safe(stripe, homes)
+        homes, sound = plan
+        have = [self.unclaimed.pop(blob, []) for blob in blobs]
+        if not sound or any(set(nodes) != set(home) for nodes, home in zip(have, homes, strict=True)):
+            have = [
+                sorted(nodes, key=lambda n, h=h: n not in h) for nodes, h in zip(have, homes, strict=True)
+            ]  # type: ignore[misc]
+            self._mend(kept, homes, have, sound=sound)
+        return sum(
+            self._stocks[n].sizes[blob] for blob, nodes in zip(blobs, have, strict=True) for n in nodes
+        )
+
+    def _mend(self, kept: Kept, homes: Homes, have: list[list[str]], *, sound: bool) -> None:
+        stripe, blobs = kept.stripe, kept.blobs
+        absent = [(i, node) for i, home in enumerate(homes) for node in home if node not in have[i]]
+        surplus = [(i, node) for i, nodes in enumerate(have) for node in nodes if node not in homes[i]]
+        group = self._layout.groups.get(kept.group)
+        known = (*group.nodes, *group.leaving) if group else ()
+        if strays := {
+            node for _, node in surplus if node not in known and (absent or node not in self._failing)
+        }:
+            self.strays[kept.group] |= strays
+        surplus = [(index, node) for index, node in surplus if node not in self._failing]
+        readable = sum(map(bool, have)) >= len(stripe.sizes)
+        lost = not readable and not self._may_return(kept, homes, have)
+        if (lost and kept.kind == "replaced") or (sound and not absent and not surplus):
+            return
+        trouble, safe = self.troubles[kept.group], self._is_safe(stripe, have)
+        trouble.absent += len(absent)
+        trouble.surplus.update(node for _, node in surplus)
+        if not safe:
+            trouble.missing.update(dict.fromkeys(kept.days, len(absent)))
+            trouble.weak.update(kept.days if kept.kind == "matrix" else ())
+        if lost:
+            trouble.lost.append(kept)
+            return
+
+        def order(index: int, node: str, *, urgent: bool) -> None:
+            size, parent = shard_size(stripe, index), None if have[index] or len(blobs) == 1 else stripe
+            self.wants[node].append(Want(blobs[index], size, tuple(have[index]), urgent, parent, index))
+            trouble.orders += 1
+            trouble.busy.add(node)
+
+        for index, node in absent:
+            if node in self._stocks and readable and node not in self._failing:
+                order(index, node, urgent=not safe)
+                trouble.inflow[node] += shard_size(stripe, index)
+                trouble.repairs[node] += not safe
+            else:
+                trouble.waiting += not safe
+        if surplus and sound:
+            # One shard that has moved is replaced by its new copy alone.
+            indexes = [surplus[0][0]] if len(surplus) == 1 else range(len(blobs))
+            staying = [(index, node) for index in indexes for node in homes[index] if node in have[index]]
+            unread = [(i, node) for i, node in staying if blobs[i] not in self._stocks[node].verified]
+            for index, node in unread:
+                order(index, node, urgent=False)
+            for index, node in surplus if not unread and not absent else ():
+                self.removals[node].append(blobs[index])
+                trouble.orders += 1
+
+    def _may_return(self, kept: Kept, homes: Homes, have: list[list[str]]) -> bool:
+        """Whether enough of it may be on nodes that are silent, and not yet given up on."""
+        members, group = self._layout.members, self._layout.groups.get(kept.group)
+
+        def is_silent(node: str) -> bool:
+            return node not in self._stocks and members[node].state == "in"
+
+        hoped = sum(bool(nodes) or any(map(is_silent, home)) for nodes, home in zip(have, homes, strict=True))
+        return hoped + sum(map(is_silent, group.leaving if group else ())) >= len(kept.stripe.sizes)

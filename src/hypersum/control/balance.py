@@ -47,8 +47,9 @@ class _Table:
             self._orders[self.zone(node)].append(self._key(node))
         for order in self._orders.values():
             order.sort()
+        zone_count = len({member.zone for member in layout.ring})
         # With three zones, a stripe needs two slots in each and a spare. With two, copies need both.
-        self.zone_cap = {0: 0, 1: GROUP_SLOTS, 2: GROUP_SLOTS - COPIES}.get(len(self._orders), GROUP_SLOTS // 3)
+        self.zone_cap = {1: GROUP_SLOTS, 2: GROUP_SLOTS - COPIES}.get(zone_count, GROUP_SLOTS // 3)
 
     def zone(self, node: str) -> str:
         return self.layout.members[node].zone
@@ -106,7 +107,9 @@ class _Table:
             self._account(node, name, sizes[index], joins=True)
             self.sizes.setdefault(name, {})[node] = sizes[index]
         after = tuple(nodes.values())
-        leaving = (node for node in dict.fromkeys((*group.leaving, *group.nodes)) if node and node not in after)
+        leaving = (
+            node for node in dict.fromkeys((*group.leaving, *group.nodes)) if node and node not in after
+        )
         self.changed[name] = replace(group, nodes=after, leaving=tuple(leaving))
 
 
@@ -173,8 +176,7 @@ def mended(
                     if better := table.pick([*staying, node], size, crowding=False):
                         table.assign(name, {index: better})
             elif better := table.pick([*others, node] if node in keeping else staying, size):
-                if better not in table.group(name).nodes:
-                    table.assign(name, {index: better})
+                table.assign(name, {index: better})
             elif node and _can_do_without(table, name, node, keeping):
                 table.assign(name, {index: ""})
     return list(table.changed.values())
@@ -191,6 +193,17 @@ def deviations(disks: Mapping[str, Space]) -> dict[str, float]:
     """Return how far each disk is above its share of the data, as a fraction of that share."""
     fill = sum(disk.used for disk in disks.values()) / max(1, sum(disk.capacity for disk in disks.values()))
     return {node: d.used / (fill * max(1, d.capacity)) - 1 if fill else 0 for node, d in disks.items()}
+
+
+def worth_sizing(layout: Layout, deviations: Mapping[str, float]) -> set[str]:
+    """Return the groups of the fullest disks: twice as many as are out of line, and some in each zone."""
+    count = 2 * sum(abs(deviation) > TOLERANCE for deviation in deviations.values()) + 2 * SLOTS_PER_NODE
+    taken, groups = Counter[str](), set[str]()
+    for node in sorted(deviations, key=lambda node: -deviations[node]):
+        if taken[zone := layout.members[node].zone] < count:
+            taken[zone] += 1
+            groups.update(layout.groups_of(node))
+    return groups
 
 
 def evened_by_count(layout: Layout, nodes: Collection[str]) -> list[Group]:

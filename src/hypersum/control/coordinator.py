@@ -54,7 +54,7 @@ class Coordinator:
     ) -> None:
         self.state, self.index, self.journal, self._pieces = state, index, journal, pieces
         self.heartbeats, self.rounds, self.slots = (
-            Heartbeats(state),
+            Heartbeats(state, journal),
             Rounds(state, index, pieces),
             Slots(state),
         )

@@ -46,7 +46,7 @@ class Election:
         if not self.coordinator or not self._term_ended:
             reason = f"node {self._me} is not the coordinator"
             if isinstance(call, Join):
-                raise self._crowd.refuse(call.member.id, reason, monotonic())
+                return self._crowd.refuse(call.member.id, reason, monotonic())  # type: ignore[return-value]
             raise Unavailable(reason)
         answering = asyncio.ensure_future(self.coordinator.answer(call))
         try:

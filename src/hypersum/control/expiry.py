@@ -1,49 +1,49 @@
-"""When a day's receipts are archived, and its captures let go. `archive.py` has how.
+"""When replaced snapshots and published captures are let go. No I/O.
 
-A capture expires only after an audit has seen its publication at full redundancy.
+A capture expires only after an audit has seen its publication at full redundancy. When the cluster is out
+of room, replaced versions go first, and then the oldest day's captures, one day at a time.
 """
 
 import math
-import time
+from collections.abc import Callable, Collection
 
-from hypersum.control.archive import archive
-from hypersum.control.deletion import is_crossing
-from hypersum.control.redundancy import Redundancy
-from hypersum.control.state import State
+from msgspec.structs import replace
+
 from hypersum.plan.day import Day
+from hypersum.protocol.config import Settings
 
-ARCHIVE_RECEIPTS = 2000  # Fewer may stay in the catalog until their captures expire.
+MILESTONES = 8  # Captures outstay their time by at most an eighth.
+SHORT_GRACE_S = 3.0  # What a replaced version gets when disks are full.
 
 
-class Expiry:
-    def __init__(self, state: State, redundancy: Redundancy) -> None:
-        self._state, self._redundancy = state, redundancy
+def pruned(days: Collection[Day], now_s: float, settings: Settings, *, short_of_room: bool) -> list[Day]:
+    """Return the days that have a snapshot to forget, without it."""
+    most_s = SHORT_GRACE_S if short_of_room else math.inf
+    versions_s, snapshots_s = min(most_s, settings.keep_versions_s), min(most_s, settings.keep_snapshots_s)
+    return [
+        less
+        for day in days
+        if len(day.snapshots) > 1
+        if (less := day.pruned(now_s, keep_versions_s=versions_s, keep_snapshots_s=snapshots_s)) != day
+    ]
 
-    async def archive_if_due(self, day: Day) -> None:
-        state, books = self._state, self._state.books
-        # An archive that is lost can be written again while its receipts are in memory.
-        if not (owed := self._redundancy.has_lost_archive(day)) and day.archived < day.receipts:
-            # The coordinator that took such a capture may have ended before it had archived it.
-            receipts = (await books.ledger(day.day)).receipts[day.archived :]
-            owed = any(is_crossing(books, receipt) for receipt in receipts)
-        if not owed and self.may_expire(day):
-            await archive(state, day.day, expire=self._expirable)
-        elif owed or (day.published - day.archived >= ARCHIVE_RECEIPTS and self._is_quiet(day)):
-            await archive(state, day.day, expire=None)
 
-    def _is_quiet(self, day: Day) -> bool:
-        return time.time() - day.last_received_s > self._state.settings.keep_versions_s
+def secured(
+    days: Collection[Day], now_s: float, settings: Settings, is_redundant: Callable[[Day], bool]
+) -> list[Day]:
+    """Return the days whose publication is now first seen at full redundancy, with a note of that."""
+    return [
+        day.secured_at(day.published, now_s, settings.keep_captures_s / MILESTONES)
+        for day in days
+        if day.published > day.secured_before(math.inf) and is_redundant(day)
+    ]
 
-    def _expirable(self, day: Day) -> int:
-        """Return how many of the day's first receipts no longer need their captures."""
-        usage, state = self._redundancy.usage(day), self._state
-        if not usage.audited or usage.missing_copies or usage.lost or day.rebuild > day.last_version:
-            return 0
-        keep_s = state.settings.keep_captures_s
-        if state.crowded:  # Give up the oldest day's captures, and see if that is enough.
-            kept = [d.day for d in state.books.days.values() if d.expired < d.secured_before(math.inf)]
-            keep_s = 0 if day.day <= min(kept, default="") else keep_s
-        return day.secured_before(time.time() - keep_s)
 
-    def may_expire(self, day: Day) -> bool:
-        return day.expired < day.receipts and self._expirable(day) > 0
+def expired(days: Collection[Day], before_s: float, is_redundant: Callable[[Day], bool]) -> list[Day]:
+    """Return the days with captures that were secured before a time, without those, oldest first."""
+    return [
+        replace(day, expired=count)
+        for day in sorted((day for day in days if day.expired < day.receipts), key=lambda day: day.day)
+        if (count := day.secured_before(before_s)) > day.expired
+        if day.rebuild <= day.last_version and is_redundant(day)
+    ]

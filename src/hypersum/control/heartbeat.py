@@ -27,6 +27,7 @@ from hypersum.plan.bands import TEAM
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Echo, Heartbeat, HeartbeatTeam, Join, Refusal
 from hypersum.protocol.placement import Layout
+from hypersum.store.journal import Journal
 
 log = logging.getLogger(__name__)
 
@@ -63,11 +64,12 @@ class Teams:
 
 
 class Heartbeats:
-    def __init__(self, state: State) -> None:
+    def __init__(self, state: State, journal: Journal) -> None:
         self.ahead: dict[str, int] = {}  # Nodes that saw commits which the catalog lacks.
         self.unaware: set[str] = set()  # Those whose disks, as of their last echo, saw none.
+        self.journalled = 0  # The furthest that one of those ahead knew the journal to reach.
         self.beats = 0
-        self._state = state
+        self._state, self._journal = state, journal
         self._started_s = monotonic()
         self._heard_s: dict[str, float] = {}
         self._misses: Counter[str] = Counter()
@@ -112,7 +114,16 @@ class Heartbeats:
         state.follower.offer_view(view)
         quiet = (state.quiet | slower_than(STALLING, state.reports)) - state.down
         liveness = view.pack(state.down, quiet, state.full)
-        beat = Heartbeat(me.address, state.witness, view.number, me.address, liveness, halted, state.closing)
+        beat = Heartbeat(
+            me.address,
+            state.witness,
+            view.number,
+            me.address,
+            liveness,
+            halted,
+            state.closing,
+            self._journal.written,
+        )
         self._on_echo(me.id, await state.follower.on_heartbeat(beat))
         # A node that has been given up on says so itself when it is back.
         nodes = {m.id for m in view.members if m.state == "in" or m.id not in state.down}
@@ -166,7 +177,7 @@ class Heartbeats:
         if echo.report.disk != (member := state.members[node]).disk:
             return  # Another disk has taken its id since this heartbeat left.
         if echo.ahead and echo.ahead > state.lineage.forgotten:
-            self.ahead[node] = echo.ahead
+            self.ahead[node], self.journalled = echo.ahead, max(self.journalled, echo.journalled)
             self.unaware.discard(node)
         else:
             self.unaware.add(node)
@@ -216,7 +227,9 @@ class Heartbeats:
         self._admit(Join(new, restarted=True))
         for group in [state.groups[name] for name in state.layout.groups_of(old.id)]:
             if new.id not in group.nodes:
-                state.put_group(replace(group, nodes=tuple(new.id if n == old.id else n for n in group.nodes)))
+                state.put_group(
+                    replace(group, nodes=tuple(new.id if n == old.id else n for n in group.nodes))
+                )
         state.put_member(replace(old, state="draining", drained=True))
 
     def _admit(self, call: Join) -> None:

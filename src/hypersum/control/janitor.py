@@ -1,236 +1,267 @@
-"""The coordinator's housekeeping: restore missing copies, and delete what the catalog has let go.
+"""The coordinator's housekeeping: the one loop that keeps every copy in its place, and lets old data go.
 
-A blob is deleted only if nothing in the catalog names it and its owner's id is aborted there. Then
-nothing can ever name it again, so it doesn't matter how late the order arrives.
+Repair, draining, a change of zone and evening out are all the same thing here: `balancer.py` changes which
+node has a slot, and the audits that this owes move the data. Nothing is done while the catalog is halted.
 """
 
 import asyncio
 import logging
 import time
-from collections import defaultdict, deque
-from contextlib import suppress
+from collections import Counter, deque
+from collections.abc import Iterator
+from dataclasses import dataclass
+from math import inf
 from time import monotonic
 
-from msgspec.structs import replace
-
-from hypersum.control.audit import Findings, audit
-from hypersum.control.deletion import adopt_old_deletion, store_marker
-from hypersum.control.expiry import Expiry
-from hypersum.control.heartbeat import Heartbeat
+from hypersum.control import expiry
+from hypersum.control.audit import Trouble
+from hypersum.control.auditor import Auditor
+from hypersum.control.balancer import Balancer
+from hypersum.control.draining import Draining
+from hypersum.control.heartbeat import Heartbeats
+from hypersum.control.holdings import Holdings
+from hypersum.control.reading import Reader
 from hypersum.control.redundancy import Redundancy
 from hypersum.control.rounds import Rounds
 from hypersum.control.state import State
-from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.control.upkeep import upkeep
 from hypersum.node.relay import ask_each
 from hypersum.node.transport import as_error
-from hypersum.plan import records
-from hypersum.plan.day import Day
-from hypersum.plan.ledger import Ledger
-from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Receipt, Ref, Stored
-from hypersum.protocol.messages import Inventory, ListFolders, Regrow, Remove, Repair
-from hypersum.work.round import read_contents
+from hypersum.protocol import api
+from hypersum.protocol.repairs import ListSections
+from hypersum.protocol.watermark import Watermark
+from hypersum.store.blobs import SECTION_EPOCHS, capture_section
+from hypersum.store.index import DayIndex
+from hypersum.store.journal import Journal
 
 log = logging.getLogger(__name__)
 
-TICK_S = 0.5
-ABORT_AFTER_S = 3.0  # An upload's id is in its node's reports well within this.
-REST_FACTOR = 10  # Audits take at most a tenth of the coordinator's time, unless copies are missing.
+TICK_S = 0.25
+ABORT_AFTER_S = 3.0  # An upload's id is leased, or in its nodes' reports, well within this.
+REST_FACTOR = 10  # Routine audits take at most a tenth of a large cluster's coordinator.
 YIELD_TO_CLOSE_S = 30.0
-REST_IN_CLOSE_S = 0.02  # Between the stretches of an audit that a close has overtaken.
-MILESTONES = 8  # Captures outstay their time by at most an eighth.
+CROWDED_S = 10.0  # Captures go early only if pruning and the deletion of garbage make no room in this time.
+BATCH_BLOBS, BATCH_SECTIONS, BATCH_GROUPS, BATCH_NODES = 50_000, 64, 64, 48
+BATCHES_A_PASS = 16  # So that a newer and more urgent audit is never far back in the queue.
+
+
+@dataclass(frozen=True)
+class _Waiting:
+    """A group that needs another audit, at the latest by `due_s`."""
+
+    due_s: float
+    beats: int
+    eager: bool  # Its last audit showed progress, so the next comes as soon as its nodes are done.
 
 
 class Janitor:
-    def __init__(self, state: State, heartbeat: Heartbeat, rounds: Rounds, redundancy: Redundancy) -> None:
-        self._state, self._heartbeat, self._rounds = state, heartbeat, rounds
-        self._redundancy, self._expiry = redundancy, Expiry(state, redundancy)
-        self._refs: dict[str, dict[Part, list[Ref]]] = {}  # Of each kept snapshot of the days in flux.
+    def __init__(
+        self, state: State, heartbeats: Heartbeats, index: DayIndex, journal: Journal, rounds: Rounds
+    ) -> None:
+        self._state, self._heartbeats, self._index = state, heartbeats, index
+        self._journal, self._rounds, self._holdings = journal, rounds, (holdings := Holdings())
+        self._reader = Reader(state.storage, index, holdings, rounds.is_running)
+        self.redundancy = Redundancy(state, index, holdings, self._reader)
+        self._auditor = Auditor(state, journal, holdings, self._reader, self.redundancy)
+        self._balancer = Balancer(state, holdings, self.redundancy)
+        self.drain = Draining(state, heartbeats, self.redundancy).drain
+        self._waiting: dict[str, _Waiting] = {}
+        self._moved_at: dict[str, int] = {}  # By group, a commit by which every node knew its placement.
         self._rotation: deque[str] = deque()
-        self._floor: tuple[float, int] = monotonic(), state.commits.head.commit
+        self._pending: set[str] = set()  # Sections with blobs that may yet become garbage.
+        self._sections_due: list[str] = []
+        self._batch_sections = 1
+        self._routine_s = self._swept_s = self._passed_s = self._roomy_s = monotonic()
+        self._epoch = state.commits.head.commit
+
+    def upkeep(self) -> api.Upkeep:
+        return upkeep(self._state, self._heartbeats, self.redundancy.troubles)
 
     async def run(self) -> None:
-        state, due_s, disturbances, hurry = self._state, 0.0, -1, False
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._balancer.run())
+            group.create_task(self._raise_watermark())
+            group.create_task(self._watch_rounds())
+            while True:
+                await asyncio.sleep(TICK_S)
+                yielding = self._state.closing and monotonic() < self._passed_s + YIELD_TO_CLOSE_S
+                if not yielding and not self._state.halted:
+                    try:
+                        await self._pass()
+                    except Exception as error:
+                        log.warning("housekeeping failed: %s", as_error(error))
+                    self._passed_s = monotonic()
+
+    async def _watch_rounds(self) -> None:
         while True:
+            self._state.note_closing(self._rounds.closing)
             await asyncio.sleep(TICK_S)
-            if self._rounds.closing and monotonic() < due_s + YIELD_TO_CLOSE_S:
-                continue
-            if state.halted or not (
-                hurry or self._redundancy.urgent or disturbances != state.disturbances or monotonic() > due_s
-            ):
-                continue
-            disturbances, started_s, hurry = state.disturbances, time.process_time(), False
-            try:
-                hurry = await self._sweep()
-            except Exception as error:
-                log.warning("housekeeping failed: %s", as_error(error))
-            rest_s = REST_FACTOR * (time.process_time() - started_s) if len(state.members) > 32 else 0
-            due_s = monotonic() + max(state.settings.audit_every_s, rest_s)
-            await asyncio.sleep(0 if hurry else rest_s / REST_FACTOR)
 
-    async def _sweep(self) -> bool:
-        """Audit the days in flux, and one other in turn. Returns whether repairs are making progress."""
+    async def _raise_watermark(self) -> None:
         state = self._state
-        if monotonic() - self._floor[0] > ABORT_AFTER_S:
-            floor, self._floor = self._floor[1], (monotonic(), state.commits.head.commit)
-            await self._heartbeat.fresh()
-            state.put_horizon(state.horizon.raised(floor, state.open_ids()))
-        if not self._rotation:
-            # Refused uploads and deleted days leave folders that the catalog doesn't know.
-            folders = await ask_each(state.follower, dict.fromkeys(state.members, ListFolders()))
-            self._rotation.extend(
-                {day for days in folders.values() for day in days} | state.books.days.keys()
-            )
-        names = self._redundancy.urgent | ({self._rotation.popleft()} if self._rotation else set())
-        self._redundancy.urgent.clear()
-        for day in state.books.days.values():
-            if not self._redundancy.is_at_rest(day) or self._expiry.may_expire(day):
-                names.add(day.day)
-        progress = False
-        for name in sorted(names, reverse=True):
-            try:
-                progress |= await self._tend(name)
-            except (Unavailable, NotFound, Corrupt) as error:
-                log.warning("can't audit %s: %s", name, error)
-        return progress
+        while True:
+            floor = state.commits.head.commit
+            await asyncio.sleep(ABORT_AFTER_S)
+            await self._heartbeats.reach(self._heartbeats.beats + 2)
+            if not state.halted:
+                state.put_watermark(state.watermark.raised(floor, state.open_ids()))
 
-    async def _tend(self, name: str) -> bool:
-        state, settings = self._state, self._state.settings
-        day = state.books.day(name)
-        if day.snapshots:
-            keep = {
-                "keep_versions_s": settings.keep_versions_s,
-                "keep_snapshots_s": settings.keep_snapshots_s,
+    async def _pass(self) -> None:
+        state, redundancy, started_s = self._state, self.redundancy, time.process_time()
+        await self._take_disturbances()
+        urgent, redundancy.urgent = redundancy.urgent, set()
+        if not state.crowded:
+            self._roomy_s = monotonic()
+        routine = monotonic() > min(self._routine_s, self._swept_s + 1 if state.short_of_room else inf)
+        due = [group for group, waiting in self._waiting.items() if self._is_due(group, waiting)]
+        if not (routine or urgent or due or self._sections_due or not redundancy.is_current):
+            return
+        if routine:
+            self._prune()
+        watermark, changed = state.watermark, set[str]()
+        try:
+            await self._reader.catch_up(changed, retry=bool(routine or urgent or redundancy.owed_nodes))
+            changed |= self._holdings.put_journal(self._journal.refs())
+        finally:
+            redundancy.owed_sections |= changed
+        if routine or urgent:
+            extra = await self._routine_sections() if routine else set()
+            self._sections_due = sorted({*self._sections_due, *redundancy.owed_sections, *extra, *urgent})
+        await self._audit(due, watermark)
+        self._let_go()
+        if routine:
+            rest_s = REST_FACTOR * (time.process_time() - started_s) if len(state.members) > 32 else 0
+            self._swept_s = monotonic() + rest_s
+            self._routine_s = monotonic() + max(state.settings.audit_every_s, rest_s)
+
+    async def _take_disturbances(self) -> None:
+        state, redundancy = self._state, self.redundancy
+        if not state.disturbed:
+            return
+        nodes, groups = state.take_disturbed()
+        if redundancy.has_begun:  # Until then, the sections' first audits will see it all.
+            # A node that joins may bring a second zone, or a third copy, to every group.
+            small = len(state.members) <= BATCH_NODES
+            redundancy.owed_nodes |= {n for n in nodes if n in state.reports and state.reports[n].used_bytes}
+            redundancy.owed_groups |= {
+                group.id
+                for group in state.groups.values()
+                if (small and nodes) or not nodes.isdisjoint((*group.nodes, *group.leaving))
             }
-            state.books.put(day.pruned(time.time(), **keep))
-        try:
-            await adopt_old_deletion(state, name, unreadable=self._redundancy.unreadable)
-            await store_marker(state, name)
-            await self._expiry.archive_if_due(day)
-        except (Unavailable, NotFound, Corrupt) as error:
-            log.warning("can't archive %s: %s", name, error)
+        else:
+            groups |= {group.id for group in state.groups.values() if group.leaving}
+        redundancy.owed_groups |= groups
+        self._moved_at |= dict.fromkeys(groups, 2**63)
+        await self._heartbeats.reach(self._heartbeats.beats + 2)
+        self._moved_at |= dict.fromkeys(groups, state.commits.head.commit)
 
-        day, ledger, unlisted = state.books.day(name), None, False
-        try:
-            ledger = await state.books.ledger(name) if day.expired < day.receipts else None
-        except (Unavailable, NotFound, Corrupt) as error:
-            # The audit goes on, to restore the matrix and to report the archive if it is lost.
-            log.warning("can't read the receipts of %s: %s", name, error)
-            unlisted = True
-        shared = await self._shared_receipts(name) if unlisted else []
-        day, horizon = state.books.day(name), state.horizon
-        if ledger is None and not unlisted and day.expired < day.receipts:
-            return True  # A late file has just come.
-        key = self._redundancy.key(day)
-        receipts = [receipt for receipt in ledger.receipts if receipt.days[0] == name] if ledger else shared
-        await state.commits.flush()
-        needed, lingering, unread = await self._snapshot_refs(day)
-        inventories = await ask_each(state.follower, dict.fromkeys(state.members, Inventory(name)))
-        found = await audit(
-            receipts=receipts,
-            needed=needed,
-            lingering=lingering,
-            inventories=inventories,
-            layout=state.layout,
-            horizon=horizon,
-            rest_s=self._rest_s,
+    def _is_settled(self, group: str, watermark: Watermark) -> bool:
+        return watermark.oldest_open > self._moved_at.get(group, 0)
+
+    def _is_due(self, group: str, waiting: _Waiting) -> bool:
+        if monotonic() > waiting.due_s:
+            return True
+        if trouble := self.redundancy.troubles.get(group):
+            done = not any(self._state.reports[node].repairs for node in trouble.busy)
+            return waiting.eager and done and self._heartbeats.beats > waiting.beats + 1
+        return waiting.eager and self._is_settled(group, self._state.watermark)
+
+    async def _routine_sections(self) -> set[str]:
+        """Return those where garbage may have appeared, and the next few in turn."""
+        state, commit = self._state, self._state.commits.head.commit
+        if not self._rotation:
+            # Refused uploads and deleted days leave sections that the catalog doesn't know.
+            lists = await ask_each(state.follower, dict.fromkeys(state.members, ListSections()))
+            self._rotation.extend({*self._holdings.sections(), *(s for some in lists.values() for s in some)})
+        turn = [self._rotation.pop() for _ in range(min(self._batch_sections, len(self._rotation)))]
+        epochs, self._epoch = (
+            (*range(self._epoch, commit, SECTION_EPOCHS), commit),
+            state.watermark.floor or commit,
         )
-        if state.halted:
-            return False
-        if day.marker and day.marker.ref.blob in found.lost_blobs:
-            found.lost_blobs.remove(day.marker.ref.blob)
-            if (now := state.books.day(name)).marker == day.marker:
-                state.books.put(replace(now, marker=None))  # The next audit writes another.
-                self._redundancy.hurry(name)
-        if complete := not unread and not unlisted and not day.is_unmarked:
-            reign = state.commits.head.reign
-            await ask_each(
-                state.follower, {n: Remove(reign, tuple(blobs)) for n, blobs in found.garbage.items()}
-            )
-        self._record(day, key, found, complete=complete)
-        repairs = {
-            node: Repair(tuple(found.blob_repairs[node]), tuple(found.capture_repairs[node]))
-            for node in found.blob_repairs.keys() | found.capture_repairs.keys()
-        }
-        repaired = sum((await ask_each(state.follower, repairs)).values())
-        if ledger and (regrowths := self._regrowths(ledger, found.lost_captures)):
-            repaired += sum((await ask_each(state.follower, regrowths)).values())
-        if repaired:
-            log.info("restored %d of %d missing copies of %s", repaired, found.missing, name)
-        return repaired > 0
+        failing = (name for name in self._index.days if self._rounds.failure(name).reason)
+        return {*turn, *self._pending, *map(capture_section, epochs), *failing}
 
-    async def _shared_receipts(self, name: str) -> list[Receipt]:
-        """Return what other days know of the captures in a day's folder, whose own receipts are lost."""
-        books, shared = self._state.books, dict[str, Receipt]()
-        for other in [
-            day.day for day in books.days.values() if day.day != name and day.expired < day.receipts
-        ]:
-            with suppress(Unavailable, NotFound, Corrupt):
-                shared |= {r.id: r for r in (await books.ledger(other)).receipts if r.days[0] == name}
-        return list(shared.values())
+    def _group_batches(self, names: list[str]) -> Iterator[list[str]]:
+        """Groups on the same nodes share one survey of them."""
+        groups, batch, nodes = self._state.groups, list[str](), set[str]()
+        for name in sorted(names, key=lambda name: sorted(groups[name].nodes) if name in groups else []):
+            own = {*groups[name].nodes, *groups[name].leaving} if name in groups else set()
+            if batch and (len(batch) == BATCH_GROUPS or len(nodes | own) > BATCH_NODES):
+                yield batch
+                batch, nodes = [], set()
+            batch.append(name)
+            nodes |= own
+        if batch:
+            yield batch
 
-    def _regrowths(self, ledger: Ledger, lost: list[Receipt]) -> dict[str, Regrow]:
-        """Offer each lost capture to a holder of every longer one that may begin with it."""
-        gone, pairs = {receipt.id for receipt in lost}, defaultdict[str, list[tuple[Receipt, Stored]]](list)
-        for receipt in lost:
-            for other in ledger.relatives(receipt):
-                if other.stored and other.id not in gone and other.census.size > receipt.census.size:
-                    homes = (node for _, node in self._state.layout.capture_homes(other.stored))
-                    if node := next((node for node in homes if node not in self._state.down), None):
-                        pairs[node].append((receipt.expired(), other.stored))
-        return {node: Regrow(tuple(some)) for node, some in pairs.items()}
+    async def _audit(self, due: list[str], watermark: Watermark) -> None:
+        redundancy = self.redundancy
+        for _ in range(BATCHES_A_PASS):
+            if not (sections := self._sections_due[-self._batch_sections :]):
+                break
+            redundancy.has_begun = True
+            count, pending = await self._auditor.audit_sections(sections, watermark)
+            del self._sections_due[-len(sections) :]
+            self._pending = self._pending.difference(sections) | pending
+            fitting = len(sections) * BATCH_BLOBS // max(1, count)
+            self._batch_sections = max(1, min(BATCH_SECTIONS, 4 * self._batch_sections, fitting))
+        redundancy.has_seen_all |= redundancy.has_begun and not self._sections_due
+        if nodes := sorted(redundancy.owed_nodes)[:BATCH_NODES]:
+            await self._auditor.find_strays(nodes)
+            redundancy.owed_nodes.difference_update(nodes)
+        batches = [*self._group_batches([*redundancy.owed_groups])]
+        batches += self._group_batches([group for group in due if group not in redundancy.owed_groups])
+        for batch in batches[:BATCHES_A_PASS]:
+            settled = {group for group in batch if self._is_settled(group, watermark)}
+            troubles = await self._auditor.audit_groups(batch, settled)
+            for group in batch:
+                self._record(group, troubles.get(group), settled=group in settled)
 
-    def _rest_s(self) -> float:
-        return REST_IN_CLOSE_S if self._rounds.closing else 0
+    def _record(self, group: str, trouble: Trouble | None, *, settled: bool) -> None:
+        state, before = self._state, self.redundancy.troubles.get(group)
+        self.redundancy.record_group(group, trouble)
+        self._waiting.pop(group, None)
+        if trouble or (group in state.groups and state.groups[group].leaving):
+            eager = bool(trouble.orders) and trouble != before if trouble else not settled
+            due_s = monotonic() + state.settings.audit_every_s
+            self._waiting[group] = _Waiting(due_s, self._heartbeats.beats, eager)
+        lost = Counter((kept.kind, kept.days) for kept in (trouble.lost if trouble else ()))
+        # With strays yet to be looked for, it may only be somewhere else.
+        for kind, days in lost if not self.redundancy.owed_nodes and not state.disturbed else ():
+            if kind == "journal":
+                self._journal.mend()
+            elif kind == "matrix" and self._reader.has_read(self._index.day(days[0])):
+                self._rounds.on_damage(days[0])
 
-    async def _snapshot_refs(self, day: Day) -> tuple[list[Ref], set[str], bool]:
-        """Return what must be redundant, what is merely kept, and whether any snapshot is unreadable."""
-        known, needed, lingering = self._refs.get(day.day, {}), list[Ref](), set[str]()
-        self._refs[day.day] = kept = {}
-        for snapshot in day.snapshots:
-            root = snapshot.manifest
-            try:
-                refs = kept[root] = known.get(root) or (await read_contents(self._state.storage, root)).refs()
-            except (Unavailable, NotFound, Corrupt):
-                refs = await self._page_refs(root)
-            if snapshot is day.newest:
-                needed += [root.ref, *refs]
-            else:
-                lingering.update(ref.blob for ref in (root.ref, *refs))
-        if day.newest and day.newest.manifest not in kept and not self._state.down:
-            self._owe_round(day)
-        needed += [part.ref for part in (day.archive, day.marker) if part]
-        return needed, lingering, len(kept) < len(day.snapshots)
+    @property
+    def _may_expire(self) -> bool:
+        return self._state.clock.agreed and self._state.settings_agreed and not self._state.halted
 
-    async def _page_refs(self, root: Part) -> list[Ref]:
-        """Return what is known of a snapshot that can't be read, so that the audit names what is lost."""
-        try:
-            manifest = records.decode_manifest(await self._state.storage.part(root))
-        except (Unavailable, NotFound, Corrupt):
-            return []
-        return [manifest.coverage.ref, *(period.page.ref for period in manifest.periods.values())]
+    def _prune(self) -> None:
+        state, index = self._state, self._index
+        if self._may_expire:
+            short = state.short_of_room
+            for day in expiry.pruned(index.days.values(), state.now_s(), state.settings, short_of_room=short):
+                index.put(day)
+                self._roomy_s = monotonic()
+        for name, day in index.days.items():
+            idle = state.now_s() - day.last_received_s > state.settings.keep_snapshots_s
+            if idle and day.published == day.receipts and not self._rounds.is_running(name):
+                if self._reader.has_read(day) and not self.redundancy.lost(name):
+                    index.evict(name)
 
-    def _owe_round(self, day: Day) -> None:
-        if not day.expired and self._state.books.day(day.day).newest == day.newest:
-            trouble = self._rounds.troubles[day.day]
-            trouble.damaged = trouble.afresh = True
-
-    def _record(self, day: Day, key: tuple[object, ...], found: Findings, *, complete: bool) -> None:
-        name = day.day
-        if found.lost_blobs - ({day.archive.ref.blob} if day.archive else set()):
-            self._owe_round(day)
-        if found.lost_leaves and (day.included < day.receipts or name in self._rounds.troubles):
-            self._rounds.troubles[name].lost_leaves |= found.lost_leaves
-        settled = self._redundancy.record(day, key, found, complete=complete)
-        now = self._state.books.day(name)
-        # An older version that is lost mustn't hold this up, since it is pruned only afterwards.
-        # Nor must a lost capture, or an operator could never delete the others.
-        whole = found.missing == found.hopeless and not found.lost_blobs
-        redundant = day.newest and day.newest.manifest in self._refs[name] and whole
-        if redundant and day.publication in now.snapshots:
-            spacing_s = self._state.settings.keep_captures_s / MILESTONES
-            self._state.books.put(now.secured_at(day.published, time.time(), spacing_s))
-        if settled:
-            self._refs.pop(name, None)
-            if not self._rounds.is_running(name):
-                self._state.books.ledgers.pop(name, None)
+    def _let_go(self) -> None:
+        state, index, is_redundant = self._state, self._index, self.redundancy.is_redundant
+        if not self._may_expire:
+            return
+        now_s, days = state.now_s(), index.days.values()
+        for day in expiry.secured(days, now_s, state.settings, is_redundant):
+            index.put(day)
+        due = expiry.expired(days, now_s - state.settings.keep_captures_s, is_redundant)
+        if not due and state.crowded and monotonic() > self._roomy_s + CROWDED_S:
+            for day in (due := expiry.expired(days, inf, is_redundant)[:1]):
+                log.warning("the disks are full, so the published captures of %s go early", day.day)
+        for day in due:
+            index.put(day)
+            self.redundancy.hurry(day.day)
+            self._roomy_s = monotonic()

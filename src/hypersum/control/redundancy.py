@@ -1,18 +1,23 @@
-"""What each day's last audit found, and whether that still holds. No I/O.
+"""What the audits have found, and which of them are owed. No I/O.
 
-An audit speaks only for the catalog and the roster that it saw. After a disturbance another is owed.
+A section is audited when its records change, and a placement group when one of its nodes or slots does.
+So the work follows what has changed, and not the number of days that are kept.
 """
 
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
+from functools import cached_property
 
-from msgspec.structs import replace
-
-from hypersum.control.audit import Findings
-from hypersum.control.rounds import NAMED_CAPTURES
+from hypersum.control.audit import Trouble
+from hypersum.control.holdings import Holdings, Kept
+from hypersum.control.reading import Reader
 from hypersum.control.state import State
 from hypersum.plan.day import Day
-from hypersum.plan.receipt import Receipt
 from hypersum.protocol import api
+from hypersum.store.index import DayIndex
+
+NAMED_LOSSES = 20
 
 
 @dataclass(frozen=True)
@@ -20,102 +25,104 @@ class Loss:
     """What a day has too few copies of to restore, on the nodes that are in service."""
 
     captures: frozenset[str] = frozenset()  # Their receipts' ids.
-    uncountable: frozenset[str] = frozenset()  # Those of them that have lost leaves too.
     snapshot: bool = False
     receipts: bool = False
 
 
-@dataclass(frozen=True)
-class _Audited:
-    usage: api.DayUsage
-    key: tuple[object, ...]  # What the catalog and the roster were at the time.
-    settled: bool  # Nothing was left to delete or restore.
-    repairable: bool  # Some missing copy could be made.
-    lost_captures: list[Receipt]
-    lost_blobs: set[str]
-    lost_leaves: set[str]
+class _Totals:
+    """The groups' troubles and the sections' sizes, by day."""
 
-    @property
-    def clean(self) -> bool:
-        return self.usage.audited and not self.usage.missing_copies and not self.usage.lost
+    def __init__(self, troubles: Iterable[Trouble], sizes: Mapping[str, Mapping[str, int]]) -> None:
+        self.missing, self.capture_bytes = Counter[str](), Counter[str]()
+        self.weak, self.lost = set[str](), defaultdict[str, list[Kept]](list)
+        for trouble in troubles:
+            self.missing.update(trouble.missing)
+            self.weak |= trouble.weak
+            for kept in trouble.lost:
+                for day in kept.days:
+                    self.lost[day].append(kept)
+        for section, by_day in sizes.items():
+            self.capture_bytes.update({day: size for day, size in by_day.items() if day != section})
 
 
 class Redundancy:
-    def __init__(self, state: State) -> None:
-        self._state = state
-        self._audits: dict[str, _Audited] = {}
-        self.urgent: set[str] = set()  # The days to audit next.
+    def __init__(self, state: State, index: DayIndex, holdings: Holdings, reader: Reader) -> None:
+        self._state, self._index, self._holdings, self._reader = state, index, holdings, reader
+        self.troubles: dict[str, Trouble] = {}  # By group.
+        self.owed_sections: set[str] = set()
+        self.owed_groups: set[str] = set()
+        self.owed_nodes: set[str] = set()  # They may have come back with copies of other groups.
+        self.urgent: set[str] = set()  # Days for which an operator is waiting.
+        self.has_begun = self.has_seen_all = False  # In this term, some section or each has had an audit.
+        self._sizes: dict[str, Mapping[str, int]] = {}  # By section and day.
 
-    def key(self, day: Day) -> tuple[object, ...]:
-        """Return what an audit that begins now will speak for."""
-        return self._state.disturbances, self._state.books.edits[day.day], day.newest
+    @cached_property
+    def _totals(self) -> _Totals:
+        return _Totals(self.troubles.values(), self._sizes)
 
-    def record(self, day: Day, key: tuple[object, ...], found: Findings, *, complete: bool) -> bool:
-        """Return whether the day is settled: nothing was left to delete or restore."""
-        name = day.day
-        lost = [f"{r.tap}/{r.name} (receipt {r.id})" for r in found.lost_captures]
-        lost += sorted(found.lost_blobs)[:NAMED_CAPTURES]
-        usage = api.DayUsage(
-            name, found.capture_bytes, found.matrix_bytes, found.missing, tuple(lost), complete
+    def record_group(self, group: str, trouble: Trouble | None) -> None:
+        self.owed_groups.discard(group)
+        if trouble:
+            self.troubles[group] = trouble
+        else:
+            self.troubles.pop(group, None)
+        vars(self).pop("_totals", None)
+
+    def record_section(self, section: str, sizes: Mapping[str, int]) -> None:
+        self.owed_sections.discard(section)
+        self._sizes[section] = sizes
+        if not sizes:
+            del self._sizes[section]
+        vars(self).pop("_totals", None)
+
+    @property
+    def is_current(self) -> bool:
+        """Whether every node and slot that has changed has been looked at since."""
+        return not (self._state.disturbed or self.owed_groups or self.owed_nodes)
+
+    @property
+    def has_unread(self) -> bool:
+        return bool(self._reader.unread)
+
+    def is_audited(self, day: Day) -> bool:
+        """Whether the findings speak for the day as it is now."""
+        if not self.is_current or not self._reader.has_read(day) or day.day in self.owed_sections:
+            return False
+        return not self.owed_sections or self.owed_sections.isdisjoint(
+            self._holdings.capture_sections(day.day)
         )
-        settled = (
-            not found.pending
-            and not found.lost_blobs
-            and not found.garbage
-            and len(day.snapshots) <= 1
-            and day.published == day.receipts
-        )
-        repairable = any((*found.blob_repairs.values(), *found.capture_repairs.values()))
-        self._audits[name] = _Audited(
-            usage, key, settled, repairable, found.lost_captures, found.lost_blobs, found.lost_leaves
-        )
-        return settled
+
+    def is_redundant(self, day: Day) -> bool:
+        """Whether the day's newest matrix is seen to have all its copies."""
+        sound = day.day not in self._reader.unread_matrices and day.day not in self._totals.weak
+        return sound and self.is_audited(day)
+
+    def lost(self, day: str) -> list[Kept]:
+        return self._totals.lost.get(day, [])
 
     def usage(self, day: Day) -> api.DayUsage:
-        if not (audited := self._audits.get(day.day)):
-            return api.DayUsage(day.day, 0, 0, 0, (), audited=False)
-        return replace(
-            audited.usage, audited=audited.usage.audited and audited.key[0] == self._state.disturbances
+        name, totals = day.day, self._totals
+        lost = {f"{k.origin} (receipt {k.receipt})" if k.receipt else k.stripe.blob for k in self.lost(name)}
+        capture_bytes, matrix_bytes = totals.capture_bytes[name], self._sizes.get(name, {}).get(name, 0)
+        seen = bool(capture_bytes or matrix_bytes or lost or not day.receipts)
+        return api.DayUsage(
+            day=name,
+            capture_bytes=capture_bytes,
+            matrix_bytes=matrix_bytes,
+            missing_copies=totals.missing[name],
+            lost=tuple(sorted(lost)[:NAMED_LOSSES]),
+            audited=seen and self.is_current and name not in self._reader.unread,
         )
-
-    def is_at_rest(self, day: Day) -> bool:
-        """Whether the day was settled, with every copy of all that it now has, and no disturbance since."""
-        audited = self._audits.get(day.day)
-        return bool(audited and audited.settled and audited.clean and audited.key == self.key(day))
-
-    def has_done_its_best(self, day: Day) -> bool:
-        """Whether every copy that can be made has been, with no disturbance since."""
-        audited = self._audits.get(day.day)
-        return bool(audited and audited.key[0] == self._state.disturbances and not audited.repairable)
 
     def loss(self, name: str) -> Loss | None:
-        """Return None while an audit is owed. A day's captures may lie in other days' folders."""
-        books = self._state.books
-        day, own = books.day(name), self._audits.get(name)
-        folders = {name, *(other.day for other in books.days.values() if other.expired < other.receipts)}
-        audits = [a for n in folders if (a := self._audits.get(n)) and a.key[0] == self._state.disturbances]
-        lost = [(r, a) for a in audits for r in a.lost_captures if name in r.days]
-        resent = any(a.key[1] != books.edits[a.usage.day] for _, a in lost)  # Perhaps.
-        if not own or own.key != self.key(day) or len(audits) < len(folders) or resent:
+        """Return None while an audit is owed."""
+        if not self.is_audited(day := self._index.day(name)):
             self.hurry(name)
             return None
-        archive = {day.archive.ref.blob} if day.archive else set()
-        return Loss(
-            captures=frozenset(r.id for r, _ in lost),
-            uncountable=frozenset(r.id for r, a in lost if any(p.blob in a.lost_leaves for p in r.packs)),
-            snapshot=bool(own.lost_blobs - archive),
-            receipts=name in self.unreadable(),
-        )
-
-    def unreadable(self) -> frozenset[str]:
-        """Return the days whose receipts are lost."""
-        books = self._state.books
-        lost = (day.day for day in books.days.values() if self.has_lost_archive(day))
-        return frozenset(name for name in lost if name not in books.ledgers)
-
-    def has_lost_archive(self, day: Day) -> bool:
-        audited = self._audits.get(day.day)
-        return bool(audited and day.archive and day.archive.ref.blob in audited.lost_blobs)
+        blobs = {kept.stripe.blob for kept in self.lost(name) if kept.kind == "matrix"}
+        unlisted = day.archived and not self._index.is_loaded(name) and blobs & self._reader.list_blobs(name)
+        captures = frozenset(kept.receipt for kept in self.lost(name) if kept.receipt)
+        return Loss(captures=captures, snapshot=bool(blobs), receipts=bool(unlisted))
 
     def hurry(self, day: str) -> None:
         """Audit a day now, for an operator who is waiting."""

@@ -61,6 +61,7 @@ class State:
         self.settings = stored[0] if stored else storage.settings.shared()
         self.settings_agreed = bool(stored)  # Until then they are only this node's, and nothing expires.
         self.leases = Leases(commits, entries)
+        self.leases = Leases(commits, entries)
         self.clock = Clock(time.time(), monotonic())
         self.reports: dict[str, api.NodeReport] = {}
         self.down: set[str] = set()
@@ -82,20 +83,6 @@ class State:
             entries |= await commits.catalog.read(prefix)
         return cls(storage, commits, entries)
 
-    def adopt(self, entries: Mapping[str, bytes]) -> None:
-        """Take in and stage what a restore has found. What a node has said of itself since then stands."""
-        for member in _under(entries, MEMBERS, api.Member):
-            if member.id not in self.reports:
-                self.put_member(member)
-        for group in _under(entries, GROUPS, api.Group):
-            self.put_group(group)
-        for grant in _under(entries, TOKENS, Grant):
-            self.put_grant(grant.token.name, grant)
-        for tap in _under(entries, TAPS, api.Tap):
-            self.put_tap(tap)
-        for settings in _under(entries, SETTINGS, Settings):
-            self._put_settings(settings)
-
     def now_s(self) -> float:
         """Return the time that most nodes agree on. Let nothing fall due by it until `clock.agreed`."""
         return self.clock.now_s(monotonic())
@@ -112,6 +99,24 @@ class State:
     @property
     def listed_taps(self) -> list[str]:
         return sorted(tap.name for tap in self.taps.values() if tap.listed)
+
+    def _with_room(self) -> list[api.Member]:
+        full = {node for node in self.full if self.reports[node].full}
+        return [member for member in self.layout.ring if member.id not in full]
+
+    @property
+    def short_of_room(self) -> bool:
+        """Whether a third of the disks in service are full, or so many that uploads have stopped."""
+        if not self.full or len(roomy := self._with_room()) == len(self.layout.ring):
+            return False
+        return 3 * len(roomy) <= 2 * len(self.layout.ring) or not self.layout.is_safe(roomy)
+
+    @property
+    def crowded(self) -> bool:
+        """Whether most disks are full, and the others can't take an upload between them."""
+        if not self.short_of_room:
+            return False
+        return 2 * len(roomy := self._with_room()) < len(self.layout.ring) and not self.layout.is_safe(roomy)
 
     def view(self) -> View:
         """Return the newest cluster view, which may be told to others only after a flush."""

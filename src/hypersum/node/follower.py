@@ -113,10 +113,10 @@ class Follower:
         # which it is when it tries to commit the halt.
         ahead = not view.lineage.includes(seen, witness.term_id)
         if not ahead and (witness.term_id != seen.term_id or witness.commit > seen.commit):
-            self.disk = replace(self.disk, witness=witness)
+            self.disk = replace(self.disk, witness=witness, journalled=heartbeat.journalled)
         if not ahead or heartbeat.halted:
             self._follow(heartbeat, view, ahead=ahead)
-        return Echo(self._report(), ahead=seen.commit if ahead else 0)
+        return Echo(self._report(), seen.commit if ahead else 0, self.disk.journalled)
 
     def _follow(self, heartbeat: Heartbeat, view: View, *, ahead: bool) -> None:
         if view is not self.view:

@@ -22,6 +22,7 @@ class Disk(Struct, frozen=True):
     cluster: str
     incarnation: str
     witness: Witness = Witness("", 0)
+    journalled: int = 0  # How far the journal then reached, which a restore must too.
     in_service: int = 0  # How many nodes then were, which tells a restore how many to wait for.
     copy_of: str = ""  # A node that was found running on another copy of this disk.
     format: int = DISK_FORMAT

@@ -36,7 +36,9 @@ async def ask_each(follower: Follower, calls: Mapping[str, Call[T]]) -> dict[str
 
     async def ask(team: Sequence[str]) -> None:
         relay = Relay(tuple((members[n].endpoint, peer_route(type(calls[n])), bodies[n]) for n in team))
-        relays = [members[n].endpoint for n in team[:RELAY_TRIES]] if len(teams) > 1 else [follower.me.address]
+        relays = (
+            [members[n].endpoint for n in team[:RELAY_TRIES]] if len(teams) > 1 else [follower.me.address]
+        )
         try:
             # A relay that is merely slow is waiting for slow work, which another would only repeat.
             answers = await first_answer((partial(follower.peers.call, a, relay) for a in relays), None)

@@ -24,7 +24,7 @@ from hypersum.protocol.api import Member
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Derive, Read
 from hypersum.protocol.placement import GROUP_SLOTS, group_of
-from hypersum.store.blobs import TRAILER_BYTES, Blobs, Draft, trailer
+from hypersum.store.blobs import JOURNAL, TRAILER_BYTES, Blobs, Draft, folder_of, trailer
 
 T = TypeVar("T")
 SLOW_READ_S = 0.7
@@ -34,8 +34,8 @@ MAX_OFFSET = 2**61
 GROUP_TRIES = 3
 # Uploads stop this far short of full, which leaves room for repairs, and for the rounds that publish them.
 RESERVE_SHARE, MAX_RESERVE_BYTES = 0.15, 2**32
-Purpose = Literal["upload", "repair", "round"]
-RESERVE_LEFT: dict[Purpose, float] = {"upload": 1, "repair": 0.5, "round": 0}
+Purpose = Literal["upload", "repair", "round", "journal"]  # Nothing is deleted until the journal is written.
+RESERVE_LEFT: dict[Purpose, float] = {"upload": 1, "repair": 0.5, "round": 0.05, "journal": 0}
 CATALOG_RESERVE = 0.25  # Of a control node's, which nothing may take: its catalog stops on a full disk.
 
 
@@ -60,10 +60,10 @@ class Storage:
             total, free = min(total, quota), min(free, quota - self.blobs.used_bytes)
         return max(0, free), reserve_bytes(total)
 
-    def room(self) -> tuple[int, bool]:
-        """Return the free bytes, and whether they are too few to take uploads."""
+    def room(self) -> tuple[int, int]:
+        """Return the free bytes, and how many of them uploads may take, which is negative if it is full."""
         free, reserve = self._space()
-        return free, free < reserve
+        return free, free - int(reserve)
 
     def require_room(self, size: int = 0, purpose: Purpose = "upload") -> None:
         free, reserve = self._space()
@@ -72,8 +72,11 @@ class Storage:
                 f"node {self.follower.me.id} is full: add nodes, or free space with `hypersum delete`"
             )
 
+    def require_room_for(self, blob: str, size: int) -> None:
+        self.require_room(size, "journal" if folder_of(blob) == JOURNAL else "round")
+
     def put_local(self, blob: str, data: bytes, *, synced: bool = True) -> None:
-        self.require_room(len(data), "round")
+        self.require_room_for(blob, len(data))
         self.blobs.put(blob, data, synced=synced)
 
     async def compute(self, function: Callable[[], T]) -> T:
@@ -199,7 +202,9 @@ class Storage:
             return False
 
         # These blobs can be computed again, so a tiny cluster needn't wait for a node that is down.
-        count = max(1, len(list(islice((m for m in layout.ring if m.id not in follower.down), layout.copies))))
+        count = max(
+            1, len(list(islice((m for m in layout.ring if m.id not in follower.down), layout.copies)))
+        )
         limit, holders = layout.zone_limit(layout.copies, striped=False), list[str]()
         for slots in islice(self._groups(near), GROUP_TRIES if len(layout.ring) > GROUP_SLOTS else 1):
             holders = await self.copier.spread(

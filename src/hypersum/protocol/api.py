@@ -97,6 +97,7 @@ class NodeReport(Struct, frozen=True):
     memory_bytes: int  # Its peak resident size.
     cpu_s: float
     probe_s: float = 0  # How long a fixed small computation has lately taken there.
+    spare_bytes: int = 0  # What it can take before it is full, or how far it is beyond that.
     clock_s: float = 0  # What its clock says.
     failing: bool = False  # Its disk can't be written, though it has room.
     repairs: int = 0  # Blobs that it has yet to fetch or check.

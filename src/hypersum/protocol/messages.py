@@ -1,15 +1,15 @@
 """What nodes say to each other, as MessagePack. Only the cluster's secret opens these calls."""
 
-from msgspec import Struct, field
+from msgspec import Struct
 
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.bands import Band
 from hypersum.plan.receipt import Parent, Piece, Ref, Stored
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.task import Order, Result
-from hypersum.protocol.api import Call, Day, Member, NodeReport
-from hypersum.protocol.view import View
+from hypersum.protocol.api import Call, Member, NodeReport
 from hypersum.protocol.uploads import Lease, OpenUpload
+from hypersum.protocol.view import View
 from hypersum.protocol.witness import Witness
 
 PROTOCOL = 1
@@ -18,6 +18,7 @@ PROTOCOL = 1
 class Echo(Struct, frozen=True):
     report: NodeReport
     ahead: int  # If not 0, a commit that the node saw and the coordinator's catalog lacks.
+    journalled: int = 0  # As of that commit.
 
 
 class Heartbeat(Call[Echo], frozen=True):
@@ -28,6 +29,7 @@ class Heartbeat(Call[Echo], frozen=True):
     liveness: bytes  # Its members that are down, quiet and full: see `View.pack`.
     halted: bool
     closing: bool = False  # Someone is waiting for a publication, so background work holds back.
+    journalled: int = 0  # Every change up to this commit is in the journal.
 
 
 class HeartbeatTeam(Call[dict[str, Echo]], frozen=True):

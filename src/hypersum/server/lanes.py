@@ -24,7 +24,7 @@ from hypersum.etcd.member import ADVERT_ROUTE
 from hypersum.node.transport import peer_route
 from hypersum.protocol import api, messages, uploads
 from hypersum.server.links import CountAcknowledged, Lane, Link, LinkedFollower
-from hypersum.server.node import BACKLOG, CHORE_S, DISK_THREADS, Node, start
+from hypersum.server.node import BACKLOG, DISK_THREADS, ROUTINE_S, Node, start
 from hypersum.server.routes import Routes
 from hypersum.store.source import Scanner
 
@@ -90,7 +90,7 @@ async def _serve(node: Node, front: Link, lane: Lane, lanes: Sequence[Lane], sca
         group.create_task(node.peers.watch())
         group.create_task(front.watch())
         while True:
-            await asyncio.sleep(CHORE_S)
+            await asyncio.sleep(ROUTINE_S)
             with suppress(HypersumError, OSError):  # The front logs the same failure.
                 node.identity.renew_if_due()
 

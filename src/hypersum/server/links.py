@@ -33,7 +33,7 @@ _forking = multiprocessing.get_context("fork")
 FOLLOW_S = 0.7  # How long an echo waits for the lanes' reports. A late lane's last one stands.
 STALL_S = 2.5  # A lane that leaves a heartbeat unanswered for longer is passed over.
 POLL_S = 0.02
-PASSED_HEADERS = "Authorization", PROTOCOL_HEADER
+PASSED_HEADERS = "Authorization", PROTOCOL_HEADER, api.DISK_HEADER
 
 
 class Remember(api.Call[None], frozen=True):

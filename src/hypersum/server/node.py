@@ -24,7 +24,7 @@ from aiohttp import web
 from hypersum.control import coordinator
 from hypersum.control.election import Election
 from hypersum.control.state import shape_of
-from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.errors import HypersumError, Unavailable
 from hypersum.etcd.member import EtcdMember, open_catalog
 from hypersum.node import relay
 from hypersum.node.captures import Captures
@@ -32,11 +32,12 @@ from hypersum.node.counting import Counting
 from hypersum.node.follower import Follower
 from hypersum.node.ingest import Ingest
 from hypersum.node.recounting import NodePieces
+from hypersum.node.repair import Repairer
 from hypersum.node.storage import Storage
 from hypersum.node.transport import BUFFER_BYTES, Peers
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.task import Order, Result
-from hypersum.protocol import api, messages, uploads
+from hypersum.protocol import api, messages, repairs, uploads
 from hypersum.protocol.config import ClusterConfig, host_of
 from hypersum.protocol.tls import Identity
 from hypersum.store.blobs import Blobs
@@ -47,12 +48,12 @@ log = logging.getLogger(__name__)
 
 DISK_THREADS = 16
 BACKLOG = 2048
-CHORE_S = 2.0
+ROUTINE_S = 2.0
 KEEPALIVE_S = 20  # Also keeps an idle path open through firewalls and tunnels, for the next round.
 KEEP_QUARANTINE_S = 86400
 
 
-def _time_a_chore() -> float:
+def _time_a_probe() -> float:
     """Time some milliseconds of work, which tells a slow machine from a fast one."""
     data, started_s = random.Random(0).randbytes(2**17).hex().encode(), time.monotonic()
     zlib.compress(data, 1)
@@ -91,7 +92,8 @@ class Node:
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise HypersumError(f"{folder} is in use by another node: stop that one first") from None
-        self._chores_s = deque([_time_a_chore()], maxlen=5)
+        self._probes_s = deque([_time_a_probe()], maxlen=5)
+        self._failing = False
         self._boot = os.urandom(8).hex()
         self.handlers: dict[type[api.Call[Any]], Callable[[Any], Awaitable[Any]]] = {}
         self.peers = Peers(me.address, config.secret, self.identity.peer_context, self.handlers)
@@ -103,6 +105,7 @@ class Node:
         self.counting = Counting(self.storage, shape_of(config.settings).sample_stride)
         self.pieces = NodePieces(self.storage, self.captures, self.counting)
         self.ingest = Ingest(self.storage, self.captures, self.counting, self.pieces, config.secret)
+        self.repairer = Repairer(self.storage, self.captures.rebuild_shard)
         self.etcd = EtcdMember(config, config_dir, folder, me.id, self.identity)
         self.election: Election | None = None
         if me.control:
@@ -127,27 +130,38 @@ class Node:
                 messages.CountPieces: self.pieces.on_count_pieces,
                 messages.FindIdentities: self.pieces.on_find_identities,
                 messages.HasBlobs: self.pieces.on_has_blobs,
-                messages.ListFolders: lambda _: asyncio.to_thread(self.blobs.days),
-                messages.Inventory: lambda call: asyncio.to_thread(self.blobs.inventory, call.day),
-                messages.Remove: self._on_remove,
+                messages.ListFolders: lambda _: asyncio.to_thread(self.blobs.folders),
+                messages.Inventory: lambda call: asyncio.to_thread(self.blobs.inventory, call.folder),
+                repairs.ListSections: self.repairer.on_list_sections,
+                repairs.Survey: self.repairer.on_survey,
+                repairs.Remove: self.repairer.on_remove,
+                repairs.Repair: self.repairer.on_repair,
             }
         )
 
+    def clock_s(self) -> float:
+        return time.time()
+
     def report(self) -> api.NodeReport:
-        (free_bytes, full), used = self.storage.room(), resource.getrusage(resource.RUSAGE_SELF)
+        (free_bytes, spare_bytes), used = self.storage.room(), resource.getrusage(resource.RUSAGE_SELF)
         return api.NodeReport(
-            disk=self.follower.disk.incarnation,
+            disk=self.follower.me.disk,
             boot=self._boot,
             used_bytes=self.blobs.used_bytes,
             free_bytes=free_bytes,
-            full=full,
+            full=spare_bytes < 0,
             uploads=self.ingest.shards.under_way(),
             damaged=self.blobs.damaged,
             certificate_expires_s=self.identity.expires_s,
             memory_bytes=used.ru_maxrss * 1024,
             cpu_s=used.ru_utime + used.ru_stime,
             etcd_waiting=self.etcd.waiting,
-            probe_s=statistics.median(self._chores_s),
+            probe_s=statistics.median(self._probes_s),
+            spare_bytes=spare_bytes,
+            clock_s=self.clock_s(),
+            failing=self._failing,
+            repairs=self.repairer.queued,
+            settings=self.config.settings.shared() if self.me.control else None,
         )
 
     async def acknowledged_packets(self) -> int:
@@ -157,37 +171,19 @@ class Node:
         async def dispatch(worker: str, order: Order) -> Result:
             if not (member := self.follower.layout.members.get(worker)):
                 raise Unavailable(f"node {self.me.id} hasn't heard of node {worker} yet")
-            return await self.peers.call(member.address, messages.Add(order))
+            return await self.peers.call(member.endpoint, messages.Add(order))
 
         return await drive(call.band, dispatch, lambda: self.follower.down | self.follower.quiet)
 
-    async def _on_remove(self, call: messages.Remove) -> None:
-        # A catalog that has gone backwards takes live blobs for garbage, and this node won't follow it.
-        if call.reign != self.follower.disk.witness.reign:
-            raise Unavailable(f"node {self.me.id} doesn't follow that coordinator")
-        for blob in call.blobs:
-            await asyncio.to_thread(self.blobs.delete, blob)
-
-    async def _scrub(self) -> None:
-        """Read every blob again, slowly, starting anywhere so that restarts don't starve the last ones."""
+    async def _routine(self) -> None:
         while True:
-            await asyncio.sleep(CHORE_S)
-            days = await asyncio.to_thread(self.blobs.days)
-            for day in random.sample(days, len(days)):
-                for blob, size in (await asyncio.to_thread(self.blobs.inventory, day)).items():
-                    await asyncio.sleep(size / self.config.settings.scrub_bytes_per_s)
-                    try:
-                        await asyncio.to_thread(self.blobs.verify, blob)
-                    except (Corrupt, OSError) as error:
-                        log.warning("%s", error)
-                    except NotFound:
-                        pass
-
-    async def _chores(self) -> None:
-        while True:
-            await asyncio.sleep(CHORE_S)
+            await asyncio.sleep(ROUTINE_S)
             if not self.report().uploads:
-                self._chores_s.append(await self.storage.compute(_time_a_chore))
+                self._probes_s.append(await self.storage.compute(_time_a_probe))
+            failing = not await asyncio.to_thread(self.blobs.is_writable)
+            if failing and not self._failing:
+                log.error("%s can't be written, so its copies move to other nodes", self.blobs.root)
+            self._failing = failing
             try:
                 self.identity.renew_if_due()
                 await asyncio.to_thread(self.blobs.empty_quarantine, time.time() - KEEP_QUARANTINE_S)
@@ -200,7 +196,8 @@ class Node:
         return await loop.create_server(runner.server, host, port, ssl=context, backlog=BACKLOG)
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
-        own = [self.peers.watch(), self.follower.run(), self.etcd.run(), self._scrub(), self._chores()]
+        own = [self.peers.watch(), self.follower.run(), self.etcd.run(), self._routine()]
+        own += self.repairer.run(), self.repairer.scrub()
         return [*own, self.election.run()] if self.election else own
 
     async def run(

@@ -159,6 +159,7 @@ class Routes:
         blob, blobs = _blob(request), self._node.blobs
         with blobs.draft() as draft:
             await receive(draft, request.content.iter_any())
+            self._node.storage.require_room_for(blob, draft.size)
             return await respond(request, partial(asyncio.to_thread, draft.commit, blob))
 
     async def _get_blob(self, request: web.Request) -> web.StreamResponse:

@@ -1,0 +1,159 @@
+"""Runs audits: it surveys the nodes, and sends them the repairs and deletions that follow.
+
+A blob is garbage only if nothing in the catalog names it and its owner's id is aborted there. Then
+nothing can ever name it again. So the watermark must be read before the holdings are brought up to date,
+and those before the nodes are surveyed.
+"""
+
+import logging
+import os
+from collections import Counter, defaultdict
+from collections.abc import Collection, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from hypersum.control.audit import Audit, Trouble
+from hypersum.control.holdings import Holdings
+from hypersum.control.reading import Reader
+from hypersum.control.redundancy import Redundancy
+from hypersum.control.state import State
+from hypersum.errors import Busy
+from hypersum.node.relay import ask_each
+from hypersum.plan.receipt import CAPTURES
+from hypersum.protocol.api import Group
+from hypersum.protocol.repairs import Remove, Repair, Stock, Survey
+from hypersum.protocol.watermark import Watermark
+from hypersum.store.blobs import folder_of, owner_of, section_of
+from hypersum.store.journal import Journal
+from hypersum.store.pacing import paced
+
+log = logging.getLogger(__name__)
+
+REST_IN_CLOSE_S = 0.02  # Between the stretches of an audit that a close has overtaken.
+MAX_WANTS = 20_000  # For one node at a time.
+
+
+class Auditor:
+    def __init__(
+        self, state: State, journal: Journal, holdings: Holdings, reader: Reader, redundancy: Redundancy
+    ) -> None:
+        self._state, self._journal, self._holdings = state, journal, holdings
+        self._reader, self._redundancy = reader, redundancy
+        self._ticket = ""
+
+    def _rest_s(self) -> float:
+        return REST_IN_CLOSE_S if self._state.closing else 0
+
+    def _failing(self) -> set[str]:
+        return {node for node in self._state.full if self._state.reports[node].failing}
+
+    async def _survey(self, nodes: Collection[str], sections: Sequence[str] | None) -> dict[str, Stock]:
+        state, self._ticket = self._state, os.urandom(8).hex()
+        call = Survey(state.commits.head.term_id, self._ticket, None if sections is None else tuple(sections))
+        return await ask_each(state.follower, dict.fromkeys(set(nodes) - state.down, call))
+
+    async def _remove(self, removals: Mapping[str, Sequence[str]]) -> None:
+        """Whatever made these blobs needless must outlast a loss of the catalog first."""
+        state = self._state
+        try:
+            if removals:
+                await self._journal.secure()
+        except Busy as error:
+            log.warning("nothing is deleted for now: %s", error)
+            return
+        if not state.halted:
+            term_id = state.commits.head.term_id
+            calls = {node: Remove(term_id, self._ticket, tuple(blobs)) for node, blobs in removals.items()}
+            await ask_each(state.follower, calls)
+
+    def _note_strays(self, strays: Mapping[str, Collection[str]]) -> None:
+        """Readers then find those copies too, and the group's own audit moves or deletes them."""
+        for name, nodes in strays.items() if not self._state.halted else ():
+            group = self._state.groups.get(name) or Group(name, ())  # A lost catalog may have forgotten it.
+            if found := sorted(set(nodes) - {*group.nodes, *group.leaving}):
+                self._state.put_group(replace(group, leaving=(*group.leaving, *found)))
+
+    async def audit_sections(self, sections: Sequence[str], watermark: Watermark) -> tuple[int, set[str]]:
+        """Delete garbage, and owe an audit of each group that has something wrong.
+
+        Returns how many blobs there were, and the sections with some that may yet become garbage.
+        """
+        state, holdings, redundancy = self._state, self._holdings, self._redundancy
+        stocks = await self._survey(state.members, sections)
+        audit, sizes = Audit(state.layout, stocks, self._failing()), defaultdict[str, Counter[str]](Counter)
+        async for node in paced(stocks, self._rest_s, 10):
+            audit.take_stock(node)
+        count = len(audit.unclaimed)
+        for section in sections:
+            async for kept in paced(holdings.kept([section], None), self._rest_s):
+                sizes[section].update(dict.fromkeys(kept.days, audit.add(kept)))
+        garbage, pending = defaultdict[str, list[str]](list), set[str]()
+        unlisted = self._reader.unread_snapshots.keys() | (
+            {CAPTURES} if self._reader.unread_ledgers else set()
+        )
+        async for blob, nodes in paced(audit.unclaimed.items(), self._rest_s):
+            if days := holdings.days_keeping(blob):
+                size = sum(stocks[node].sizes[blob] for node in nodes)
+                sizes[section_of(blob)].update(dict.fromkeys(days, size))
+            elif folder_of(blob) not in unlisted and watermark.is_aborted(owner_of(blob)):
+                for node in nodes:
+                    garbage[node].append(blob)
+            else:
+                pending.add(section_of(blob))
+        await self._remove(garbage)
+        self._note_strays(audit.strays)
+        # A trouble that was found before may have been of a blob that has been let go since.
+        redundancy.owed_groups |= audit.troubles.keys() | redundancy.troubles.keys()
+        for section in sections:
+            redundancy.record_section(section, sizes[section])
+        return count, pending
+
+    async def find_strays(self, nodes: Collection[str]) -> None:
+        """Look on some nodes for copies that belong to groups in which they have no slot."""
+        stocks, layout = await self._survey(nodes, None), self._state.layout
+        others = defaultdict[str, list[str]](list)
+        for node, stock in stocks.items():
+            for blob in stock.sizes if node not in self._failing() else ():
+                others[blob].append(node)
+        groups = {group for node in stocks for group in layout.groups_of(node)}
+        strays = defaultdict[str, set[str]](set)
+        async for kept in paced(self._holdings.kept(None, groups) if others else (), self._rest_s):
+            strays[kept.group].update(node for blob in kept.blobs for node in others.pop(blob, ()))
+        async for kept in paced(self._holdings.near(list(others)), self._rest_s):
+            strays[kept.group].update(node for blob in kept.blobs for node in others.get(blob, ()))
+        self._note_strays(strays)
+
+    async def audit_groups(self, names: Collection[str], settled: Collection[str]) -> dict[str, Trouble]:
+        """Have copies made and deleted. No writer knows an older placement of the groups in `settled`."""
+        state, layout, failing = self._state, self._state.layout, self._failing()
+        groups = [layout.groups[name] for name in names if name in layout.groups]
+        nodes = {node for group in groups for node in (*group.nodes, *group.leaving) if node}
+        kept = [one async for one in paced(self._holdings.kept(None, set(names)), self._rest_s)]
+        stocks = await self._survey(nodes if kept else (), None)
+        audit, blobs = Audit(layout, stocks, failing), {blob for one in kept for blob in one.blobs}
+        async for node in paced(stocks, self._rest_s, 1):
+            audit.take_stock(node, blobs)
+        async for one in paced(kept, self._rest_s):
+            audit.add(one)
+        # A slot that has moved meanwhile may have come back to a node whose copies seemed surplus.
+        if any(state.groups[group.id].nodes != group.nodes for group in groups) or state.halted:
+            audit.removals.clear()
+        await self._remove(audit.removals)
+        repairs = {
+            node: Repair(tuple(sorted(wants, key=lambda want: not want.urgent)[:MAX_WANTS]))
+            for node, wants in audit.wants.items()
+        }
+        await ask_each(state.follower, repairs)
+        self._note_strays(audit.strays)
+        for group in groups if not self._reader.unread and not state.halted else ():
+            trouble = audit.troubles.get(group.id) or Trouble()
+            if (
+                group.leaving
+                and group.id in settled
+                and state.groups[group.id] is group
+                and not trouble.absent
+            ):
+                # One that didn't answer is looked at when it is back, or in the sections' turn.
+                if (leaving := tuple(n for n in group.leaving if trouble.surplus[n])) != group.leaving:
+                    state.put_group(replace(group, leaving=leaving))
+        return dict(audit.troubles)

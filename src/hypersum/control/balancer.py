@@ -1,0 +1,139 @@
+"""Moves slots: off nodes that are leaving, failing or full, apart by zone, and on to emptier disks.
+
+It changes only the table, and the audits then move the data. It waits for nothing but the disks' reports,
+since the journal may have nowhere to be written until a slot has moved.
+"""
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import Collection, Sequence
+from math import inf
+from time import monotonic
+
+from hypersum.control import balance
+from hypersum.control.audit import homes_of, shard_size
+from hypersum.control.balance import Space
+from hypersum.control.holdings import Holdings
+from hypersum.control.redundancy import Redundancy
+from hypersum.control.state import State
+from hypersum.protocol.api import Group
+from hypersum.protocol.placement import Homes, Layout
+from hypersum.store.pacing import paced
+
+log = logging.getLogger(__name__)
+
+TICK_S = 0.25
+EMPTY_BYTES = 2**16  # A cluster with less than this on each disk has only its journal.
+SETTLE_S = 2.0  # Nodes that are added together are evened out together.
+SMALL_CLUSTER = 64
+UNEVEN = 0.08  # Of its share. Unless nodes have changed, it must also be this much of the disk:
+UNEVEN_OF_DISK = 0.01
+REST_AUDITS = 20  # After moves that didn't help, such as where zones differ in size.
+
+
+class Balancer:
+    def __init__(self, state: State, holdings: Holdings, redundancy: Redundancy) -> None:
+        self._state, self._holdings, self._redundancy = state, holdings, redundancy
+        self._mended: tuple[object, ...] = ()
+        self._mended_s = self._changed_s = self._evened_s = self._rest_until_s = -inf
+        self._nodes: Collection[str] = ()
+        self._unsettled = True  # Nodes have changed since the disks were last as even as they could be.
+        self._spread = inf
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(TICK_S)
+            if not self._state.halted:
+                await self._mend()
+                await self._even_out()
+
+    def _disks(self) -> dict[str, Space]:
+        """Return those that may take slots, as they will be when the copies under way have come."""
+        state, inflow = self._state, Counter[str]()
+        for trouble in self._redundancy.troubles.values():
+            inflow.update(trouble.inflow)
+        return {
+            m.id: Space(
+                r.used_bytes + inflow[m.id], r.used_bytes + r.free_bytes, r.spare_bytes - inflow[m.id]
+            )
+            for m in state.layout.ring
+            if (r := state.reports.get(m.id)) and m.id not in state.down and not r.failing
+        }
+
+    async def _sizes(self, layout: Layout, groups: Collection[str]) -> dict[str, Counter[str]]:
+        sizes, known = {group: Counter[str]() for group in groups}, dict[tuple[object, ...], Homes]()
+        for section in self._holdings.sections() if groups else ():
+            async for kept in paced(list(self._holdings.kept([section], sizes))):
+                stripe = kept.stripe
+                if not (homes := known.get(key := (stripe.holders, len(stripe.sizes)))):
+                    homes = known[key] = homes_of(stripe, layout)
+                for index, nodes in enumerate(homes):
+                    for node in nodes:
+                        sizes[kept.group][node] += shard_size(stripe, index)
+        return sizes
+
+    def _apply(self, layout: Layout, groups: Sequence[Group], purpose: str) -> None:
+        """Groups that changed during the planning wait for the next."""
+        state = self._state
+        if groups := [g for g in groups if state.groups[g.id] is layout.groups[g.id] and not state.halted]:
+            log.info("moving slots of %d placement groups, %s", len(groups), purpose)
+        for group in groups:
+            state.put_group(group)
+
+    async def _mend(self) -> None:
+        state, layout = self._state, self._state.layout
+        stuck = {
+            (group, node)
+            for group, trouble in self._redundancy.troubles.items()
+            for node in state.full.intersection(trouble.inflow)
+        }
+        seen = layout, frozenset(state.full), frozenset(state.down), len(state.reports), stuck
+        if seen == self._mended and monotonic() < self._mended_s + state.settings.audit_every_s:
+            return
+        self._mended, self._mended_s, disks = seen, monotonic(), self._disks()
+        keeping = {m.id for m in layout.ring if not (m.id in state.full and state.reports[m.id].failing)}
+        names = {
+            *balance.unsound(layout, disks, keeping),
+            *(group for group, _ in stuck),
+        } & layout.groups.keys()
+        if names and disks:
+            sizes = await self._sizes(layout, names)
+            self._apply(layout, balance.mended(layout, disks, sizes, keeping, stuck), "to keep them safe")
+
+    async def _even_out(self) -> None:
+        state, layout, now_s = self._state, self._state.layout, monotonic()
+        if now_s < self._evened_s + TICK_S * len(layout.ring) / SMALL_CLUSTER:
+            return
+        self._evened_s, disks = now_s, self._disks()
+        if disks.keys() != self._nodes:
+            self._nodes, self._changed_s, self._unsettled = disks.keys(), now_s, True
+            self._spread, self._rest_until_s = inf, -inf
+        settled = now_s > self._changed_s + SETTLE_S
+        if not disks or state.closing or now_s < self._rest_until_s:
+            return
+        if sum(disk.used for disk in disks.values()) < EMPTY_BYTES * len(disks):
+            if self._unsettled and (settled or len(disks) < SMALL_CLUSTER):
+                self._apply(layout, balance.evened_by_count(layout, disks), "to share out the first data")
+                self._unsettled = False
+            return
+        moving = any(trouble.orders for trouble in self._redundancy.troubles.values())
+        if not settled or moving or not self._redundancy.is_current or not self._redundancy.has_seen_all:
+            return
+        deviations = balance.deviations(disks)
+        worst = max(map(abs, deviations.values()))
+        fill = sum(disk.used for disk in disks.values()) / max(1, sum(d.capacity for d in disks.values()))
+        if worst < UNEVEN or not (self._unsettled or worst * fill > UNEVEN_OF_DISK):
+            self._unsettled, self._spread = False, inf
+            return
+        spread, before = sum(deviation**2 for deviation in deviations.values()), self._spread
+        self._spread = spread
+        if spread > 0.9 * before:
+            self._unsettled, self._spread = False, inf
+            self._rest_until_s = now_s + REST_AUDITS * state.settings.audit_every_s
+            return
+        sizes = await self._sizes(layout, balance.worth_sizing(layout, deviations))
+        self._apply(
+            layout, await asyncio.to_thread(balance.evened, layout, disks, sizes), "to even out disks"
+        )
+        self._changed_s = monotonic()  # The next reports have yet to show it.

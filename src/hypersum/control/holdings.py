@@ -1,0 +1,162 @@
+"""Every blob that the catalog keeps, by placement group and by section. No I/O.
+
+A year of tiles is millions of blobs, so each snapshot's are packed, in the order of their groups.
+"""
+
+import sys
+from array import array
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from itertools import accumulate
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from hypersum.plan.manifest import Part
+from hypersum.plan.receipt import CAPTURES, Receipt, Ref, Stripe
+from hypersum.protocol.placement import group_of, index_of, slot_name
+from hypersum.store.blobs import JOURNAL, capture_section, epoch_of, folder_of, owner_of
+
+_decode_rows = msgspec.msgpack.Decoder(list[tuple[str, bytes, int]]).decode
+
+
+class Kept(Struct, frozen=True, gc=False):
+    """A stripe, or a blob with copies, which is a stripe of one shard."""
+
+    stripe: Stripe
+    kind: Literal["capture", "matrix", "replaced", "journal"]  # A replaced snapshot is kept for a while.
+    days: tuple[str, ...] = ()
+    receipt: str = ""
+    origin: str = ""
+
+    @property
+    def group(self) -> str:
+        return group_of(self.stripe.holders)
+
+    @property
+    def blobs(self) -> list[str]:
+        stripe = self.stripe
+        return [stripe.shard(index) for index in range(len(stripe.holders) if len(stripe.sizes) > 1 else 1)]
+
+
+class Packed:
+    """The blobs of one folder that some references name."""
+
+    def __init__(self, refs: Iterable[Ref]) -> None:
+        rows: dict[str, dict[str, tuple[bytes, int]]] = defaultdict(dict)
+        for ref in refs:
+            blobs, name = rows[group_of(ref.holders)], ref.blob.partition("/")[2]
+            slots, size = blobs.get(name) or (bytes(map(index_of, ref.holders)), 0)
+            blobs[name] = slots, max(size, ref.offset + ref.size)
+        self._groups = tuple(sorted(map(sys.intern, rows)))
+        runs = [msgspec.msgpack.encode([(n, *row) for n, row in rows[g].items()]) for g in self._groups]
+        self._data, self._starts = b"".join(runs), array("I", accumulate(map(len, runs), initial=0))
+
+    def stripes(self, folder: str, groups: Collection[str] | None) -> Iterator[Stripe]:
+        for group in self._groups if groups is None else groups:
+            at = bisect_left(self._groups, group)
+            if at < len(self._groups) and self._groups[at] == group:
+                for name, slots, size in _decode_rows(self._data[self._starts[at] : self._starts[at + 1]]):
+                    yield Stripe(f"{folder}/{name}", tuple([slot_name(group, i) for i in slots]), (size,), ())
+
+
+class _Upload(Struct, gc=False):
+    stripes: tuple[Stripe, ...]
+    receipt: str
+    origin: str
+    days: tuple[str, ...]  # Those that keep it.
+
+    def kept(self) -> Iterator[Kept]:
+        return (Kept(stripe, "capture", self.days, self.receipt, self.origin) for stripe in self.stripes)
+
+
+class Holdings:
+    """Each `put` returns the sections whose contents it has changed."""
+
+    def __init__(self) -> None:
+        self._snapshots: dict[str, dict[Part, Packed]] = {}  # By day, the newest first.
+        self._uploads: dict[str, dict[str, _Upload]] = defaultdict(dict)  # By section and owner.
+        self._owners: dict[str, set[str]] = {}  # By day.
+        self._journal: list[Ref] = []
+
+    def snapshots(self, day: str) -> Mapping[Part, Packed]:
+        return self._snapshots.get(day, {})
+
+    def put_snapshots(self, day: str, snapshots: dict[Part, Packed]) -> set[str]:
+        changed = list(snapshots.items()) != list(self.snapshots(day).items())
+        self._snapshots[day] = snapshots
+        if not snapshots:
+            del self._snapshots[day]
+        return {day} if changed else set()
+
+    def put_journal(self, refs: list[Ref]) -> set[str]:
+        changed, self._journal = refs != self._journal, refs
+        return {JOURNAL} if changed else set()
+
+    def keep_capture(self, day: str, receipt: Receipt) -> set[str]:
+        segment, owners = receipt.segment, self._owners.setdefault(day, set())
+        if segment.upload in owners:
+            return set()
+        owners.add(segment.upload)
+        section, stripes = (
+            capture_section(epoch_of(segment.upload)),
+            segment.stored.stripes if segment.stored else (),
+        )
+        upload = self._uploads[section].setdefault(
+            segment.upload, _Upload(stripes, segment.id, segment.origin, ())
+        )
+        upload.days += (day,)
+        return {section}
+
+    def keep_only(self, day: str, owners: set[str]) -> set[str]:
+        """Let go of a day's other captures."""
+        changed = set()
+        for owner in self._owners.get(day, set()) - owners:
+            changed.add(section := capture_section(epoch_of(owner)))
+            upload = self._uploads[section][owner]
+            upload.days = tuple(other for other in upload.days if other != day)
+            if not upload.days:
+                del self._uploads[section][owner]
+            if not self._uploads[section]:
+                del self._uploads[section]
+        self._owners[day] = self._owners.get(day, set()) & owners
+        if not self._owners[day]:
+            del self._owners[day]
+        return changed
+
+    def sections(self) -> list[str]:
+        return [JOURNAL, *self._uploads, *self._snapshots]
+
+    def capture_sections(self, day: str) -> set[str]:
+        return {capture_section(epoch_of(owner)) for owner in self._owners.get(day, ())}
+
+    def days_keeping(self, blob: str) -> tuple[str, ...]:
+        """Return the days that keep the upload which made a blob. Its leaves last as long as its shards."""
+        return upload.days if (upload := self._upload(blob)) else ()
+
+    def _upload(self, blob: str) -> _Upload | None:
+        owner = owner_of(blob)
+        uploads = self._uploads.get(capture_section(epoch_of(owner)), {})
+        return uploads.get(owner) if folder_of(blob) == CAPTURES else None
+
+    def kept(self, sections: Sequence[str] | None, groups: Collection[str] | None) -> Iterator[Kept]:
+        """Yield what is in some sections and groups, where None means all. Nothing may be put meanwhile."""
+        for section in self.sections() if sections is None else sections:
+            if section == JOURNAL:
+                yield from (Kept(s, "journal") for s in Packed(self._journal).stripes(JOURNAL, groups))
+            for upload in self._uploads.get(section, {}).values():
+                yield from (kept for kept in upload.kept() if groups is None or kept.group in groups)
+            seen, days = set[str](), (section,)
+            for age, packed in enumerate(self.snapshots(section).values()):
+                for stripe in packed.stripes(section, groups):
+                    if stripe.blob not in seen:
+                        seen.add(stripe.blob)
+                        yield Kept(stripe, "replaced" if age else "matrix", days)
+
+    def near(self, blobs: Collection[str]) -> Iterator[Kept]:
+        """Yield at least those that have these blobs."""
+        for upload in {id(upload): upload for blob in blobs if (upload := self._upload(blob))}.values():
+            yield from upload.kept()
+        yield from self.kept(sorted(set(map(folder_of, blobs)) - {CAPTURES}), None)

@@ -1,0 +1,33 @@
+"""Sums up for an operator what the janitor is doing, and what it is waiting for. No I/O."""
+
+from collections import Counter
+from collections.abc import Mapping
+
+from hypersum.control.audit import Trouble
+from hypersum.control.heartbeat import Heartbeats
+from hypersum.control.state import State
+from hypersum.node.repair import SLOW_SHARE
+from hypersum.protocol import api
+
+
+def upkeep(state: State, heartbeats: Heartbeats, troubles: Mapping[str, Trouble]) -> api.Upkeep:
+    settings, repairs, seconds = state.settings, Counter[str](), dict[str, float]()
+    for trouble in troubles.values():
+        repairs.update(trouble.repairs)
+        for node, size in trouble.inflow.items():
+            rate = settings.repair_bytes_per_s * (1 if trouble.repairs[node] else SLOW_SHARE)
+            seconds[node] = seconds.get(node, 0) + size / rate
+    stuck = sum(repairs[node] for node in state.full)
+    silences_s = [heartbeats.silence_s(node) for node in state.down if state.members[node].state == "in"]
+    waiting_s = max(0, settings.give_up_node_s - min(silences_s)) if silences_s else 0
+    return api.Upkeep(
+        repairing_copies=repairs.total() - stuck,
+        waiting_copies=sum(trouble.waiting for trouble in troubles.values()),
+        waiting_s=None if heartbeats.mostly_silent else waiting_s,
+        stuck_copies=stuck,
+        moving_bytes=sum(trouble.inflow.total() for trouble in troubles.values()),
+        moving_s=max(seconds.values(), default=0),
+        wrong_clocks=state.clock.errors_s(state.reports.keys() - state.down),
+        clocks_agree=state.clock.agreed,
+        other_settings=tuple(sorted(n for n, own in state.wished_settings().items() if own != settings)),
+    )
