@@ -71,9 +71,8 @@ class Audit:
         homes, sound = plan
         have = [self.unclaimed.pop(blob, []) for blob in blobs]
         if not sound or any(set(nodes) != set(home) for nodes, home in zip(have, homes, strict=True)):
-            have = [
-                sorted(nodes, key=lambda n, h=h: n not in h) for nodes, h in zip(have, homes, strict=True)
-            ]  # type: ignore[misc]
+            for nodes, home in zip(have, homes, strict=True):
+                nodes.sort(key=home.__contains__, reverse=True)
             self._mend(kept, homes, have, sound=sound)
         return sum(
             self._stocks[n].sizes[blob] for blob, nodes in zip(blobs, have, strict=True) for n in nodes

@@ -147,13 +147,9 @@ class Auditor:
         self._note_strays(audit.strays)
         for group in groups if not self._reader.unread and not state.halted else ():
             trouble = audit.troubles.get(group.id) or Trouble()
-            if (
-                group.leaving
-                and group.id in settled
-                and state.groups[group.id] is group
-                and not trouble.absent
-            ):
-                # One that didn't answer is looked at when it is back, or in the sections' turn.
-                if (leaving := tuple(n for n in group.leaving if trouble.surplus[n])) != group.leaving:
-                    state.put_group(replace(group, leaving=leaving))
+            # One that didn't answer is looked at when it is back, or in the sections' turn.
+            leaving = tuple(node for node in group.leaving if trouble.surplus[node])
+            done = group.id in settled and state.groups[group.id] is group and not trouble.absent
+            if done and leaving != group.leaving:
+                state.put_group(replace(group, leaving=leaving))
         return dict(audit.troubles)

@@ -172,9 +172,9 @@ def mended(
             staying = [other for other in others if other in keeping]
             size = table.size(name, node) if node else sum(sizes[name].values()) // GROUP_SLOTS
             if node in keeping and (name, node) not in stuck:
-                if table.zones(staying)[table.zone(node)] >= table.zone_cap:
-                    if better := table.pick([*staying, node], size, crowding=False):
-                        table.assign(name, {index: better})
+                crowded = table.zones(staying)[table.zone(node)] >= table.zone_cap
+                if crowded and (better := table.pick([*staying, node], size, crowding=False)):
+                    table.assign(name, {index: better})
             elif better := table.pick([*others, node] if node in keeping else staying, size):
                 table.assign(name, {index: better})
             elif node and _can_do_without(table, name, node, keeping):
@@ -225,10 +225,10 @@ def evened(layout: Layout, disks: Mapping[str, Space], sizes: Sizes) -> list[Gro
         for node in sorted(disks, key=lambda node: -abs(table.fill(node) - mean)):
             while abs(table.fill(node) - mean) > TOLERANCE * mean:
                 if table.fill(node) > mean:
-                    near = islice(table.emptiest([table.zone(node)]), CHOICES)
+                    near = list(islice(table.emptiest([table.zone(node)]), CHOICES))
                     pairs = [(node, other) for other in {*near, *islice(table.emptiest(), CHOICES)}]
                 else:
-                    near = iter(nlargest(CHOICES, by_zone[table.zone(node)], key=table.fill))
+                    near = nlargest(CHOICES, by_zone[table.zone(node)], key=table.fill)
                     pairs = [(other, node) for other in {*near, *nlargest(CHOICES, disks, key=table.fill)}]
                 if not _move_one(table, sorted(pairs), mean):
                     break

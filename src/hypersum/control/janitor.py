@@ -244,11 +244,14 @@ class Janitor:
             for day in expiry.pruned(index.days.values(), state.now_s(), state.settings, short_of_room=short):
                 index.put(day)
                 self._roomy_s = monotonic()
-        for name, day in index.days.items():
+        for name in filter(index.is_loaded, index.days):
+            day = index.day(name)
             idle = state.now_s() - day.last_received_s > state.settings.keep_snapshots_s
-            if idle and day.published == day.receipts and not self._rounds.is_running(name):
-                if self._reader.has_read(day) and not self.redundancy.lost(name):
-                    index.evict(name)
+            needed = (
+                self._rounds.is_running(name) or self.redundancy.lost(name) or day.published < day.receipts
+            )
+            if idle and not needed and self._reader.has_read(day):
+                index.evict(name)
 
     def _let_go(self) -> None:
         state, index, is_redundant = self._state, self._index, self.redundancy.is_redundant

@@ -47,7 +47,7 @@ class Reader:
         return next(iter(self._lists.get(day, {}).values()), frozenset())
 
     async def catch_up(self, changed: set[str], *, retry: bool) -> None:
-        """Take in at least what the catalog said at the call, and add the sections that change to `changed`."""
+        """Take in at least what the catalog said at the call, and note the sections that change."""
         again = self.unread_ledgers | self.unread_snapshots.keys() if retry else set()
         names = [name for name, day in self._index.days.items() if name in again or not self.has_read(day)]
         names.sort()

@@ -61,7 +61,6 @@ class State:
         self.settings = stored[0] if stored else storage.settings.shared()
         self.settings_agreed = bool(stored)  # Until then they are only this node's, and nothing expires.
         self.leases = Leases(commits, entries)
-        self.leases = Leases(commits, entries)
         self.clock = Clock(time.time(), monotonic())
         self.reports: dict[str, api.NodeReport] = {}
         self.down: set[str] = set()

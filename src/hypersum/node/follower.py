@@ -1,4 +1,4 @@
-"""What one node knows of the cluster, from the coordinator's heartbeats, and how it reaches the coordinator."""
+"""What one node knows of the cluster, from heartbeats, and how it reaches the coordinator."""
 
 import asyncio
 import hashlib

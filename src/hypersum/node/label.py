@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 from xxhash import xxh32_hexdigest
 
 from hypersum.errors import HypersumError
@@ -14,7 +15,7 @@ from hypersum.store import durable
 from hypersum.store.blobs import Blobs
 from hypersum.store.folder import CATALOG_FILE
 
-DISK_FORMAT = 1
+DISK_FORMAT = 2
 LABEL_FILE = "disk.json"
 
 
@@ -60,7 +61,7 @@ def read_label(folder: Path, cluster: str) -> Disk:
         return Disk(cluster, os.urandom(8).hex())
     if disk.cluster != cluster:
         raise HypersumError(f"{folder} belongs to cluster {disk.cluster}: give this node another folder")
-    return disk
+    return replace(disk, format=DISK_FORMAT)
 
 
 def write_label(folder: Path, disk: Disk) -> None:

@@ -18,7 +18,7 @@ MAX_STALL_S = 6.0
 FORGET_STALL_S = 15.0
 TICK_S = 0.2
 
-Shortcut = Callable[[Member], Awaitable[bool]]  # Tries to make a copy there without sending it.
+Shortcut = Callable[[Member], Awaitable[bool]]  # Makes the copy without sending it, if the target is here.
 
 
 @dataclass(eq=False)

@@ -3,27 +3,28 @@
 import asyncio
 import random
 import shutil
-from collections import Counter
-from collections.abc import AsyncIterator, Callable, Container, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, suppress
 from functools import partial
+from heapq import nsmallest
 from itertools import chain, islice
 from typing import Literal, TypeVar
 
+from xxhash import xxh3_64_intdigest
+
 from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
-from hypersum.matrix.add import add_tiles
 from hypersum.node.follower import Follower
 from hypersum.node.sending import Copier
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Ref
-from hypersum.plan.task import Recipe
 from hypersum.protocol.api import Member
 from hypersum.protocol.config import Settings
-from hypersum.protocol.messages import Derive, Read
-from hypersum.protocol.placement import GROUP_SLOTS, group_of
+from hypersum.protocol.messages import Read
+from hypersum.protocol.placement import GROUP_SLOTS
 from hypersum.store.blobs import JOURNAL, TRAILER_BYTES, Blobs, Draft, folder_of, trailer
 
 T = TypeVar("T")
@@ -125,9 +126,11 @@ class Storage:
 
         async def fetch_from(member: Member) -> None:
             with self.blobs.draft() as draft:
-                async with peers.line(member.endpoint) as line:
-                    async with aclosing(peers.exchange(line, "GET", f"/peer/blobs/{blob}")) as chunks:
-                        sound = await _write(draft, chunks)
+                async with (
+                    peers.line(member.endpoint) as line,
+                    aclosing(peers.exchange(line, "GET", f"/peer/blobs/{blob}")) as chunks,
+                ):
+                    sound = await _write(draft, chunks)
                 if not sound:  # Have it check its copy, which would otherwise go on passing for one.
                     await peers.call(member.endpoint, Read(Ref(blob, (), 0, 0), verified=True))
                     raise Corrupt(f"{blob} was damaged on its way from node {member.id}")
@@ -136,77 +139,68 @@ class Storage:
         order = sorted(members.keys() & nodes, key=lambda n: (n in self.follower.down, random.random()))
         await first_answer((partial(fetch_from, members[node]) for node in order), None)
 
-    async def on_derive(self, call: Derive) -> None:
-        def derive() -> bytes:
-            lo, hi = call.recipe.lo, call.recipe.hi
-            inputs = [
-                *(self.read_local(Read(ref, (lo, hi))) for ref in call.recipe.old),
-                *call.recipe.additions,
-            ]
-            data = next(add_tiles(inputs, lo, hi, max_cells=self.settings.tile_cells, summarize=False)).data
-            if records.digest(data) != call.digest:
-                raise Corrupt(f"{call.blob} comes out differently on node {self.follower.me.id}")
-            return data
+    def _slots(self, group: str) -> dict[str, Member]:
+        """Return a group's slots that are up, best first: here, and then in turn from each other zone.
 
-        await asyncio.to_thread(self.put_local, call.blob, await self.compute(derive))
+        Each node starts at its own place, so that they share the copies evenly.
+        """
+        follower, me = self.follower, self.follower.me
+        zones = defaultdict[str, list[tuple[str, Member]]](list)
+        for pair in sorted(follower.layout.slots(group).items(), key=lambda pair: pair[1].id):
+            zones[pair[1].zone].append(pair)
+        turn, ranks = sum(member.id < me.id for _, member in zones[me.zone]), {}
+        for zone, pairs in zones.items():
+            start, place = turn % max(1, len(pairs)), 0
+            for slot, member in pairs[start:] + pairs[:start]:
+                if member.id not in follower.down:
+                    hindered = member.id in follower.full, member.id in follower.quiet
+                    ranks[slot, member] = *hindered, place, zone < me.zone, zone
+                    place += not any(hindered)
+        return dict(sorted(ranks, key=ranks.__getitem__))
 
-    def _slots(self, group: str, near: Container[str]) -> dict[str, Member]:
-        """Return a group's slots that are up, best first: here, beside the old tile, and in other zones."""
-        follower, me = self.follower, self.follower.me.id
-        slots = [pair for pair in follower.layout.slots(group).items() if pair[1].id not in follower.down]
-        slots.sort(key=lambda pair: (pair[1].id != me, pair[0] not in near, random.random()))
-        seen, ranks = Counter[str](), {}
-        for slot, member in slots:
-            hindered = member.id in follower.full, member.id in follower.quiet
-            ranks[slot] = *hindered, seen[member.zone]
-            seen[member.zone] += not any(hindered)
-        return dict(sorted(slots, key=lambda pair: ranks[pair[0]]))
+    def _groups(self, folder: str) -> Iterator[dict[str, Member]]:
+        """Yield the slots of the groups to try: one with this node if any will do, and else any.
 
-    def _groups(self, near: Sequence[str]) -> Iterator[dict[str, Member]]:
-        """Yield the slots of the groups to try: one with this node if any will do, and else any."""
+        A day's blobs go to the same slots each time, so that a tile's additions lie beside it.
+        """
         follower, layout = self.follower, self.follower.layout
-        own = sorted(layout.groups_of(follower.me.id), key=lambda g: (g != group_of(near), random.random()))
-        hindered, second_best = follower.full | follower.quiet, []
+        own, hindered, second_best = layout.groups_of(follower.me.id), follower.full | follower.quiet, []
+
+        def order(group: str) -> int:
+            return xxh3_64_intdigest(f"{folder} {follower.me.disk} {group}".encode())
 
         def others() -> Iterator[str]:
-            rest = [group for group in layout.groups if group not in own]
-            yield from random.sample(rest, min(len(rest), 8 * GROUP_TRIES))
+            yield from nsmallest(8 * GROUP_TRIES, layout.groups.keys() - own, key=order)
 
-        for group in chain(own, others()):
-            slots = self._slots(group, near)
-            if layout.choose((s for s, member in slots.items() if member.id not in hindered), layout.copies):
+        for slots in map(self._slots, chain(sorted(own, key=order), others())):
+            if layout.choose([s for s, member in slots.items() if member.id not in hindered], layout.copies):
                 yield slots
             else:
                 second_best.append(slots)
-        yield from sorted(second_best, key=lambda slots: not layout.choose(slots, layout.copies))
+        yield from sorted(second_best, key=lambda slots: not layout.choose(list(slots), layout.copies))
 
-    async def save(self, blob: str, data: bytes, *, durable: bool, recipe: Recipe | None = None) -> Ref:
+    async def _put(self, blob: str, data: bytes, target: Member) -> bool:
+        """Write a copy here, if this is the target."""
+        if target.id != self.follower.me.id:
+            return False
+        try:
+            await asyncio.to_thread(self.put_local, blob, data)
+        except OSError as error:  # This disk is failing, which mustn't stop a publication.
+            raise Unavailable(f"node {target.id} can't write: {error}") from error
+        return True
+
+    async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
         if not durable:
             return Ref(blob, (await self._save_one(blob, data),), 0, len(data))
-        follower, layout = self.follower, self.follower.layout
-        near = list(set.intersection(*(set(ref.holders) for ref in recipe.old))) if recipe else []
-        able = {member.id for slot in near if (member := layout.member(slot))}
-        derive = Derive(blob, recipe, records.digest(data)) if recipe and able else None
-
-        async def shortcut(target: Member) -> bool:
-            if target.id == follower.me.id:
-                try:
-                    await asyncio.to_thread(self.put_local, blob, data)
-                except OSError as error:  # This disk is failing, which mustn't stop a publication.
-                    raise Unavailable(f"node {target.id} can't write: {error}") from error
-                return True
-            if derive and target.id in able:
-                with suppress(NotFound, Corrupt):
-                    await follower.peers.call(target.endpoint, derive)
-                    return True
-            return False
-
+        follower, layout, shortcut = self.follower, self.follower.layout, partial(self._put, blob, data)
         # These blobs can be computed again, so a tiny cluster needn't wait for a node that is down.
         count = max(
             1, len(list(islice((m for m in layout.ring if m.id not in follower.down), layout.copies)))
         )
         limit, holders = layout.zone_limit(layout.copies, striped=False), list[str]()
-        for slots in islice(self._groups(near), GROUP_TRIES if len(layout.ring) > GROUP_SLOTS else 1):
+        for slots in islice(
+            self._groups(folder_of(blob)), GROUP_TRIES if len(layout.ring) > GROUP_SLOTS else 1
+        ):
             holders = await self.copier.spread(
                 blob, data, slots, count=count, zone_limit=limit, shortcut=shortcut
             )
@@ -220,7 +214,7 @@ class Storage:
         with suppress(OSError, DiskFull):
             await asyncio.to_thread(self.put_local, blob, data, synced=False)
             return me
-        for slots in islice(self._groups(()), GROUP_TRIES):
+        for slots in islice(self._groups(folder_of(blob)), GROUP_TRIES):
             others = {slot: member for slot, member in slots.items() if member.id != me}
             for slot in await self.copier.spread(blob, data, others, count=1, zone_limit=1):
                 return others[slot].id

@@ -113,7 +113,7 @@ class Layout:
         return max(zones.values()) <= self.zone_limit(len(members), striped=striped)
 
     def choose(
-        self, slots: Iterable[str], count: int, *, striped: bool = False, taken: Sequence[str] = ()
+        self, slots: Sequence[str], count: int, *, striped: bool = False, taken: Sequence[str] = ()
     ) -> list[str] | None:
         """Add to `taken` from `slots`, which are of its group and best first, until there are `count`.
 
@@ -140,7 +140,7 @@ class Layout:
             zones[member.zone] += 1
             return True
 
-        if not all([take(*pair) for pair in enumerate(map(self.member, holders))]) or len(holders) < count:
+        if sum(take(*pair) for pair in enumerate(map(self.member, holders))) < count:
             spares = self._spares(holders)
             for place in range(count):
                 if places[place] is None:

@@ -30,6 +30,7 @@ from hypersum.node import relay
 from hypersum.node.captures import Captures
 from hypersum.node.counting import Counting
 from hypersum.node.follower import Follower
+from hypersum.node.importing import Importer
 from hypersum.node.ingest import Ingest
 from hypersum.node.recounting import NodePieces
 from hypersum.node.repair import Repairer
@@ -106,6 +107,7 @@ class Node:
         self.pieces = NodePieces(self.storage, self.captures, self.counting)
         self.ingest = Ingest(self.storage, self.captures, self.counting, self.pieces, config.secret)
         self.repairer = Repairer(self.storage, self.captures.rebuild_shard)
+        importer = Importer(self.ingest)
         self.etcd = EtcdMember(config, config_dir, folder, me.id, self.identity)
         self.election: Election | None = None
         if me.control:
@@ -132,6 +134,9 @@ class Node:
                 messages.HasBlobs: self.pieces.on_has_blobs,
                 messages.ListFolders: lambda _: asyncio.to_thread(self.blobs.folders),
                 messages.Inventory: lambda call: asyncio.to_thread(self.blobs.inventory, call.folder),
+                messages.ImportCapture: importer.on_import_capture,
+                messages.CopyOldBlob: importer.on_copy_old_blob,
+                messages.DropOldBlobs: importer.on_drop_old_blobs,
                 repairs.ListSections: self.repairer.on_list_sections,
                 repairs.Survey: self.repairer.on_survey,
                 repairs.Remove: self.repairer.on_remove,

@@ -129,7 +129,7 @@ class Replies:
                     return web.Response(body=answer)
                 reply = _Reply(request, answer_bytes=size)
                 # What is left of a full disk is for publication.
-                reply.spooled = bool(self._rivals(reply)) and not self._storage.room()[1]
+                reply.spooled = bool(self._rivals(reply)) and self._storage.room()[1] >= 0
                 stack.enter_context(self._place(reply))
                 read_at: ReadAt = partial(_part_of, answer)
                 if reply.spooled:
