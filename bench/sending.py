@@ -1,7 +1,9 @@
-"""`send` on a local cluster: many tiny files, and an upload whose node is killed or paused.
+"""`send` on a local cluster: tiny files, what a packet costs, and uploads through faults and slow senders.
 
 python -m bench.sending DIR tiny [--files 2500 10000]
+python -m bench.sending DIR costs [--repeats 5] [--nodes 18]
 python -m bench.sending DIR faults [--repeats 5]
+python -m bench.sending DIR crowd
 
 DIR must be new, and is removed afterwards. Every total is checked.
 """
@@ -12,14 +14,19 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from itertools import cycle
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
+import zstandard
 
-from hypersum.client.bodies import CHUNK_BYTES, Body
+from bench import plain_captures
 from hypersum.client.cluster import Cluster
+from hypersum.client.exchange import Exchange
 from hypersum.deploy import local
 from hypersum.periods import day_of
 from hypersum.protocol import api
@@ -27,6 +34,7 @@ from tests.capture.forms import bulk
 
 NOON_S = (int(time.time()) // 86400 + 1) * 86400 + 43200
 DAY = day_of(NOON_S // 3600)
+LARGE_DAY = day_of(plain_captures.MIDNIGHT // 3600)
 TINY_PACKETS, LARGE_PACKETS = 20, 3_000_000
 random = np.random.default_rng(0)
 
@@ -57,8 +65,25 @@ def timed(*words):
     return time.perf_counter() - started_s, used.ru_utime + used.ru_stime, used.ru_maxrss / 1024
 
 
-def check(client, packets):
-    if (found := client.publish(DAY).included_packets) != packets:
+def cpu_s(cluster):
+    """Return what the nodes and their processes have used so far."""
+    sessions = {node.pid for node in cluster.nodes}
+    ticks = 0
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with suppress(OSError):
+            fields = path.read_text().rpartition(")")[2].split()
+            ticks += (int(fields[11]) + int(fields[12])) * (int(fields[3]) in sessions)
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
+def idle_cores(cluster):
+    before_s = cpu_s(cluster)
+    time.sleep(3)
+    return (cpu_s(cluster) - before_s) / 3
+
+
+def check(client, packets, day=DAY):
+    if (found := client.publish(day).included_packets) != packets:
         sys.exit(f"published {found} packets of {packets}")
 
 
@@ -67,58 +92,123 @@ def tiny(options):
         (tap := options.dir / f"tap-{files}").mkdir()
         for index in range(files):
             (tap / f"{index}.pcap").write_bytes(capture(TINY_PACKETS))
-        with cluster_in(options.dir / f"cluster-{files}", 3, "sqlite") as cluster:
-            wall_s, cpu_s, megabytes = timed("send", tap, "--store", cluster.client_file)
+        with cluster_in(options.dir / f"cluster-{files}", options.nodes, "sqlite") as cluster:
+            idle, before_s = idle_cores(cluster), cpu_s(cluster)
+            wall_s, tap_s, megabytes = timed("send", tap, "--store", cluster.client_file)
+            nodes_ms = 1000 * (cpu_s(cluster) - before_s - idle * wall_s) / files
             publish_s = timed("publish", DAY, "--store", cluster.client_file)[0]
             check(client := Cluster(cluster.client_file), files * TINY_PACKETS)
             node_bytes = max(report.memory_bytes for report in client.call(api.GetStatus()).reports.values())
         print(
-            f"{files} files: send {wall_s:.1f} s ({cpu_s:.1f} CPU-s, {megabytes:.0f} MB), "
+            f"{files} files: send {wall_s:.1f} s ({tap_s:.1f} CPU-s, {megabytes:.0f} MB), "
+            f"nodes {nodes_ms:.1f} ms a file, "
             f"publish {publish_s:.1f} s, largest node {node_bytes / 2**20:.0f} MB"
         )
 
 
-def upload_through(fault, cluster):
-    """Return the seconds from half-way through an upload, when its node gets `fault`, to the receipt."""
-    client, data, struck = Cluster(cluster.client_file), capture(LARGE_PACKETS), []
-    nodes, reserve = {node.address: node for node in cluster.nodes}, client._reserve
-    taken = []
-    client._reserve = lambda *arguments: taken.append(reserve(*arguments)) or taken[-1]
+def large_files(folder, count):
+    """Yield single zstd frames of 5 million packets each."""
+    folder.mkdir(exist_ok=True)
+    for index in range(count):
+        plain_captures.write(folder, 0, index)
+        path = folder / f"{index:03}.pcap.zst"
+        path.write_bytes(zstandard.compress(zstandard.decompress(path.read_bytes()), 3))
+        yield path
+        path.unlink()
 
-    def strike(sent):
-        if sent > len(data) / 2 and not struck:
-            struck.append(time.perf_counter())
-            os.killpg(nodes[taken[0]].pid, fault)
 
-    body = Body(lambda: (data[at : at + CHUNK_BYTES] for at in range(0, len(data), CHUNK_BYTES)), len(data))
-    try:
-        client.upload("tap", "file", body, on_sent=strike)
-        return time.perf_counter() - struck[0]
-    finally:
-        if struck and fault == signal.SIGSTOP:
-            os.killpg(nodes[taken[0]].pid, signal.SIGCONT)
+def costs(options):
+    with cluster_in(options.dir / "cluster", options.nodes, "sqlite") as cluster:
+        idle, sent_bytes = idle_cores(cluster), 0
+        for path in large_files(options.dir / "tap", options.repeats):
+            before_s, sent_bytes = cpu_s(cluster), sent_bytes + path.stat().st_size
+            wall_s, tap_s, megabytes = timed("send", path, "--store", cluster.client_file)
+            nodes_s = cpu_s(cluster) - before_s - idle * wall_s
+            print(
+                f"{wall_s:.2f} s; tap {tap_s:.2f} CPU-s, {megabytes:.0f} MB; nodes {nodes_s:.2f} CPU-s",
+                flush=True,
+            )
+        kept = sum(path.stat().st_size for path in cluster.directory.glob("nodes/*/blobs/captures/*"))
+        print(f"disk: {kept / sent_bytes:.2f} times the files")
+        check(Cluster(cluster.client_file), options.repeats * plain_captures.PACKETS, LARGE_DAY)
+
+
+def upload_through(fault, cluster, path):
+    """Return the seconds that an upload takes if the node of its seventh request gets `fault`."""
+    nodes, asked, run = {node.address: node for node in cluster.nodes}, [], Exchange.run
+
+    def strike(exchange, *request):
+        asked.append(nodes[exchange._address])
+        if len(asked) == 7:
+            os.killpg(asked[6].pid, fault)
+        return run(exchange, *request)
+
+    started_s = time.perf_counter()
+    with patch.object(Exchange, "run", strike):
+        Cluster(cluster.client_file).upload("tap", "file", path)
+    seconds = time.perf_counter() - started_s
+    if fault == signal.SIGSTOP:
+        os.killpg(asked[6].pid, signal.SIGCONT)
+    return seconds, asked[6].id == cluster.status.coordinator
 
 
 def faults(options):
-    with cluster_in(options.dir / "cluster", 8, "etcd") as cluster:
-        for name, fault in {"none": 0, "kill": signal.SIGKILL, "pause": signal.SIGSTOP}.items():
-            times = []
-            for _ in range(options.repeats):
-                times.append(upload_through(fault, cluster))
-                cluster = local.up(cluster.directory)
-            print(f"{name}: " + " ".join(f"{seconds:.1f}" for seconds in sorted(times)) + " s")
-        check(Cluster(cluster.client_file), 3 * options.repeats * LARGE_PACKETS)
+    kinds = {"none": 0, "kill": signal.SIGKILL, "pause": signal.SIGSTOP}
+    times = {name: [] for name in kinds}
+    with cluster_in(options.dir / "cluster", options.nodes, "etcd") as cluster:
+        for name, path in zip(cycle(kinds), large_files(options.dir / "tap", 3 * options.repeats)):
+            times[name].append(upload_through(kinds[name], cluster, path))
+            cluster = local.up(cluster.directory)
+        check(Cluster(cluster.client_file), 3 * options.repeats * plain_captures.PACKETS, LARGE_DAY)
+    for name, runs in times.items():
+        print(
+            f"{name}:",
+            *(f"{seconds:.1f}{'*' * led}" for seconds, led in sorted(runs)),
+            "s (*the coordinator)",
+        )
+
+
+def crowd(options):
+    """Sixteen tiny files, beside sixteen uploads of 144 kB/s."""
+
+    def crawl(data):
+        for at in range(0, len(data), 14_400):
+            if done.wait(0.1):
+                return
+            yield data[at : at + 14_400]
+
+    def send_slowly():
+        with suppress(Exception), Cluster(cluster.client_file) as client:
+            connection = client._transport.connect(client.call(api.Reserve()), 60)
+            body = crawl(capture(LARGE_PACKETS // 10))
+            connection.request("PUT", "/v1/captures/slow/file", body, client._transport.headers)
+
+    (tap := options.dir / "tap").mkdir()
+    with cluster_in(options.dir / "cluster", 6, "sqlite") as cluster:
+        done = threading.Event()
+        for crowded in False, True:
+            for index in range(16):
+                (tap / f"{index}.pcap").write_bytes(capture(TINY_PACKETS))
+                if crowded:
+                    threading.Thread(target=send_slowly, daemon=True).start()
+            time.sleep(3)
+            print(
+                f"{16 * crowded} slow uploads: {timed('send', tap, '--store', cluster.client_file)[0]:.2f} s"
+            )
+        check(Cluster(cluster.client_file), 32 * TINY_PACKETS)
+        done.set()
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("dir", type=Path)
-    parser.add_argument("what", choices=["tiny", "faults"])
+    parser.add_argument("what", choices=["tiny", "costs", "faults", "crowd"])
     parser.add_argument("--files", type=int, nargs="+", default=[2500, 10_000])
+    parser.add_argument("--nodes", type=int, default=18)
     parser.add_argument("--repeats", type=int, default=5)
     options = parser.parse_args()
     options.dir.mkdir(parents=True)
     try:
-        {"tiny": tiny, "faults": faults}[options.what](options)
+        {"tiny": tiny, "costs": costs, "faults": faults, "crowd": crowd}[options.what](options)
     finally:
         shutil.rmtree(options.dir)
