@@ -95,7 +95,8 @@ def test_uploads_are_compared_with_expired_receipts_by_the_old_digest(stopped):
 
 def test_captures_come_from_their_stripes_if_the_whole_copy_and_a_stripe_are_gone(stopped):
     for pattern in "*.capture", "*.capture-stripe0":
-        assert (paths := list(stopped.glob(f"nodes/*/blobs/*/{pattern}")))
+        paths = list(stopped.glob(f"nodes/*/blobs/*/{pattern}"))
+        assert paths
         for path in paths:
             path.unlink()
     check_cluster(stopped)

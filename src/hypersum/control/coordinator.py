@@ -54,7 +54,7 @@ class Coordinator:
     ) -> None:
         self.state, self.index, self.journal, self._pieces = state, index, journal, pieces
         self.heartbeats, self.rounds, self.slots = (
-            Heartbeats(state),
+            Heartbeats(state, journal),
             Rounds(state, index, pieces),
             Slots(state),
         )
@@ -148,7 +148,11 @@ class Coordinator:
                 await (self.state.commits.flush() if isinstance(call, ALWAYS) else self.journal.secure())
 
     def _is_import(self, call: api.Call[Any]) -> bool:
-        tap = call.request.tap if isinstance(call, Place) else isinstance(call, Admit) and call.offer.segment.tap
+        tap = (
+            call.request.tap
+            if isinstance(call, Place)
+            else isinstance(call, Admit) and call.offer.segment.tap
+        )
         return bool(self._migration.disks and tap == self._migration.disks.tap)
 
     async def _reserve(self, call: ReserveFrom) -> str:
