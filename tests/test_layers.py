@@ -9,7 +9,8 @@ import hypersum
 
 ROOT = Path(hypersum.__file__).parent
 LAYERS = [
-    *("errors", "periods", "native", "matrix", "capture", "plan", "store", "work", "protocol", "client"),
+    *("errors", "forks", "periods", "native", "matrix", "capture", "plan", "store", "work"),
+    *("protocol", "client"),
     *("node", "etcd", "control", "server", "deploy"),
     *("analysis", "build", "generate", "console", "__init__", "cli", "__main__"),
 ]

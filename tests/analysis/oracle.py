@@ -47,6 +47,7 @@ def selections(count, seed=0):
         choices = {
             "hour": ["9", "5", "0-10", "1,23", "0-23"],
             "rollup": ["24,48", "16,32", "0,0", "25,65", "31,127", "32,64", "8"],
+            rng.choice(["rollup_src", "rollup_dst"]): ["24,48", "32,128", "9,120"],
             "min_packets": [2, 5],
         }
         yield options | {name: rng.choice(values) for name, values in choices.items() if rng.random() < 0.35}
@@ -57,14 +58,15 @@ def order(text):
     return (0, 0) if text in ARP else (network(text).version, int(network(text).network_address))
 
 
-def select(traffic, days, hour="0-23", src=(), dst=(), either=(), exclude=(), rollup="32", min_packets=1):
+def select(traffic, days, hour="0-23", src=(), dst=(), either=(), exclude=(), min_packets=1, **rollups):
     spans = [[int(end) for end in part.split("-")] for part in hour.split(",")]
-    lengths = dict(zip((4, 6), [*map(int, rollup.split(",")), 128], strict=False))
 
     def within(end, places):
         return end not in ARP and any(address(end) in network(place) for place in places)
 
-    def rolled(end):
+    def rolled(end, option):
+        given = rollups.get(option) or rollups.get("rollup") or "32"
+        lengths = dict(zip((4, 6), [*map(int, given.split(",")), 128], strict=False))
         if end in ARP or lengths[address(end).version] == address(end).max_prefixlen:
             return end
         return str(network(f"{end}/{lengths[address(end).version]}"))
@@ -78,7 +80,7 @@ def select(traffic, days, hour="0-23", src=(), dst=(), either=(), exclude=(), ro
                 if either and not (within(a, either) or within(b, either)):
                     continue
                 if not (within(a, exclude) or within(b, exclude)):
-                    chosen[rolled(a), rolled(b)] += packets
+                    chosen[rolled(a, "rollup_src"), rolled(b, "rollup_dst")] += packets
     kept = [(ends, packets) for ends, packets in chosen.items() if packets >= min_packets]
     return dict(sorted(kept, key=lambda item: (order(item[0][0]), order(item[0][1]))))
 
@@ -94,6 +96,24 @@ def ranking(cells, by):
         values[key] += 1 if by.startswith("fan") else packets
     ranked = sorted(values.items(), key=lambda item: (-item[1], *map(order, item[0])))
     return [(*key, value) for key, value in ranked]
+
+
+def binned(cells, by):
+    sizes = Counter(entry[-1].bit_length() for entry in ranking(cells, by))
+    return [sizes[bits + 1] for bits in range(max(sizes, default=0))]
+
+
+def sighting(traffic, place, ends, **options):
+    """What `seen` says of an address, a prefix or a range."""
+    first, last = map(address, place.split("-")) if "-" in place else (network(place)[0], network(place)[-1])
+    hours, packets, peers = [], 0, set()
+    for day, hour in sorted(traffic):
+        for pair, count in addressed(select({(day, hour): traffic[day, hour]}, **options)).items():
+            sides = [("src", "dst").index(end) for end in ends if address(pair[0]).version == first.version]
+            if others := {pair[1 - side] for side in sides if first <= address(pair[side]) <= last}:
+                hours.append(f"{day}T{hour:02}")
+                packets, peers = packets + count, peers | others
+    return place, min(hours, default=None), max(hours, default=None), packets, len(peers)
 
 
 def quantities(cells):
@@ -115,12 +135,12 @@ def quantities(cells):
 
 def listed(view, by_destination=False):
     """A view's cells as ((row, column), packets), in the order that it gives them."""
-    found = []
+    found, rollup = [], view.selection.rollup.transposed if by_destination else view.selection.rollup
     for cells in view.cells(by_destination):
         assert len(cells)
         for at, packets in enumerate(cells.counts.tolist()):
             if cells.section is Section.UNADDRESSED:
                 found.append((("unaddressed", reason_text(int(cells.keys[at, 0]))), packets))
             else:
-                found.append((view.selection.rollup.ends(cells.key(at)[1:]), packets))
+                found.append((rollup.ends(cells.key(at)[1:]), packets))
     return found

@@ -66,14 +66,14 @@ class Memory:
     def __init__(self, tile_cells=2_000_000):
         self.tile_cells, self.blobs, self.published, self.scans = tile_cells, [], {}, 0
 
-    def publish(self, day, hours, taps=None, unsigned=()):
+    def publish(self, day, hours, taps=None, unsigned=(), made_s=2.0**40):
         """`hours` has a list of `Cells` by source for each hour."""
         inputs = {
             hour: [encode([cells, transpose(cells)]) for cells in parts] for hour, parts in hours.items()
         }
         inputs[WHOLE_DAY] = [tile for tiles in inputs.values() for tile in tiles]
         periods = {period: self._period(tiles) for period, tiles in inputs.items()}
-        self.published[day] = Manifest(day, 1, 0, 0, periods, self._part(b""), taps or {}, unsigned, {})
+        self.published[day] = Manifest(day, 1, 0, made_s, periods, self._part(b""), taps or {}, unsigned, {})
         return self
 
     def _period(self, inputs):

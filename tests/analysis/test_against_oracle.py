@@ -9,10 +9,13 @@ from collections import Counter
 import pytest
 from msgspec.structs import asdict, astuple, replace
 
-from hypersum.analysis.addresses import packed
+from hypersum.analysis.addresses import ends_of, packed
+from hypersum.analysis.lists import entries
 from hypersum.analysis.query import diff, listing, stats
+from hypersum.analysis.query.distributions import NAMES, distributions
 from hypersum.analysis.query.host import host
 from hypersum.analysis.query.packets import write_packets
+from hypersum.analysis.query.seen import seen
 from hypersum.analysis.query.top import top
 from hypersum.analysis.query.verify import verify
 from hypersum.analysis.selection import Selection
@@ -91,10 +94,29 @@ def test_top_lists_shorter_and_longer_than_the_summaries(source, by):
             assert list(map(astuple, top(view, by, n))) == oracle.ranking(cells, by)[:n], options
 
 
+def test_five_distributions(source):
+    for view, cells, options in cases(source, 12, seed=4):
+        found = distributions(view)
+        for name, by in zip(NAMES, ("links", "src-packets", "fan-out", "dst-packets", "fan-in"), strict=True):
+            assert [count for *_, count in found[name].bins] == oracle.binned(cells, by), options
+            assert found[name].truncated_at in (None, *(e[-1] for e in oracle.ranking(cells, by)[:1]))
+
+
+@pytest.mark.parametrize("ends", [("src", "dst"), ("src",), ("dst",)])
+def test_seen(source, ends):
+    places = [*oracle.PLACES, "10.0.0.5-10.0.1.7", "10.0.1.0-10.1.0.7", "172.16.1.0/30", SCANNER]
+    for options in {"days": "..".join(DAYS)}, {"days": DAYS[1], "hour": "1-10", "exclude": ["10.0.0.0/24"]}:
+        batches = seen(
+            View.open(source, Selection.parse(**options)), ends_of(entries(places)), ends, unseen=True
+        )
+        found = sorted(astuple(sighting) for batch in batches for sighting in batch)
+        assert found == sorted(oracle.sighting(TRAFFIC, place, ends, **options) for place in set(places))
+
+
 def test_rows_are_whole(source):
     for view, cells, options in cases(source, 12, seed=3):
         found = {
-            view.selection.rollup.text(packed(address)): (packets, degree)
+            view.selection.rollup.dst.text(packed(address)): (packets, degree)
             for rows in view.rows(by_destination=True)
             for address, packets, degree in zip(rows.addresses, rows.packets, rows.degree, strict=True)
         }
@@ -123,6 +145,14 @@ def test_host(source, address, options):
             assert list(map(astuple, found.top_sources)) == oracle.ranking(received, "src-packets")[:5]
 
 
+def test_a_prefix_is_one_host_whose_peers_stay_whole(source):
+    found = host(View.open(source, Selection.parse(DAYS[0])), "10.0.1.0/24", 3)
+    sent = oracle.select(TRAFFIC, DAYS[0], src=["10.0.1.0/24"], rollup_src="24")
+    received = oracle.select(TRAFFIC, DAYS[0], dst=["10.0.1.0/24"], rollup_dst="24")
+    assert astuple(found.total)[2:] == (sum(sent.values()), len(sent), sum(received.values()), len(received))
+    assert list(map(astuple, found.top_sources)) == oracle.ranking(received, "src-packets")[:3]
+
+
 @pytest.mark.parametrize("only", [{}, {"new": True}, {"gone": True}, {"new": True, "gone": True}])
 def test_diff(source, only):
     for _, _, options in cases(source, 8, seed=str(only)):
@@ -146,7 +176,8 @@ def test_diff(source, only):
 
 def test_zones_may_overlap_and_the_last_holds_the_rest(source):
     zones = stats.parse_zones(["a=10.0.0.0/16,2001:db8:1::/48", "b=10.0.1.0/24"])
-    pairs = stats.between(View.open(source, Selection.parse(DAYS[0])), zones)
+    found = stats.report(View.open(source, Selection.parse(DAYS[0])), zones, degrees=False)
+    pairs = {pair: part.stats for pair, part in found.zones.items()}
     a, b = ["10.0.0.0/16", "2001:db8:1::/48"], ["10.0.1.0/24"]
     from_a = oracle.select(TRAFFIC, DAYS[0], src=a)
     inside = oracle.select(TRAFFIC, DAYS[0], src=a, dst=a)

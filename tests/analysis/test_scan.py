@@ -9,10 +9,11 @@ import pytest
 
 from hypersum.analysis import scan, sweep
 from hypersum.analysis.hunt.signals import MIN_PEERS, Rules, Survey
+from hypersum.analysis.query.distributions import fitted
 from hypersum.analysis.query.host import host
-from hypersum.analysis.query.stats import fit_zipf_mandelbrot, stats
+from hypersum.analysis.query.stats import stats
 from hypersum.analysis.query.top import top
-from hypersum.analysis.reductions import Compare, Summarize, Tabulate, Take, Tally
+from hypersum.analysis.reductions import Compare, Histogram, Summarize, Tabulate, Take, Tally
 from hypersum.analysis.rows import look_up
 from hypersum.analysis.scan import Scan, Together, answer, pack
 from hypersum.analysis.selection import Selection
@@ -215,8 +216,17 @@ def test_a_damaged_request_gets_an_answer_or_a_refusal():
 def test_the_fit_recovers_a_known_law(alpha, delta):
     chances = (np.arange(1, 2**16) + delta) ** -alpha
     pooled = np.add.reduceat(chances / chances.sum(), 2 ** np.arange(16) - 1)
-    found = fit_zipf_mandelbrot(np.random.default_rng(1).multinomial(10**7, pooled).tolist())
-    assert found == (pytest.approx(alpha, abs=0.01), pytest.approx(delta, abs=0.02, rel=0.02))
+    counts = np.random.default_rng(1).multinomial(10**7, pooled).tolist()
+    found = fitted(Histogram(tuple(counts), 2**16 - 1))
+    assert (found.alpha, found.delta) == (
+        pytest.approx(alpha, abs=0.01),
+        pytest.approx(delta, abs=0.02, rel=0.02),
+    )
+    assert (found.truncated_at, found.expected[:4]) == (2**16 - 1, pytest.approx(counts[:4], rel=0.02))
+    assert found.ks < 0.001
+    counts[8] += 10**7  # No such law has a hump.
+    humped = fitted(Histogram(tuple(counts), 2**16 - 1))
+    assert humped.ks > 0.1 and humped.log_error > 2 * found.log_error
 
 
 def test_a_node_remembers_costly_scans_within_its_bound_and_never_a_check(hours, monkeypatch):

@@ -5,50 +5,15 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from hypersum.analysis.addresses import MAX_LIST_BYTES, Addresses, address_text
-from hypersum.analysis.selection import Rollup, Selection, hours_text, parse_hours
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.notation import address_text
+from hypersum.analysis.selection import Rollup, Selection, days_text, hours_text, parse_days, parse_hours
 from hypersum.errors import HypersumError
-
-CLEAN = Addresses.parse(["192.0.2.0/24", "2001:db8::/32", "198.51.100.7"])
 
 
 def read(tmp_path, data):
     (tmp_path / "list.txt").write_bytes(data)
     return Addresses.parse([f"@{tmp_path}/list.txt"], files=True)
-
-
-@pytest.mark.parametrize(
-    "data",
-    [
-        b"\xef\xbb\xbf192.0.2.0/24\r\n2001:DB8::/32\r\n\r\n198.51.100.7",
-        b"192.0.2.77/24\r2001:0db8:0:0::1/32\r198.51.100.7/32\r",
-        b"# caf\xe9, 10.0.0.1\n 192.0.2.0/24 # lab\n// 10.0.0.2\n"
-        b"2001:db8::/32 ; SBL1\n; 10.0.0.3\n198.51.100.7\n",
-        b'"192.0.2.0/255.255.255.0","2001:db8::/32",\n198[.]51[.]100[.]7;;\n',
-        b"192.0.2.0/24;2001:db8::/32\t198.51.100.7\xc2\xa0\n198.51.100.7",
-        b"192.0.2.0 - 192.0.2.99\n192.0.2.100:192.0.2.255\n2001:db8::/32\n198.51.100.7",
-    ],
-)
-def test_lists_as_people_save_them(tmp_path, data):
-    assert read(tmp_path, data) == CLEAN
-
-
-@pytest.mark.parametrize(
-    ("data", "message"),
-    [
-        (b"192.0.2.1\n\n192.0.2.256\n", "line 3: '192.0.2.256' is not an address"),
-        (b"192.0.2.010\n", "line 1: '192.0.2.010'"),  # Octal to some tools, and decimal to others.
-        (b"192.0.2.9-192.0.2.1\n", "line 1"),
-        (b"192.0.2.9-::1\n", "line 1"),
-        (b"3221225985\n", "line 1"),
-        ("192.0.2.1\r\n".encode("utf-16"), "save the list as UTF-8"),
-        (b"#" * (MAX_LIST_BYTES + 1), "limited to 16 MiB"),
-    ],
-    ids=range(7),
-)
-def test_a_bad_list_is_refused_with_the_cause(tmp_path, data, message):
-    with pytest.raises(HypersumError, match=message):
-        read(tmp_path, data)
 
 
 def test_an_empty_list_selects_nothing_rather_than_everything(tmp_path):
@@ -69,6 +34,7 @@ def test_files_are_read_only_where_allowed(tmp_path):
         {"days": "2027-01-04..2027-01-03"},
         {"days": "2020-01-01..2027-01-03"},
         {"days": "2027-01-04.."},
+        {"days": "0d"},
         {"days": "2027-01-03..2027-01-04", "version": 1},
         {"so_far": True, "version": 1},
         {"version": 0},
@@ -89,7 +55,14 @@ def test_nonsense_is_refused(options):
 def test_ranges_include_both_ends():
     selection = Selection.parse("2026-12-31..2027-01-02", hour="9-11,23", rollup="24")
     assert selection.days == ("2026-12-31", "2027-01-01", "2027-01-02")
-    assert (selection.hours, selection.rollup) == ((9, 10, 11, 23), Rollup(24, 128))
+    assert (selection.hours, selection.rollup) == ((9, 10, 11, 23), Rollup.both(24, 128))
+
+
+def test_spans_and_lists_of_days():
+    assert parse_days("3d..2027-01-01,2027-01-05") == ("2026-12-30", "2026-12-31", "2027-01-01", "2027-01-05")
+    assert days_text(parse_days("3d..2027-01-01,2027-01-05")) == "2026-12-30..2027-01-01,2027-01-05"
+    assert parse_days("7d") == parse_days("7d..yesterday") and len(parse_days("7d")) == 7
+    assert parse_days("2d", so_far=True) == parse_days("yesterday..today")
 
 
 @given(st.sets(st.integers(0, 23), min_size=1))
@@ -111,3 +84,7 @@ def test_set_algebra_equals_comparing_numbers(data, width):
     in_a, in_b = (np.array([any(lo <= n <= hi for lo, hi in r) for n in points]) for r in (left, right))
     for found, expected in (a, in_a), (~a, ~in_a), (a | b, in_a | in_b), (a & b, in_a & in_b):
         assert found.holds(words).tolist() == expected.tolist()
+        assert found == Addresses.of(found.ranges()) == ~~found
+    assert a.coarse(1).count() <= 1 and a.coarse(1) & a == a == a.coarse(2) & a
+    low, high = sorted(data.draw(st.sampled_from(points)).to_bytes(width) for _ in range(2))
+    assert list(a.near(low, high).ranges()) == [(lo, hi) for lo, hi in a.ranges() if lo <= high and hi >= low]

@@ -3,6 +3,7 @@ import ipaddress
 import pytest
 from yacryptopan import CryptoPAn
 
+from hypersum.analysis import spill
 from hypersum.analysis.export import anonymize
 from hypersum.analysis.export.files import export
 from hypersum.errors import HypersumError
@@ -24,8 +25,9 @@ def renamed(text):
 
 @pytest.mark.parametrize("rollup", [None, "13,45"])
 def test_matches_another_implementation_and_is_sorted_again(tmp_path, monkeypatch, rollup):
-    for name, value in {"BATCH_WORDS": 24, "RUN_BATCHES": 3, "RANGE_WORDS": 40, "SAMPLE_STRIDE": 5}.items():
-        monkeypatch.setattr(anonymize, name, value)  # Many runs, merged in many ranges.
+    monkeypatch.setattr(anonymize, "BATCH_WORDS", 24)
+    for name, value in {"RUN_WORDS": 72, "RANGE_WORDS": 40, "SAMPLE_STRIDE": 5, "HELD_BYTES": 999}.items():
+        monkeypatch.setattr(spill, name, value)  # Many runs, merged in many ranges.
     view = view_of({0: random_cells(3, 500)}, rollup=rollup)
     export(view, "csv", tmp_path / "plain")
     export(view, "csv", tmp_path / "hidden", key=KEY)
@@ -48,6 +50,9 @@ def test_the_file_of_other_cells_is_anonymized_too(tmp_path):
         (b"\n" * 32, b"\n" * 32),
         (b"k" * 32 + b"\r\n", b"k" * 32),
         (KEY.hex().encode() + b"\n", KEY),
+        (b"0x" + KEY.hex().encode() + b"\n", KEY),
+        (b"k" * 32 + b" \t\r\n", b"k" * 32),
+        (b"k" * 31 + b" \n", b"k" * 31 + b" "),
         (b"\xef\xbb\xbf" + KEY.hex().upper().encode() + b"\r\n", KEY),
     ],
 )
@@ -56,7 +61,18 @@ def test_key_files_as_people_save_them(tmp_path, saved, key):
     assert anonymize.read_key(tmp_path / "key") == key
 
 
-@pytest.mark.parametrize("saved", [b"", b"secret\n", KEY + b"x", KEY.hex().encode()[:-1], KEY * 100])
+@pytest.mark.parametrize(
+    "saved",
+    [
+        b"",
+        b"secret\n",
+        b"k" * 31 + b"\n",
+        b"k" * 30 + b"\r\n",
+        KEY + b"x",
+        KEY.hex().encode()[:-1],
+        KEY * 100,
+    ],
+)
 def test_any_other_key_is_refused(tmp_path, saved):
     (tmp_path / "key").write_bytes(saved)
     with pytest.raises(HypersumError, match="32 bytes or 64 hex digits"):

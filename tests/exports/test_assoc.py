@@ -6,25 +6,32 @@ import operator
 import random
 import sys
 from collections import Counter
+from functools import cache, reduce
 
 import graphblas
 import numpy as np
 import pytest
+from msgspec.structs import asdict, astuple
 
 import hypersum
+from hypersum.analysis.algebra import operators, terms
 from hypersum.analysis.algebra.day import Day
-from tests.analysis.stores import publish, write_captures
+from tests.analysis import oracle
+from tests.analysis.stores import ARP, publish, write_captures
 from tests.exports.samples import DAY, in_order, random_cells, view_of
 from tests.exports.samples import hypersum as run
 
 HOSTS = [f"10.{a}.0.{b}" for a in (0, 200) for b in range(6)] + ["0.0.0.0", "255.255.255.255"]
 HOSTS6 = ["::", "::1", "2001:db8::7", "2001:db8:1::7", "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff"]
 PREFIXES = ["10.0.0.0/8", "10.200.0.0/30", "0.0.0.0/0", "2001:db8::/32", "::/0", *HOSTS, *HOSTS6]
+WHOLE = (32, 128)
+LENGTHS = [(31, 127), (24, 48), (8, 16), (0, 0)]  # Each is shorter than the one before.
 COMPARISONS = [operator.gt, operator.ge, operator.lt, operator.le, operator.eq, operator.ne]
 BINARY = [
     (operator.add, operator.add),
     (operator.sub, operator.sub),
     (operator.mul, operator.mul),
+    (operator.floordiv, lambda a, b: b and a // b),
     (operator.and_, lambda a, b: int(bool(a and b))),
     (operator.or_, lambda a, b: int(bool(a or b))),
     (lambda a, b: a.without(b), lambda a, b: 0 if b else a),
@@ -42,10 +49,17 @@ def dense_cells(rng):
     return cells | {("unaddressed", "truncated"): rng.randrange(1, 4)}
 
 
+network = cache(ipaddress.ip_network)
+
+
 def inside(key, prefixes):
-    if prefixes == slice(None):
-        return True
-    return key[0] not in "ut" and any(ipaddress.ip_address(key) in ipaddress.ip_network(p) for p in prefixes)
+    return prefixes == slice(None) or any(network(key)[0] in network(prefix) for prefix in prefixes)
+
+
+@cache
+def rolled(key, lengths):
+    wider = network(key).supernet(new_prefix=min(lengths[network(key).version == 6], network(key).prefixlen))
+    return str(wider if wider.num_addresses > 1 else wider[0])
 
 
 def mapped(function, *dicts):
@@ -53,61 +67,190 @@ def mapped(function, *dicts):
     return {key: value for key in keys if (value := function(*(each.get(key, 0) for each in dicts)))}
 
 
-def sums(cells, axis):
+def regrouped(cells, new_key):
     totals = Counter()
-    for ends, value in cells.items():
-        totals["unaddressed" if ends[0] == "unaddressed" else ends[1 - axis]] += value
-    return mapped(int, totals)
+    for key, value in cells.items():
+        totals[new_key(key)] += value
+    return mapped(lambda value: value, totals)
 
 
-def random_expression(rng, day, hours, depth):
-    """Return an array, and the dictionary that it should equal."""
-    if not depth:
-        chosen = rng.sample(sorted(hours), rng.randrange(1, 3))
-        return day.hour(chosen), dict(sum((Counter(hours[hour]) for hour in chosen), Counter()))
-    array, cells = random_expression(rng, day, hours, depth - 1)
+def sums(cells, axis):
+    return regrouped(cells, lambda ends: ends[1 - axis])
+
+
+def links(cells):
+    return {ends: value for ends, value in cells.items() if ends[0] != "unaddressed"}
+
+
+def random_expression(rng, day, hours, depth, lengths):
+    """Return an array whose rows and columns have these prefix lengths, and the links that it should have."""
+
+    def draw(wanted=lengths):
+        return random_expression(rng, day, hours, rng.randrange(max(depth - 2, 0), depth), wanted)
+
+    def keys(*ends):
+        return [rolled(prefix, min(lengths[end] for end in ends)) for prefix in rng.sample(PREFIXES, 5)]
+
+    kinds = ["T", "select", "ends", "logical", "scale", "compare", "binary", "binary", "product", "product"]
+    kind = rng.choice([*kinds, "rollup", "rollup", "load"]) if depth else "rollup"
     number, test = rng.randrange(-1, 4), rng.choice(COMPARISONS)
-    match rng.choice(["T", "select", "logical", "scale", "compare", "binary", "binary", "product"]):
-        case "T":
-            return array.T, {k if k[0] == "unaddressed" else k[::-1]: v for k, v in cells.items()}
+    if kind == "rollup":
+        if depth:
+            array, cells = draw([rng.choice([WHOLE, *(n for n in LENGTHS if n >= end)]) for end in lengths])
+        else:
+            chosen = rng.sample(sorted(hours), rng.randrange(1, 3))
+            array, cells = day.hour(chosen), links(sum((Counter(hours[hour]) for hour in chosen), Counter()))
+        array = array.rollup(*lengths[0], end="src").rollup(*lengths[1], end="dst")
+        return array, regrouped(cells, lambda ends: tuple(map(rolled, ends, map(tuple, lengths))))
+    if kind == "T":
+        array, cells = draw(lengths[::-1])
+        return array.T, {ends[::-1]: value for ends, value in cells.items()}
+    if kind == "product":
+        inner, product = rng.choice([WHOLE, *LENGTHS]), Counter()
+        (array, cells), (other, others) = draw([lengths[0], inner]), draw([inner, lengths[1]])
+        for (i, k), a in cells.items():
+            product.update({(i, j): a * b for (meeting, j), b in others.items() if meeting == k})
+        return array @ other, mapped(int, product)
+    array, cells = draw()
+    match kind:
         case "select":
-            rows, columns = (rng.choice([slice(None), rng.sample(PREFIXES, 6)]) for _ in range(2))
-            return array[rows, columns], {
-                k: v for k, v in cells.items() if inside(k[0], rows) and inside(k[1], columns)
-            }
+            rows, columns = (rng.choice([slice(None), keys(end)]) for end in (0, 1))
+            kept = {k: v for k, v in cells.items() if inside(k[0], rows) and inside(k[1], columns)}
+            return array[rows, columns], kept
+        case "ends":
+            chosen, wanted = keys(0, 1)[:2], rng.random() < 0.5
+            kept = {k: v for k, v in cells.items() if any(inside(end, chosen) for end in k) == wanted}
+            return array.either(chosen) if wanted else array.exclude(chosen), kept
         case "logical":
             return array.logical(), dict.fromkeys(cells, 1)
         case "scale":
             return abs(number * array), mapped(lambda v: abs(number * v), cells)
         case "compare":
             return test(array, number), mapped(lambda v: v * test(v, number), cells)
-        case kind:
-            other, others = random_expression(rng, day, hours, rng.randrange(depth))
-    if kind == "binary":
-        ours, plain = rng.choice(BINARY)
-        return ours(array, other), mapped(plain, cells, others)
-    product = Counter()
-    for (i, k), a in cells.items():
-        product.update({(i, j): a * b for (inner, j), b in others.items() if inner == k})
-    return array @ other, mapped(int, product)
+        case "load":
+            return array.load(), cells
+    (other, others), (ours, plain) = draw(), rng.choice(BINARY)
+    return ours(array, other), mapped(plain, cells, others)
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_random_expressions_equal_dictionaries(seed):
+def test_random_expressions_equal_dictionaries(seed, monkeypatch):
+    monkeypatch.setattr(operators, "CHUNK_CELLS", 8)
+    monkeypatch.setattr(terms, "CHUNK_CELLS", 8)
+    monkeypatch.setattr(terms, "MAX_SENT_BYTES", 40 if seed % 3 == 0 else 1000)
     rng = random.Random(seed)
     hours = {hour: dense_cells(rng) for hour in range(3)}
     day = day_of(hours)
-    for _ in range(8):
-        array, cells = random_expression(rng, day, hours, rng.randrange(4))
+    for turn in range(8):
+        lengths = rng.choices([WHOLE, *LENGTHS], [5, 3, 3, 1, 1], k=2)
+        array, cells = random_expression(rng, day, hours, rng.randrange(4), lengths)
         assert list(array) == in_order(cells)
-        assert (array.nnz, array.sum()) == (len(cells), sum(cells.values()))
-        assert array.largest(5) == sorted(((t[:2], t[2]) for t in in_order(cells)), key=lambda e: -e[1])[:5]
-        rows, columns = array.sum(axis=1), array.sum(axis=0)
-        assert (rows.to_dict(), columns.to_dict()) == (sums(cells, 1), sums(cells, 0))
-        assert (rows - columns > 0).to_dict() == mapped(
-            lambda a, b: max(a - b, 0), sums(cells, 1), sums(cells, 0)
-        )
-        assert columns[PREFIXES[:1]].to_dict() == {k: v for k, v in sums(cells, 0).items() if k[:3] == "10."}
+        assert (array.nnz, array.sum()) == (len(cells), sum([*cells.values(), *array.unaddressed.values()]))
+        rows, columns = sums(cells, 1), sums(cells, 0)
+        if turn % 2:
+            assert (
+                array.largest(5) == sorted(((t[:2], t[2]) for t in in_order(cells)), key=lambda e: -e[1])[:5]
+            )
+            assert (array.sum(axis=1).to_dict(), array.sum(axis=0).to_dict()) == (rows, columns)
+            weighted = {ends: value * columns.get(ends[1], 0) for ends, value in cells.items()}
+            assert (array @ array.sum(axis=0)).to_dict() == sums(weighted, 1)
+        else:
+            assert array[:, array.sum(axis=0) > 1].to_dict() == {
+                ends: value for ends, value in cells.items() if columns.get(ends[1], 0) > 1
+            }
+            assert array.sum(axis=1).rollup(0, 0).to_dict() == regrouped(
+                rows, lambda key: rolled(key, (0, 0))
+            )
+
+
+def test_reports_of_a_result_equal_those_of_the_same_stored_cells():
+    cells = oracle.traffic()[oracle.DAYS[0], 9]
+    day = day_of({0: cells})
+    for array, expected in (
+        (day * 1, cells),
+        (day.T, {ends[::-1]: n for ends, n in links(cells).items()}),
+        (
+            day.logical().rollup(24),
+            regrouped(dict.fromkeys(links(cells), 1), lambda k: tuple(rolled(e, (24, 128)) for e in k)),
+        ),
+    ):
+        quantities = oracle.quantities(expected)
+        assert asdict(array.stats()) == quantities
+        assert array.shape == (quantities["n_sources"], quantities["n_destinations"])
+        for by in ("fan-out", "fan-in", "src-packets", "dst-packets", "links"):
+            assert list(map(astuple, array.top(by, np.int64(7)))) == oracle.ranking(expected, by)[:7]
+    assert (day * 1).distributions() == day.distributions()
+    assert (day.shape, day.max(), day.top("links", np.int64(200))) == (
+        (day * 1).shape,
+        max(links(cells).values()),
+        (day * 1).top("links", 200),
+    )
+
+
+def test_unaddressed_packets_count_in_the_sum_but_are_no_host_or_link():
+    day = day_of({0: {("10.0.0.1", "10.0.0.2"): 1, ARP: 5}})
+    assert (day.sum(), day.nnz, day.shape, day.max(), day.unaddressed) == (6, 1, (1, 1), 1, {ARP[1]: 5})
+    assert day.sum(axis=1).to_dict() == day.logical().sum(axis=1).to_dict() == {"10.0.0.1": 1}
+    assert ((day & day.T).nnz, day.logical().sum(), (day > 0).sum(), (day * day).sum()) == (0, 1, 1, 1)
+    assert (day.row_keys(), day.to_graphblas().nvals) == (["10.0.0.1"], 1)
+    assert (3 * day - day.T).rollup(8).exclude("11.0.0.0/8").sum() == 2 * day.to_pandas().packets.sum() == 12
+
+
+def test_division_and_extremes():
+    a, b, c = HOSTS[:3]
+    day = day_of({0: {(a, b): 3, (a, c): 4, (b, c): 1}, 1: {(a, b): 2, (c, c): 6}})
+    first, second = day.hour(0), day.hour(1)
+    assert (first / second).to_dict() == {(a, b): 1.5}
+    assert (
+        (first / first.sum()).to_dict()
+        == (first * 0.125).to_dict()
+        == {(a, b): 3 / 8, (a, c): 0.5, (b, c): 1 / 8}
+    )
+    assert (first // 2).to_dict() == {(a, b): 1, (a, c): 2}
+    per_peer = first.sum(axis=1) / first.logical().sum(axis=1)
+    assert (per_peer.to_dict(), per_peer.sum(), (1 / per_peer).max()) == ({a: 3.5, b: 1}, 4.5, 1)
+    assert (per_peer @ first).to_dict() == {b: 10.5, c: 15}
+    assert (first / 2).rollup(8).to_pandas().value.tolist() == [4.0]
+    assert (first.max(axis=1).to_dict(), first.min(axis=0).to_dict()) == ({a: 4, b: 1}, {b: 3, c: 1})
+    assert ((first - second).min(), (-first).max(), day.hour(5).max()) == (-6, -1, 0)
+    with pytest.raises(hypersum.HypersumError, match="zero"):
+        first / 0
+
+
+def test_membership_and_equality():
+    day = day_of({0: {("10.0.0.0", "10.0.1.0"): 2}})
+    assert ("10.0.0.0", "10.0.1.0") in day and ("10.0.0.0", "10.0.1.0", 2) in day
+    assert ("10.0.1.0", "10.0.0.0") not in day and ("10.0.0.0", "10.0.1.0", 3) not in day
+    assert "10.0.0.0" in day.sum(axis=1) and "10.0.1.0" not in day.sum(axis=1)
+    assert not day.rollup(24).equals(day) and not day[:, "0.0.0.0"].equals(day[[], :].sum(axis=1))
+    for mistake in lambda: day.without(day.sum(axis=1)), lambda: day == day.sum(axis=1), lambda: "::" in day:
+        with pytest.raises(TypeError):
+            mistake()
+    for mistake in lambda: day.rollup(48), lambda: day.rollup(16).rollup(24), lambda: day.rollup(24) @ day:
+        with pytest.raises(hypersum.HypersumError, match="roll"):
+            mistake()
+
+
+def test_long_chains_of_operators():
+    day = day_of({0: {("1.1.1.1", "2.2.2.2"): 2}}).load()
+    assert sum([day] * 1500).to_dict() == {("1.1.1.1", "2.2.2.2"): 3000}
+    assert reduce(operator.or_, [day] * 1500).T.sum() == 1
+
+
+def test_sums_and_lists_of_days(tmp_path):
+    days = ["2027-01-01", "2027-01-02", "2027-01-04"]
+    store = hypersum.open(
+        publish(tmp_path, {(day, 1): {("1.1.1.1", "2.2.2.2"): 10**n} for n, day in enumerate(days)})
+    )
+    opened = list(map(store.day, days))
+    assert sum(opened).sum() == store.day(store.days()).sum() == 111
+    assert (sum([*opened, opened[0]]).sum(), store.day(days[::2]).sum()) == (112, 101)
+    assert ((opened[0] > 5) + (opened[1] > 5)).sum() == (opened[0].hour(0) + opened[1].hour(1)).sum() == 10
+    assert list(store.day(days).manifests) == days
+    with pytest.raises(hypersum.HypersumError, match="manifests"):
+        _ = store.day(days).manifest
+    with pytest.raises(hypersum.HypersumError, match=r"lacks 2027-01-03,2027-01-05.*2027-01-02,2027-01-04$"):
+        store.day("2027-01-02..2027-01-05")
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -131,6 +274,10 @@ def test_conversions_hold_every_cell():
     cells = random_cells(4, 300)
     day = day_of({0: cells}, tile_cells=150)
     assert list(day.to_pandas().itertuples(index=False)) == in_order(cells)
+    cells, vector = links(cells), day.sum(axis=1)
+    assert dict(zip(vector.keys(), vector.to_graphblas(compact=True).to_dense(), strict=True)) == sums(
+        cells, 1
+    )
     assert day.to_arrow().column_names == ["src", "dst", "packets"]
     assert day.sum(axis=1).to_pandas().set_index("address")["value"].to_dict() == sums(cells, 1)
     assert day.hour(5).to_pandas().shape == (0, 3) and day.hour(5).to_scipy().nnz == 0
@@ -139,9 +286,10 @@ def test_conversions_hold_every_cell():
     for i, j, values in [day.to_graphblas(compact=True).to_coo(), (*scipy_form.coords, scipy_form.data)]:
         assert {(rows[a], columns[b]): n for a, b, n in zip(i, j, values, strict=True)} == cells
     for convert in (day.to_scipy, day.to_graphblas):
-        with pytest.raises(hypersum.HypersumError, match="IPv6 or unaddressed"):
+        with pytest.raises(hypersum.HypersumError, match="IPv6 cells"):
             convert()
     corner = day_of({0: {("255.255.255.255", "0.0.1.2"): 2**40}}).to_scipy()
+    assert "INT64" in repr(day_of({0: {("0.0.0.1", "0.0.0.2"): 2**40}}).to_graphblas())
     assert (corner.row[0], corner.col[0], corner.data[0]) == (2**32 - 1, 258, 2**40)
 
 
@@ -162,7 +310,7 @@ def test_kinds_of_key(tmp_path):
     ]:
         assert day[keys, :].equals(two)
     assert day[[], :].nnz == 0
-    with pytest.raises(hypersum.HypersumError, match="1,000,000 keys"):
+    with pytest.raises(hypersum.HypersumError, match="10,000,000 keys"):
         day[itertools.repeat("10.0.0.1"), :]
     for keys in ["10.0.0.1", (7, slice(None)), ("nonsense", slice(None)), (slice("10.0.0.1", None),) * 2]:
         with pytest.raises(hypersum.HypersumError):

@@ -25,7 +25,7 @@ def test_readers_keep_their_version_through_failures(start_cluster, tmp_path):
     rng = random.Random(0)
     cells = {ends: rng.randrange(1, 4) for ends in random_cells(6, 2500, unaddressed=False)} | {ARP: 2}
     rows, packets = in_order(cells), sum(cells.values())
-    fan_in = Counter(dst for src, dst in cells if (src, dst) != ARP) | Counter(unaddressed=1)
+    fan_in = Counter(dst for src, dst in cells if (src, dst) != ARP)
     failed = threading.Event()
 
     with Cluster(cluster.client_file) as client, console(cluster.client_file) as running:

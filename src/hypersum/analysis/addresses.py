@@ -1,34 +1,24 @@
-"""Sets of addresses: how people write them, and how arrays of addresses are tested against them.
+"""Sets of addresses, and how arrays of addresses are tested against them.
 
 An address is 4 or 16 big-endian bytes. In arrays it is a row of one or two uint64 words.
 """
 
-import ipaddress
-import re
 from collections.abc import Iterable, Iterator
-from pathlib import Path
+from functools import cached_property
 from typing import Any
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from hypersum.errors import HypersumError
+from hypersum.analysis.lists import entries
+from hypersum.analysis.notation import V4, V6, Range
 
 Words = NDArray[np.uint64]
-Range = tuple[bytes, bytes]  # First and last, both included: the last address has no successor.
-
-V4, V6 = 4, 16
-MAX_LIST_BYTES = 16 << 20  # About a million prefixes.
-
-# A semicolon glued to an address separates cells, as in a spreadsheet. Otherwise it starts a remark.
-_COMMENT = re.compile(r"#|//|(?<!\S);")
-_SEPARATORS = re.compile(r"""[\s,;"']+""")
-_DASH = re.compile(r"\s*[-\N{EN DASH}]\s*")
-_COLON_RANGE = re.compile(r"\A([0-9]+(?:\.[0-9]+){3}):(?=[0-9]+\.)")  # As in the Graph Challenge's zones.
+Ends = tuple[Words, Words]  # The first and the last addresses of ranges of one family.
 
 
-class Addresses(Struct, frozen=True, array_like=True):
+class Addresses(Struct, frozen=True, array_like=True, dict=True):
     """For each family, the first and last addresses of disjoint ranges, joined in order."""
 
     v4: bytes = b""
@@ -40,64 +30,94 @@ class Addresses(Struct, frozen=True, array_like=True):
 
     @classmethod
     def of(cls, ranges: Iterable[Range]) -> "Addresses":
-        joined: dict[int, list[bytes]] = {V4: [], V6: []}
-        for first, last in sorted(ranges):
-            bounds = joined[len(first)]
-            if bounds and int.from_bytes(first) <= int.from_bytes(bounds[-1]) + 1:
-                bounds[-1] = max(bounds[-1], last)
-            else:
-                bounds += (first, last)
-        return cls(b"".join(joined[V4]), b"".join(joined[V6]))
+        return cls.covering(ends_of(ranges))
+
+    @classmethod
+    def covering(cls, parts: Iterable[Ends]) -> "Addresses":
+        """Return the union of ranges of either family, in any order."""
+        parts = list(parts)
+        families = ([part for part in parts if part[0].shape[1] == words] for words in (1, 2))
+        return cls(*(_joined(family) if family else b"" for family in families))
 
     @classmethod
     def parse(cls, items: Iterable[str], *, files: bool = False) -> "Addresses":
         """Read addresses, prefixes and ranges. `@FILE` needs `files`, which a server must not pass."""
-        ranges: list[Range] = []
-        for item in items:
-            if files and item.startswith("@"):
-                ranges += read_list(Path(item[1:]).expanduser())
-            else:
-                # An unset shell variable must not quietly select nothing.
-                ranges += map(parse_range, _words(item) or [item])
-        return cls.of(ranges)
+        return cls.of(entries(items, files=files))
+
+    def count(self, width: int | None = None) -> int:
+        """How many ranges there are."""
+        return sum(len(joined) // (2 * size) for size, joined in self._families(width))
 
     def ranges(self, width: int | None = None) -> Iterator[Range]:
-        for size, joined in ((V4, self.v4), (V6, self.v6)):
-            if width in (None, size):
-                for at in range(0, len(joined), 2 * size):
-                    yield joined[at : at + size], joined[at + size : at + 2 * size]
+        for size, joined in self._families(width):
+            for at in range(0, len(joined), 2 * size):
+                yield joined[at : at + size], joined[at + size : at + 2 * size]
+
+    def ends(self, width: int) -> Ends:
+        return _ends(self.v4 if width == V4 else self.v6, width)
 
     def __or__(self, other: "Addresses") -> "Addresses":
-        return Addresses.of([*self.ranges(), *other.ranges()])
+        return Addresses.covering(each.ends(width) for each in (self, other) for width in (V4, V6))
 
     def __invert__(self) -> "Addresses":
         gaps = []
         for width in (V4, V6):
-            taken = [(int.from_bytes(first), int.from_bytes(last)) for first, last in self.ranges(width)]
-            start = 0
-            for first, last in [*taken, (256**width, 0)]:
-                if start < first:
-                    gaps.append((start.to_bytes(width), (first - 1).to_bytes(width)))
-                start = last + 1
-        return Addresses.of(gaps)
+            firsts, lasts = self.ends(width)
+            least, most = words_of(bytes(width), width), words_of(b"\xff" * width, width)
+            starts, ends = np.vstack([least, _step(lasts, 1)]), np.vstack([_step(firsts, -1), most])
+            start = int(np.array_equal(firsts[:1], least))
+            end = len(starts) - np.array_equal(lasts[-1:], most)
+            gaps.append(_bytes(starts[start:end], ends[start:end]))
+        return Addresses(*gaps)
 
     def __and__(self, other: "Addresses") -> "Addresses":
         return ~(~self | ~other)
 
+    def near(self, first: bytes, last: bytes) -> "Addresses":
+        """Keep the ranges that touch this one."""
+        width = len(first)
+        firsts, lasts = self._bounds[width]
+        low, high = comparable(words_of(first + last, width))
+        start, end = lasts.searchsorted(low), firsts.searchsorted(high, "right")
+        kept = (self.v4 if width == V4 else self.v6)[2 * width * start : 2 * width * end]
+        return Addresses(v4=kept) if width == V4 else Addresses(v6=kept)
+
+    def coarse(self, most: int) -> "Addresses":
+        """Close the narrowest gaps, until neither family has more than `most` ranges."""
+        families = []
+        for width, joined in self._families(None):
+            if self.count(width) > most:
+                firsts, lasts = self.ends(width)
+                kept = np.sort(np.argpartition(firsts[1:, 0] - lasts[:-1, 0], -most)[len(firsts) - most :])
+                joined = _bytes(firsts[np.append(0, kept + 1)], lasts[np.append(kept, -1)])
+            families.append(joined)
+        return Addresses(*families)
+
     def holds(self, addresses: Words) -> NDArray[np.bool_]:
         """Say which of these addresses, all of one family, are in the set."""
-        bounds: NDArray[Any]
-        if addresses.shape[1] == 1:
-            bounds = np.frombuffer(self.v4, ">u4").astype(np.uint64)
-        else:
-            bounds = np.frombuffer(self.v6, "S16")
+        firsts, lasts = self._bounds[V4 if addresses.shape[1] == 1 else V6]
         values = comparable(addresses)
-        if not len(bounds):
+        if not len(firsts):
             return np.zeros(len(values), bool)
-        if len(bounds) == 2:
-            return np.asarray((values >= bounds[0]) & (values <= bounds[1]))
-        after = np.searchsorted(bounds[::2], values, "right")
-        return np.asarray((after > 0) & (values <= bounds[1::2][after - 1]))
+        if len(firsts) == 1:
+            return np.asarray((values >= firsts[0]) & (values <= lasts[0]))
+        after = np.searchsorted(firsts, values, "right")
+        return np.asarray((after > 0) & (values <= lasts[after - 1]))
+
+    @cached_property
+    def _bounds(self) -> dict[int, list[NDArray[Any]]]:
+        return {width: [comparable(end) for end in self.ends(width)] for width in (V4, V6)}
+
+    def _families(self, width: int | None) -> list[tuple[int, bytes]]:
+        return [(size, joined) for size, joined in ((V4, self.v4), (V6, self.v6)) if width in (None, size)]
+
+
+def ends_of(ranges: Iterable[Range]) -> list[Ends]:
+    """Return the IPv4 ranges and the IPv6 ranges as they come."""
+    joined = {V4: bytearray(), V6: bytearray()}
+    for first, last in ranges:
+        joined[len(first)] += first + last
+    return [_ends(data, width) for width, data in joined.items()]
 
 
 def comparable(words: Words) -> NDArray[Any]:
@@ -107,53 +127,50 @@ def comparable(words: Words) -> NDArray[Any]:
     return words.astype(">u8", order="C").view(f"S{8 * words.shape[1]}")[:, 0]
 
 
-def packed(address: Words) -> bytes:
-    return address.astype(">u4" if len(address) == 1 else ">u8").tobytes()
+def packed(addresses: Words) -> bytes:
+    """Return one address, or an array of them joined."""
+    return addresses.astype(">u4" if addresses.shape[-1] == 1 else ">u8").tobytes()
 
 
-def address_text(address: bytes, bits: int = 128) -> str:
-    """Return the usual short form, with `/bits` if that is less than the whole address."""
-    # Python writes a mapped IPv4 address as RFC 5952 does only from 3.13 on.
-    mapped = address.startswith(bytes(10) + b"\xff\xff")
-    text = f"::ffff:{ipaddress.ip_address(address[12:])}" if mapped else str(ipaddress.ip_address(address))
-    return f"{text}/{bits}" if bits < 8 * len(address) else text
+def words_of(joined: bytes, width: int) -> Words:
+    """Undo `packed`."""
+    return _stored(joined, width).astype(np.uint64)
 
 
-def parse_range(text: str) -> Range:
-    """Read an address, a prefix (host bits are dropped) or `FIRST-LAST`."""
-    plain = _COLON_RANGE.sub(r"\1-", text.replace("[.]", ".")).strip("[]")
-    try:
-        if "-" not in plain:
-            network = ipaddress.ip_network(plain, strict=False)
-            return network.network_address.packed, network.broadcast_address.packed
-        first, last = (ipaddress.ip_address(end).packed for end in plain.split("-"))
-        if len(first) == len(last) and first <= last:
-            return first, last
-    except ValueError:
-        pass
-    raise HypersumError(
-        f"{text[:80]!r} is not an address, a prefix or a range: "
-        "write 192.0.2.7, 2001:db8::/32 or 192.0.2.1-192.0.2.9"
-    )
+def _stored(joined: bytes | bytearray, width: int) -> NDArray[Any]:
+    return np.frombuffer(joined, ">u4" if width == V4 else ">u8").reshape(-1, 1 if width == V4 else 2)
 
 
-def read_list(path: Path) -> list[Range]:
-    with path.open("rb") as file:
-        data = file.read(MAX_LIST_BYTES + 1)
-    if len(data) > MAX_LIST_BYTES:
-        raise HypersumError(f"{path}: a list is limited to {MAX_LIST_BYTES >> 20} MiB: use prefixes")
-    # Addresses are ASCII, so bytes of another encoding are harmless in comments and refused elsewhere.
-    text = data.decode("utf-8-sig", errors="replace")
-    if "\0" in text:
-        raise HypersumError(f"{path}: this is UTF-16 or not text: save the list as UTF-8")
-    ranges: list[Range] = []
-    for number, line in enumerate(re.split(r"\r\n?|\n", text), 1):
-        try:
-            ranges += map(parse_range, _words(_COMMENT.split(line, maxsplit=1)[0]))
-        except HypersumError as error:
-            raise HypersumError(f"{path}, line {number}: {error}, or put # before a remark") from None
-    return ranges
+def _ends(joined: bytes | bytearray, width: int) -> Ends:
+    stored = _stored(joined, width)
+    return stored[::2].astype(np.uint64), stored[1::2].astype(np.uint64)
 
 
-def _words(text: str) -> list[str]:
-    return [word for word in _SEPARATORS.split(_DASH.sub("-", text)) if word]
+def _bytes(firsts: Words, lasts: Words) -> bytes:
+    return np.hstack([firsts, lasts], dtype=">u4" if firsts.shape[1] == 1 else ">u8").tobytes()
+
+
+def _joined(parts: list[Ends]) -> bytes:
+    # Sorted apart, the two ends still show every gap: it lies between a last and the next first.
+    firsts, lasts = (_sorted(np.concatenate(end)) for end in zip(*parts, strict=True))
+    if not len(firsts):
+        return b""
+    apart = comparable(firsts[1:]) > comparable(lasts[:-1])
+    apart &= (_step(lasts[:-1], 1) != firsts[1:]).any(axis=1)
+    return _bytes(firsts[np.append(True, apart)], lasts[np.append(apart, True)])
+
+
+def _sorted(addresses: Words) -> Words:
+    if addresses.shape[1] == 1:
+        addresses.sort(axis=0)
+        return addresses
+    return addresses[np.lexsort(addresses.T[::-1])]
+
+
+def _step(addresses: Words, by: int) -> Words:
+    """Add 1 or -1. The result means nothing for the last address, or for the first."""
+    stepped = addresses.copy()
+    stepped[:, -1] += np.uint64(by % 2**64)
+    if addresses.shape[1] == 2:
+        stepped[(stepped if by > 0 else addresses)[:, 1] == 0, 0] += np.uint64(by % 2**64)
+    return stepped

@@ -20,6 +20,7 @@ import msgspec
 from hypersum.analysis.scan import answer
 from hypersum.analysis.sweep import LOCAL_WORKERS
 from hypersum.errors import HypersumError, from_status
+from hypersum.forks import per_process
 from hypersum.matrix.cells import reuse_memory
 from hypersum.plan.receipt import Ref
 from hypersum.store.blobs import Blobs
@@ -44,7 +45,7 @@ class _Worker:
                 start_new_session=True,
             )
         self._connection = Connection(ours.detach())
-        weakref.finalize(self, _stop, self.process)
+        weakref.finalize(self, _stop, self.process, os.getpid())
 
     def scan(self, request: bytes) -> tuple[int, bytes]:
         self._connection.send_bytes(request)
@@ -56,7 +57,11 @@ class ParallelFolder(Folder):
 
     def __init__(self, path: Path) -> None:
         super().__init__(path.absolute(), answer)
-        self._root, self._here, self._patience_s = path.absolute(), threading.Lock(), START_S
+        self._root = path.absolute()
+        per_process(self, ParallelFolder._start_pool)
+
+    def _start_pool(self) -> None:
+        self._here, self._patience_s = threading.Lock(), START_S
         self._room = threading.Semaphore(LOCAL_WORKERS)
         self._idle: list[_Worker] = []
 
@@ -84,8 +89,9 @@ class ParallelFolder(Folder):
         return reply
 
 
-def _stop(process: "subprocess.Popen[bytes]") -> None:
-    process.kill()
+def _stop(process: "subprocess.Popen[bytes]", parent: int) -> None:
+    if os.getpid() == parent:  # A forked child drops its copy, and leaves the worker to its owner.
+        process.kill()
     process.wait()
 
 

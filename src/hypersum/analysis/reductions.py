@@ -5,14 +5,16 @@ inside a row, so a reduction that judges rows always reports the first and the l
 """
 
 from collections.abc import Iterator, Sequence
+from itertools import zip_longest
 from typing import Annotated, Generic, Literal, TypeVar
 
 import numpy as np
 from msgspec import Meta, Struct
+from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Words
 from hypersum.analysis.rows import Rows, largest, prefixes_of, rows_of, table
-from hypersum.analysis.selection import Count, Rollup
+from hypersum.analysis.selection import Count, Lengths
 from hypersum.matrix.add import sum_tiles
 from hypersum.matrix.cells import Cells, add
 from hypersum.matrix.keys import FIRST, LAST
@@ -100,11 +102,47 @@ class Tally(Reduction[Rows], frozen=True):
 class Tabulate(Reduction[Rows], frozen=True):
     """A table of every row, or of every prefix of rows, in every layer. It is meant for a few."""
 
-    prefixes: Rollup = Rollup()
+    prefixes: Lengths = Lengths()
 
     def apply(self, layers: Sequence[Cells]) -> Rows:
         bits = self.prefixes.bits(layers[0].section.address_size)
         return table([prefixes_of(np.concatenate([layer.keys for layer in layers]), bits)], bits, layers)
+
+
+class Histogram(Struct, frozen=True, array_like=True):
+    counts: tuple[int, ...] = ()  # Entry i counts the values in [2**i, 2**(i + 1)).
+    largest: int = 0
+
+    @classmethod
+    def of(cls, values: NDArray[np.integer]) -> "Histogram":
+        """None of the values may be zero."""
+        counts, above = list[int](), values
+        while len(above):  # Most values are small, so each pass has far fewer than the last.
+            higher = above[above >> len(counts) > 1]
+            counts.append(len(above) - len(higher))
+            above = higher
+        return cls(tuple(counts), int(values.max(initial=0)))
+
+    def __add__(self, other: "Histogram") -> "Histogram":
+        counts = map(sum, zip_longest(self.counts, other.counts, fillvalue=0))
+        return Histogram(tuple(counts), max(self.largest, other.largest))
+
+
+class Binned(Struct, frozen=True, array_like=True):
+    cells: Histogram
+    packets: Histogram  # Of the rows but for `ends`, as is the next.
+    degrees: Histogram
+    ends: Rows
+
+
+class Bin(Reduction[Binned], frozen=True):
+    """How many cells and rows there are of each size."""
+
+    def apply(self, layers: Sequence[Cells]) -> Binned:
+        rows = rows_of(layers[0])
+        counted = layers[0].counts, rows.packets[1:-1], rows.degree[1:-1]
+        cells, packets, degrees = map(Histogram.of, counted)
+        return Binned(cells, packets, degrees, rows[np.unique([0, len(rows) - 1])])
 
 
 class Changes(Struct, frozen=True, array_like=True):

@@ -40,6 +40,11 @@ def column_of(keys: Words) -> Words:
     return keys & np.uint64(0xFFFFFFFF) if keys.shape[1] == 1 else keys[:, 2:]
 
 
+def join(rows: Words, columns: Words) -> Words:
+    """Make keys of rows and columns."""
+    return rows << np.uint64(32) | columns if rows.shape[1] == 1 else np.hstack([rows, columns])
+
+
 def rows_of(cells: Cells) -> Rows:
     last_cells, packets, degree = fold_rows(cells)
     return Rows(row_of(cells.keys.take(last_cells.view(np.int64), axis=0)), packets, degree)
@@ -48,13 +53,15 @@ def rows_of(cells: Cells) -> Rows:
 def prefixes_of(keys: Words, bits: int) -> Words:
     """Return the prefixes of the keys' rows, once for each run."""
     rows = row_of(keys)
-    rows = rows & _mask(rows.shape[1], bits)
+    rows = rows & mask_of(rows.shape[1], bits)
     return rows[run_starts(rows)]
 
 
 def look_up(prefixes: Words, bits: int, layers: Sequence[Cells]) -> Rows:
     """Tabulate distinct, sorted prefixes of rows. The degree of a shorter prefix counts its cells."""
-    spare = _mask(prefixes.shape[1], bits) ^ _mask(prefixes.shape[1], 32 if prefixes.shape[1] == 1 else 128)
+    spare = mask_of(prefixes.shape[1], bits) ^ mask_of(
+        prefixes.shape[1], 32 if prefixes.shape[1] == 1 else 128
+    )
     if prefixes.shape[1] == 1:
         first, last = prefixes << np.uint64(32), (prefixes | spare) << np.uint64(32) | np.uint64(2**32 - 1)
     else:
@@ -155,16 +162,20 @@ def passing(section: Section, keys: Words, by: Filter) -> NDArray[np.bool_]:
     return keep
 
 
-def rolled_up(cells: Cells, bits: int) -> Cells:
-    """Replace both ends of addressed cells with their prefixes."""
-    mask = _mask(1, bits) * np.uint64(2**32 + 1) if cells.section.words == 1 else np.tile(_mask(2, bits), 2)
-    keys = cells.keys & mask
+def prefix_keys(cells: Cells, row_bits: int, column_bits: int) -> Words:
+    """Return the keys of addressed cells, with each end replaced by its prefix."""
+    words = 1 if cells.section.words == 1 else 2
+    return cells.keys & join(mask_of(words, row_bits)[None], mask_of(words, column_bits)[None])
+
+
+def rolled_up(cells: Cells, row_bits: int, column_bits: int) -> Cells:
+    keys = prefix_keys(cells, row_bits, column_bits)
     # Neighbours often fall together, and adding them first leaves less to sort.
     starts = run_starts(keys)
     return count_keys(cells.section, keys[starts], np.add.reduceat(cells.counts, starts))
 
 
-def _mask(words: int, bits: int) -> Words:
+def mask_of(words: int, bits: int) -> Words:
     width = 32 if words == 1 else 128
     mask = (1 << width) - (1 << width - bits)
     return np.array(divmod(mask, 1 << 64)[-words:], np.uint64)

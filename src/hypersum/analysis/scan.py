@@ -4,6 +4,7 @@ A request comes from any reader, so it is validated, and it may only read. A sca
 tiles' worth of cells: given more, it answers with the keys at which to split it instead.
 """
 
+import os
 import threading
 import time
 from collections import OrderedDict
@@ -18,7 +19,7 @@ import numpy as np
 from msgspec import Meta, Struct
 
 from hypersum.analysis.hunt.signals import Survey
-from hypersum.analysis.reductions import Compare, Piece, Reduction, Summarize, Tabulate, Take, Tally
+from hypersum.analysis.reductions import Bin, Compare, Piece, Reduction, Summarize, Tabulate, Take, Tally
 from hypersum.analysis.rows import filtered, rolled_up
 from hypersum.analysis.selection import Count, Filter, Rollup
 from hypersum.errors import Corrupt, HypersumError
@@ -47,6 +48,10 @@ _ENTRY_BYTES = 250
 # Threads overlap their waits for slices, but compute in turn: passing the interpreter's lock around
 # made four of them a quarter slower than one. So a process also holds one scan's cells at a time.
 _computing = threading.RLock()
+# A fork waits its turn, or the child would inherit the lock of a thread that it doesn't have.
+os.register_at_fork(
+    before=_computing.acquire, after_in_parent=_computing.release, after_in_child=_computing.release
+)
 
 
 class Scan(Struct, frozen=True, tag=True):
@@ -55,7 +60,7 @@ class Scan(Struct, frozen=True, tag=True):
     section: Section
     spans: Annotated[tuple[Span, ...], Meta(min_length=1, max_length=MAX_SLICES)]
     layers: Annotated[tuple[tuple[Ref, ...], ...], Meta(min_length=1, max_length=MAX_SLICES)]
-    reduction: Take | Summarize | Tally | Tabulate | Compare | Survey
+    reduction: Take | Summarize | Tally | Tabulate | Bin | Compare | Survey
     filter: Filter = Filter()
     rollup: Rollup = Rollup()
     min_packets: Count = 1
@@ -159,8 +164,7 @@ def _respond(asked: Request, slicer: Slicer) -> bytes:
 
 def evaluate(scan: Scan, slicer: Slicer) -> Answer[Any]:
     section, reduction = scan.section, scan.reduction
-    bits = scan.rollup.bits(section.address_size)
-    rolls = section is not Section.UNADDRESSED and bits < 8 * section.address_size
+    rolls = scan.rollup.changes(section)
     count = len(scan.spans) * sum(map(len, scan.layers))
     unchanged = scan.filter == Filter() and not rolls and scan.min_packets <= 1
     if unchanged and reduction == Take() and len(scan.spans) == len(scan.layers) == 1:
@@ -181,10 +185,10 @@ def evaluate(scan: Scan, slicer: Slicer) -> Answer[Any]:
             return Answer(cuts=_cuts(blocks, pieces=2 * (held * count // read) // scan.most_cells))
 
     with _computing:
-        return _reduce(scan, slices, bits if rolls else None)
+        return _reduce(scan, slices, scan.rollup.bits(section) if rolls else None)
 
 
-def _reduce(scan: Scan, slices: dict[tuple[Ref, Span], bytes], bits: int | None) -> Answer[Any]:
+def _reduce(scan: Scan, slices: dict[tuple[Ref, Span], bytes], bits: tuple[int, int] | None) -> Answer[Any]:
     section, reduction = scan.section, scan.reduction
 
     def total(refs: Sequence[Ref]) -> Cells:
@@ -192,7 +196,7 @@ def _reduce(scan: Scan, slices: dict[tuple[Ref, Span], bytes], bits: int | None)
         cells = concatenate(
             [filtered(chunk, scan.filter) for chunk in chain(*sums)] or [Cells.allocate(section, 0)]
         )
-        return cells if bits is None else rolled_up(cells, bits)
+        return cells if bits is None else rolled_up(cells, *bits)
 
     layers = [total(refs) for refs in scan.layers]
     head = tail = None

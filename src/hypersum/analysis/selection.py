@@ -11,7 +11,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from hypersum.analysis.addresses import V4, Addresses, address_text
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.notation import V4, address_text, prefix_range
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY, parse_day
@@ -33,12 +34,26 @@ class Filter(Struct, frozen=True):
     def keeps_unaddressed(self) -> bool:
         return self.src is None and self.dst is None and self.either is None
 
+    @property
+    def transposed(self) -> "Filter":
+        return Filter(self.dst, self.src, self.either, self.exclude)
+
+    def __and__(self, other: "Filter") -> "Filter":
+        """At most one of the two may have `either`."""
+        exclude = self.exclude | other.exclude if self.exclude and other.exclude else None
+        return Filter(
+            _both(self.src, other.src),
+            _both(self.dst, other.dst),
+            self.either or other.either,
+            exclude or self.exclude or other.exclude,
+        )
+
     def within(self, *, src: Addresses | None = None, dst: Addresses | None = None) -> "Filter":
-        return Filter(_both(self.src, src), _both(self.dst, dst), self.either, self.exclude)
+        return self & Filter(src, dst)
 
 
-class Rollup(Struct, frozen=True, array_like=True):
-    """Prefix lengths. A prefix is keyed by its first address."""
+class Lengths(Struct, frozen=True, array_like=True):
+    """The prefix lengths of one end. A prefix is keyed by its first address."""
 
     v4: Annotated[int, Meta(ge=0, le=32)] = 32
     v6: Annotated[int, Meta(ge=0, le=128)] = 128
@@ -49,12 +64,38 @@ class Rollup(Struct, frozen=True, array_like=True):
     def text(self, address: bytes) -> str:
         """Name the prefix that holds an address."""
         bits = self.bits(len(address))
-        spare = 8 * len(address) - bits
-        return address_text((int.from_bytes(address) >> spare << spare).to_bytes(len(address)), bits)
+        return address_text(prefix_range(address, bits)[0], bits)
+
+    def __str__(self) -> str:
+        return f"{self.v4},{self.v6}"
+
+
+class Rollup(Struct, frozen=True, array_like=True):
+    src: Lengths = Lengths()
+    dst: Lengths = Lengths()
+
+    @classmethod
+    def both(cls, v4: int, v6: int) -> "Rollup":
+        return cls(Lengths(v4, v6), Lengths(v4, v6))
+
+    @property
+    def transposed(self) -> "Rollup":
+        return Rollup(self.dst, self.src)
+
+    def rows(self, by_destination: bool) -> Lengths:
+        return self.dst if by_destination else self.src
+
+    def bits(self, section: Section) -> tuple[int, int]:
+        """Return the lengths of a section's rows and of its columns."""
+        rows, columns = (self.dst, self.src) if section.by_destination else (self.src, self.dst)
+        return rows.bits(section.address_size), columns.bits(section.address_size)
+
+    def changes(self, section: Section) -> bool:
+        return section is not Section.UNADDRESSED and min(self.bits(section)) < 8 * section.address_size
 
     def ends(self, key: bytes) -> tuple[str, str]:
-        """Name the row and the column of a key without its section."""
-        return self.text(key[: len(key) // 2]), self.text(key[len(key) // 2 :])
+        """Name the source and the destination of a key without its section."""
+        return self.src.text(key[: len(key) // 2]), self.dst.text(key[len(key) // 2 :])
 
 
 class Selection(Struct, frozen=True):
@@ -87,6 +128,8 @@ class Selection(Struct, frozen=True):
         either: Sequence[str] | None = None,
         exclude: Sequence[str] | None = None,
         rollup: str | None = None,
+        rollup_src: str | None = None,
+        rollup_dst: str | None = None,
         min_packets: int = 1,
         so_far: bool = False,
         version: int | None = None,
@@ -96,11 +139,12 @@ class Selection(Struct, frozen=True):
         sets = [
             Addresses.parse(items, files=files) if items else None for items in (src, dst, either, exclude)
         ]
+        ends = (rollup if end is None else end for end in (rollup_src, rollup_dst))
         return cls(
-            days=parse_days(days),
+            days=parse_days(days, so_far=so_far),
             hours=tuple(HOURS) if hour is None else parse_hours(hour),
             filter=Filter(*sets),
-            rollup=Rollup() if rollup is None else parse_rollup(rollup),
+            rollup=Rollup(*(Lengths() if end is None else parse_lengths(end) for end in ends)),
             min_packets=min_packets,
             so_far=so_far,
             version=version,
@@ -120,22 +164,43 @@ class Selection(Struct, frozen=True):
             return by.keeps_unaddressed
         everything = (bytes(width), b"\xff" * width)
         return (
-            self.rollup.bits(width) == 8 * width
+            not self.rollup.changes(section)
             and all(
                 s is None or next(s.ranges(width), None) == everything for s in (by.src, by.dst, by.either)
             )
-            and (by.exclude is None or not any(by.exclude.ranges(width)))
+            and (by.exclude is None or not by.exclude.count(width))
         )
 
 
-def parse_days(text: str) -> tuple[str, ...]:
-    """Read `DAY` or `DAY..DAY`, which includes both ends."""
-    start, dots, end = text.partition("..")
-    first, last = (date.fromisoformat(parse_day(day)) for day in (start, end if dots else start))
-    count = (last - first).days + 1
-    if not 0 < count <= MAX_DAYS:
-        raise HypersumError(f"{text!r}: a range has 1 to {MAX_DAYS} days, the earlier first")
-    return tuple((first + timedelta(days=n)).isoformat() for n in range(count))
+def parse_days(text: str, *, so_far: bool = False) -> tuple[str, ...]:
+    """Read `DAY`, `DAY..DAY` with both ends, `7d..DAY`, or several of those with commas between.
+
+    `7d` alone ends yesterday, or with `so_far` today.
+    """
+    days: set[str] = set()
+    for part in map(str.strip, text.split(",")):
+        start, dots, end = part.partition("..")
+        span = re.fullmatch(r"([0-9]{1,4})d", start)
+        if not dots:
+            end = ("today" if so_far else "yesterday") if span else start
+        last = date.fromisoformat(parse_day(end))
+        count = int(span[1]) if span else (last - date.fromisoformat(parse_day(start))).days + 1
+        if not 0 < count <= min(MAX_DAYS, last.toordinal()):
+            raise HypersumError(f"{part!r}: a range has 1 to {MAX_DAYS} days, the earlier first")
+        days.update((last - timedelta(days=n)).isoformat() for n in range(count))
+        if len(days) > MAX_DAYS:
+            raise HypersumError(f"a selection has {MAX_DAYS} days at most")
+    return tuple(sorted(days))
+
+
+def days_text(days: Sequence[str]) -> str:
+    """Write sorted days as `parse_days` reads them."""
+    runs = _runs([date.fromisoformat(day).toordinal() for day in days])
+    return ",".join("..".join(str(date.fromordinal(end)) for end in run) for run in runs)
+
+
+def hour_text(day: str, hour: int) -> str:
+    return f"{day}T{hour:02}"
 
 
 def parse_hours(text: str) -> tuple[int, ...]:
@@ -151,17 +216,24 @@ def parse_hours(text: str) -> tuple[int, ...]:
 
 def hours_text(hours: Sequence[int]) -> str:
     """Write sorted hours as `parse_hours` reads them."""
-    firsts = [hour for hour in hours if hour - 1 not in hours]
-    lasts = [hour for hour in hours if hour + 1 not in hours]
-    return ",".join(f"{a}-{b}" if a < b else str(a) for a, b in zip(firsts, lasts, strict=True))
+    return ",".join("-".join(map(str, run)) for run in _runs(hours))
 
 
-def parse_rollup(text: str) -> Rollup:
+def _runs(numbers: Sequence[int]) -> list[tuple[int, ...]]:
+    """Return the two ends of each run, or its only number."""
+    firsts = [number for number in numbers if number - 1 not in numbers]
+    lasts = [number for number in numbers if number + 1 not in numbers]
+    return [(a, b) if a < b else (a,) for a, b in zip(firsts, lasts, strict=True)]
+
+
+def parse_lengths(text: str) -> Lengths:
     """Read `24,48`. A single length rolls up IPv4 and leaves IPv6 whole."""
     found = re.fullmatch(r"/?([0-9]{1,3})(?:, */?([0-9]{1,3}))?", text.strip())
     if not found or int(found[1]) > 32 or int(found[2] or 0) > 128:
-        raise HypersumError(f"--rollup {text!r}: give prefix lengths up to 32,128, as in 24,48")
-    return Rollup(int(found[1]), int(found[2] or 128))
+        raise HypersumError(
+            f"rollup {text!r}: give an IPv4 length up to 32, and then an IPv6 length up to 128, as in 24,48"
+        )
+    return Lengths(int(found[1]), int(found[2] or 128))
 
 
 def _both(left: Addresses | None, right: Addresses | None) -> Addresses | None:

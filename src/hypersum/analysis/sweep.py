@@ -1,7 +1,7 @@
 """Turns a selection into scans, runs them in parallel, and hands their results on in key order.
 
-Memory is bounded by the scans under way, plus the compressed cells of one rolled-up row, plus at
-most GATHER_CELLS compressed cells that were read in the other orientation.
+Memory is bounded by the scans under way, plus at most GATHER_CELLS cells that were read in the
+other orientation. Those, and the pieces of one rolled-up row, wait in a temporary file.
 """
 
 import os
@@ -24,7 +24,6 @@ from hypersum.analysis.reductions import TILE_BYTES, Reduction, Take
 from hypersum.analysis.scan import (
     MAX_SLICES,
     Answer,
-    Edge,
     Scan,
     Span,
     Together,
@@ -35,10 +34,11 @@ from hypersum.analysis.scan import (
     unpack,
 )
 from hypersum.analysis.selection import Filter, Rollup, Selection
+from hypersum.analysis.spill import Spill
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import concatenate, transpose
 from hypersum.matrix.keys import Section, addressed_sections
-from hypersum.matrix.tile import encode, slice_tile
+from hypersum.matrix.tile import encode
 from hypersum.plan.manifest import Part, TileEntry
 from hypersum.plan.receipt import Ref
 from hypersum.store.source import Source
@@ -50,6 +50,7 @@ Group = tuple[str, list[tuple[int, int]]]  # A node, and the positions of the ke
 GATHER_CELLS = 16_000_000  # About 64 MB.
 WAITING_BYTES = 256 << 20  # Of answers that are fetched ahead.
 MAX_SPANS = 32  # With more in one tile, it is cheaper to read through the gaps.
+MAX_RANGES = 16_384  # A longer list is planned as if its narrowest gaps were closed.
 LOCAL_WORKERS = min(len(os.sched_getaffinity(0)), 16)  # On a folder, each takes up to 330 MB.
 PLAN_SHARE = 0.7  # Of the cells that a scan may hold, since the plan is a guess.
 MAX_AHEAD = 512  # Scans. Each answer costs a pass over them.
@@ -82,10 +83,12 @@ class Job(NamedTuple):
 def sweep(source: Source, job: Job) -> Iterator[Any]:
     """Reduce the selected cells of one section, range by range. Empty ranges yield nothing."""
     model = job.model
-    gathered = _gather(source, job.layers, job.section, model.filter)
-    if gathered is None:
-        return _results(model, _ask(source, job.layers, model))
-    return _reduce_here(gathered, replace(model, filter=Filter()))
+    with Spill() as spill:
+        gathered = _gather(source, job.layers, job.section, model.filter, spill)
+        if gathered is None:
+            yield from _results(model, _ask(source, job.layers, model))
+        else:
+            yield from _reduce_here(spill, gathered, replace(model, filter=Filter()))
 
 
 def sweep_together(source: Source, node: str, jobs: Sequence[Job]) -> list[list[Any]]:
@@ -157,13 +160,14 @@ def _spans(section: Section, by: Filter) -> list[Span]:
     if section is Section.UNADDRESSED:
         return whole if by.keeps_unaddressed else []
     width = section.address_size
-    if any(each is not None and not any(each.ranges(width)) for each in (by.src, by.dst, by.either)):
+    if any(each is not None and not each.count(width) for each in (by.src, by.dst, by.either)):
         return []
     rows, columns = (by.dst, by.src) if section.by_destination else (by.src, by.dst)
     if rows is None:
         return whole
-    ranges = list(rows.ranges(width))
+    ranges = list(rows.coarse(MAX_RANGES).ranges(width))
     if columns is not None and len(ranges) == 1 and ranges[0][0] == ranges[0][1]:
+        columns = columns.coarse(MAX_RANGES)
         ranges = [(ranges[0][0] + first, ranges[0][0] + last) for first, last in columns.ranges(width)]
     return [(section.prefix + first, after(section.prefix + last)) for first, last in ranges]
 
@@ -190,11 +194,13 @@ def _cost(layers: Layers, section: Section, by: Filter) -> int:
             read = (
                 t.cells if lo <= t.lo and t.hi <= hi else min(t.cells, _SLICE_CELLS) for t, lo, hi in tiles
             )
-            cost += min(whole, sum(read))
+            cost += whole if len(spans) > max(MAX_SPANS, whole // _SLICE_CELLS) else min(whole, sum(read))
     return cost
 
 
-def _gather(source: Source, layers: Layers, section: Section, by: Filter) -> list[list[bytes]] | None:
+def _gather(
+    source: Source, layers: Layers, section: Section, by: Filter, spill: Spill
+) -> list[list[Ref]] | None:
     """Read a few columns as the rows of the other orientation. None if that saves little."""
     if section is Section.UNADDRESSED:
         return None
@@ -213,7 +219,7 @@ def _gather(source: Source, layers: Layers, section: Section, by: Filter) -> lis
     cost = sum(_cost(layers, *each) for each in passes)
     if cost > GATHER_CELLS or 2 * cost >= _cost(layers, section, by):
         return None
-    tiles: list[list[bytes]] = [[] for _ in layers]
+    tiles: list[list[Ref]] = [[] for _ in layers]
     room = GATHER_CELLS
     for kept, layer in zip(tiles, layers, strict=True):
         for read, narrowed in passes:
@@ -223,7 +229,7 @@ def _gather(source: Source, layers: Layers, section: Section, by: Filter) -> lis
                     cells = concatenate(chunks)
                     if (room := room - len(cells)) < 0:
                         return None
-                    kept.append(encode([cells if read is section else transpose(cells)]))
+                    kept.append(spill.put(encode([cells if read is section else transpose(cells)])))
     return tiles
 
 
@@ -260,8 +266,9 @@ def _plan(layers: Layers, model: Scan) -> list[Scan]:
     spans = _spans(section, model.filter)
     if not spans or not pages:
         return []
-    # Spans that are exact select the rows already.
-    exact = replace(model.filter, **{"dst" if section.by_destination else "src": None})
+    end_name = "dst" if section.by_destination else "src"
+    rows: Addresses | None = getattr(model.filter, end_name)
+    width = section.address_size
     scans = []
     for start, end in pairwise(_cuts(pages, spans[0][0], spans[-1][1], model.most_cells)):
         if inside := _clip(spans, start, end):
@@ -270,10 +277,14 @@ def _plan(layers: Layers, model: Scan) -> list[Scan]:
                 tuple(ref for page in layer for t in _overlapping(page, *hull) for ref in t.refs)
                 for layer in layers
             )
-            if len(inside) <= min(MAX_SPANS, MAX_SLICES // sum(map(len, refs))):
-                scans.append(replace(model, spans=inside, layers=refs, filter=exact))
-            else:
-                scans.append(replace(model, spans=(hull,), layers=refs))
+            few = len(inside) <= min(MAX_SPANS, MAX_SLICES // sum(map(len, refs)))
+            # Spans that are exact select the rows already. Otherwise a scan carries its own part of the list.
+            needed = None
+            if rows is not None and not (few and rows.count(width) <= MAX_RANGES):
+                last = hull[1][1:] if hull[1] < section_end(section) else b"\xff" * width
+                needed = rows.near(*(key[:width].ljust(width, b"\0") for key in (hull[0][1:], last)))
+            by = replace(model.filter, **{end_name: needed})
+            scans.append(replace(model, spans=inside if few else (hull,), layers=refs, filter=by))
     return scans
 
 
@@ -326,16 +337,11 @@ def _sites(scans: Sequence[Scan]) -> dict[tuple[tuple[Ref, ...], ...], Ref]:
     return sites
 
 
-def _reduce_here(tiles: list[list[bytes]], model: Scan) -> Iterator[Any]:
-    """Run a scan over tiles that this process holds, a list of them for each layer."""
-
-    def slicer(ref: Ref, lo: bytes, hi: bytes) -> bytes:
-        tile = tiles[int(ref.blob)][ref.offset]
-        return slice_tile(lambda at, size: tile[at : at + size], len(tile), lo, hi)
-
-    refs = tuple(tuple(Ref(str(n), (), i, 0) for i in range(len(layer))) for n, layer in enumerate(tiles))
-    scan = replace(model, spans=((model.section.prefix, section_end(model.section)),), layers=refs)
-    return _results(model, _in_order(lambda scan: evaluate(scan, slicer), [scan], workers=2))
+def _reduce_here(spill: Spill, layers: Sequence[Sequence[Ref]], model: Scan) -> Iterator[Any]:
+    """Run a scan over tiles that this process holds."""
+    whole = (model.section.prefix, section_end(model.section))
+    scan = replace(model, spans=(whole,), layers=tuple(map(tuple, layers)))
+    return _results(model, _in_order(lambda scan: evaluate(scan, spill.slice), [scan], workers=2))
 
 
 def _in_order(
@@ -385,22 +391,24 @@ def _split(scan: Scan, cuts: Sequence[bytes]) -> list[Scan]:
 
 def _results(model: Scan, answers: Iterator[Answer[Any]]) -> Iterator[Any]:
     """Finish here each rolled-up row that lies at the edge of a scan."""
-    edges: list[Edge] = []
+    edges: list[list[Ref]] = []  # The pieces of `row`, each with a tile for each layer.
+    row = b""
 
     def finish() -> Iterator[Any]:
         if edges:
-            tiles = [list(layer) for layer in zip(*(edge.layers for edge in edges), strict=True)]
+            layers = list(zip(*edges, strict=True))
             edges.clear()
-            yield from _reduce_here(tiles, replace(model, filter=Filter(), rollup=Rollup()))
+            yield from _reduce_here(spill, layers, replace(model, filter=Filter(), rollup=Rollup()))
+            spill.clear()
 
-    for answer in answers:
-        if answer.head is not None:
-            if edges and edges[0].row != answer.head.row:
-                yield from finish()
-            edges.append(answer.head)
-        if answer.tail is not None:
-            yield from finish()
-            edges.append(answer.tail)
-        if answer.result is not None:  # It lies between the head, now finished, and the tail.
-            yield answer.result
-    yield from finish()
+    with Spill() as spill:
+        for answer in answers:
+            for edge in answer.head, answer.tail:
+                if edge is not None:
+                    if edge.row != row:
+                        yield from finish()
+                    row = edge.row
+                    edges.append([spill.put(tile) for tile in edge.layers])
+            if answer.result is not None:  # It lies between the head, now finished, and the tail.
+                yield answer.result
+        yield from finish()

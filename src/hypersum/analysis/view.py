@@ -4,12 +4,13 @@ A view and everything derived from it read the manifests that were current when 
 a later publication never shows through. Views are immutable and thread-safe.
 """
 
+import os
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -17,11 +18,13 @@ from msgspec.structs import replace
 from hypersum.analysis.outline import Outline
 from hypersum.analysis.reductions import Reduction, Summarize, Take, Tally
 from hypersum.analysis.rows import Rows, joined
-from hypersum.analysis.selection import Selection
+from hypersum.analysis.selection import Selection, days_text
 from hypersum.analysis.sweep import Clustered, Job, sweep
+from hypersum.errors import NotFound
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary, merge
+from hypersum.periods import DAY_S, parse_day, start_s
 from hypersum.plan.manifest import Manifest, Part
 from hypersum.store.source import Source
 
@@ -34,6 +37,9 @@ _READERS = 8
 # A part is named by its digest, so this can't go stale, whichever store or version is opened next.
 _recent: dict[Part, Outline] = {}
 _recent_lock = threading.Lock()
+os.register_at_fork(
+    before=_recent_lock.acquire, after_in_parent=_recent_lock.release, after_in_child=_recent_lock.release
+)
 
 
 class Totals(Struct, frozen=True):
@@ -52,16 +58,36 @@ class View:
     @classmethod
     def open(cls, source: Source, selection: Selection) -> "View":
         """Raises NotFound if any day is missing, since a sum without it would pass for the whole."""
-        manifests = each(
-            lambda day: source.manifest(day, version=selection.version, so_far=selection.so_far),
-            selection.days,
-        )
-        return cls(source, selection, dict(zip(selection.days, manifests, strict=True)))
+
+        def find(day: str) -> Manifest | NotFound:
+            try:
+                return source.manifest(day, version=selection.version, so_far=selection.so_far)
+            except NotFound as error:
+                if day == parse_day("today") and not selection.so_far and selection.version is None:
+                    return NotFound(f"{day} has not ended, so it is not published: read it with --so-far")
+                return error
+
+        found = dict(zip(selection.days, each(find, selection.days), strict=True))
+        manifests = {day: manifest for day, manifest in found.items() if isinstance(manifest, Manifest)}
+        if errors := {day: error for day, error in found.items() if isinstance(error, NotFound)}:
+            first = next(iter(errors.values()))
+            if len(found) == 1:
+                raise first
+            rest = f". The other days are {days_text(list(manifests))}" if manifests else ""
+            raise NotFound(f"the range lacks {days_text(list(errors))}: {first}{rest}")
+        return cls(source, selection, manifests)
 
     def where(self, **changes: Any) -> "View":
         """Replace fields of the selection. `days` may only be narrowed."""
         selection = replace(self.selection, **changes)
         return View(self.source, selection, {day: self.manifests[day] for day in selection.days}, self._pages)
+
+    def split(self, each: Literal["hour", "day"]) -> dict[tuple[str, int | None], "View"]:
+        """Return a view of each day, or of each of its selected hours."""
+        days, hours = self.selection.days, self.selection.hours
+        if each == "day":
+            return {(day, None): self.where(days=(day,)) for day in days}
+        return {(day, hour): self.where(days=(day,), hours=(hour,)) for day in days for hour in hours}
 
     def caveats(self) -> list[str]:
         """Say why the matrices may hold less than the whole of their days."""
@@ -72,17 +98,23 @@ class View:
                 notes.append(
                     f"{day} so far: a snapshot of {manifest.cutoff:,} files, taken {taken:%F %T} UTC"
                 )
+            elif note := published_early(manifest):
+                notes.append(note)
             if manifest.unsigned_taps:
                 notes.append(f"{day} may be incomplete: no sign-off from {', '.join(manifest.unsigned_taps)}")
         return notes
+
+    def is_unfinished(self, day: str) -> bool:
+        """Whether the day's later hours may simply not have arrived."""
+        return self.selection.so_far or bool(published_early(self.manifests[day]))
 
     def pages(self) -> list[Outline]:
         """Return the pages of the selected periods that have packets."""
         return pages_of([self])[0]
 
-    def cells(self, by_destination: bool = False) -> Iterator[Cells]:
+    def cells(self, by_destination: bool = False, *, unaddressed: bool = True) -> Iterator[Cells]:
         """Stream the cells in key order, the unaddressed first. No chunk is empty."""
-        for section in (Section.UNADDRESSED, *addressed_sections(by_destination)):
+        for section in (Section.UNADDRESSED, *addressed_sections(by_destination))[not unaddressed :]:
             for piece in self.reduce(section, Take()):
                 yield from piece.cells()
 
@@ -127,6 +159,17 @@ class View:
     def _parts(self) -> list[Part]:
         periods = (m.periods.get(n) for m in self.manifests.values() for n in self.selection.periods)
         return [period.page for period in periods if period is not None]
+
+
+def published_early(manifest: Manifest) -> str | None:
+    """Say so, if a day was published before its end."""
+    if manifest.created_s >= start_s(manifest.day) + DAY_S:
+        return None
+    taken = datetime.fromtimestamp(manifest.created_s, UTC)
+    return (
+        f"{manifest.day} is incomplete: it was published at {taken:%F %R} UTC, before the day had ended. "
+        "--so-far reads what has arrived since"
+    )
 
 
 def pages_of(views: Sequence[View]) -> list[list[Outline]]:

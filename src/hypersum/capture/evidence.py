@@ -21,6 +21,7 @@ from hypersum.matrix.keys import Section
 # Given one section's keys and epoch hours, one of each for every packet, say which packets to copy.
 Wanted = Callable[[Section, Words, npt.NDArray[np.int64]], npt.NDArray[np.bool_]]
 
+APPLICATION = b"hypersum packets"  # Marks a file as a copy, which may be written over.
 _END_OF_NANOSECONDS = 2**64 // 10**9  # The year 2554. Later times are written in microseconds.
 
 
@@ -30,7 +31,9 @@ class PcapngWriter:
     def __init__(self, file: BinaryIO) -> None:
         self._file = file
         self._interfaces: dict[tuple[int, str, int], int] = {}
-        self._block(0x0A0D0D0A, struct.pack("<IHHq", 0x1A2B3C4D, 1, 0, -1))
+        self._block(
+            0x0A0D0D0A, struct.pack("<IHHq", 0x1A2B3C4D, 1, 0, -1) + _option(4, APPLICATION) + _option(0, b"")
+        )
 
     def write(self, frame: Chunk, *, link: int, comment: str, time_ns: int, wire_length: int) -> None:
         digits = 9 if time_ns // 10**9 < _END_OF_NANOSECONDS else 6

@@ -1,6 +1,7 @@
 """Options and output that commands share. Users' text is printed as text: it can't drive a terminal."""
 
 import math
+import signal
 import sys
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -34,6 +35,15 @@ def require_folder_for(path: Path) -> None:
     """The error from writing would name a temporary file."""
     if not path.parent.is_dir():
         raise HypersumError(f"{path}: the folder {path.parent} doesn't exist: make it first")
+
+
+def output_path(out: str) -> Path | None:
+    """Return None for standard output. From now on SIGTERM unwinds, so that an unfinished file is removed."""
+    if out in ("-", "/dev/stdout"):
+        return None
+    require_folder_for(Path(out))
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    return Path(out)
 
 
 def printable(text: str) -> str:

@@ -1,14 +1,13 @@
-"""`hypersum export`."""
+"""`hypersum export`, and `hypersum anonymize` for the lists that go with an anonymised export."""
 
-import signal
 import sys
 from enum import StrEnum
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from hypersum.cli.common import note, require_folder_for
+from hypersum.cli.common import Json, note, output_path, print_json
 from hypersum.cli.selection import selects
 from hypersum.errors import HypersumError
 
@@ -19,7 +18,8 @@ Format = StrEnum("Format", "csv parquet mtx grb d4m")
 
 
 def register(app: typer.Typer) -> None:
-    app.command()(export)
+    for command in (export, anonymize):
+        app.command()(command)
 
 
 @selects()
@@ -29,17 +29,17 @@ def export(
     kind: Annotated[
         Format | None, typer.Option("--format", help="By default FILE's ending, or csv if it has none.")
     ] = None,
+    each: Annotated[
+        Literal["hour", "day"] | None, typer.Option(help="Keep these apart, in a fourth column.")
+    ] = None,
     anonymize: Annotated[
         Path | None, typer.Option(metavar="KEYFILE", help="Apply Crypto-PAn with this 32-byte key.")
     ] = None,
 ) -> None:
     """Write the selected cells for other tools."""
     from hypersum.analysis.export import files as export
-    from hypersum.matrix.cells import reuse_memory
 
-    path = None if out in ("-", "/dev/stdout") else Path(out)
-    if path:
-        require_folder_for(path)
+    path = output_path(out)
     ending = Path(out).suffix[1:].lower() or Format.csv
     if not (kind := kind or Format.__members__.get(ending)):
         # Plain CSV under a name such as day.csv.gz or day.json would fail only when it is read.
@@ -51,8 +51,26 @@ def export(
         key = read_key(anonymize)
         if path and path.exists() and path.samefile(anonymize):
             raise HypersumError(f"{out} is the key: write to another file")
-    reuse_memory()
-    # Unwind, as for Ctrl-C, so that the unfinished file is removed.
-    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
-    if rest := export.export(view, kind, path, key=key):
+    if rest := export.export(view, kind, path, key=key, each=each):
         note(f"{kind} holds only IPv4: the IPv6 and unaddressed cells are in {rest}")
+
+
+def anonymize(
+    key_file: Annotated[Path, typer.Argument(metavar="KEYFILE", help="The key of `export --anonymize`.")],
+    listed: Annotated[list[str], typer.Argument(metavar="ADDRESS|PREFIX|@FILE...")],
+    as_json: Json = False,
+) -> None:
+    """Print what some prefixes become in an anonymised export. Only --json shows the real ones too."""
+    from hypersum.analysis.export.anonymize import anonymized_prefixes, read_key
+    from hypersum.analysis.lists import entries
+    from hypersum.analysis.notation import address_text, prefixes
+
+    key = read_key(key_file)
+    real = list(dict.fromkeys(prefix for entry in entries(listed, files=True) for prefix in prefixes(*entry)))
+    new = anonymized_prefixes(real, key)
+    if as_json:
+        pairs = zip(real, new, strict=True)
+        print_json([{"address": address_text(*a), "anonymized": address_text(*b)} for a, b in pairs])
+    else:  # In their new order, since the list's own would tell the recipient something of the real ones.
+        new.sort(key=lambda prefix: (len(prefix[0]), prefix))
+        sys.stdout.writelines(f"{address_text(*prefix)}\n" for prefix in new)

@@ -1,16 +1,27 @@
-"""Commands for following a lead: host, diff, hunt, taps and packets."""
+"""Commands for following a lead: host, diff, seen, hunt, taps and packets."""
 
+import dataclasses
 import shlex
 import sys
-from contextlib import nullcontext
-from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
+import msgspec
 import typer
 from msgspec.structs import astuple, replace
 
-from hypersum.cli.common import Json, note, print_json, print_table, printable
-from hypersum.cli.selection import CELL_OPTIONS, Length, announced, selects
+from hypersum.cli.common import Json, note, output_path, print_json, print_table, printable
+from hypersum.cli.reading import print_cells
+from hypersum.cli.selection import (
+    CELL_OPTIONS,
+    SUM_OPTIONS,
+    Choice,
+    LabelFiles,
+    Length,
+    announced,
+    open_labels,
+    print_rows,
+    selects,
+)
 from hypersum.errors import NotFound
 
 if TYPE_CHECKING:
@@ -18,45 +29,50 @@ if TYPE_CHECKING:
 
 
 def register(app: typer.Typer) -> None:
-    for command in (host, diff, hunt, taps, packets):
+    for command in (host, diff, seen, hunt, taps, packets):
         app.command()(command)
 
 
 @selects()
 def host(
-    address: Annotated[str, typer.Argument(metavar="ADDRESS", help="Or a prefix, with --rollup.")],
+    address: Annotated[str, typer.Argument(metavar="ADDRESS", help="Or a prefix, as one host.")],
     view: "View",
     n: Length = 10,
+    labels: LabelFiles = None,
     as_json: Json = False,
 ) -> None:
     """Show an address's packets and peers, both ways, hour by hour."""
     from hypersum.analysis.query.host import host as profile
 
+    names = open_labels(labels)
     found = profile(view, address, n)
     if as_json:
-        print_json(found)
+        print_json(names.added_to(found))
         return
+    if name := names.of(found.address):
+        print(printable(f"{found.address}: {name}"))
     rows = [*map(astuple, found.hours), (found.address, "all", *astuple(found.total)[2:])]
     print_table(("day", "hour", "sent", "destinations", "received", "sources"), rows)
     for title, peers in (("top destinations", found.top_destinations), ("top sources", found.top_sources)):
         if peers:
             print()
-            print_table((title, "packets"), map(astuple, peers))
+            print_rows(peers, (title, "packets"), names, as_json=False)
 
 
 @selects()
 def diff(
     view: "View",
     against: Annotated[
-        str | None, typer.Option(metavar="DAY", help="The days to compare with, if not the same.")
+        list[str] | None, typer.Option(metavar="DAY", help="The days to compare with, if not the same.")
     ] = None,
     against_hour: Annotated[
-        str | None, typer.Option(metavar="H[-H]", help="Its hours, if not those of --hour.")
+        list[str] | None, typer.Option(metavar="H[-H]", help="Its hours, if not those of --hour.")
     ] = None,
     against_version: Annotated[int | None, typer.Option(metavar="N", help="Its older publication.")] = None,
     new: Annotated[bool, typer.Option("--new", help="Only links that it lacks.")] = False,
     gone: Annotated[bool, typer.Option("--gone", help="Only links that it alone has.")] = False,
     n: Annotated[int | None, typer.Option("-n", metavar="N", help="Only the N largest changes.")] = None,
+    labels: LabelFiles = None,
     as_json: Json = False,
 ) -> None:
     """List the links whose packets differ between two days, in order of source."""
@@ -67,29 +83,51 @@ def diff(
 
     if against is None and against_hour is None and against_version is None:
         raise typer.BadParameter("give --against, --against-hour or --against-version")
-    days = view.selection.days if against is None else parse_days(against)
-    hours = view.selection.hours if against_hour is None else parse_hours(against_hour)
+    days = view.selection.days if against is None else parse_days(",".join(against))
+    hours = view.selection.hours if against_hour is None else parse_hours(",".join(against_hour))
     opened = against is None or (set(days) <= view.manifests.keys() and view.selection.version is None)
     if opened and against_version is None:
         other = view.where(days=days, hours=hours)
     else:
         chosen = replace(view.selection, days=days, hours=hours, so_far=False, version=against_version)
         other = announced(View.open(view.source, chosen))
-    names = ("packets", "against", "change")
+    columns, names = ("packets", "against", "change"), open_labels(labels)
     if n is None:
         batches = listing.compared(changes(view, other, new=new, gone=gone))
-        write = listing.as_json if as_json else listing.as_table
-        sys.stdout.buffer.writelines(write(batches, view.selection.rollup, names))
+        print_cells(batches, view, columns, names, as_json=as_json)
         return
     largest, matched = largest_changes(view, other, n, new=new, gone=gone)
     note(f"the largest {len(largest):,} of {matched:,} links that differ")
-    if as_json:
-        print_json(largest)
-    else:
-        print_table(("src", "dst", *names), map(astuple, largest))
+    print_rows(largest, ("src", "dst", *columns), names, as_json=as_json)
 
 
-@selects(without=("rollup", "min_packets"))
+@selects(without=SUM_OPTIONS)
+def seen(choice: Choice, labels: LabelFiles = None, as_json: Json = False) -> None:
+    """Give the first and last hour of each address or prefix in --either, or else in --src or --dst."""
+    from hypersum.analysis.addresses import ends_of
+    from hypersum.analysis.lists import entries
+    from hypersum.analysis.query.seen import End
+    from hypersum.analysis.query.seen import seen as search
+
+    ends: dict[str, list[End]] = {"either": ["src", "dst"], "src": ["src"], "dst": ["dst"]}
+    if not (option := next((name for name in ends if getattr(choice, name)), None)):
+        raise typer.BadParameter("give the addresses to look for, as in --either @FILE")
+    names, listed = open_labels(labels), ends_of(entries(getattr(choice, option), files=True))
+    view = dataclasses.replace(choice, **{option: None}).open()  # type: ignore[arg-type]
+    batches = search(view, listed, ends[option], unseen=as_json)
+    if not as_json:
+        found = [sighting for batch in batches for sighting in batch]
+        print_rows(found, ("address", "first", "last", "packets", "peers"), names, as_json=False)
+        note(f"{len(found):,} of the {sum(len(firsts) for firsts, _ in listed):,} listed were seen")
+        return
+    before = b"["
+    for batch in batches:  # A million of them would not fit in memory as objects.
+        sys.stdout.buffer.write(before + msgspec.json.encode(names.added_to(batch) if names else batch)[1:-1])
+        before = b","
+    sys.stdout.buffer.write(b"]\n" if before == b"," else b"[]\n")
+
+
+@selects(without=SUM_OPTIONS)
 def hunt(
     context: typer.Context,
     view: "View",
@@ -160,15 +198,16 @@ def _clock(seconds: int) -> str:
     return f"{seconds // 3600:02}:{seconds // 60 % 60:02}"
 
 
-@selects(without=("rollup", "min_packets"))
+@selects(without=SUM_OPTIONS)
 def packets(
-    view: "View", out: Annotated[Path, typer.Option(metavar="FILE.pcapng", help="Or - for standard output.")]
+    view: "View",
+    out: Annotated[str, typer.Option(metavar="FILE.pcapng", help="Or FILE.pcap, or - for standard output.")],
 ) -> None:
     """Write the selected packets themselves, while their captures are kept."""
+    from hypersum.analysis.export.pcap import packet_file
     from hypersum.analysis.query.packets import write_packets
-    from hypersum.store import durable
 
-    with nullcontext(sys.stdout.buffer) if str(out) == "-" else durable.writing(out) as file:
+    with packet_file(output_path(out), view.source) as file:
         evidence = write_packets(view, file)
     if evidence.packets < evidence.expected:
         raise NotFound(

@@ -6,9 +6,10 @@ import os
 import sys
 from importlib import import_module
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
+from typer.core import TyperCommand, TyperOption
 
 from hypersum.cli.common import STORE_VARIABLE, note
 from hypersum.errors import HypersumError
@@ -19,14 +20,32 @@ COMMANDS = {
     "generate": "generate",
     "making": "build send publish rebuild",
     "reading": "days manifest verify query top stats",
-    "hunting": "host diff hunt taps packets",
-    "export": "export",
+    "hunting": "host diff seen hunt taps packets",
+    "export": "export anonymize",
     "console": "console",
     "status": "status health usage",
     "operating": "delete salvage tap token",
     "cluster": "cluster",
     "node": "node",
 }
+
+
+class _Command(TyperCommand):
+    """It refuses two values for an option that takes one, where the parser would drop the first."""
+
+    def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
+        options = [option for option in self.params if isinstance(option, TyperOption)]
+        single = [option for option in options if not (option.multiple or option.is_flag or option.count)]
+        for option in single:
+            option.multiple = True
+        parser = self.make_parser(ctx)
+        for option in single:
+            option.multiple = False
+        given = parser.parse_args(list(args))[0]
+        for option in single:
+            if len(set(given.get(str(option.name), ()))) > 1:
+                ctx.fail(f"{option.opts[0]} takes one value, and was given several: keep one")
+        return super().parse_args(ctx, args)
 
 
 def _print_version(wanted: bool) -> None:
@@ -62,6 +81,9 @@ def make_app(command: str | None = None) -> typer.Typer:
     owners = [module for module, commands in COMMANDS.items() if command in commands.split()]
     for module in owners or COMMANDS:
         import_module(f"hypersum.cli.{module}").register(app)
+    for group in (app, *(info.typer_instance for info in app.registered_groups)):
+        for registered in group.registered_commands if group else ():
+            registered.cls = _Command
     return app
 
 

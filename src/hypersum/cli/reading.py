@@ -2,17 +2,22 @@
 
 import sys
 from enum import StrEnum
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 from msgspec.structs import asdict, astuple
 
-from hypersum.cli.common import Json, Store, note, print_json, print_table
-from hypersum.cli.selection import CELL_OPTIONS, Length, selects
+from hypersum.cli.common import Json, Store, note, print_json, print_table, printable
+from hypersum.cli.selection import CELL_OPTIONS, LabelFiles, Length, open_labels, print_rows, selects
 from hypersum.errors import Corrupt, HypersumError
 
 if TYPE_CHECKING:
-    from hypersum.analysis.query.stats import Distribution
+    from collections.abc import Iterable, Sequence
+
+    from hypersum.analysis.labels import Labels
+    from hypersum.analysis.query.distributions import Distribution
+    from hypersum.analysis.query.listing import Batch
+    from hypersum.analysis.query.stats import Report
     from hypersum.analysis.view import View
 
 
@@ -32,8 +37,13 @@ def register(app: typer.Typer) -> None:
 def days(store: Store, as_json: Json = False) -> None:
     """List the published days."""
     from hypersum.analysis.store import open_source
+    from hypersum.analysis.view import published_early
 
-    published = open_source(store).days()
+    source = open_source(store)
+    published = source.days()
+    for info in published[-2:]:  # A year's manifests would take too long. Every other reader says it.
+        if caveat := published_early(source.manifest(info.day)):
+            note(caveat)
     if as_json:
         print_json(published)
     else:
@@ -90,16 +100,27 @@ def verify(
 def query(
     view: "View",
     limit: Annotated[int | None, typer.Option(min=1, metavar="N", help="Stop after N cells.")] = None,
+    labels: LabelFiles = None,
     as_json: Json = False,
 ) -> None:
     """Print the selected cells, in order of source and then destination."""
     from hypersum.analysis.query import listing
 
     chunks = view.cells() if limit is None else listing.first(view.cells(), limit)
-    parts = (listing.as_json if as_json else listing.as_table)(
-        listing.counted(chunks), view.selection.rollup, ["packets"]
-    )
-    sys.stdout.buffer.writelines(parts)
+    print_cells(listing.counted(chunks), view, ["packets"], open_labels(labels), as_json=as_json)
+
+
+def print_cells(
+    batches: "Iterable[Batch]", view: "View", names: "Sequence[str]", labels: "Labels", *, as_json: bool
+) -> None:
+    from hypersum.analysis.query import listing
+
+    def label(address: bytes, bits: int) -> str | None:
+        name = labels.find(address, bits)
+        return printable(name) if name and not as_json else name
+
+    write = listing.as_json if as_json else listing.as_table
+    sys.stdout.buffer.writelines(write(batches, view.selection.rollup, names, label if labels else None))
 
 
 @selects()
@@ -107,17 +128,15 @@ def top(
     view: "View",
     by: Annotated[By, typer.Option(help="Fan-out and fan-in count distinct peers.")] = By.FAN_OUT,
     n: Length = 20,
+    labels: LabelFiles = None,
     as_json: Json = False,
 ) -> None:
     """Rank sources, destinations or links."""
     from hypersum.analysis.query.top import top as rank
 
-    ranking = rank(view, by.value, n)
-    if as_json:
-        print_json(ranking)
-    else:
-        headers = ("src", "dst", "packets") if by is By.LINKS else ("address", by.value)
-        print_table(headers, map(astuple, ranking))
+    headers = ("src", "dst", "packets") if by is By.LINKS else ("address", by.value)
+    names = open_labels(labels)
+    print_rows(rank(view, by.value, n), headers, names, as_json=as_json)
 
 
 @selects()
@@ -127,36 +146,65 @@ def stats(
         list[str] | None,
         typer.Option(metavar="NAME=PREFIX,...|NAME=@FILE", help="Also report between zones. Repeat it."),
     ] = None,
-    degrees: Annotated[bool, typer.Option("--degrees", help="Add the degree distributions.")] = False,
+    degrees: Annotated[bool, typer.Option("--degrees", help="Add the five distributions.")] = False,
+    each: Annotated[Literal["hour", "day"] | None, typer.Option(help="One row for each of these.")] = None,
     tsv: Annotated[bool, typer.Option("--tsv", help="Print the Graph Challenge's stats.tsv.")] = False,
     as_json: Json = False,
 ) -> None:
     """Print the Graph Challenge's nine quantities, over addressed packets."""
     from hypersum.analysis.query import stats as measures
+    from hypersum.analysis.selection import days_text, hour_text
+    from hypersum.analysis.view import each as in_parallel
+    from hypersum.analysis.view import pages_of
 
     if tsv and (as_json or degrees):
         raise HypersumError("stats.tsv has a fixed form: use --tsv without --json and --degrees")
-    pairs = measures.between(view, measures.parse_zones(zone, files=True)) if zone else {}
-    whole, distributions = measures.describe(view, degrees=degrees)
+    zones = measures.parse_zones(zone, files=True) if zone else {}
+    parts = view.split(each) if each else {(days_text(view.selection.days), None): view}
+    pages_of(list(parts.values()))
+    found = in_parallel(lambda part: measures.report(part, zones, degrees=degrees), list(parts.values()))
+    names = [day if hour is None else hour_text(day, hour) for day, hour in parts]
     if tsv:
-        first, last = view.selection.days[0], view.selection.days[-1]
-        print(measures.tsv(first if first == last else f"{first}..{last}", whole, pairs), end="")
+        print(measures.tsv(dict(zip(names, found, strict=True))), end="")
+    elif as_json and each:
+        periods = ({"day": day} if hour is None else {"day": day, "hour": hour} for day, hour in parts)
+        print_json([period | report.as_json() for period, report in zip(periods, found, strict=True)])
     elif as_json:
-        zones = [{"src": src, "dst": dst, **asdict(part)} for (src, dst), part in pairs.items()]
-        extras = {"zones": zones, "degrees": distributions}
-        print_json(asdict(whole) | {name: value for name, value in extras.items() if value})
+        print_json(found[0].as_json())
     else:
-        print_table(("quantity", "value"), asdict(whole).items())
-        if pairs:
-            print()
-            print_table(("from", "to", *asdict(whole)), ((*pair, *astuple(p)) for pair, p in pairs.items()))
-        for name, distribution in distributions.items():
-            _print_distribution(name, distribution)
+        _print_reports(dict(zip(names, found, strict=True)), each)
 
 
-def _print_distribution(name: str, distribution: "Distribution") -> None:
+def _print_reports(reports: "dict[str, Report]", each: str | None) -> None:
+    first = next(iter(reports.values()))
+    quantities, lead = asdict(first.stats), [each] if each else []
+    rows = [([name] if each else [], report) for name, report in reports.items()]
+    if each:
+        print_table([each, *quantities], ([*when, *astuple(report.stats)] for when, report in rows))
+    else:
+        print_table(("quantity", "value"), quantities.items())
+    zoned = [([*when, *pair], part) for when, report in rows for pair, part in report.zones.items()]
+    if zoned:
+        print()
+        print_table([*lead, "from", "to", *quantities], ([*key, *astuple(part.stats)] for key, part in zoned))
+    titled = [(when, report) for when, report in rows]
+    titled += [
+        ([*key[:-2], f"from {key[-2]} to {key[-1]}"], part) for key, part in zoned if part.stats.n_links
+    ]
+    for title, report in titled:
+        for name, distribution in report.degrees.items():
+            _print_distribution(" ".join([name, *title]), distribution)
+
+
+def _print_distribution(title: str, found: "Distribution") -> None:
     print()
-    rows = ((f"{lo:,}-{hi:,}" if lo < hi else str(lo), count) for lo, hi, count in distribution.bins)
-    print_table((name, "addresses"), rows)
-    if distribution.alpha is not None:
-        print(f"Zipf-Mandelbrot fit: alpha {distribution.alpha}, delta {distribution.delta}")
+    headers = [title, "links" if title.startswith("link") else "addresses"]
+    rows = [[f"{lo:,}-{hi:,}" if lo < hi else str(lo), count] for lo, hi, count in found.bins]
+    if found.alpha is None:
+        print_table(headers, rows)
+        return
+    print_table([*headers, "fitted"], ([*row, due] for row, due in zip(rows, found.expected, strict=True)))
+    print(
+        f"Zipf-Mandelbrot fit: alpha {found.alpha}, delta {found.delta}, "
+        f"truncated at {found.truncated_at:,}; KS distance {found.ks}, log error {found.log_error}"
+    )

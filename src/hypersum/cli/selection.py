@@ -2,66 +2,83 @@
 
 import functools
 import inspect
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from hypersum.cli.common import Store, note
+from hypersum.cli.common import Store, note, print_json, print_table
 
 if TYPE_CHECKING:
+    from hypersum.analysis.labels import Labels
+    from hypersum.analysis.selection import Selection
     from hypersum.analysis.view import View
 
 Command = Callable[..., None]
-CELL_OPTIONS = ("src", "dst", "either", "exclude", "rollup", "min_packets")
+SUM_OPTIONS = ("rollup", "rollup_src", "rollup_dst", "min_packets")
+CELL_OPTIONS = ("src", "dst", "either", "exclude", *SUM_OPTIONS)
+DAYS_HELP = "YYYY-MM-DD in UTC, today or yesterday; DAY..DAY; 7d; or several with commas."
 Length = Annotated[int, typer.Option("-n", metavar="N", help="How many to list.")]
+LabelFiles = Annotated[
+    list[Path] | None,
+    typer.Option(
+        "--labels",
+        metavar="FILE",
+        envvar="HYPERSUM_LABELS",
+        help="Name addresses from a CSV of prefixes and names, or a MaxMind database. May be repeated.",
+    ),
+]
 
 
 def _addresses(meaning: str) -> Any:
     return typer.Option(metavar="ADDRESS|PREFIX|@FILE", help=f"{meaning} May be repeated.")
 
 
-def _open(
-    days: Annotated[
-        str, typer.Argument(metavar="DAY", help="YYYY-MM-DD in UTC, today or yesterday; or DAY..DAY.")
-    ],
-    store: Store,
-    hour: Annotated[str | None, typer.Option(metavar="H[-H]", help="Hours in UTC, ends included.")] = None,
-    src: Annotated[list[str] | None, _addresses("Only these sources.")] = None,
-    dst: Annotated[list[str] | None, _addresses("Only these destinations.")] = None,
-    either: Annotated[list[str] | None, _addresses("Only cells with one of these at either end.")] = None,
-    exclude: Annotated[list[str] | None, _addresses("No cell with one of these at either end.")] = None,
-    rollup: Annotated[
-        str | None, typer.Option(metavar="V4,V6", help="Add up to prefixes of these lengths, as in 24,48.")
-    ] = None,
-    min_packets: Annotated[int, typer.Option(metavar="N", help="Drop smaller cells, after adding up.")] = 1,
-    so_far: Annotated[bool, typer.Option("--so-far", help="Read the newest snapshot.")] = False,
-    version: Annotated[int | None, typer.Option(metavar="N", help="Read an older publication.")] = None,
-) -> "View":
-    from hypersum.analysis.addresses import Addresses
-    from hypersum.analysis.selection import Selection
-    from hypersum.analysis.store import open_source
-    from hypersum.analysis.view import View
-    from hypersum.matrix.cells import reuse_memory
+def _lengths(meaning: str) -> Any:
+    return typer.Option(metavar="V4,V6", help=meaning)
 
-    reuse_memory()
-    selection = Selection.parse(
-        days,
-        hour=hour,
-        src=src,
-        dst=dst,
-        either=either,
-        exclude=exclude,
-        rollup=rollup,
-        min_packets=min_packets,
-        so_far=so_far,
-        version=version,
-        files=True,
-    )
-    for name in "src", "dst", "either":
-        if getattr(selection.filter, name) == Addresses():
-            note(f"--{name}: the list has no address, so nothing is selected")
-    return announced(View.open(open_source(store), selection))
+
+@dataclass(frozen=True, kw_only=True)
+class Choice:
+    """The options as they were typed."""
+
+    days: Annotated[str, typer.Argument(metavar="DAY", help=DAYS_HELP)] = inspect.Parameter.empty  # type: ignore[assignment]
+    store: Store
+    hour: Annotated[
+        list[str] | None, typer.Option(metavar="H[-H]", help="Hours in UTC, ends included. May be repeated.")
+    ] = None
+    src: Annotated[list[str] | None, _addresses("Only these sources.")] = None
+    dst: Annotated[list[str] | None, _addresses("Only these destinations.")] = None
+    either: Annotated[list[str] | None, _addresses("Only cells with one of these at either end.")] = None
+    exclude: Annotated[list[str] | None, _addresses("No cell with one of these at either end.")] = None
+    rollup: Annotated[str | None, _lengths("Add up to prefixes of these lengths, as in 24,48.")] = None
+    rollup_src: Annotated[str | None, _lengths("The same for sources alone.")] = None
+    rollup_dst: Annotated[str | None, _lengths("The same for destinations alone.")] = None
+    min_packets: Annotated[int, typer.Option(metavar="N", help="Drop smaller cells, after adding up.")] = 1
+    so_far: Annotated[bool, typer.Option("--so-far", help="Read the newest snapshot.")] = False
+    version: Annotated[int | None, typer.Option(metavar="N", help="Read an older publication.")] = None
+
+    def selection(self) -> "Selection":
+        from hypersum.analysis.addresses import Addresses
+        from hypersum.analysis.selection import Selection
+
+        options: dict[str, Any] = vars(self) | {"hour": ",".join(self.hour) if self.hour else None}
+        selection = Selection.parse(**{k: v for k, v in options.items() if k != "store"}, files=True)
+        for name in "src", "dst", "either":
+            if getattr(selection.filter, name) == Addresses():
+                note(f"--{name}: the list has no address, so nothing is selected")
+        return selection
+
+    def open(self) -> "View":
+        from hypersum.analysis.store import open_source
+        from hypersum.analysis.view import View
+        from hypersum.matrix.cells import reuse_memory
+
+        selection = self.selection()
+        reuse_memory()
+        return announced(View.open(open_source(self.store), selection))
 
 
 def announced(view: "View") -> "View":
@@ -72,22 +89,46 @@ def announced(view: "View") -> "View":
 
 
 def selects(*, without: tuple[str, ...] = ()) -> Callable[[Command], Command]:
-    """Replace a command's `view` parameter with the shared options, but for those in `without`."""
-    shared = {name: p for name, p in inspect.signature(_open).parameters.items() if name not in without}
+    """Replace a command's `view` parameter with the shared options, but for those in `without`.
+
+    A command that opens its own view takes `choice` instead.
+    """
+    shared = {name: p for name, p in inspect.signature(Choice).parameters.items() if name not in without}
 
     def decorate(command: Command) -> Command:
+        own = inspect.signature(command).parameters
+
         @functools.wraps(command)
         def run(**options: Any) -> None:
-            chosen = {name: options.pop(name) for name in shared}
-            command(view=_open(**chosen), **options)
+            choice = Choice(**{name: options.pop(name) for name in shared})
+            command(**{"view": choice.open()} if "view" in own else {"choice": choice}, **options)
 
         parameters = [
             parameter.replace(kind=inspect.Parameter.KEYWORD_ONLY)
-            for name, own in inspect.signature(command).parameters.items()
-            for parameter in (shared.values() if name == "view" else [own])
+            for name in own
+            for parameter in (shared.values() if name in ("view", "choice") else [own[name]])
         ]
         run.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
         run.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
         return run
 
     return decorate
+
+
+def open_labels(files: list[Path] | None) -> "Labels":
+    from hypersum.analysis.labels import Labels
+
+    return Labels(path.expanduser() for path in files or ())
+
+
+def print_rows(rows: Sequence[object], headers: Sequence[str], labels: "Labels", *, as_json: bool) -> None:
+    """Print structs as JSON, or as a table with a header for each field. Labels take the last columns."""
+    from hypersum.analysis.labels import LABEL_FIELDS
+
+    records = labels.added_to(rows)
+    if as_json:
+        print_json(records)
+        return
+    names = [name for name in LABEL_FIELDS.values() if records and name in records[0]]
+    fields = [*(name for name in (records[0] if records else ()) if name not in names), *names]
+    print_table([*headers, *names], ([record[name] for name in fields] for record in records))

@@ -26,6 +26,7 @@ from hypersum.client.race import Ask, Race, Sign, Suspects, pause_s
 from hypersum.client.transport import Failure, Transport, Untrusted
 from hypersum.client.upload import Transfer
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable, from_status
+from hypersum.forks import per_process
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Manifest, Part
 from hypersum.plan.receipt import Ack, Receipt, Ref, Stored
@@ -78,9 +79,12 @@ class Cluster:
         self._manifest_at = lru_cache(MANIFESTS_KEPT)(lambda part: records.decode_manifest(self.part(part)))
         self._map: _Map | None = None
         self._map_asked_s = 0.0
+        self._reserve_failure: tuple[float, Unavailable] | None = None
+        per_process(self, Cluster._make_locks)
+
+    def _make_locks(self) -> None:
         self._map_lock = threading.Lock()
         self._reserve_lock = threading.Lock()
-        self._reserve_failure: tuple[float, Unavailable] | None = None
 
     def __enter__(self) -> Self:
         return self

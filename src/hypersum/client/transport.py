@@ -10,6 +10,7 @@ from http.client import HTTPException, HTTPResponse, HTTPSConnection, Incomplete
 import msgspec
 
 from hypersum.errors import Denied, HypersumError, Unavailable, from_status
+from hypersum.forks import per_process
 from hypersum.protocol.config import ClientConfig, host_of
 
 READ_BYTES = 1 << 20
@@ -77,6 +78,9 @@ class Transport:
             self._context.load_verify_locations(cadata=config.ca_certificate)
         except (ssl.SSLError, TypeError, ValueError) as error:
             raise ValueError("`ca_certificate` must be the text of the cluster's ca.pem") from error
+        per_process(self, Transport._start_pool)
+
+    def _start_pool(self) -> None:
         self._idle: defaultdict[str, deque[HTTPSConnection]] = defaultdict(deque)
 
     def connect(self, address: str, timeout_s: float) -> HTTPSConnection:

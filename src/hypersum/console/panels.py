@@ -84,7 +84,7 @@ def heat(view: View, query: Query) -> object:
 
     cells = [
         (place(row), place(column), packets)
-        for chunk in view.where(filter=inside, rollup=Rollup(min(bits, 32), bits)).cells()
+        for chunk in view.where(filter=inside, rollup=Rollup.both(min(bits, 32), bits)).cells()
         for row, column, packets in zip(
             row_of(chunk.keys), column_of(chunk.keys), chunk.counts.tolist(), strict=True
         )

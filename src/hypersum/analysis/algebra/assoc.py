@@ -1,290 +1,239 @@
-"""Associative arrays in the style of D4M: matrices and vectors whose keys are addresses.
+"""Associative arrays in the style of D4M: matrices and vectors whose keys are addresses."""
 
-They are immutable and lazy: an operator builds an expression, and only a result reads tiles.
-Values are exact integers, and a zero is the same as no cell.
-"""
-
-import heapq
-import html
 import operator
-from collections.abc import Iterable, Iterator
-from itertools import islice
-from numbers import Integral, Real
-from typing import TYPE_CHECKING, Any, ClassVar, Generic, Literal, TypeVar, overload
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
 import numpy as np
-from numpy.typing import NDArray
+from msgspec import structs
 
-from hypersum.analysis.algebra.keys import Keys, addresses, pair
-from hypersum.analysis.algebra.product import Product, extra, numbered
-from hypersum.analysis.algebra.terms import (
-    MAX_VALUE,
-    Elementwise,
-    Operator,
-    RowSums,
-    Stored,
-    Term,
-    check_size,
-    load,
-    values,
-)
-from hypersum.analysis.export import text
-from hypersum.analysis.export.workers import batches
-from hypersum.analysis.rows import column_of, row_of
-from hypersum.analysis.selection import hours_text
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.algebra.array import Array, Mismatch, Number
+from hypersum.analysis.algebra.keys import Key, Keys
+from hypersum.analysis.algebra.operators import Elementwise, RowFold
+from hypersum.analysis.algebra.product import Product
+from hypersum.analysis.algebra.terms import Stored, Term, extra, values
+from hypersum.analysis.query import distributions, stats, top
+from hypersum.analysis.query.distributions import Distribution
+from hypersum.analysis.reductions import Histogram
+from hypersum.analysis.selection import Filter
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
-from hypersum.matrix.cells import Cells
-from hypersum.matrix.keys import Section
-from hypersum.periods import HOURS
+from hypersum.matrix.keys import Section, reason_text
 
 if TYPE_CHECKING:
     import graphblas
-    import pandas
-    import pyarrow
     import scipy.sparse
 
-A = TypeVar("A")  # What an operator returns.
-K = TypeVar("K")  # A cell's key.
-
-SHOWN_CELLS = 10
-BATCH_WORDS = 1 << 18
-OBJECT_COST = 4  # A cell in a Python dictionary takes this many times the memory of one in a table.
+Axis = Literal[0, 1]
 
 
-class _Array(Generic[A, K]):
-    """What matrices and vectors share."""
+class Vector(Array["Vector", str]):
+    """A value for each address, such as the sums of a matrix's rows."""
 
-    _labels: ClassVar[tuple[str, ...]]
-    __array_ufunc__ = None  # So that a NumPy number on the left defers to the operators here.
-
-    def __init__(self, term: Term, max_cells: int) -> None:
-        self._term = term
-        self._max_cells = max_cells
-        rollups = {view.selection.rollup for view in term.views()}
-        if len(rollups) > 1:
-            raise HypersumError("these arrays have keys of different lengths: give both the same rollup()")
-        self._rollup = rollups.pop()
-
-    def _like(self, term: Term) -> A:
-        raise NotImplementedError
-
-    def __add__(self, other: A) -> A:
-        return self._combine(operator.add, other)
-
-    def __sub__(self, other: A) -> A:
-        return self._combine(operator.sub, other)
-
-    def __mul__(self, other: A | int) -> A:
-        """Multiply cell by cell, or by a whole number."""
-        if isinstance(other, Integral):
-            factor = max(-MAX_VALUE, min(int(other), MAX_VALUE))
-            return self._like(Elementwise(lambda a: a * factor, (self._term,)))
-        return self._combine(operator.mul, other)
-
-    __rmul__ = __mul__
-
-    def __neg__(self) -> A:
-        return self * -1
-
-    def __abs__(self) -> A:
-        return self._like(Elementwise(np.abs, (self._term,)))
-
-    def __and__(self, other: A) -> A:
-        return self._combine(np.logical_and, other)
-
-    def __or__(self, other: A) -> A:
-        return self._combine(np.logical_or, other)
-
-    def __gt__(self, other: A | float) -> A:
-        return self >= int(other) + 1 if isinstance(other, Integral) else self._compare(operator.gt, other)
-
-    def __ge__(self, other: A | float) -> A:
-        term = self._term
-        if isinstance(term, Stored) and not term.ones and isinstance(other, Integral):
-            least = max(term.view.selection.min_packets, min(int(other), MAX_VALUE))
-            return self._like(Stored(term.view.where(min_packets=least), term.transposed))
-        return self._compare(operator.ge, other)
-
-    def __lt__(self, other: A | float) -> A:
-        return self._compare(operator.lt, other)
-
-    def __le__(self, other: A | float) -> A:
-        return self._compare(operator.le, other)
-
-    def __eq__(self, other: A | float) -> A:  # type: ignore[override]
-        return self._compare(operator.eq, other)
-
-    def __ne__(self, other: A | float) -> A:  # type: ignore[override]
-        return self._compare(operator.ne, other)
-
-    def __bool__(self) -> bool:
-        raise TypeError("an array is neither true nor false: use A.nnz, or A.equals(B)")
-
-    def logical(self) -> A:
-        """Put 1 in every cell that has a value."""
-        if isinstance(term := self._term, Stored):
-            return self._like(Stored(term.view, term.transposed, ones=True))
-        return self._like(Elementwise(lambda a: a != 0, (term,)))
-
-    def without(self, other: A) -> A:
-        """Keep the cells that `other` doesn't have."""
-        return self._combine(lambda a, b: a * (b == 0), other)
-
-    def equals(self, other: "_Array[A, K]") -> bool:
-        return next(Elementwise(operator.ne, (self._term, other._term)).chunks(), None) is None
-
-    @property
-    def nnz(self) -> int:
-        """How many cells have a value."""
-        return self._term.count()
-
-    def items(self) -> Iterator[tuple[K, int]]:
-        """Stream the keys and values, in address order."""
-        for cells in self._term.chunks():
-            for start in range(0, len(cells), 4096):
-                yield from self._items(cells[start : start + 4096])
-
-    def largest(self, n: int = 10) -> list[tuple[K, int]]:
-        """Return the keys with the largest values. A tie goes to the lower address."""
-        best: list[tuple[K, int]] = []
-        for cells in batches(self._term.chunks(), BATCH_WORDS):
-            top = np.argsort(-values(cells), kind="stable")[: max(n, 0)]
-            more = self._items(Cells(cells.section, cells.keys[top], cells.counts[top]))
-            best = heapq.nlargest(n, [*best, *more], key=operator.itemgetter(1))
-        return best
-
-    def to_dict(self) -> dict[K, int]:
-        parts = self._load(self._max_cells // OBJECT_COST)
-        return {key: value for cells in batches(parts, BATCH_WORDS) for key, value in self._items(cells)}
-
-    def to_arrow(self) -> "pyarrow.Table":
-        import pyarrow as pa
-
-        from hypersum.analysis.export.arrow import array, strings
-
-        def table(cells: Cells) -> pa.Table:
-            keys = map(strings, text.key_text(cells, self._rollup)[: len(self._labels)])
-            return pa.Table.from_arrays([*keys, array(values(cells))], names=self._columns)
-
-        parts = batches(self._load(self._max_cells), BATCH_WORDS)
-        return pa.concat_tables(map(table, [Cells.allocate(Section.SRC4, 0), *parts]))
-
-    def to_pandas(self) -> "pandas.DataFrame":
-        extra("pandas")
-        return self.to_arrow().to_pandas()
-
-    def __repr__(self) -> str:
-        rows, notes = self._shown()
-        widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-        lines = ["  ".join([*map(str.ljust, keys, widths), value.rjust(widths[-1])]) for *keys, value in rows]
-        return "\n".join([self._title(), *lines, *notes])
-
-    def _repr_html_(self) -> str:
-        (header, *body), notes = self._shown()
-
-        def row(tag: str, cells: Iterable[str]) -> str:
-            return "<tr>" + "".join(f"<{tag}>{html.escape(cell)}</{tag}>" for cell in cells) + "</tr>"
-
-        title, after = html.escape(self._title()), html.escape(" ".join(notes))
-        rows = "".join(row("td", cells) for cells in body)
-        return f"<p>{title}</p><table><thead>{row('th', header)}</thead>{rows}</table><p>{after}</p>"
-
-    @property
-    def _columns(self) -> list[str]:
-        return [
-            *self._labels,
-            "packets" if isinstance(self._term, Stored) and not self._term.ones else "value",
-        ]
-
-    def _title(self) -> str:
-        sources = dict.fromkeys(name for view in self._term.views() for name in _describe(view))
-        return f"{type(self).__name__} of {'; '.join(sources)}"
-
-    def _shown(self) -> tuple[list[list[str]], list[str]]:
-        first = list(islice(self.items(), SHOWN_CELLS + 1))
-        rows = [[*(key if isinstance(key, tuple) else [key]), f"{value:,}"] for key, value in first]
-        notes = ["..."] if len(rows) > SHOWN_CELLS else [] if rows else ["(no cells)"]
-        if notes == ["..."] and isinstance(self._term, Stored):
-            notes = [f"... {self.nnz:,} cells, which sum to {self._term.total():,}"]
-        notes += dict.fromkeys(note for view in self._term.views() for note in view.caveats())
-        return [self._columns, *rows[:SHOWN_CELLS]], notes
-
-    def _items(self, cells: Cells) -> Iterator[tuple[Any, int]]:
-        keys = [text.to_list(column) for column in text.key_text(cells, self._rollup)[: len(self._labels)]]
-        return zip(zip(*keys, strict=True) if len(keys) > 1 else keys[0], values(cells).tolist(), strict=True)
-
-    def _load(self, max_cells: int) -> list[Cells]:
-        if isinstance(self._term, Stored):
-            check_size(self.nnz, max_cells)  # Before anything is fetched.
-        return load(self._term.chunks(), max_cells)
-
-    def _combine(self, function: Operator, other: object) -> A:
-        if not isinstance(other, _Array) or other._labels != self._labels:
-            return NotImplemented  # type: ignore[no-any-return]
-        return self._like(Elementwise(function, (self._term, other._term)))
-
-    def _compare(self, test: Operator, other: object) -> A:
-        """Against a number, keep the cells that pass. Against an array, put 1 where the test holds."""
-        if isinstance(other, Real):
-            return self._like(Elementwise(lambda a: a * test(a, other), (self._term,)))
-        # Not the left's values: Python turns `a < b` into `b > a` when b is of a subclass.
-        return self._combine(test, other)
-
-
-class Vector(_Array["Vector", str]):
-    """A value for each address: the sums of a matrix's rows, or of its columns."""
-
-    _labels = ("address",)
+    _axes = ("address",)
 
     def _like(self, term: Term) -> "Vector":
         return Vector(term, self._max_cells)
 
     def __getitem__(self, keys: Keys) -> "Vector":
-        return self._like(self._term.select(addresses(keys, self._rollup), None))
+        return self._like(self._term.select(Filter(self._addresses(keys, self._term.rollup.src))))
 
     def __iter__(self) -> Iterator[str]:
         return (key for key, _ in self.items())
 
-    def sum(self) -> int:
+    def __contains__(self, key: Key) -> bool:
+        return next(self[key]._term.links(), None) is not None
+
+    @overload
+    def __matmul__(self, other: "Assoc") -> "Vector": ...
+    @overload
+    def __matmul__(self, other: "Vector") -> Number: ...
+    def __matmul__(self, other: "Assoc | Vector") -> Any:
+        return other.T @ self if isinstance(other, Assoc) else self._combine(operator.mul, other).sum()
+
+    def exclude(self, keys: Keys) -> "Vector":
+        unwanted = self._addresses(keys, self._term.rollup.src)
+        return self._like(self._term.select(Filter(Addresses() if unwanted is None else ~unwanted)))
+
+    def rollup(self, v4: int = 32, v6: int = 128) -> "Vector":
+        """Add up to prefixes of these lengths."""
+        return self._rolled(v4, v6, rows=True, columns=False)
+
+    @property
+    def shape(self) -> tuple[int]:
+        return (self.nnz,)
+
+    def sum(self) -> Number:
         return self._term.total()
 
+    def max(self) -> Number:
+        return self._extreme(np.maximum)
 
-class Assoc(_Array["Assoc", tuple[str, str]]):
+    def min(self) -> Number:
+        return self._extreme(np.minimum)
+
+    def top(self, n: int = 20) -> list[top.Ranked]:
+        return [top.Ranked(*entry) for entry in self.largest(top.check_length(n))]
+
+    def distribution(self) -> Distribution:
+        """Count the addresses by value, in bins of powers of two, and fit a law to them."""
+        return _distribution(self._term)
+
+    def keys(self) -> list[str]:
+        """Return the addresses in the order of `compact=True`."""
+        return self._keys(0)
+
+    def to_graphblas(self, *, compact: bool = False) -> "graphblas.Vector":
+        """Index by numeric IPv4 address, or with `compact` by place in `keys`."""
+        gb = extra("graphblas")
+        (index,), data, (size,) = self._coordinates(compact)
+        return gb.Vector.from_coo(index, data, size=size)
+
+    def to_scipy(self, *, compact: bool = False) -> "scipy.sparse.coo_array":
+        sparse = extra("scipy.sparse")
+        indexes, data, shape = self._coordinates(compact)
+        return sparse.coo_array((data, tuple(indexes)), shape=tuple(shape))
+
+
+class Assoc(Array["Assoc", tuple[str, str]]):
     """A value for each pair of addresses. Rows are sources and columns destinations, until `.T`."""
 
-    _labels = ("src", "dst")
+    _axes = ("src", "dst")
 
     def _like(self, term: Term) -> "Assoc":
         return Assoc(term, self._max_cells)
 
-    def __getitem__(self, keys: tuple[Keys, Keys]) -> "Assoc":
-        return self._like(self._term.select(*pair(keys, self._rollup)))
+    def __getitem__(self, keys: tuple[Keys, Keys]) -> Self:
+        if not isinstance(keys, tuple) or len(keys) != 2:
+            raise HypersumError('give rows and columns, as in A["192.0.2.7", :] or A[:, "192.0.2.0/24"]')
+        rollup = self._term.rollup
+        by = Filter(self._addresses(keys[0], rollup.src), self._addresses(keys[1], rollup.dst))
+        return self._narrowed(self._term.select(by))
 
-    def __iter__(self) -> Iterator[tuple[str, str, int]]:
+    def __iter__(self) -> Iterator[tuple[str, str, Number]]:
         return ((*key, value) for key, value in self.items())
 
-    def __matmul__(self, other: "Assoc") -> "Assoc":
-        if not isinstance(other, Assoc):
-            return NotImplemented
+    def __contains__(self, cell: tuple[Any, ...]) -> bool:
+        """Whether `(src, dst)` has a value, or `(src, dst, value)` is a cell."""
+        if not isinstance(cell, tuple) or len(cell) not in (2, 3):
+            raise Mismatch(
+                "ask for a pair, as in (src, dst) in A, or for one end, as in src in A.sum(axis=1)"
+            )
+        found = self[cell[0], cell[1]]
+        return next((found == cell[2] if cell[2:] else found)._term.links(), None) is not None
+
+    @overload
+    def __matmul__(self, other: "Assoc") -> "Assoc": ...
+    @overload
+    def __matmul__(self, other: Vector) -> Vector: ...
+    def __matmul__(self, other: "Assoc | Vector") -> "Assoc | Vector":
+        if not isinstance(other, Array):
+            raise Mismatch(f"@ takes a matrix or a vector, and not this {type(other).__name__}")
+        if self._term.rollup.dst != other._term.rollup.src:
+            raise HypersumError("the left's columns and the right's rows must have the same rollup()")
         extra("graphblas")
-        return self._like(Product(self._term, other._term, self._max_cells))
+        return other._like(Product(self._term, other._term, self._max_cells))
 
     @property
     def T(self) -> "Assoc":
         return self._like(self._term.transpose())
 
+    def either(self, keys: Keys) -> Self:
+        """Keep the cells that have one of these addresses at either end."""
+        term = self._term
+        if (wanted := self._addresses(keys, term.rollup.src, term.rollup.dst)) is None:
+            return self
+        rows = term.select(Filter(src=wanted))
+        if (
+            isinstance(term, Stored)
+            and isinstance(rows, Stored)
+            and term.view.selection.filter.either is None
+        ):
+            by = structs.replace(term.view.selection.filter, either=wanted)
+            return self._narrowed(replace(term, view=term.view.where(filter=by)))
+        return self._narrowed(Elementwise.of(operator.add, rows, term.select(Filter(~wanted, wanted))))
+
+    def exclude(self, keys: Keys) -> Self:
+        """Drop the cells that have one of these addresses at either end."""
+        unwanted = self._addresses(keys, self._term.rollup.src, self._term.rollup.dst)
+        return self._narrowed(self._term.select(Filter(exclude=unwanted or ~Addresses())))
+
+    def rollup(self, v4: int = 32, v6: int = 128, *, end: Literal["src", "dst"] | None = None) -> Self:
+        """Add up to prefixes of these lengths: at both ends, only the rows (`src`), or only the columns."""
+        if end not in (None, *self._axes):
+            raise HypersumError(f'end={end!r}: use "src" for the rows, or "dst" for the columns')
+        return self._rolled(v4, v6, rows=end != "dst", columns=end != "src")
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        """How many rows and columns have a cell."""
+        if view := self._packets():
+            found = stats.stats(view)
+            return found.n_sources, found.n_destinations
+        return self.logical().sum(axis=1).nnz, self.logical().sum(axis=0).nnz
+
+    @property
+    def unaddressed(self) -> dict[str, Number]:
+        """The packets without addresses, by reason. They count in `sum()`, but are no cells."""
+        term = self._term.select(Filter(exclude=~Addresses()))
+        parts = (cells for cells in term.chunks() if cells.section == Section.UNADDRESSED)
+        return {
+            reason_text(code): value
+            for cells in parts
+            for code, value in zip(cells.keys[:, 0].tolist(), values(cells).tolist(), strict=True)
+        }
+
     @overload
-    def sum(self) -> int: ...
+    def sum(self) -> Number: ...
     @overload
-    def sum(self, axis: Literal[0, 1]) -> Vector: ...
-    def sum(self, axis: int | None = None) -> int | Vector:
+    def sum(self, axis: Axis) -> Vector: ...
+    def sum(self, axis: Axis | None = None) -> Any:
         """Add up everything, each row (`axis=1`) or each column (`axis=0`)."""
-        if axis is None:
-            return self._term.total()
-        if axis not in (0, 1):
-            raise HypersumError(f"axis={axis!r}: use 1 to sum each row, or 0 to sum each column")
-        return Vector(RowSums(self._term if axis else self._term.transpose()), self._max_cells)
+        return self._term.total() if axis is None else self._fold(axis, np.add)
+
+    @overload
+    def max(self) -> Number: ...
+    @overload
+    def max(self, axis: Axis) -> Vector: ...
+    def max(self, axis: Axis | None = None) -> Any:
+        """The largest cell of all, of each row (`axis=1`) or of each column. With no cells it is 0."""
+        if axis is None and (view := self._packets()):
+            return next((link.value for link in top.top_links(view, 1)), 0)
+        return self._extreme(np.maximum) if axis is None else self._fold(axis, np.maximum)
+
+    @overload
+    def min(self) -> Number: ...
+    @overload
+    def min(self, axis: Axis) -> Vector: ...
+    def min(self, axis: Axis | None = None) -> Any:
+        return self._extreme(np.minimum) if axis is None else self._fold(axis, np.minimum)
+
+    def top(self, by: top.Measure, n: int = 20) -> list[Any]:
+        """Rank rows, columns or cells. The measures that name packets add up the values."""
+        if view := self._packets():
+            return top.top(view, by, n)
+        if top.check_measure(by) == "links":
+            return [top.Link(*key, value) for key, value in self.largest(top.check_length(n))]
+        counted = self.logical() if by.startswith("fan") else self
+        return counted.sum(axis=1 if by in ("fan-out", "src-packets") else 0).top(n)
+
+    def stats(self) -> stats.Stats:
+        """The Graph Challenge's nine quantities, with the values as packets."""
+        if view := self._packets():
+            return stats.stats(view)
+        sums, degrees = self._margins()
+        ends = [(each.nnz, total.max(), each.max()) for total, each in zip(sums, degrees, strict=True)]
+        return stats.Stats(sums[0].sum(), self.nnz, self.max(), *ends[0], *ends[1])
+
+    def distributions(self) -> dict[str, Distribution]:
+        """The distributions of the links' packets, and of the packets and the peers at each end."""
+        if view := self._packets():
+            return distributions.distributions(view)
+        sums, degrees = self._margins()
+        terms = self._term, *(vector._term for vector in (sums[0], degrees[0], sums[1], degrees[1]))
+        return dict(zip(distributions.NAMES, map(_distribution, terms), strict=True))
 
     def row_keys(self) -> list[str]:
         """Return the rows that have a cell, in the order of `compact=True`."""
@@ -296,54 +245,36 @@ class Assoc(_Array["Assoc", tuple[str, str]]):
     def to_graphblas(self, *, compact: bool = False) -> "graphblas.Matrix":
         """Index by numeric IPv4 address, or with `compact` by place in `row_keys` and `column_keys`."""
         gb = extra("graphblas")
-        rows, columns, data, (height, width) = self._coordinates(compact)
-        return gb.Matrix.from_coo(rows, columns, data, nrows=height, ncols=width)
+        indexes, data, (height, width) = self._coordinates(compact)
+        return gb.Matrix.from_coo(*indexes, data, nrows=height, ncols=width)
 
     def to_scipy(self, *, compact: bool = False) -> "scipy.sparse.coo_array":
         """Index as `to_graphblas` does. Only a compact array is small enough for `tocsr()`."""
         sparse = extra("scipy.sparse")
-        rows, columns, data, shape = self._coordinates(compact)
-        return sparse.coo_array((data, (rows, columns)), shape=shape)
+        indexes, data, shape = self._coordinates(compact)
+        return sparse.coo_array((data, tuple(indexes)), shape=tuple(shape))
 
-    def _keys(self, half: int) -> list[str]:
-        keys: list[str] = []
-        for cells in self._load(self._max_cells):
-            _, first = np.unique(_places(cells, half), return_index=True)
-            sample = Cells(cells.section, cells.keys[first], cells.counts[first])
-            for batch in batches([sample], BATCH_WORDS):
-                keys += text.to_list(text.key_text(batch, self._rollup)[half])
-        return keys
+    def _packets(self) -> View | None:
+        """Return the view that this is, if it is one, since the nodes can then do the work."""
+        term = self._term
+        return term.view if isinstance(term, Stored) and not term.ones and not term.transposed else None
 
-    def _coordinates(self, compact: bool) -> tuple[NDArray[Any], NDArray[Any], NDArray[Any], tuple[int, int]]:
-        parts = self._load(self._max_cells)
-        if not compact and any(cells.section != Section.SRC4 for cells in parts):
+    def _fold(self, axis: Axis, fold: np.ufunc) -> Vector:
+        if axis not in (0, 1):
+            raise HypersumError(f"axis={axis!r}: use 1 for each row, or 0 for each column")
+        return Vector(RowFold(self._term if axis else self._term.transpose(), fold), self._max_cells)
+
+    def _margins(self) -> list[list[Vector]]:
+        """Return the sums of the rows and of the columns, and then their degrees."""
+        return [[each.sum(axis=1), each.sum(axis=0)] for each in (self, self.logical())]
+
+
+def _distribution(term: Term) -> Distribution:
+    found = Histogram()
+    for numbers in map(values, term.links()):
+        if numbers.dtype.kind != "i" or numbers.min() < 1:
             raise HypersumError(
-                "this array has IPv6 or unaddressed cells, which have no 32-bit index: "
-                'pass compact=True, or select A["0.0.0.0/0", :]'
+                "a distribution counts whole numbers from 1 up: take abs(A), or divide with //"
             )
-        indexes: tuple[list[NDArray[Any]], ...] = ([], [])
-        sizes = [0, 0] if compact else [1 << 32, 1 << 32]
-        for cells in parts:
-            for half, index in enumerate(indexes):
-                if compact:
-                    index.append(_places(cells, half) + sizes[half])
-                    sizes[half] = int(index[-1].max()) + 1
-                else:
-                    index.append((row_of, column_of)[half](cells.keys)[:, 0].astype(np.int64))
-        rows, columns, data = (
-            np.concatenate([np.empty(0, np.int64), *arrays]) for arrays in (*indexes, map(values, parts))
-        )
-        return rows, columns, data, (sizes[0], sizes[1])
-
-
-def _places(cells: Cells, half: int) -> NDArray[np.intp]:
-    if cells.section == Section.UNADDRESSED:
-        return np.arange(len(cells)) * half  # One row, and a column for each reason.
-    return numbered((row_of, column_of)[half](cells.keys))[1]
-
-
-def _describe(view: View) -> Iterator[str]:
-    hours = view.selection.hours
-    when = f", hour {hours_text(hours)}" if len(hours) < len(HOURS) else ""
-    for day, manifest in view.manifests.items():
-        yield f"{day} {f'version {manifest.version}' if manifest.version else 'so far'}{when}"
+        found += Histogram.of(numbers)
+    return distributions.fitted(found)

@@ -5,23 +5,22 @@ from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network
 from itertools import islice
 from pathlib import Path
 
-from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.selection import Rollup
+import numpy as np
+
+from hypersum.analysis.addresses import Addresses, Ends, Words
+from hypersum.analysis.algebra.terms import Term, check_size
+from hypersum.analysis.notation import V4, V6
+from hypersum.analysis.rows import mask_of, row_of
+from hypersum.analysis.selection import Lengths
 from hypersum.errors import HypersumError
 
-MAX_KEYS = 1_000_000
+MAX_KEYS = 10_000_000
 
 Key = str | IPv4Address | IPv6Address | IPv4Network | IPv6Network | Path
 Keys = Key | slice | Iterable[Key]  # A vector is an iterable of its addresses.
 
 
-def pair(keys: tuple[Keys, Keys], rollup: Rollup) -> tuple[Addresses | None, Addresses | None]:
-    if not isinstance(keys, tuple) or len(keys) != 2:
-        raise HypersumError('give rows and columns, as in A["192.0.2.7", :] or A[:, "192.0.2.0/24"]')
-    return addresses(keys[0], rollup), addresses(keys[1], rollup)
-
-
-def addresses(keys: Keys, rollup: Rollup) -> Addresses | None:
+def written(keys: Keys) -> Addresses | None:
     """Return the addresses meant, or None for everything."""
     if isinstance(keys, slice):
         if keys == slice(None):
@@ -31,13 +30,33 @@ def addresses(keys: Keys, rollup: Rollup) -> Addresses | None:
         keys = f"{keys.start}-{keys.stop}"
     if isinstance(keys, Key) or not isinstance(keys, Iterable):
         keys = [keys]
-    else:
-        keys = [key for key in islice(keys, MAX_KEYS + 2) if key != "unaddressed"]  # As a vector has.
-        if len(keys) > MAX_KEYS:
-            raise HypersumError(f"an index may have {MAX_KEYS:,} keys: use prefixes, or a threshold")
-    chosen = Addresses.parse((f"@{key}" if isinstance(key, Path) else str(key) for key in keys), files=True)
-    for first, last in chosen.ranges():
-        size = 1 << 8 * len(first) - rollup.bits(len(first))
-        if int.from_bytes(first) % size or (int.from_bytes(last) + 1) % size:
-            raise HypersumError("these keys cut through a rolled-up prefix: select first, and then roll up")
-    return chosen
+    keys = list(islice(keys, MAX_KEYS + 1))
+    if len(keys) > MAX_KEYS:
+        raise HypersumError(f"an index may list {MAX_KEYS:,} keys: use prefixes, or a vector")
+    words = (f"@{key}" if isinstance(key, Path) else str(key) for key in keys)
+    return Addresses.parse((word for word in words if word != "unaddressed"), files=True)  # As a table has.
+
+
+def rows_of(vector: Term, max_cells: int) -> Addresses:
+    """Return a vector's keys. Neighbours take no more room than one."""
+    parts, count = [], 0
+    for cells in vector.links():
+        parts.append(Addresses.covering([prefix_ends(row_of(cells.keys), vector.rollup.src)]))
+        check_size(count := count + parts[-1].count(), max_cells)
+    return Addresses.covering(part.ends(width) for part in parts for width in (V4, V6))
+
+
+def prefix_ends(firsts: Words, lengths: Lengths) -> Ends:
+    return firsts, firsts | _host_bits(firsts, lengths)
+
+
+def cuts_a_prefix(chosen: Addresses, lengths: Lengths) -> bool:
+    for firsts, lasts in map(chosen.ends, (V4, V6)):
+        if ((firsts | ~lasts) & _host_bits(firsts, lengths)).any():
+            return True
+    return False
+
+
+def _host_bits(addresses: Words, lengths: Lengths) -> Words:
+    words, width = addresses.shape[1], V4 if addresses.shape[1] == 1 else V6
+    return np.asarray(mask_of(words, 8 * width) ^ mask_of(words, lengths.bits(width)))

@@ -1,39 +1,37 @@
-"""The matrix product, by python-graphblas. Unaddressed cells have no address to meet at, so take no part."""
+"""The matrix product, by python-graphblas. Unaddressed packets take no part."""
 
+import os
+import sys
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
-from importlib import import_module
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from hypersum.analysis.addresses import Addresses, packed
-from hypersum.analysis.algebra.terms import Term, check_size, in_range, join, load, values
-from hypersum.analysis.rows import column_of, distinct, find, row_of
-from hypersum.analysis.view import View
-from hypersum.errors import HypersumError
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.algebra.keys import prefix_ends
+from hypersum.analysis.algebra.terms import (
+    Held,
+    Stored,
+    Term,
+    check_size,
+    extra,
+    in_range,
+    load,
+    valued,
+    values,
+)
+from hypersum.analysis.rows import column_of, distinct, find, join, row_of
+from hypersum.analysis.selection import Filter, Rollup
 from hypersum.matrix.cells import Cells, Words
 from hypersum.matrix.keys import Section
-
-MAX_NARROWING_KEYS = 100_000  # More than this make a selection that is slower than reading on.
-
-
-class MissingExtra(HypersumError, ImportError):
-    """An optional library isn't installed."""
-
-
-def extra(module: str) -> Any:
-    """Import one of the libraries of the `algebra` extra."""
-    try:
-        return import_module(module)
-    except ModuleNotFoundError as error:
-        remedy = "run `pip install '.[algebra]'` in hypersum's folder"
-        raise MissingExtra(f"{error.name} is not installed: {remedy}") from None
 
 
 @dataclass(frozen=True)
 class Product(Term):
+    """The left's columns and the right's rows have the same prefix lengths."""
+
     left: Term
     right: Term
     max_cells: int
@@ -42,26 +40,43 @@ class Product(Term):
         # The side with less to read goes first, and says which keys of the other matter.
         if _weight(self.left) <= _weight(self.right):
             left = self._load(self.left)
-            right = self._load(self.right.select(_narrowing(left, column_of), None))
+            right = self._load(self.right, Filter(src=self._inner_keys(left, column_of)))
         else:
             right = self._load(self.right)
-            left = self._load(self.left.select(None, _narrowing(right, row_of)))
+            left = self._load(self.left, Filter(dst=self._inner_keys(right, row_of)))
         for section in sorted(left.keys() & right.keys()):
             if len(cells := _multiply(left[section], right[section], self.max_cells)):
                 yield cells
 
-    def select(self, rows: Addresses | None, columns: Addresses | None) -> Term:
-        return replace(self, left=self.left.select(rows, None), right=self.right.select(None, columns))
+    def select(self, by: Filter) -> Term:
+        if by.exclude is not None:  # It must not reach the keys at which the two meet.
+            by = by.within(src=~by.exclude, dst=~by.exclude)
+        return replace(
+            self, left=self.left.select(Filter(by.src)), right=self.right.select(Filter(dst=by.dst))
+        )
 
     def transpose(self) -> Term:
         return replace(self, left=self.right.transpose(), right=self.left.transpose())
 
-    def views(self) -> list[View]:
-        return self.left.views() + self.right.views()
+    def leaves(self) -> list[Stored | Held]:
+        return self.left.leaves() + self.right.leaves()
 
-    def _load(self, term: Term) -> dict[Section, Cells]:
-        parts = load(term.chunks(), self.max_cells)
-        return {cells.section: cells for cells in parts if cells.section != Section.UNADDRESSED}
+    @property
+    def rollup(self) -> Rollup:
+        return Rollup(self.left.rollup.src, self.right.rollup.dst)
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return np.result_type(self.left.dtype, self.right.dtype)
+
+    def _load(self, term: Term, by: Filter | None = None) -> dict[Section, Cells]:
+        return {
+            cells.section: cells for cells in load((term.select(by) if by else term).links(), self.max_cells)
+        }
+
+    def _inner_keys(self, parts: dict[Section, Cells], end: Callable[[Words], Words]) -> Addresses:
+        lengths = self.right.rollup.src
+        return Addresses.covering(prefix_ends(distinct([end(part.keys)]), lengths) for part in parts.values())
 
 
 def numbered(addresses: Words) -> tuple[Words, NDArray[np.intp]]:
@@ -71,14 +86,7 @@ def numbered(addresses: Words) -> tuple[Words, NDArray[np.intp]]:
 
 
 def _weight(term: Term) -> int:
-    return sum(view.totals().cells for view in term.views())
-
-
-def _narrowing(parts: dict[Section, Cells], end: Callable[[Words], Words]) -> Addresses | None:
-    keys = [distinct([end(cells.keys)]) for cells in parts.values()]
-    if sum(map(len, keys)) > MAX_NARROWING_KEYS:
-        return None
-    return Addresses.of((packed(key), packed(key)) for family in keys for key in family)
+    return sum(leaf.count() for leaf in term.leaves())
 
 
 def _multiply(left: Cells, right: Cells, max_cells: int) -> Cells:
@@ -95,9 +103,19 @@ def _multiply(left: Cells, right: Cells, max_cells: int) -> Cells:
         second = gb.Matrix.from_coo(right_k, j, b, nrows=len(inner), ncols=len(columns))
         return first.mxm(second, gb.semiring.plus_times).new().to_coo()
 
-    # GraphBLAS's integers wrap silently, so the magnitudes are multiplied first.
-    in_range(product(*(np.abs(values(cells)).astype(float) for cells in (left, right)))[2])
-    row, column, sums = product(values(left), values(right))
+    kind = np.result_type(values(left), values(right))
+    if kind.kind == "i":  # GraphBLAS's integers wrap silently, so the magnitudes are multiplied first.
+        in_range(product(*(np.abs(values(cells)).astype(float) for cells in (left, right)))[2])
+    row, column, sums = product(*(values(cells).astype(kind) for cells in (left, right)))
     order = np.lexsort((column, row))
     order = order[sums[order] != 0]
-    return Cells(left.section, join(rows[row[order]], columns[column[order]]), sums[order].view(np.uint64))
+    return valued(left.section, join(rows[row[order]], columns[column[order]]), sums[order])
+
+
+def _multiply_on_one_thread() -> None:
+    """OpenMP's threads don't survive a fork, and a child that waited for them would hang."""
+    if "graphblas.ss" in sys.modules:
+        sys.modules["graphblas.ss"].config["nthreads"] = 1
+
+
+os.register_at_fork(after_in_child=_multiply_on_one_thread)

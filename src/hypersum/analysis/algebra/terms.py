@@ -1,38 +1,47 @@
-"""Lazy expressions over stored matrices.
+"""Lazy expressions over matrices, and the two that stand at their leaves.
 
-A term streams its cells in key order. Selections and transposes are pushed down to the stored
-views, so only the tiles that matter are read, and only a product holds its operands in memory.
+A term streams its cells in key order. Selections and transposes are pushed down to the leaves, so
+only the tiles that matter are read, and only a product holds its operands in memory.
 
-Here a `Cells` always has a by-source section, and its counts are the bits of signed values, none of
-them zero. An unaddressed cell is its own transpose.
+Here a `Cells` always has a by-source section, and its counts are int64 or float64 values, none of them
+zero. Unaddressed packets travel in front as a section of their own, but they are no row, column or link.
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
+from importlib import import_module
 from itertools import groupby
+from math import fsum
 from typing import Any
 
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
-from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.reductions import Take
-from hypersum.analysis.rows import row_of, run_starts
+from hypersum.analysis.addresses import Addresses, comparable
+from hypersum.analysis.rows import column_of, filtered, join, row_of, run_starts
+from hypersum.analysis.selection import MAX_PERIODS, Filter, Rollup
+from hypersum.analysis.sweep import MAX_RANGES
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
-from hypersum.matrix.cells import Cells, Words, add, concatenate
-from hypersum.matrix.keys import LAST, Section
+from hypersum.matrix.cells import Cells, Words, concatenate
+from hypersum.matrix.keys import Section
 
-Values = NDArray[np.int64]
-Operator = Callable[..., NDArray[Any]]
+Values = NDArray[Any]
 
 # Half of what fits, so that a floating-point estimate of a result is enough to rule out a wrap.
 MAX_VALUE = 2**62
+MAX_SENT_BYTES = 8 << 20  # Of a set that goes to the nodes with every scan: a million IPv4 ranges.
+CHUNK_CELLS = 1 << 16
 
 
 class TooLarge(HypersumError, MemoryError):
     """The result won't fit in memory. Select less."""
+
+
+class MissingExtra(HypersumError, ImportError):
+    """An optional library isn't installed."""
 
 
 class Term(ABC):
@@ -41,26 +50,45 @@ class Term(ABC):
         """Yield the cells in key order, in chunks that aren't empty."""
 
     @abstractmethod
-    def select(self, rows: Addresses | None, columns: Addresses | None) -> "Term": ...
+    def select(self, by: Filter) -> "Term":
+        """`src` is the rows and `dst` the columns. There is no `either`, and no prefix is cut."""
 
     @abstractmethod
     def transpose(self) -> "Term": ...
 
     @abstractmethod
-    def views(self) -> list[View]:
-        """Return what the term reads."""
+    def leaves(self) -> list["Stored | Held"]: ...
+
+    @property
+    @abstractmethod
+    def rollup(self) -> Rollup:
+        """The prefix lengths of the rows, as `src`, and of the columns."""
+
+    @property
+    @abstractmethod
+    def dtype(self) -> np.dtype[Any]: ...
+
+    @property
+    def unit(self) -> str:
+        """The heading of the values in a table."""
+        return "value"
+
+    def links(self) -> Iterator[Cells]:
+        return (cells for cells in self.chunks() if cells.section != Section.UNADDRESSED)
 
     def row_sums(self) -> Iterator[Cells]:
         """Yield each row's sum in column zero. A row may go on in the next chunk."""
-        return map(sum_rows, self.chunks())
+        return (fold_rows(cells, np.add) for cells in self.links())
 
-    def total(self) -> int:
-        # In halves, so that no partial sum can wrap.
+    def total(self) -> Any:
         parts = map(values, self.chunks())
+        if self.dtype.kind == "f":
+            return fsum(part.sum() for part in parts)
+        # In halves, so that no partial sum can wrap.
         return sum((int((part >> 32).sum()) << 32) + int((part & 0xFFFFFFFF).sum()) for part in parts)
 
     def count(self) -> int:
-        return sum(map(len, self.chunks()))
+        return sum(map(len, self.links()))
 
 
 @dataclass(frozen=True)
@@ -70,119 +98,196 @@ class Stored(Term):
     view: View
     transposed: bool = False
     ones: bool = False
+    links_only: bool = False  # Without the unaddressed packets.
+    added: bool = False  # It came of `+`.
 
     def chunks(self) -> Iterator[Cells]:
-        return map(self._valued, self.view.cells(by_destination=self.transposed))
+        return self._read(unaddressed=not self.links_only)
 
-    def select(self, rows: Addresses | None, columns: Addresses | None) -> "Stored":
-        src, dst = (columns, rows) if self.transposed else (rows, columns)
-        return replace(self, view=self.view.where(filter=self.view.selection.filter.within(src=src, dst=dst)))
+    def links(self) -> Iterator[Cells]:
+        return self._read(unaddressed=False)
+
+    def select(self, by: Filter) -> Term:
+        if any(_is_long(keys) for keys in (by.src, by.dst, by.exclude)):
+            near = Filter(*(keys and keys.coarse(MAX_RANGES) for keys in (by.src, by.dst)))
+            return Masked(self._within(near), by)
+        return self._within(by)
+
+    def _within(self, by: Filter) -> "Stored":
+        narrowed = self.view.selection.filter & (by.transposed if self.transposed else by)
+        return replace(self, view=self.view.where(filter=narrowed))
 
     def transpose(self) -> Term:
         return replace(self, transposed=not self.transposed)
 
-    def views(self) -> list[View]:
-        return [self.view]
+    def leaves(self) -> list["Stored | Held"]:
+        return [self]
+
+    @property
+    def rollup(self) -> Rollup:
+        return self.view.selection.rollup.transposed if self.transposed else self.view.selection.rollup
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return np.dtype(np.int64)
+
+    @property
+    def unit(self) -> str:
+        return "value" if self.ones or self.added else "packets"
+
+    @property
+    def is_linear(self) -> bool:
+        """Whether adding its periods or its cells first gives the same as adding them afterwards."""
+        return not self.ones and self.view.selection.min_packets <= 1
+
+    def plus(self, other: "Stored") -> "Stored | None":
+        """Return one view of both, if they are the same selection of different days."""
+        mine, theirs = self.view, other.view
+        manifests = dict(sorted((mine.manifests | theirs.manifests).items()))
+        chosen = [structs.replace(view.selection, days=(), version=None) for view in (mine, theirs)]
+        if (
+            not (self.is_linear and other.is_linear and mine.source is theirs.source)
+            or (self.transposed, self.links_only, chosen[0])
+            != (other.transposed, other.links_only, chosen[1])
+            or len(manifests) < len(mine.manifests) + len(theirs.manifests)
+            or len(manifests) * len(mine.selection.periods) > MAX_PERIODS
+        ):
+            return None
+        both = View(mine.source, structs.replace(chosen[0], days=tuple(manifests)), manifests)
+        return replace(self, view=both, added=True)
 
     def row_sums(self) -> Iterator[Cells]:
-        yield from map(sum_rows, self._unaddressed())
         for rows in self.view.rows(by_destination=self.transposed):
             section = Section.SRC4 if rows.addresses.shape[1] == 1 else Section.SRC6
-            sums = in_range(rows.degree if self.ones else rows.packets).astype(np.uint64)
-            yield Cells(section, join(rows.addresses, np.zeros_like(rows.addresses)), sums)
+            sums = in_range(rows.degree if self.ones else rows.packets).astype(np.int64)
+            yield valued(section, join(rows.addresses, np.zeros_like(rows.addresses)), sums)
 
     def total(self) -> int:
-        return self.count() if self.ones else self.view.totals().packets
+        totals = self.view.totals()
+        return totals.cells if self.ones else totals.packets - totals.unaddressed * self.links_only
 
     def count(self) -> int:
-        return self.view.totals().cells + sum(map(len, self._unaddressed()))
+        return self.view.totals().cells
 
-    def _unaddressed(self) -> Iterator[Cells]:
-        pieces = self.view.reduce(Section.UNADDRESSED, Take())
-        return (self._valued(cells) for piece in pieces for cells in piece.cells())
+    def _read(self, *, unaddressed: bool) -> Iterator[Cells]:
+        for cells in self.view.cells(self.transposed, unaddressed=unaddressed):
+            counts = np.ones_like(cells.counts) if self.ones else in_range(cells.counts)
+            section = cells.section.transposed if self.transposed else cells.section
+            yield valued(section, cells.keys, counts.view(np.int64))
 
-    def _valued(self, cells: Cells) -> Cells:
-        section = cells.section.transposed if self.transposed else cells.section
-        return Cells(section, cells.keys, np.ones_like(cells.counts) if self.ones else in_range(cells.counts))
+
+@dataclass(frozen=True, eq=False)
+class Held(Term):
+    """Cells in memory, one `Cells` for each section that has any."""
+
+    parts: list[Cells]
+    name: str
+    lengths: Rollup
+    kind: np.dtype[Any]
+    heading: str
+
+    def chunks(self) -> Iterator[Cells]:
+        return (part[at : at + CHUNK_CELLS] for part in self.parts for at in range(0, len(part), CHUNK_CELLS))
+
+    def select(self, by: Filter) -> Term:
+        return replace(self, parts=[kept for part in self.parts if (kept := filtered(part, by))])
+
+    def transpose(self) -> Term:
+        def turned(cells: Cells) -> Cells:
+            if cells.section == Section.UNADDRESSED:
+                return cells
+            return collected(cells.section, join(column_of(cells.keys), row_of(cells.keys)), values(cells))
+
+        return replace(self, parts=list(map(turned, self.parts)), lengths=self.lengths.transposed)
+
+    def leaves(self) -> list["Stored | Held"]:
+        return [self]
+
+    @property
+    def rollup(self) -> Rollup:
+        return self.lengths
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return self.kind
+
+    @property
+    def unit(self) -> str:
+        return self.heading
 
 
 @dataclass(frozen=True)
-class Elementwise(Term):
-    """An operator over one term, or over the union of two terms' keys with zero for a missing cell."""
+class Derived(Term):
+    """A term that reads one other, and by default is like it."""
 
-    operator: Operator
-    operands: tuple[Term, ...]
+    inner: Term
 
-    def chunks(self) -> Iterator[Cells]:
-        streams = [term.chunks() for term in self.operands]
-        lined_up = _union(*streams) if len(streams) == 2 else ((c, [values(c)]) for c in streams[0])
-        for cells, operands in lined_up:
-            in_range(self.operator(*(operand.astype(float) for operand in operands)))
-            result = self.operator(*operands).astype(np.int64)
-            if result.any():
-                yield Cells(cells.section, cells.keys, result.view(np.uint64))[result != 0]
+    def leaves(self) -> list[Stored | Held]:
+        return self.inner.leaves()
 
-    def select(self, rows: Addresses | None, columns: Addresses | None) -> Term:
-        return replace(self, operands=tuple(term.select(rows, columns) for term in self.operands))
+    @property
+    def rollup(self) -> Rollup:
+        return self.inner.rollup
 
-    def transpose(self) -> Term:
-        return replace(self, operands=tuple(term.transpose() for term in self.operands))
-
-    def views(self) -> list[View]:
-        return [view for term in self.operands for view in term.views()]
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return self.inner.dtype
 
 
 @dataclass(frozen=True)
-class RowSums(Term):
-    """A vector, as a matrix whose only column is the address zero."""
+class Masked(Derived):
+    """A selection that is too long to send, and so is applied here."""
 
-    matrix: Term
+    by: Filter
 
     def chunks(self) -> Iterator[Cells]:
-        return (cells[cells.counts != 0] for cells in self._whole_rows() if cells.counts.any())
+        return filter(len, (filtered(cells, self.by) for cells in self.inner.chunks()))
 
-    def select(self, rows: Addresses | None, columns: Addresses | None) -> Term:
-        return RowSums(self.matrix.select(rows, None))
+    def select(self, by: Filter) -> Term:
+        return replace(self, inner=self.inner.select(by))
 
     def transpose(self) -> Term:
-        raise TypeError("a vector has no transpose")
+        return Masked(self.inner.transpose(), self.by.transposed)
 
-    def views(self) -> list[View]:
-        return self.matrix.views()
+    @property
+    def unit(self) -> str:
+        return self.inner.unit
 
-    def _whole_rows(self) -> Iterator[Cells]:
-        last = None
-        for cells in self.matrix.row_sums():
-            if last and last.key(0) == cells.key(0):
-                cells = sum_rows(concatenate([last, cells]))
-            elif last:
-                yield last
-            yield cells[:-1]
-            last = cells[-1:]
-        if last:
-            yield last
+
+def _is_long(keys: Addresses | None) -> bool:
+    return keys is not None and len(keys.v4) + len(keys.v6) > MAX_SENT_BYTES
 
 
 def values(cells: Cells) -> Values:
-    return cells.counts.view(np.int64)
+    return cells.counts
 
 
-def join(rows: Words, columns: Words) -> Words:
-    """Make keys of rows and columns."""
-    return rows << np.uint64(32) | columns if rows.shape[1] == 1 else np.hstack([rows, columns])
+def valued(section: Section, keys: Words, numbers: Values) -> Cells:
+    return Cells(section, keys, numbers)
 
 
-def sum_rows(cells: Cells) -> Cells:
-    """Unlike `rows_of`, this takes signed values."""
-    rows = np.zeros_like(cells.keys) if cells.section == Section.UNADDRESSED else row_of(cells.keys)
-    starts = run_starts(rows)
-    in_range(np.add.reduceat(np.abs(values(cells)).astype(float), starts))
-    keys = join(rows[starts], np.zeros_like(rows[starts]))
-    return Cells(cells.section, keys, np.add.reduceat(values(cells), starts).view(np.uint64))
+def collected(section: Section, keys: Words, numbers: Values) -> Cells:
+    """Build cells from keys in any order. Unlike `count_keys`, this takes signed and fractional values."""
+    order = np.argsort(comparable(keys), kind="stable")
+    cells = _fold(section, keys[order], numbers[order], np.add)
+    return cells[cells.counts != 0]
+
+
+def fold_rows(cells: Cells, operator: np.ufunc) -> Cells:
+    """Reduce each row to one cell, in column zero. Its value may be zero."""
+    rows = row_of(cells.keys)
+    return _fold(cells.section, join(rows, np.zeros_like(rows)), values(cells), operator)
+
+
+def _fold(section: Section, keys: Words, numbers: Values, operator: np.ufunc) -> Cells:
+    starts = run_starts(keys)
+    if operator is np.add and numbers.dtype.kind == "i":
+        in_range(np.add.reduceat(np.abs(numbers).astype(float), starts))
+    return valued(section, keys[starts], operator.reduceat(numbers, starts))
 
 
 def load(chunks: Iterable[Cells], max_cells: int) -> list[Cells]:
-    """Return one `Cells` for each family that has any."""
+    """Return one `Cells` for each section that has any."""
     held = []
     cell_count = 0
     for cells in chunks:
@@ -196,34 +301,20 @@ def check_size(cell_count: int, max_cells: int) -> None:
     if cell_count > max_cells:
         raise TooLarge(
             f"this would hold more than {max_cells:,} cells in memory: select less, as in "
-            'A["192.0.2.0/24", :], day.hour(14), day.rollup(16, 32) or A > 100, '
-            "or raise max_cells in hypersum.open"
+            'A["192.0.2.0/24", :], day.hour(14), day.rollup(16, 32) or A > 100, or raise max_cells'
         )
 
 
-def in_range(numbers: NDArray[Any]) -> NDArray[Any]:
+def in_range(numbers: Values) -> Values:
     if np.abs(numbers).max(initial=0) >= MAX_VALUE:
         raise HypersumError("a value would reach 2^62, where it can't be kept exact: use logical() first")
     return numbers
 
 
-def _union(left: Iterator[Cells], right: Iterator[Cells]) -> Iterator[tuple[Cells, list[Values]]]:
-    """Yield the keys of both, each with its value on the left and on the right."""
-    streams = (left, right)
-    heads = [next(stream, None) for stream in streams]
-    while any(heads):
-        # Neither stream has anything more below the lower of the two heads' ends.
-        bound = min(head.key(-1) + b"\0" if head else LAST for head in heads)
-        taken: dict[int, Cells] = {}
-        for side, head in enumerate(heads):
-            if head and (size := head.position(bound)):
-                taken[side] = head[:size]
-                heads[side] = head[size:] or next(streams[side], None)
-        # Adding marks of 1 and 2 merges the keys, and says which side has each.
-        marks = add(
-            [Cells(c.section, c.keys, np.full(len(c), 1 + side, np.uint64)) for side, c in taken.items()]
-        )
-        operands = [np.zeros(len(marks), np.int64) for _ in streams]
-        for side, cells in taken.items():
-            operands[side][marks.counts & np.uint64(1 + side) != 0] = values(cells)
-        yield marks, operands
+def extra(module: str) -> Any:
+    """Import one of the libraries of the `algebra` extra."""
+    try:
+        return import_module(module)
+    except ModuleNotFoundError as error:
+        remedy = "run `pip install '.[algebra]'` in hypersum's folder"
+        raise MissingExtra(f"{error.name} is not installed: {remedy}") from None

@@ -4,11 +4,8 @@ Two addresses that share their first k bits, and only those, share k bits afterw
 out in the order of their new keys, since the old order would give the old addresses' ranks away.
 """
 
-import os
 import re
-import tempfile
-from collections.abc import Iterable, Iterator
-from itertools import groupby, pairwise
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -16,20 +13,18 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 from hypersum.analysis.export.workers import batches, on_all_cores
+from hypersum.analysis.notation import V4, V6, prefix_range
 from hypersum.analysis.rows import row_of, run_starts
 from hypersum.analysis.selection import Rollup
+from hypersum.analysis.spill import summed
 from hypersum.errors import HypersumError
-from hypersum.matrix import tile
-from hypersum.matrix.cells import Cells, add, count_keys, sample_keys
-from hypersum.matrix.keys import FIRST, LAST, Section
+from hypersum.matrix.cells import Cells, count_keys
+from hypersum.matrix.keys import Section
 
 Octets = NDArray[np.uint8]
 
 KEY_BYTES = 32
 BATCH_WORDS = 1 << 17  # With fewer, threads spend their time waiting for the interpreter's lock.
-RUN_BATCHES = 32  # A sorted run is 4 million IPv4 cells, 64 MB. A full day makes 500 runs.
-RANGE_WORDS = 1 << 19  # Of the keys that are merged at once, give or take one sample's stride from each run.
-SAMPLE_STRIDE = 1 << 11
 
 _BIT = np.array([[0x80 >> bit] for bit in range(8)], np.uint8)
 _FROM_PAD = np.array([[0xFF >> bit] for bit in range(8)], np.uint8)
@@ -39,40 +34,37 @@ def read_key(path: Path) -> bytes:
     """Read 32 bytes as they are, or a line of 32 characters or 64 hex digits."""
     with path.open("rb") as file:
         data = file.read(1024)
-    line = data.removeprefix(b"\xef\xbb\xbf").rstrip(b"\r\n")
-    if re.fullmatch(rb"\s*[0-9a-fA-F]{64}\s*", line):
-        return bytes.fromhex(line.decode())
-    for key in (data, line):
+    text = data.removeprefix(b"\xef\xbb\xbf")
+    if digits := re.fullmatch(rb"\s*(?:0[xX])?([0-9a-fA-F]{64})\s*", text):
+        return bytes.fromhex(digits[1].decode())
+    line = re.fullmatch(rb"([ -~]*)[\t\r\n ]*", text)
+    # A short line must not pass for 32 bytes because of its line end, which an editor may change.
+    for key in (
+        (line[1], line[1].rstrip(), line[1].strip()) if line and line[1] else (data, text.rstrip(b"\r\n"))
+    ):
         if len(key) == KEY_BYTES:
             return key
+    size = f"{len(line[1])} characters" if line and line[1] else f"{len(data)} bytes"
     raise HypersumError(
-        f"{path}: a Crypto-PAn key is 32 bytes or 64 hex digits: make one with `head -c 32 /dev/urandom`"
+        f"{path}: a Crypto-PAn key is 32 bytes or 64 hex digits, and this has {size}: "
+        "make one with `head -c 32 /dev/urandom`"
     )
 
 
 def anonymized(chunks: Iterable[Cells], key: bytes, rollup: Rollup) -> Iterator[Cells]:
     """Return the cells under their new keys, in order. Only new keys reach the temporary file."""
-    runs: list[tuple[int, int]] = []
-    samples: list[bytes] = []
-    with tempfile.TemporaryFile() as spill:
-        renamed = on_all_cores(_Renamer(key, rollup), batches(chunks, BATCH_WORDS))
-        for _, group in groupby(enumerate(renamed), lambda item: (item[0] // RUN_BATCHES, item[1].section)):
-            run = add([cells for _, cells in group])
-            samples += sample_keys([run], SAMPLE_STRIDE, offset=0)
-            runs.append((spill.tell(), spill.write(tile.encode([run]))))
-        spill.flush()
+    return summed(on_all_cores(_Renamer(key, rollup), batches(chunks, BATCH_WORDS)))
 
-        def read(start: int, size: int, lo: bytes, hi: bytes) -> Iterator[Cells]:
-            data = tile.slice_tile(lambda at, n: os.pread(spill.fileno(), n, start + at), size, lo, hi)
-            return tile.decode(data, lo, hi)
 
-        def merge(bounds: tuple[bytes, bytes]) -> list[Cells]:
-            parts = [cells for run in runs for cells in read(*run, *bounds) if len(cells)]
-            return [add(parts)] if parts else []
-
-        cuts = sorted(samples)[:: RANGE_WORDS // SAMPLE_STRIDE] + [section.prefix for section in Section]
-        for merged in on_all_cores(merge, pairwise([FIRST, *sorted(cuts), LAST])):
-            yield from merged
+def anonymized_prefixes(prefixes: Sequence[tuple[bytes, int]], key: bytes) -> list[tuple[bytes, int]]:
+    """Return the prefix into which each one's addresses go. A prefix is its first address and its length."""
+    renamer, found = _Renamer(key, Rollup()), list(prefixes)
+    for size in V4, V6:
+        if places := [at for at, (address, _) in enumerate(prefixes) if len(address) == size]:
+            old = np.frombuffer(b"".join(prefixes[at][0] for at in places), np.uint8).reshape(-1, size)
+            for at, new in zip(places, renamer.rename(old, 8 * size), strict=True):
+                found[at] = prefix_range(new.tobytes(), prefixes[at][1])[0], prefixes[at][1]
+    return found
 
 
 class _Renamer:
@@ -91,13 +83,14 @@ class _Renamer:
             return cells
         pairs = cells.keys.astype(">u8").view(np.uint8).reshape(len(cells), 2, -1)
         starts = run_starts(row_of(cells.keys))
-        pairs[:, 0] = np.repeat(self._rename(pairs[starts, 0]), np.diff(starts, append=len(cells)), axis=0)
-        pairs[:, 1] = self._rename(pairs[:, 1].copy())
+        row_bits, column_bits = self._rollup.bits(cells.section)
+        rows = self.rename(pairs[starts, 0], row_bits)
+        pairs[:, 0] = np.repeat(rows, np.diff(starts, append=len(cells)), axis=0)
+        pairs[:, 1] = self.rename(pairs[:, 1].copy(), column_bits)
         return count_keys(cells.section, pairs.reshape(-1).view(">u8").astype(np.uint64), cells.counts)
 
-    def _rename(self, addresses: Octets) -> Octets:
+    def rename(self, addresses: Octets, bits: int) -> Octets:
         size = addresses.shape[1]
-        bits = self._rollup.bits(size)
         flips = self._flips(addresses, range(2, -(-bits // 8)))
         flips.view(np.uint16)[:, :1] = self._head_flips[addresses.view(">u2")[:, 0]]
         # A prefix keeps its host bits at zero.

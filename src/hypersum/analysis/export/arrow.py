@@ -8,17 +8,19 @@ from hypersum.analysis.export import text
 from hypersum.analysis.selection import Rollup
 from hypersum.matrix.cells import Cells, Words
 
-SCHEMA = pa.schema(
-    pa.field(name, kind, nullable=False)
-    for name, kind in (("src", pa.string()), ("dst", pa.string()), ("packets", pa.uint64()))
-)
+
+def schema(period: str | None) -> pa.Schema:
+    """`period` names a fourth column."""
+    kinds = {"src": pa.string(), "dst": pa.string(), "packets": pa.uint64()}
+    kinds |= {period: pa.string()} if period else {}
+    return pa.schema(pa.field(name, kind, nullable=False) for name, kind in kinds.items())
 
 
-def table(cells: Cells, rollup: Rollup) -> pa.Table:
+def table(cells: Cells, rollup: Rollup, period: str | None, schema: pa.Schema) -> pa.Table:
     """Take at most 20 million cells, since a column's text must stay under 2 GiB."""
-    return pa.Table.from_arrays(
-        [*map(strings, text.key_text(cells, rollup)), array(cells.counts)], schema=SCHEMA
-    )
+    columns = [*map(strings, text.key_text(cells, rollup)), array(cells.counts)]
+    columns += [strings(text.repeated(period, len(cells)))] if period else []
+    return pa.Table.from_arrays(columns, schema=schema)
 
 
 def array(numbers: NDArray[np.integer]) -> pa.Array:

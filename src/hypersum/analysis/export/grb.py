@@ -25,11 +25,12 @@ BLOCK_BYTES = 1 << 22
 _HEADER = struct.Struct("<Q 2i 11q 2f 2i 10i")
 _UINT64, _VERSION, _ZSTD = 9, 9_004_005, 3001
 _HYPER_SWITCH, _BITMAP_SWITCH, _ANY_SPARSITY, _HYPERSPARSE_BY_ROW = 0.0625, 0.4, 15, 4
-_NAMES = b"\0GrB_UINT64\0"  # The matrix's own name, which is empty, and its type's.
+_TYPE_NAME = b"\0GrB_UINT64\0"  # It follows the matrix's own.
 
 
-def write_grb(chunks: Iterable[Cells], out: BinaryIO) -> None:
+def write_grb(chunks: Iterable[Cells], out: BinaryIO, name: str) -> None:
     """Write IPv4 cells, which come in key order."""
+    names = name.encode() + _TYPE_NAME
     with ExitStack() as stack:
         packed, *arrays = (stack.enter_context(tempfile.TemporaryFile()) for _ in range(6))
         starts, rows, _bitmap, columns, counts = arrays
@@ -52,7 +53,7 @@ def write_grb(chunks: Iterable[Cells], out: BinaryIO) -> None:
         row_count = lengths[1] // 8
         out.write(
             _HEADER.pack(
-                _HEADER.size + ends.nbytes + packed.tell() + len(_NAMES),
+                _HEADER.size + ends.nbytes + packed.tell() + len(names),
                 *(_UINT64, _VERSION, 1 << 32, 1 << 32, row_count, row_count, cell_count, 8),
                 *lengths,
                 *(_HYPER_SWITCH, _BITMAP_SWITCH, _ANY_SPARSITY, _HYPERSPARSE_BY_ROW),
@@ -62,7 +63,7 @@ def write_grb(chunks: Iterable[Cells], out: BinaryIO) -> None:
         out.write(ends.data)
         packed.seek(0)
         shutil.copyfileobj(packed, out)
-        out.write(_NAMES)
+        out.write(names)
 
 
 def _blocks(array: IO[bytes]) -> Iterator[bytes]:

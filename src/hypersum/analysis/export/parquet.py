@@ -32,9 +32,9 @@ def encode_group(table: pa.Table) -> memoryview:
         sink,
         row_group_size=max(len(table), 1),
         compression="snappy",
-        use_dictionary=["packets"],
+        use_dictionary=table.column_names[2:],
         # Text order isn't address order, so bounds on the address columns would prune little.
-        write_statistics=["packets"],
+        write_statistics=table.column_names[2:],
     )
     return memoryview(sink.getvalue()).cast("B")
 

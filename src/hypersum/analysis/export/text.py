@@ -11,7 +11,7 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
-from hypersum.analysis.addresses import address_text
+from hypersum.analysis.notation import address_text
 from hypersum.analysis.rows import column_of, row_of
 from hypersum.analysis.selection import Rollup
 from hypersum.matrix.cells import Cells, Words
@@ -26,14 +26,22 @@ def key_text(cells: Cells, rollup: Rollup, *, fixed_width: bool = False) -> tupl
     """Return the rows and the columns."""
     if cells.section == Section.UNADDRESSED:
         reasons = [reason_text(code) for code in cells.keys[:, 0].tolist()]
-        return _strings(["unaddressed"] * len(cells)), _strings(reasons)
-    size = cells.section.address_size
-    spell = _ipv4 if size == 4 else _ipv6
-    rows, columns = (spell(end(cells.keys), fixed_width) for end in (row_of, column_of))
-    if (bits := rollup.bits(size)) == 8 * size:
-        return rows, columns
-    suffix = np.repeat(_strings([f"/{bits}"]), len(cells), axis=0)
-    return np.hstack([rows, suffix]), np.hstack([columns, suffix])
+        return strings(["unaddressed"] * len(cells)), strings(reasons)
+    row_bits, column_bits = rollup.bits(cells.section)
+    return (
+        prefix_text(row_of(cells.keys), row_bits, fixed_width=fixed_width),
+        prefix_text(column_of(cells.keys), column_bits, fixed_width=fixed_width),
+    )
+
+
+def prefix_text(addresses: Words, bits: int, *, fixed_width: bool = False) -> Words:
+    spell, whole = (_ipv4, 32) if addresses.shape[1] == 1 else (_ipv6, 128)
+    text = spell(addresses, fixed_width)
+    return text if bits >= whole else np.hstack([text, repeated(f"/{bits}", len(text))])
+
+
+def repeated(value: str, rows: int) -> Words:
+    return np.repeat(strings([value]), rows, axis=0)
 
 
 def with_offsets(column: Words) -> tuple[NDArray[np.uint8], NDArray[np.int32]]:
@@ -63,9 +71,10 @@ def to_list(column: Words) -> list[str]:
     return lines([column], b"").tobytes().decode().splitlines()
 
 
-def _strings(values: Sequence[str]) -> Words:
-    words = max(map(len, values), default=0) // 8 + 1
-    return np.array(values, f"S{8 * words}").view(np.uint64).reshape(len(values), words)
+def strings(values: Sequence[str]) -> Words:
+    encoded = [value.encode() for value in values]
+    words = max(map(len, encoded), default=0) // 8 + 1
+    return np.array(encoded, f"S{8 * words}").view(np.uint64).reshape(len(values), words)
 
 
 def numbers(values: Words) -> Words:

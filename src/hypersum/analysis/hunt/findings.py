@@ -9,10 +9,11 @@ from typing import Literal
 import numpy as np
 from msgspec import Struct
 
-from hypersum.analysis.addresses import Words, packed, parse_range
+from hypersum.analysis.addresses import Words, packed
 from hypersum.analysis.hunt.signals import MIN_PEERS, SUBNET, Marks, Rules
+from hypersum.analysis.notation import parse_range
 from hypersum.analysis.rows import Rows
-from hypersum.analysis.selection import Rollup, hours_text
+from hypersum.analysis.selection import Lengths, hours_text
 from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY
 from hypersum.plan.manifest import Manifest
@@ -47,7 +48,7 @@ class Judge:
     def hosts(self, section: Section, rows: Rows) -> list[Finding]:
         findings = []
         for at in range(len(rows)):
-            row, address = rows[at : at + 1], Rollup().text(packed(rows.addresses[at]))
+            row, address = rows[at : at + 1], Lengths().text(packed(rows.addresses[at]))
             kind: Kind = "flood" if section.by_destination else "scan"
             did = "heard from {:,} sources" if section.by_destination else "reached {:,} destinations"
             found = self._rise(kind, address, row.degree, MIN_PEERS, did)

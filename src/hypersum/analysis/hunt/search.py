@@ -17,7 +17,7 @@ from hypersum.analysis.hunt.findings import Finding, Judge, quiet_taps
 from hypersum.analysis.hunt.signals import MIN_PEERS, SUBNET, Rules, Sightings, Survey, steadiness
 from hypersum.analysis.reductions import Tabulate
 from hypersum.analysis.rows import Rows, concatenate, find, joined, largest
-from hypersum.analysis.selection import MAX_DAYS, Rollup, Selection
+from hypersum.analysis.selection import MAX_DAYS, Lengths, Rollup, Selection
 from hypersum.analysis.view import View, each, pages_of
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section
@@ -117,7 +117,7 @@ def _hunt_day(
             on_note(
                 f"{day}: {most:,} of a kind stand out, and {MAX_CANDIDATES} are listed: --ignore the known"
             )
-        found = judge.hosts(section, _with_history(hosts, section, Rollup(), earlier[1:]))
+        found = judge.hosts(section, _with_history(hosts, section, Lengths(), earlier[1:]))
         found += judge.subnets(section, _with_history(subnets, section, SUBNET, earlier[1:]), found)
         return found + _beacons(judge, seen, section, earlier)
 
@@ -132,7 +132,7 @@ def _ordinary(manifest: Manifest) -> tuple[int, tuple[int, ...]]:
     return usual, tuple(hour for hour in sorted(packets) if packets[hour] * FULL_SHARE >= usual)
 
 
-def _with_history(rows: Rows, section: Section, rollup: Rollup, days: Sequence[View]) -> Rows:
+def _with_history(rows: Rows, section: Section, rollup: Lengths, days: Sequence[View]) -> Rows:
     """Keep the largest rows, and give them a column for each of these days."""
     sizes = np.maximum(rows.packets // np.uint64(MIN_PACKETS // MIN_PEERS), rows.degree).max(axis=1)
     rows = rows[largest(sizes, MAX_CANDIDATES)]

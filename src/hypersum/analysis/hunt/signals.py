@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from hypersum.analysis.addresses import Words
 from hypersum.analysis.reductions import Reduction
 from hypersum.analysis.rows import Rows, find, look_up, prefixes_of, table
-from hypersum.analysis.selection import Count, Rollup
+from hypersum.analysis.selection import Count, Lengths
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import Cells, add
 from hypersum.periods import HOURS, WHOLE_DAY
@@ -23,7 +23,7 @@ from hypersum.periods import HOURS, WHOLE_DAY
 Floats = NDArray[np.float64]
 Marks = NDArray[np.bool_]
 
-SUBNET = Rollup(24, 48)
+SUBNET = Lengths(24, 48)
 HOUR_RATIO = 8  # A day's ordinary swing between night and afternoon is 2 to 4 times.
 DAY_RATIO = 4
 MIN_PEERS = 100
@@ -122,7 +122,7 @@ class Survey(Reduction[Sightings], frozen=True):
             raise HypersumError("a survey needs a layer for each hour, and for each day that it compares")
         hosts, subnets = (
             _table(layers, rollup.bits(section.address_size), rules.min_packets, peers)
-            for rollup, peers in ((Rollup(), MIN_PEERS), (SUBNET, np.inf))
+            for rollup, peers in ((Lengths(), MIN_PEERS), (SUBNET, np.inf))
         )
         return Sightings(
             hosts[_with_ends(rules.odd_hosts(hosts, section.by_destination))],

@@ -7,10 +7,12 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.analysis.addresses import V4, Addresses, parse_range
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.notation import V4, meanings, prefix_length, prefix_range, range_text
 from hypersum.analysis.query.top import Ranked, check_length, top_cells
 from hypersum.analysis.reductions import Tabulate, Take
 from hypersum.analysis.rows import joined
+from hypersum.analysis.selection import Lengths, Rollup
 from hypersum.analysis.sweep import Group, Job, by_holder, sweep_together
 from hypersum.analysis.view import View, each, pages_of
 from hypersum.errors import HypersumError
@@ -38,19 +40,32 @@ class Host(Struct, frozen=True):
 
 
 def host(view: View, address: str, n: int = 10) -> Host:
-    """With a roll-up, the host is the prefix that holds `address`, and so is each peer."""
-    check_length(n)
-    chosen = view.selection
-    first, last = parse_range(address)
-    name = chosen.rollup.text(first)
-    only = Addresses.parse([name])
-    if chosen.rollup.text(last) != name:
-        raise HypersumError(f"{address!r} is more than one host: for a /24, say, add --rollup 24")
+    """A prefix counts as one host. With a roll-up, the host is the prefix that holds `address`.
+
+    `--rollup-src` applies to the peers that it hears from, and `--rollup-dst` to those that it reaches.
+    """
+    n = check_length(n)
+    *plain, written = meanings(address)
+    found = _profile(view, *written, n)
+    return found if found.total.sent + found.total.received or not plain else _profile(view, *plain[0], n)
+
+
+def _profile(view: View, first: bytes, last: bytes, n: int) -> Host:
+    chosen, width = view.selection, len(first)
+    if (bits := prefix_length(first, last)) is None:
+        raise HypersumError(f"{range_text(first, last)} is a range: a host is an address or a prefix")
+    bits = min(bits, max(chosen.rollup.src.bits(width), chosen.rollup.dst.bits(width)))
+    first, last = prefix_range(first, bits)
+    only, itself = Addresses.of([(first, last)]), Lengths(v4=bits) if width == V4 else Lengths(v6=bits)
+    rollups = Rollup(itself, chosen.rollup.dst), Rollup(chosen.rollup.src, itself)
     periods = [(day, hour) for day in chosen.days for hour in chosen.hours]
     layers = [view, *(view.where(days=(day,), hours=(hour,)) for day, hour in periods)]
     pages = pages_of(layers)
-    sections = [addressed_sections(by_destination)[len(first) != V4] for by_destination in (False, True)]
-    own = [replace(chosen, filter=chosen.filter.within(**{end: only})) for end in ("src", "dst")]
+    sections = [addressed_sections(by_destination)[width != V4] for by_destination in (False, True)]
+    own = [
+        replace(chosen, filter=chosen.filter.within(**{end: only}), rollup=rollup)
+        for end, rollup in zip(("src", "dst"), rollups, strict=True)
+    ]
     packets, peers = np.zeros((2, len(sections), len(layers)), np.uint64)
     ranked: list[list[Ranked]] = [[], []]
 
@@ -66,7 +81,8 @@ def host(view: View, address: str, n: int = 10) -> Host:
             for row in joined(tables):
                 packets[side, held[side]], peers[side, held[side]] = row.packets[0], row.degree[0]
         for side, pieces in zip(tops, results[len(held) :], strict=True):
-            ranked[side] = [Ranked(chosen.rollup.ends(key)[1], value) for key, value in top_cells(pieces, n)]
+            peer = chosen.rollup.rows(by_destination=not side)
+            ranked[side] = [Ranked(peer.text(key[width:]), value) for key, value in top_cells(pieces, n)]
 
     groups = by_holder(view.source, pages, [section.prefix + first for section in sections])
     each(fill, groups, workers=len(HOURS) + 1)
@@ -74,4 +90,4 @@ def host(view: View, address: str, n: int = 10) -> Host:
     total, *hours = (
         Traffic(*period, *values) for period, *values in zip([(None, None), *periods], *columns, strict=True)
     )
-    return Host(name, total, hours, *ranked)
+    return Host(range_text(first, last), total, hours, *ranked)

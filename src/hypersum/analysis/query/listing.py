@@ -1,36 +1,52 @@
 """Cells as an aligned table or as JSON, streamed, so that the first line doesn't wait for the last."""
 
-from collections.abc import Iterable, Iterator, Sequence
+import json
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain
 
 import numpy as np
 
+from hypersum.analysis.addresses import packed
 from hypersum.analysis.export import text
+from hypersum.analysis.rows import column_of, distinct, find, row_of
 from hypersum.analysis.selection import Rollup
 from hypersum.matrix.cells import Cells, Words
+from hypersum.matrix.keys import Section
 
 Batch = tuple[Cells, list[Words]]  # Cells, and the text of each value that follows their addresses.
+Label = Callable[[bytes, int], str | None]  # Of a prefix: its first address and its length.
 
 _COUNT_WIDTH = 12
+_LABEL_WIDTH = 24
 
 
-def as_table(batches: Iterable[Batch], rollup: Rollup, names: Sequence[str]) -> Iterator[bytes]:
+def as_table(
+    batches: Iterable[Batch], rollup: Rollup, names: Sequence[str], label: Label | None = None
+) -> Iterator[bytes]:
     """Columns are as wide as a family's longest prefix, since later cells are not known yet."""
-    yield " ".join([f"{'src':19} {'dst':19}", *(name.rjust(_COUNT_WIDTH) for name in names)]).encode() + b"\n"
+    headers = [f"{'src':19} {'dst':19}", *(name.rjust(_COUNT_WIDTH) for name in names)]
+    headers += [f"{'src_label':{_LABEL_WIDTH}} dst_label"] if label else []
+    yield " ".join(headers).encode() + b"\n"
+    spellings = [lambda name: (name or "-").ljust(_LABEL_WIDTH), lambda name: name or "-"]
     for cells, values in batches:
         width = 19 if cells.section.words == 1 else 44
         columns = [np.hstack([end, _spaces(end, width)]) for end in text.key_text(cells, rollup)]
         columns += (np.hstack([_spaces(value, _COUNT_WIDTH), value]) for value in values)
+        columns += _labels(cells, rollup, label, spellings) if label else []
         yield text.lines(columns, b" ").tobytes()
 
 
-def as_json(batches: Iterable[Batch], rollup: Rollup, names: Sequence[str]) -> Iterator[bytes]:
+def as_json(
+    batches: Iterable[Batch], rollup: Rollup, names: Sequence[str], label: Label | None = None
+) -> Iterator[bytes]:
     """A list of objects with `src`, `dst` and the names."""
+    names = [*names, "src_label", "dst_label"] if label else names
     glue = [',{"src":"', '","dst":"', f'","{names[0]}":', *(f',"{name}":' for name in names[1:]), "}"]
     yield b"["
     for position, (cells, values) in enumerate(batches):
-        *befores, end = (_repeated(part.encode(), len(cells)) for part in glue)
-        pairs = zip(befores, [*text.key_text(cells, rollup), *values], strict=True)
+        *befores, end = (text.repeated(part, len(cells)) for part in glue)
+        labels = _labels(cells, rollup, label, [json.dumps] * 2) if label else []
+        pairs = zip(befores, [*text.key_text(cells, rollup), *values, *labels], strict=True)
         yield text.squeeze(np.hstack([*chain(*pairs), end]))[0 if position else 1 :].tobytes()
     yield b"]\n"
 
@@ -60,5 +76,14 @@ def _spaces(column: Words, width: int) -> Words:
     return ((np.arange(width // 8 * 8 + 8) < missing[:, None]) * np.uint8(ord(" "))).view(np.uint64)
 
 
-def _repeated(part: bytes, rows: int) -> Words:
-    return np.tile(np.frombuffer(part.ljust(16, b"\0"), np.uint64), (rows, 1))
+def _labels(
+    cells: Cells, rollup: Rollup, label: Label, spellings: Sequence[Callable[[str | None], str]]
+) -> Iterator[Words]:
+    """Yield the rows' labels and the columns'. Each address is looked up once."""
+    for end, bits, spell in zip((row_of, column_of), rollup.bits(cells.section), spellings, strict=True):
+        if cells.section is Section.UNADDRESSED:
+            yield text.repeated(spell(None), len(cells))
+            continue
+        different = distinct([end(cells.keys)])
+        names = text.strings([spell(label(packed(address), bits)) for address in different])
+        yield names[find(end(cells.keys), different)[1]]

@@ -1,7 +1,7 @@
 """Exact top lists. The largest value comes first; a tie goes to IPv4, then to the lower address."""
 
 from collections.abc import Iterable
-from operator import itemgetter
+from operator import index, itemgetter
 from typing import Literal, TypeVar, get_args
 
 from msgspec import Struct
@@ -30,9 +30,8 @@ class Link(Struct, frozen=True):
 
 
 def top(view: View, by: str, n: int = 20) -> list[Ranked] | list[Link]:
-    if by not in get_args(Measure):
-        raise HypersumError(f"can't rank by {by!r}: use one of {', '.join(get_args(Measure))}")
-    check_length(n)
+    check_measure(by)
+    n = check_length(n)
     if by == "links":
         return top_links(view, n)
     by_destination = by in ("fan-in", "dst-packets")
@@ -47,7 +46,9 @@ def top(view: View, by: str, n: int = 20) -> list[Ranked] | list[Link]:
                 values = getattr(rows, measure)
                 found = ((packed(rows.addresses[i]), int(values[i])) for i in contenders(values, ranking, n))
                 ranking = best(ranking, found, n)
-    return [Ranked(view.selection.rollup.text(address), value) for address, value in ranking]
+    return [
+        Ranked(view.selection.rollup.rows(by_destination).text(address), value) for address, value in ranking
+    ]
 
 
 def top_links(view: View, n: int) -> list[Link]:
@@ -80,6 +81,14 @@ def best(ranking: list[tuple[T, int]], later: Iterable[tuple[T, int]], n: int) -
     return sorted([*ranking, *later], key=itemgetter(1), reverse=True)[:n]
 
 
-def check_length(n: int) -> None:
+def check_measure(by: str) -> str:
+    if by not in get_args(Measure):
+        raise HypersumError(f"can't rank by {by!r}: use one of {', '.join(get_args(Measure))}")
+    return by
+
+
+def check_length(n: int) -> int:
+    """Return it as Python's own integer, which a request can carry."""
     if not 1 <= n <= MAX_TOP:
         raise HypersumError(f"-n {n}: a top list has 1 to {MAX_TOP:,} entries: export for more")
+    return index(n)

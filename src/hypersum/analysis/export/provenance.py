@@ -1,0 +1,52 @@
+"""What an export records of where it came from, so that it can be cited, repeated and read back."""
+
+import re
+from hashlib import sha256
+
+import msgspec
+from msgspec.structs import asdict
+
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.notation import range_text
+from hypersum.analysis.selection import Rollup, days_text, hours_text, parse_lengths
+from hypersum.analysis.view import View
+
+MAX_LISTED_RANGES = 1000
+
+
+def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
+    """Return Parquet's key-value pairs. With several days, `version` lists one for each, in order."""
+    chosen = view.selection
+    sets = {name: keys for name, keys in asdict(chosen.filter).items() if keys is not None}
+    selection = {
+        "hour": hours_text(chosen.hours),
+        # The selection names real addresses.
+        **{name: "withheld" if anonymized else _listed(keys) for name, keys in sets.items()},
+        "rollup_src": str(chosen.rollup.src),
+        "rollup_dst": str(chosen.rollup.dst),
+        "min_packets": chosen.min_packets,
+        "so_far": chosen.so_far,
+    }
+    return {
+        "hypersum.day": days_text(chosen.days),
+        "hypersum.version": ",".join(str(manifest.version) for manifest in view.manifests.values()),
+        "hypersum.selection": msgspec.json.encode(selection).decode(),
+        "hypersum.anonymized": "true" if anonymized else "false",
+        "hypersum.caveats": msgspec.json.encode(view.caveats()).decode(),
+    }
+
+
+def rollup_note(rollup: Rollup) -> str:
+    """An index by number doesn't show that it stands for a prefix."""
+    return "" if rollup == Rollup() else f"hypersum --rollup-src {rollup.src} --rollup-dst {rollup.dst}"
+
+
+def noted_rollup(data: bytes) -> Rollup:
+    found = re.search(rb"hypersum --rollup-src ([0-9,]+) --rollup-dst ([0-9,]+)", data)
+    return Rollup(*(parse_lengths(end.decode()) for end in found.groups())) if found else Rollup()
+
+
+def _listed(keys: Addresses) -> object:
+    if keys.count() <= MAX_LISTED_RANGES:
+        return [range_text(*entry) for entry in keys.ranges()]
+    return {"ranges": keys.count(), "sha256": sha256(keys.v4 + keys.v6).hexdigest()}

@@ -1,0 +1,164 @@
+"""For each entry of a list: the first and last hour in which it was at either end of a packet.
+
+Each day's own matrix says who was there, so only an entry's first and last days are read by the hour.
+"""
+
+import heapq
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain
+from typing import Literal
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from hypersum.analysis.addresses import Addresses, Ends, Words, comparable, packed
+from hypersum.analysis.notation import V4, V6, range_text
+from hypersum.analysis.reductions import Take, Tally
+from hypersum.analysis.rows import Indexes, column_of, join, row_of, rows_of, run_starts
+from hypersum.analysis.selection import hour_text
+from hypersum.analysis.spill import summed
+from hypersum.analysis.view import View, each, pages_of
+from hypersum.matrix.cells import Cells, count_keys
+from hypersum.matrix.keys import Section, addressed_sections
+from hypersum.periods import HOURS
+
+End = Literal["src", "dst"]
+
+_BATCH = 1 << 13
+
+
+class Sighting(Struct, frozen=True, gc=False):
+    address: str
+    first: str | None  # None if it was never seen.
+    last: str | None
+    packets: int
+    peers: int  # Different addresses at the other end.
+
+
+def seen(
+    view: View, entries: Iterable[Ends], ends: Sequence[End], *, unseen: bool
+) -> Iterator[list[Sighting]]:
+    """Yield batches in address order. `entries` has one item for each family, and repeats count once."""
+    pages_of(list(view.split("day").values()))
+    for firsts, lasts in entries:
+        if len(firsts):
+            search = _Search(view, firsts, lasts, ends)
+            search.read_days()
+            search.read_hours()
+            yield from search.sightings(unseen)
+
+
+class _Search:
+    """One family's entries. A time counts the hours of the selected days, from zero."""
+
+    def __init__(self, view: View, firsts: Words, lasts: Words, ends: Sequence[End]) -> None:
+        order = np.lexsort([*lasts.T[::-1], *firsts.T[::-1]])
+        order = order[run_starts(join(firsts[order], lasts[order]))]
+        self._view, self._firsts, self._lasts = view, firsts[order], lasts[order]
+        self._ends, self._is_ipv6 = ends, firsts.shape[1] == 2
+        self._bounds = comparable(self._firsts), comparable(self._lasts)
+        self._layers = [(layer, self._bounds[0][layer]) for layer in _disjoint_layers(*self._bounds)]
+        self._packets, self._peers = np.zeros((2, len(order)), np.uint64)
+        self._first, self._last = (np.full(len(order), -1, np.int16) for _ in range(2))
+
+    def read_days(self) -> None:
+        for cells in summed(self._by_entry()):
+            rows = rows_of(cells)
+            at = rows.addresses[:, -1]
+            self._packets[at] += rows.packets
+            self._peers[at] += rows.degree
+
+    def read_hours(self) -> None:
+        first_day, last_day = self._first.copy(), self._last.copy()
+        self._first[first_day >= 0] = np.iinfo(np.int16).max
+        for number, day in enumerate(self._view.selection.days):
+            if not (due := (first_day == number) | (last_day == number)).any():
+                continue
+            wanted = Addresses.covering([(self._firsts[due], self._lasts[due])])
+            hours = self._view.where(days=(day,)).split("hour")
+            pages_of(list(hours.values()))
+            jobs = [(hour or 0, view, end) for (_, hour), view in hours.items() for end in self._ends]
+
+            def present(job: tuple[int, View, End], wanted: Addresses = wanted) -> NDArray[np.uint8]:
+                view, section = self._narrowed(job[1], job[2], wanted)
+                found = np.zeros(len(self._firsts), bool)
+                for rows in view.reduce(section, Tally()):
+                    for _, at in self._holders(rows.addresses):
+                        found[at] = True
+                return np.packbits(found)
+
+            for (hour, _, _), found in zip(jobs, each(present, jobs, workers=16), strict=True):
+                at, time = np.flatnonzero(np.unpackbits(found)), number * len(HOURS) + hour
+                self._first[at] = np.minimum(self._first[at], time)
+                self._last[at] = np.maximum(self._last[at], time)
+
+    def sightings(self, unseen: bool) -> Iterator[list[Sighting]]:
+        names: list[str | None] = [
+            hour_text(day, hour) for day in self._view.selection.days for hour in HOURS
+        ]
+        names.append(None)  # For -1.
+        size = V6 if self._is_ipv6 else V4
+        for start in range(0, len(self._firsts), _BATCH):
+            at = np.arange(start, min(start + _BATCH, len(self._firsts)))
+            at = at if unseen else at[self._first[at] >= 0]
+            firsts, lasts = packed(self._firsts[at]), packed(self._lasts[at])
+            columns = (
+                column[at].tolist() for column in (self._first, self._last, self._packets, self._peers)
+            )
+            yield [
+                Sighting(
+                    range_text(firsts[n : n + size], lasts[n : n + size]), names[a], names[b], packets, peers
+                )
+                for n, a, b, packets, peers in zip(range(0, len(firsts), size), *columns, strict=True)
+            ]
+
+    def _by_entry(self) -> Iterator[Cells]:
+        """Yield every cell with its entry's number as the row, and note each entry's first and last day."""
+        everyone = Addresses.covering([(self._firsts, self._lasts)])
+        for number, day in enumerate(self._view.split("day").values()):
+            for end in self._ends:
+                view, section = self._narrowed(day, end, everyone)
+                for cells in chain.from_iterable(piece.cells() for piece in view.reduce(section, Take())):
+                    for found, at in self._holders(row_of(cells.keys)):
+                        self._first[at[self._first[at] < 0]] = self._last[at] = number
+                        peers, counts = column_of(cells.keys[found]), cells.counts[found]
+                        if end != self._ends[0]:  # A packet within an entry was counted at its source.
+                            inside = self._holds(at, comparable(peers))
+                            np.subtract.at(self._packets, at[inside], counts[inside])
+                        rows = np.zeros_like(peers)
+                        rows[:, -1] = at
+                        yield count_keys(addressed_sections(False)[self._is_ipv6], join(rows, peers), counts)
+
+    def _narrowed(self, view: View, end: End, wanted: Addresses) -> tuple[View, Section]:
+        narrowed = view.where(filter=view.selection.filter.within(**{end: wanted}))
+        return narrowed, addressed_sections(end == "dst")[self._is_ipv6]
+
+    def _holders(self, addresses: Words) -> Iterator[tuple[Indexes, Indexes]]:
+        """For each layer: which of these addresses it holds, and in which entries."""
+        values = comparable(addresses)
+        for layer, firsts in self._layers:
+            at = layer[firsts.searchsorted(values, "right") - 1]
+            if len(found := np.flatnonzero(self._holds(at, values))):
+                yield found, at[found]
+
+    def _holds(self, at: Indexes, values: Words) -> NDArray[np.bool_]:
+        return np.asarray((self._bounds[0][at] <= values) & (values <= self._bounds[1][at]))
+
+
+def _disjoint_layers(firsts: Words, lasts: Words) -> list[Indexes]:
+    """Share sorted entries among few layers, so that no two of one layer overlap."""
+    if (firsts[1:] > lasts[:-1]).all():
+        return [np.arange(len(firsts))]
+    layers: list[list[int]] = []
+    ends: list[tuple[object, int]] = []
+    wide = np.flatnonzero(firsts != lasts)
+    for at, first, last in zip(wide.tolist(), firsts[wide].tolist(), lasts[wide].tolist(), strict=True):
+        if ends and ends[0][0] < first:
+            layer = heapq.heappop(ends)[1]
+        else:
+            layer = len(layers)
+            layers.append([])
+        layers[layer].append(at)
+        heapq.heappush(ends, (last, layer))
+    return [layer for layer in (np.flatnonzero(firsts == lasts), *map(np.array, layers)) if len(layer)]

@@ -1,0 +1,24 @@
+"""A forked child must not share its parent's connections, nor wait for a lock that a lost thread held."""
+
+import os
+from collections.abc import Callable
+from typing import Any, TypeVar
+from weakref import WeakKeyDictionary
+
+T = TypeVar("T")
+
+_starts: WeakKeyDictionary[Any, Callable[[Any], None]] = WeakKeyDictionary()
+
+
+def per_process(owner: T, start: Callable[[T], None]) -> None:
+    """Call `start(owner)` now, and again in each forked child, for as long as the owner lives."""
+    start(owner)
+    _starts[owner] = start
+
+
+def _start_again() -> None:
+    for owner, start in list(_starts.items()):
+        start(owner)
+
+
+os.register_at_fork(after_in_child=_start_again)

@@ -1,0 +1,49 @@
+"""Forked children and threads that share an open store each get their own answer."""
+
+import subprocess
+import sys
+
+import pytest
+
+from hypersum.analysis.store import open_source
+from tests.analysis.stores import publish, write_captures
+from tests.exports.samples import DAY
+
+TRAFFIC = {(DAY, 1): {(f"10.0.0.{n}", "10.0.0.1"): 100 + n for n in range(1, 41)}}
+SCRIPT = f"""
+import multiprocessing, sys
+from concurrent.futures import ThreadPoolExecutor
+import hypersum
+from hypersum.analysis import folder_workers
+
+folder_workers.START_S = folder_workers.HANDOVER_S = 0  # So that a small folder starts workers too.
+day = hypersum.open(sys.argv[1]).day("{DAY}")
+
+def ask(n):
+    return (day[f"10.0.0.{{n}}", :] * 1).sum()
+
+def multiply(_):
+    return (day @ day).nnz
+
+numbers = list(range(1, 41)) * 3
+right = [100 + n for n in numbers]
+with ThreadPoolExecutor(4) as threads:
+    assert list(threads.map(ask, numbers)) == right and multiply(0) == 40
+    meanwhile = threads.map(ask, numbers)
+    with multiprocessing.get_context("fork").Pool(3) as pool:
+        assert pool.map(ask, numbers, 1) == right
+        assert pool.map(multiply, range(3)) == [40] * 3
+    assert list(meanwhile) == list(threads.map(ask, numbers)) == right
+"""
+
+
+@pytest.mark.parametrize("kind", ["folder", "cluster"])
+def test_children_of_a_pool_get_their_own_answers(kind, tmp_path, start_cluster):
+    if kind == "folder":
+        store = publish(tmp_path, TRAFFIC, tile_cells=10)
+    else:
+        with open_source(store := start_cluster(1, tile_cells=10).client_file) as cluster:
+            for path in write_captures(tmp_path, TRAFFIC).glob("tap/*"):
+                cluster.upload("tap", path.name, path)
+            cluster.publish(DAY)
+    subprocess.run([sys.executable, "-c", SCRIPT, store], check=True, timeout=300)
