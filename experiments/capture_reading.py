@@ -18,8 +18,9 @@ import numpy as np
 from xxhash import xxh3_128
 
 from hypersum.capture import leaves
-from hypersum.capture.count import count_capture
+from hypersum.capture.carry import Carry
 from hypersum.capture.cutting import Cutter
+from hypersum.capture.pieces import count_piece
 from hypersum.capture.threads import ahead, in_order
 from hypersum.matrix.cells import reuse_memory
 
@@ -64,22 +65,22 @@ def read_twice(pool, fd, size, step=4 << 20):
 def count(way, path, threads):
     with path.open("rb") as file, ThreadPoolExecutor(threads) as pool:
         if isinstance(way, int):
-            return count_capture(file, on_leaf=id, sample_stride=4096, threads=way).packets
+            return count_piece(file, None, last=True, on_leaf=id, sample_stride=4096, threads=way).end
         spread = partial(in_order, pool, threads)
         cutter, chunks = (
-            Cutter(id, 0, keep_keys=True),
+            Cutter(Carry(), 0, keep_keys=True),
             chain(way(pool, file.fileno(), path.stat().st_size), [b""]),
         )
         windows = ahead(chain.from_iterable(map(cutter.cut, chunks)), 4)
         groups = leaves.leaf_groups(windows)
         list(spread(partial(leaves.make_leaf, sample_stride=4096), groups))
-        return cutter.packets
+        return cutter.position.packets
 
 
 if __name__ == "__main__":
     reuse_memory()
     threads = int(sys.argv[2]) if sys.argv[2:] else 8
-    ways = {"one thread": 1, "count_capture": threads} | {
+    ways = {"one thread": 1, "count_piece": threads} | {
         f.__name__: f for f in (hand_over, mapped, read_twice)
     }
     times = {name: [] for name in ways}

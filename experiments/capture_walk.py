@@ -11,8 +11,8 @@ from pathlib import Path
 import numpy as np
 
 from hypersum.capture.census import WINDOW_PACKETS
-from hypersum.capture.records import Records
-from hypersum.capture.window import Window
+from hypersum.capture.records import Bookmark, Records
+from hypersum.capture.window import Position, Window
 from hypersum.matrix.cells import reuse_memory
 from hypersum.matrix.keys import Section
 
@@ -71,12 +71,13 @@ def numpy_fixed_stride(data):
 
 
 def native(data):
-    records, window, keys = Records(), Window(), []
-    records.feed(data)
-    while records.ready:
-        window.clear()
-        records.fill(window, WINDOW_PACKETS)
-        keys.append(window.keys().get(Section.SRC4, np.empty((0, 1), np.uint64))[:, 0].copy())
+    records, window, keys = Records(Bookmark()), Window(Position()), []
+    for chunk in data, b"":
+        records.feed(chunk)
+        while records.ready:
+            window.clear()
+            records.fill(window, WINDOW_PACKETS)
+            keys.append(window.keys().get(Section.SRC4, np.empty((0, 1), np.uint64))[:, 0].copy())
     return np.concatenate(keys)
 
 

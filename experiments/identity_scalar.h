@@ -1,5 +1,5 @@
-/* A capture's identity: the sum, modulo 2^128, of a hash of each packet and its index (journal/identity.md).
- * Identities are stored, so any change here needs a new capture.census.IDENTITY_VERSION.
+/* The first hash for a capture's identity, which lost to native/walk_identity.h (journal/identity.md).
+ * The walk added `hash_packet` of each packet to one 128-bit sum. It needs walk_frame.h.
  *
  * The hash is UMAC's NH on 64-bit words, and then a permutation, without which the sum would be linear.
  * Its keys are public: it tells apart captures that differ by accident, and is no signature. */

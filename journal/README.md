@@ -20,6 +20,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [cold-start](cold-start.md) | Thousands of nodes starting together |
 | [console](console.md) | The console: whose token, which version, and at what cost to the cluster |
 | [control-plane](control-plane.md) | The control plane at 2,000 and 20,000 nodes |
+| [identity](identity.md) | A capture's identity by its packets, counting in pieces, and what may follow the last record |
 | [lost-captures](lost-captures.md) | A day that has lost a capture for good |
 | [etcd-gate](etcd-gate.md) | Starting etcd on a disk that may be old |
 | [etcd-growth](etcd-growth.md) | Whether etcd's files are bounded |

@@ -3,8 +3,8 @@
     stream -> content -> records -> windows -> piles -> leaves
 
 A piece is a run of a file's bytes, cut anywhere. Given the carry of the piece before, the pieces' counts
-add up to those of one pass, and their identities and refusals are the same. A whole file is one piece,
-with no carry. With more threads the same steps overlap, and give the same result.
+add up to those of one pass, with the same identities, and the same files are refused. A whole file is one
+piece, with no carry. With more threads the same steps overlap, and give the same result.
 Leaves are handed over before the end is known, so a caller must drop them if any piece is refused.
 """
 

@@ -208,7 +208,7 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
     uint64_t known = buffers[INTERFACES].len / sizeof(Interface);
     Filled *kept = buffers[FILLED].buf, filled = *kept;
     Batch batch;
-    batch.end = end, batch.sums[0] = batch.sums[1] = 0;
+    start_batch(&batch, data, end);
     Seen seen = {filled.packets, 0, &batch, NULL, kept->tunnelled};
     Run *runs = buffers[RUNS].buf;
     uint64_t *reasons = buffers[REASONS].buf, *keys4 = buffers[KEYS4].buf, *keys6 = buffers[KEYS6].buf;

@@ -8,12 +8,13 @@
 #endif
 
 #define NO_TIME UINT64_MAX
-#define BATCH 256 /* Packets wait in batches, so that the walk and the hash are each a short loop. */
+#define BATCH 64 /* Packets wait in batches, so that the walk and the hash are each a short loop. */
 #define BLOCK 128 /* A packet is padded with zeros to whole blocks. Most headers need one, so no branch is missed. */
 
 typedef struct {
     uint64_t place[BATCH], time_us[BATCH], lengths[BATCH]; /* Link << 48 | index; wire << 32 | captured */
     Bytes frame[BATCH], end;                               /* All before `end` may be read. */
+    uint8_t tail[2 * BLOCK];                               /* The block before `end`, and room to read on. */
     uint64_t sums[2];
 } Batch;
 
@@ -48,10 +49,9 @@ __attribute__((constructor)) static void fill_tables(void) {
             Words keys[2][BLOCK / WIDTH];                                                                      \
             for (int v = 0; v < BLOCK / WIDTH; v++)                                                            \
                 keys[0][v] = (Words){0} + seeds[0][i], keys[1][v] = (Words){0} + seeds[1][i];                  \
-            uint8_t copy[BLOCK];                                                                               \
             Bytes p = batch->frame[i];                                                                         \
             for (int64_t left = (uint32_t)batch->lengths[i]; left > 0; left -= BLOCK, p += BLOCK) {            \
-                if (!OFTEN(batch->end - p >= BLOCK)) p = memcpy(copy, p, left);                                \
+                if (!OFTEN(batch->end - p >= BLOCK)) p = batch->tail + BLOCK - (batch->end - p);               \
                 const Words *mask = (const Words *)(masks + (left < BLOCK ? BLOCK - left : 0));                \
                 for (int v = 0; v < BLOCK / WIDTH; v++)                                                        \
                     for (int h = 0; h < 2; h++) {                                                              \
@@ -61,7 +61,8 @@ __attribute__((constructor)) static void fill_tables(void) {
                     }                                                                                          \
             }                                                                                                  \
         }                                                                                                      \
-        for (int v = 0; v < WIDTH / 8; v++) batch->sums[0] += sums[0][v], batch->sums[1] += sums[1][v];        \
+        const Lanes ends[2] = {sums[0], sums[1]}; /* Indexing `sums` would keep them out of registers. */      \
+        for (int v = 0; v < WIDTH / 8; v++) batch->sums[0] += ends[0][v], batch->sums[1] += ends[1][v];        \
     }
 
 #ifdef __x86_64__
@@ -78,6 +79,12 @@ _Static_assert(__BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "identities are define
 #define hash_batch hash_128
 #endif
 DEFINE_HASH(hash_128, 16, TIMES_128)
+
+INLINE void start_batch(Batch *batch, Bytes data, Bytes end) {
+    int64_t size = end - data < BLOCK ? end - data : BLOCK;
+    if (size) memcpy(batch->tail + BLOCK - size, end - size, size);
+    batch->end = end, batch->sums[0] = batch->sums[1] = 0;
+}
 
 /* Put a packet in a batch that has `count`, and return how many it has then. */
 INLINE int64_t identify(Batch *batch, int64_t count, uint64_t place, uint64_t time_us, uint64_t lengths, Bytes frame) {
