@@ -55,6 +55,20 @@ def publish(folder, traffic, tile_cells=2_000_000):
     return folder / "store"
 
 
+def publish_with_late_files(folder, traffic, tile_cells):
+    """Leave some cells to two later builds, so that tiles have additions."""
+    for tap, turns in ("tap", range(2, 12)), ("late", [0]), ("later", [1]):
+        own = {
+            period: {ends: packets for n, (ends, packets) in enumerate(cells.items()) if n % 12 in turns}
+            for period, cells in traffic.items()
+        }
+        captures = write_captures(
+            folder / "captures", {key: cells for key, cells in own.items() if cells}, tap
+        )
+        build([captures / tap], folder / "store", jobs=2, shape=Shape(tile_cells=tile_cells))
+    return folder / "store"
+
+
 def ipv4_cells(src, dst, counts):
     src, dst, counts = (np.asarray(each, np.uint64) for each in np.broadcast_arrays(src, dst, counts))
     return count_keys(Section.SRC4, src << np.uint64(32) | dst, counts)

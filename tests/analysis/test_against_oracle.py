@@ -25,18 +25,23 @@ from hypersum.analysis.view import View
 from hypersum.errors import Corrupt
 from tests.analysis import oracle
 from tests.analysis.oracle import DAYS, SCANNER, SERVER
-from tests.analysis.stores import ARP, publish, write_captures
+from tests.analysis.stores import ARP, publish, publish_with_late_files, write_captures
 
 TRAFFIC = oracle.traffic()
 TILE_CELLS = 40
 MEASURES = ("fan-out", "fan-in", "src-packets", "dst-packets", "links")
 
 
-@pytest.fixture(scope="module", params=["folder", "cluster"])
+@pytest.fixture(scope="module", params=["folder", "late files", "cluster"])
 def source(request, tmp_path_factory, start_module_cluster):
     folder = tmp_path_factory.mktemp("days")
     if request.param == "folder":
         yield open_source(publish(folder, TRAFFIC, TILE_CELLS))
+        return
+    if request.param == "late files":
+        yield (store := open_source(publish_with_late_files(folder, TRAFFIC, TILE_CELLS)))
+        (page,) = View.open(store, Selection.parse(DAYS[0])).pages()
+        assert any(tile.additions for tile in page.tiles)
         return
     with open_source(start_module_cluster(4, tile_cells=TILE_CELLS).client_file) as cluster:
         for path in write_captures(folder, TRAFFIC).glob("*/*"):

@@ -46,6 +46,7 @@ class Task:
     near: tuple[str, ...]  # Workers that would save a transfer, the best first.
     old: tuple[TileEntry, ...] = ()
     kept: tuple[int, ...] = ()  # As in `Order`.
+    most_cells: int = 0  # For each tile that it makes, if that is fewer than usual.
 
     def order(self, band: Band, results: Mapping[int, Result]) -> Order:
         lo, hi, _ = self.stretch
@@ -59,7 +60,7 @@ class Task:
             lo,
             hi,
             tuple(inputs),
-            shape.tile_cells,
+            self.most_cells or shape.tile_cells,
             shape.sample_stride,
             final,
             self.old,
@@ -84,6 +85,7 @@ class _Cut(NamedTuple):
     near: tuple[str, ...] = ()
     old: tuple[TileEntry, ...] = ()
     kept: tuple[int, ...] = ()
+    most_cells: int = 0
 
 
 def levels(band: Band, results: Mapping[int, Result]) -> Generator[list[Task], None, None]:
@@ -185,6 +187,7 @@ class _Tree:
                 near=cut.near,
                 old=cut.old,
                 kept=cut.kept,
+                most_cells=cut.most_cells,
             )
             for cut in cuts
         ]
@@ -198,12 +201,11 @@ class _Tree:
         kept = self._layers_kept(old, new)
         nears = [self._holders(tile) if layers else None for tile, layers in zip(old, kept, strict=True)]
         if not old:
-            yield from self._written(band.lo, band.hi, old, marks)
+            yield from (_Cut(part) for part in recut(band.lo, band.hi, old, marks, band.task_weight))
         for near, group in groupby(range(len(old)), nears.__getitem__):
             run = list(group)
             if near is None:
-                lo, hi = max(band.lo, old[run[0]].lo), min(band.hi, old[run[-1]].hi)
-                yield from self._written(lo, hi, old[run[0] : run[-1] + 1], marks)
+                yield from self._written(old[run[0] : run[-1] + 1], marks)
                 continue
             start, cost = run[0], 0
             for at in run:
@@ -222,18 +224,34 @@ class _Tree:
             full = [tile_weight(tile) > max(most, (1 + SLACK) * band.task_weight) for tile in old]
             kept = paced_merges(old, [cells * WORD_BYTES for cells in new], full)
         return [
-            0
-            if tile.lo < band.lo or band.hi < tile.hi or is_swamped(tile, cells, band.task_weight)
-            else layers
+            0 if self._must_move(tile, cells) else layers
             for tile, cells, layers in zip(old, new, kept, strict=True)
         ]
 
-    def _written(
-        self, lo: bytes, hi: bytes, old: Sequence[TileEntry], marks: Sequence[Mark]
-    ) -> Iterator[_Cut]:
-        for stretch in recut(lo, hi, old, marks, self.band.task_weight):
-            tiles = tuple(overlapping(old, stretch.lo, stretch.hi))
-            yield _Cut(stretch, self._holders(max(tiles, key=tile_weight)) if tiles else (), tiles)
+    def _written(self, old: Sequence[TileEntry], marks: Sequence[Mark]) -> Iterator[_Cut]:
+        band, target = self.band, self.band.task_weight
+
+        def has_outgrown(tile: TileEntry) -> bool:
+            new = weight(marks_within(marks, tile.lo, tile.hi))
+            return tile_weight(tile) > (1 + SLACK) * target and not self._must_move(tile, new)
+
+        for outgrown, group in groupby(old, has_outgrown):
+            run = list(group)
+            if outgrown:
+                # The old cells aren't sampled, so only the task can cut them evenly.
+                for tile in run:
+                    stretch = Stretch(tile.lo, tile.hi, tile_weight(tile))
+                    share = int((1 + SLACK / 2) * tile.cells) // -(-stretch.weight // target) + 1
+                    yield _Cut(stretch, self._holders(tile), (tile,), (), min(share, band.shape.tile_cells))
+                continue
+            for stretch in recut(max(band.lo, run[0].lo), min(band.hi, run[-1].hi), run, marks, target):
+                tiles = tuple(overlapping(run, stretch.lo, stretch.hi))
+                yield _Cut(stretch, self._holders(max(tiles, key=tile_weight)), tiles)
+
+    def _must_move(self, tile: TileEntry, new_weight: int) -> bool:
+        """Whether its cuts can't stay."""
+        band = self.band
+        return tile.lo < band.lo or band.hi < tile.hi or is_swamped(tile, new_weight, band.task_weight)
 
     def _placed(self, cuts: list[_Cut]) -> list[_Cut]:
         """Give each worker neighbouring tiles to write, so that later rounds add to them all in one task."""

@@ -86,12 +86,14 @@ def _grow(
 
     [new] = add(inputs)
     summary = summarize_sum([*layers, new.data], tile.lo, tile.hi)
-    if new.cells:
-        overfull = summary.stored_cells > order.tile_cells
-        kept = 0 if overfull else min(kept, layers_kept(tile, len(new.data), HARD))
+    most_cells = order.tile_cells
+    if summary.stored_cells > most_cells:
+        kept, most_cells = 0, min(most_cells, summary.stored_cells // 2 + 1)
+    elif new.cells:
+        kept = min(kept, layers_kept(tile, len(new.data), HARD))
     if kept == len(layers):
         return kept, [new], summary
-    return kept, add([*layers[kept:], new.data], _ANY_SIZE if kept else order.tile_cells), summary
+    return kept, add([*layers[kept:], new.data], most_cells), summary
 
 
 async def _fetch(site: Site, refs: Iterable[Ref], lo: bytes, hi: bytes) -> list[bytes]:
