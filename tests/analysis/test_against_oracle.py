@@ -192,13 +192,17 @@ def test_zones_may_overlap_and_the_last_holds_the_rest(source):
     assert asdict(pairs["other", "other"]) == oracle.quantities(oracle.select(TRAFFIC, DAYS[0], exclude=a))
 
 
-def test_a_sound_day_verifies(source):
+@pytest.mark.parametrize(
+    ("source", "files"), [("folder", 1), ("late files", 3), ("cluster", 1)], indirect=["source"]
+)
+def test_a_sound_day_verifies(source, files):
     report = verify(View.open(source, Selection.parse(DAYS[1])), DAYS[1], deep=True)
     assert report.problems == []
     assert report.packets == sum(oracle.select(TRAFFIC, DAYS[1]).values())
-    assert report.recounted == report.receipts == len(oracle.HOURS)
+    assert report.recounted == report.receipts == files * len(oracle.HOURS)
 
 
+@pytest.mark.parametrize("source", ["folder", "cluster"], indirect=True)
 def test_packets_are_read_from_the_one_capture_that_has_them(source):
     options = {"days": DAYS[0], "src": [SCANNER], "dst": ["172.16.0.0/16"], "hour": "9"}
     evidence = write_packets(View.open(source, Selection.parse(**options)), io.BytesIO())
