@@ -1,5 +1,6 @@
 """Tell captures and their compression from their first bytes. A file's name never decides."""
 
+import re
 import struct
 from enum import IntEnum
 
@@ -48,6 +49,13 @@ _OTHER_FORMS = (
     (0, b"XCP\0", f"a NetXRay capture, which is not supported: {_CONVERT}"),
     (0, b"tcpdump: ", "tcpdump's messages, perhaps mixed with a capture: keep its standard error apart"),
 )
+_MATRIX_FORMS = {
+    rb"PAR1": "a Parquet file",
+    rb"%%MatrixMarket": "a Matrix Market file",
+    rb"src,dst,packets": "a CSV export",
+    rb"(unaddressed|[0-9.]{15}|[0-9a-f:]{39})[/0-9]*,[^,\n]+,[0-9]+\n": "a D4M export",
+    rb"[^\0]{1,96}\.grb\0": "a tar of GraphBLAS matrices, as the Graph Challenge has",
+}
 _TEXT_BYTES = bytes(range(32, 256)) + b"\t\n\f\r\x1b"
 
 
@@ -71,6 +79,19 @@ def sniff_size(head: bytes) -> int:
 def other_form(head: bytes) -> str | None:
     """What a file is and what to do with it, if it is an archive or a capture that can't be read."""
     return next((text for at, magic, text in _OTHER_FORMS if head.startswith(magic, at)), None)
+
+
+def matrix_form(head: bytes) -> str | None:
+    """What a file is, if it holds counts that were made from packets."""
+    if is_graphblas(head):
+        return "a GraphBLAS matrix"
+    return next((form for start, form in _MATRIX_FORMS.items() if re.match(start, head)), None)
+
+
+def is_graphblas(head: bytes) -> bool:
+    """A serialised matrix has no magic, but starts with its size, its type and the library's version."""
+    size, kind, version = struct.unpack("<QII", head[:16].ljust(16, b"\0"))
+    return bool(160 <= size < 2**48 and kind <= 14 and 5 <= version // 10**6 <= 30)
 
 
 def record_size(format: Format, order: str, head: bytes) -> int:

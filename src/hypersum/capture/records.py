@@ -26,6 +26,7 @@ from hypersum.capture.formats import (
     format_of,
     header_size,
     is_text,
+    matrix_form,
     other_form,
     record_size,
     sniff_size,
@@ -243,6 +244,8 @@ class Records:
         if len(head) < self._needed and not self._fed_all:
             return
         head = head[: self._needed]
+        if form := matrix_form(head):
+            raise NotACapture(f"it is {form}, and no capture: read it with `hypersum.read` in Python")
         if form := other_form(head):
             raise self.refusal(f"it is {form}")
         if (format := format_of(head)) is None:

@@ -101,7 +101,9 @@ def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | Non
         if cell_count != ipv4.cells:
             raise InvariantError(f"{cell_count:,} IPv4 cells were read where {ipv4.cells:,} were counted")
 
-    note = provenance.rollup_note(view.selection.rollup)
+    notes = provenance.rollup_notes(view.selection.rollup)
+    if other_packets:
+        notes.append(f"{other_packets} IPv6 and unaddressed packets are in the {REST_SUFFIX} file.")
     # The stack closes the main file last, so that it is never there without the rest.
     with ExitStack() as stack:
         file = stack.enter_context(writing(out))
@@ -109,9 +111,9 @@ def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | Non
         if rest:
             rest.write(CSV_HEADER)
         if kind == "grb":
-            write_grb(fitting(rest), file, note)
+            write_grb(fitting(rest), file, name=" ".join(notes))
         else:
-            file.write(_mtx_header(ipv4.cells, other_packets, note))
+            file.write(_mtx_header(ipv4.cells, notes))
             _write_text(batches(fitting(rest), TEXT_WORDS), _mtx_lines, file)
         if rest:  # A full disk must show before either file replaces its older self.
             file.flush()
@@ -121,14 +123,12 @@ def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | Non
     return rest_path if other_packets else None
 
 
-def _mtx_header(cell_count: int, other_packets: int, note: str) -> bytes:
+def _mtx_header(cell_count: int, notes: list[str]) -> bytes:
     lines = [
         "%%MatrixMarket matrix coordinate integer general",
         "% Packets by source (row) and destination (column). Index = numeric IPv4 address + 1.",
     ]
-    if other_packets:
-        lines.append(f"% {other_packets} IPv6 and unaddressed packets are in the {REST_SUFFIX} file.")
-    lines += [f"% {note}"] if note else []
+    lines += (f"% {note}" for note in notes)
     return "\n".join([*lines, f"{1 << 32} {1 << 32} {cell_count}\n"]).encode()
 
 

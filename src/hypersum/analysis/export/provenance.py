@@ -36,9 +36,9 @@ def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
     }
 
 
-def rollup_note(rollup: Rollup) -> str:
+def rollup_notes(rollup: Rollup) -> list[str]:
     """An index by number doesn't show that it stands for a prefix."""
-    return "" if rollup == Rollup() else f"hypersum --rollup-src {rollup.src} --rollup-dst {rollup.dst}"
+    return [] if rollup == Rollup() else [f"hypersum --rollup-src {rollup.src} --rollup-dst {rollup.dst}"]
 
 
 def noted_rollup(data: bytes) -> Rollup:

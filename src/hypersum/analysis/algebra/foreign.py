@@ -1,0 +1,234 @@
+"""Matrices from files and from other libraries, as arrays that combine with a day. They stay in memory."""
+
+import os
+import re
+import tarfile
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any, Literal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+import pyarrow.parquet
+
+from hypersum.analysis.addresses import Words, words_of
+from hypersum.analysis.algebra.assoc import Assoc
+from hypersum.analysis.algebra.terms import Held, Values, check_size, collected, extra, in_range, valued
+from hypersum.analysis.export.files import REST_SUFFIX
+from hypersum.analysis.export.provenance import noted_rollup
+from hypersum.analysis.notation import V4, V6, parse_range, prefix_length
+from hypersum.analysis.rows import join
+from hypersum.analysis.selection import Lengths, Rollup, parse_lengths
+from hypersum.capture.formats import is_graphblas
+from hypersum.errors import HypersumError
+from hypersum.matrix.keys import Section, reason_text
+
+ByteOrder = Literal["numeric", "reversed"]
+
+_HEAD_BYTES = 4096
+_SIDE = 1 << 32
+
+
+def read(source: object, byte_order: ByteOrder | None, max_cells: int) -> Assoc:
+    if byte_order not in (None, "numeric", "reversed"):
+        raise HypersumError(f'byte_order={byte_order!r}: use "numeric" or "reversed"')
+    reader, names = _Reader(byte_order, max_cells), []
+    for each in source if isinstance(source, list | tuple | Iterator) else [source]:
+        is_path = isinstance(each, str | os.PathLike)
+        names.append(str(each) if is_path else f"a {type(each).__name__}")
+        try:
+            reader.add_path(Path(each).expanduser()) if is_path else reader.add_object(each)  # type: ignore[arg-type]
+        except MemoryError:
+            raise
+        except (HypersumError, ValueError, OSError, pa.ArrowException, tarfile.TarError) as error:
+            raise HypersumError(f"{names[-1]}: {error}") from None
+    return Assoc(reader.held(names[0] if len(names) == 1 else f"{len(names)} matrices"), max_cells)
+
+
+class _Reader:
+    """Adds up whatever it is given."""
+
+    def __init__(self, byte_order: ByteOrder | None, max_cells: int) -> None:
+        self._byte_order, self._max_cells = byte_order, max_cells
+        self._parts: dict[Section, list[tuple[Words, Values]]] = defaultdict(list)
+        self._lengths: dict[tuple[int, int], int] = {}  # By end and by width of address.
+        self._size = 0
+
+    def held(self, name: str) -> Held:
+        self._settle()
+        kind = np.result_type(np.int64, *(parts[0][1] for parts in self._parts.values()))
+        cells = [
+            valued(at, parts[0][0], parts[0][1].astype(kind)) for at, parts in sorted(self._parts.items())
+        ]
+        ends = (
+            Lengths(self._lengths.get((end, V4), 32), self._lengths.get((end, V6), 128)) for end in (0, 1)
+        )
+        return Held(
+            list(filter(len, cells)), name, Rollup(*ends), kind, "packets" if kind.kind == "i" else "value"
+        )
+
+    def add_path(self, path: Path) -> None:
+        if path.is_dir():
+            if not (files := sorted([*path.rglob("*.tar"), *path.rglob("*.grb")])):
+                raise HypersumError("this folder has no .tar or .grb file: for a store, use hypersum.open")
+            for file in files:
+                self.add_path(file)
+            return
+        with path.open("rb") as stream:
+            head = stream.read(_HEAD_BYTES)
+        if head.startswith(b"PAR1"):
+            self._add_parquet(path)
+        elif head.startswith(b"%%MatrixMarket"):
+            matrix = extra("scipy.sparse").coo_array(extra("scipy.io").mmread(path))
+            self._add_indexed(matrix.shape, (*matrix.coords, matrix.data), noted_rollup(head))
+            self._add_rest(path, head)
+        elif is_graphblas(head):
+            self._add_serialized(data := path.read_bytes(), foreign=False)
+            self._add_rest(path, data[-_HEAD_BYTES:])
+        elif head.startswith(b"ustar", 257):
+            self._add_tar(path)
+        else:
+            self._add_csv(path)
+
+    def add_object(self, source: Any) -> None:
+        if type(source).__module__.startswith("graphblas."):
+            matrix = source.new() if hasattr(source, "new") else source
+            self._add_indexed(matrix.shape, matrix.to_coo(), Rollup())
+        elif hasattr(source, "tocoo"):
+            matrix = source.tocoo()
+            self._add_indexed(matrix.shape, (*matrix.coords, matrix.data), Rollup())
+        elif hasattr(source, "__arrow_c_stream__"):
+            self._add_batches(pa.RecordBatchReader.from_stream(source))
+        else:
+            raise HypersumError("give a path, an Arrow or pandas table, or a GraphBLAS or SciPy matrix")
+
+    def _add_parquet(self, path: Path) -> None:
+        with pyarrow.parquet.ParquetFile(path) as file:
+            selection = (file.schema_arrow.metadata or {}).get(b"hypersum.selection", b"").decode()
+            if len(ends := re.findall(r'"rollup_(?:src|dst)":"([0-9,]+)"', selection)) == 2:
+                self._note(Rollup(*map(parse_lengths, ends)))
+            self._add_batches(file.iter_batches(1 << 20))
+
+    def _add_csv(self, path: Path) -> None:
+        with pa.input_stream(path) as stream:  # It unpacks by the name's ending, as the reader does.
+            head = stream.read(_HEAD_BYTES)
+        if not head:  # An empty `d4m` export.
+            return
+        if b"\0" in head:
+            raise HypersumError("this is no CSV, Parquet, Matrix Market, GraphBLAS or tar file")
+        names = None if b"src" in head.partition(b"\n")[0] else ["src", "dst", "packets"]
+        options = pyarrow.csv.ReadOptions(column_names=names, block_size=16 << 20)
+        self._add_batches(pyarrow.csv.open_csv(path, read_options=options))
+
+    def _add_rest(self, path: Path, notes: bytes) -> None:
+        if (rest := path.with_name(path.name + REST_SUFFIX)).exists():
+            self._add_csv(rest)
+        elif f"packets are in the {REST_SUFFIX} file".encode() in notes:
+            raise HypersumError(f"its IPv6 and unaddressed packets are in {rest.name}: put that beside it")
+
+    def _add_tar(self, path: Path) -> None:
+        with tarfile.open(path) as archive:
+            if not (members := [member for member in archive if member.name.endswith(".grb")]):
+                raise HypersumError("this archive has no .grb file")
+            for member in members:
+                if file := archive.extractfile(member):
+                    self._add_serialized(file.read(), foreign=True)
+
+    def _add_serialized(self, data: bytes, *, foreign: bool) -> None:
+        gb = extra("graphblas")
+        try:
+            matrix = gb.Matrix.ss.deserialize(np.frombuffer(data, np.uint8))
+        except gb.exceptions.GraphblasException as error:
+            raise HypersumError(
+                f"GraphBLAS can't read it ({type(error).__name__}): it may be cut short"
+            ) from None
+        # Nothing in such a file tells, and the wrong guess gives plausible addresses.
+        if self._byte_order is None and (foreign or matrix.dtype != "UINT64"):
+            raise HypersumError(
+                'say how its addresses are numbered: byte_order="reversed" for what pcap2grb and trace2grb '
+                'write by default, or byte_order="numeric" for pcap2grb -S'
+            )
+        self._add_indexed(matrix.shape, matrix.to_coo(), noted_rollup(data[-_HEAD_BYTES:]))
+
+    def _add_indexed(self, shape: Any, cells: tuple[Any, ...], rollup: Rollup) -> None:
+        rows, columns, numbers = cells
+        if tuple(shape) != (_SIDE, _SIDE):
+            raise HypersumError(
+                f"its shape is {tuple(shape)}, and an index by IPv4 address needs 2^32 square"
+            )
+        ends = [end.astype(np.uint32)[:, None] for end in (rows, columns)]
+        ends = [end.byteswap() if self._byte_order == "reversed" else end for end in ends]
+        self._note(rollup)
+        self._add(Section.SRC4, join(*(end.astype(np.uint64) for end in ends)), numbers)
+
+    def _add_batches(self, batches: Iterable[pa.RecordBatch]) -> None:
+        for batch in filter(len, batches):
+            value = next((name for name in ("packets", "value") if name in batch.schema.names), None)
+            if value is None or not {"src", "dst"} <= set(batch.schema.names):
+                raise HypersumError("a table needs the columns src, dst, and packets or value")
+            if any(batch[name].null_count for name in ("src", "dst", value)):
+                raise HypersumError("a row has an empty cell")
+            src, dst = (batch[name].cast(pa.string()) for name in ("src", "dst"))
+            numbers = batch[value].to_numpy(zero_copy_only=False)
+            is_ipv6 = [pc.match_substring(end, ":").to_numpy(zero_copy_only=False) for end in (src, dst)]
+            if (mixed := np.flatnonzero(is_ipv6[0] != is_ipv6[1])).size:
+                raise HypersumError(f"{src[mixed[0]]} and {dst[mixed[0]]} are not of one family")
+            lost = pc.equal(src, "unaddressed").to_numpy(zero_copy_only=False)
+            codes = [_reason_code(reason) for reason in dst.filter(lost).to_pylist()]
+            self._add(Section.UNADDRESSED, np.array(codes, np.uint64)[:, None], numbers[lost])
+            for section, kept in (Section.SRC4, ~is_ipv6[0] & ~lost), (Section.SRC6, is_ipv6[0]):
+                ends = (self._addresses(end.filter(kept), n, section) for n, end in enumerate((src, dst)))
+                self._add(section, join(*ends), numbers[kept])
+
+    def _addresses(self, column: pa.Array, end: int, section: Section) -> Words:
+        encoded, width, firsts = column.dictionary_encode(), section.address_size, bytearray()
+        for word in encoded.dictionary.to_pylist():
+            first, last = parse_range(word)
+            if (
+                len(first) != width
+                or (bits := 8 * width if first == last else prefix_length(first, last)) is None
+            ):
+                raise HypersumError(f"{word!r} is not one address or prefix")
+            self._require(end, width, bits)
+            firsts += first
+        return np.asarray(words_of(bytes(firsts), width)[encoded.indices.to_numpy()])
+
+    def _note(self, rollup: Rollup) -> None:
+        for end, lengths in enumerate((rollup.src, rollup.dst)):
+            for width in V4, V6:
+                self._require(end, width, lengths.bits(width))
+
+    def _require(self, end: int, width: int, bits: int) -> None:
+        if (known := self._lengths.setdefault((end, width), bits)) != bits:
+            raise HypersumError(f"one end has prefixes of /{known} and /{bits}: an array has one length")
+
+    def _add(self, section: Section, keys: Words, numbers: Values) -> None:
+        if numbers.dtype.kind not in "biuf" or not np.isfinite(numbers).all():
+            raise HypersumError("its values must be numbers")
+        if len(keys):
+            exact = numbers.dtype.kind != "f"
+            self._parts[section].append(
+                (keys, in_range(numbers).astype(np.int64) if exact else numbers.astype(float))
+            )
+            self._size += len(keys)
+            if self._size > 1.25 * self._max_cells:  # Windows and hours repeat each other's cells.
+                self._settle()
+
+    def _settle(self) -> None:
+        for section, parts in self._parts.items():
+            cells = collected(section, *(np.concatenate(column) for column in zip(*parts, strict=True)))
+            parts[:] = [(cells.keys, cells.counts)]
+        self._size = sum(len(parts[0][0]) for parts in self._parts.values())
+        check_size(self._size, self._max_cells)
+
+
+def _reason_code(text: str) -> int:
+    """Undo `reason_text`."""
+    details = [0, *(int(number, 0) for number in re.findall(r"0x[0-9a-f]{1,8}|[1-9][0-9]{0,9}", text))]
+    for code in (reason << 32 | detail for reason in range(256) for detail in details):
+        if reason_text(code) == text:
+            return code
+    raise HypersumError(f"{text!r} is no reason for which a packet is unaddressed")

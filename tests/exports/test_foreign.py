@@ -1,0 +1,120 @@
+"""Exports read back as the day that they came from, and so do other tools' matrices."""
+
+import io
+import json
+import tarfile
+
+import graphblas
+import numpy as np
+import pandas
+import pyarrow.parquet
+import pytest
+
+import hypersum
+from hypersum.analysis.algebra.day import Day
+from hypersum.analysis.export.files import export
+from tests.exports.samples import DAY, in_order, random_cells, view_of
+from tests.exports.samples import hypersum as run
+
+HOURS = {0: random_cells(1, 300), 7: random_cells(2, 300)}
+
+
+def challenge_tar(path, windows):
+    """As pcap2grb writes it: UINT32, the first octet in the low byte, and no blocks to mark the end."""
+    data = io.BytesIO()
+    archive = tarfile.open(fileobj=data, mode="w", format=tarfile.USTAR_FORMAT)  # noqa: SIM115
+    for n, (src, dst, packets) in enumerate(windows):
+        row, column = ([int.from_bytes(bytes(end), "little")] for end in (src, dst))
+        matrix = graphblas.Matrix.from_coo(row, column, [packets], "UINT32", nrows=2**32, ncols=2**32)
+        member, blob = tarfile.TarInfo(f"{n}.grb"), matrix.ss.serialize("zstd").tobytes()
+        member.size = len(blob)
+        archive.addfile(member, io.BytesIO(blob))
+    path.write_bytes(data.getvalue())
+    return path
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"rollup_src": "24,48", "rollup_dst": "9,64"}, {"hour": "3"}], ids=str
+)
+@pytest.mark.parametrize("kind", ["csv", "d4m", "parquet", "mtx", "grb"])
+def test_every_export_reads_back(tmp_path, kind, options):
+    day = Day(view := view_of(HOURS, **options), 10**6)
+    export(view, kind, tmp_path / "file")
+    found = hypersum.read(tmp_path / "file")
+    assert found.equals(day) and (found + day).sum() == 2 * day.sum()
+
+
+@pytest.mark.parametrize("kind", ["csv", "parquet"])
+def test_an_export_by_the_hour(tmp_path, kind):
+    export(view := view_of(HOURS), kind, tmp_path / "file", each="hour")
+    table = (pandas.read_csv if kind == "csv" else pandas.read_parquet)(tmp_path / "file")
+    assert list(table) == ["src", "dst", "packets", "hour"]
+    assert list(table.itertuples(index=False)) == [
+        (*cell, f"{DAY}T{hour:02}") for hour in HOURS for cell in in_order(HOURS[hour])
+    ]
+    assert hypersum.read(tmp_path / "file").equals(Day(view, 10**6))
+
+
+def test_parquet_records_its_selection_but_no_real_address_once_anonymized(tmp_path):
+    view = view_of(HOURS, hour="0-7", src=["10.0.0.0/8", "::1"], min_packets=2)
+    export(view, "parquet", tmp_path / "plain")
+    export(view, "parquet", tmp_path / "hidden", key=bytes(32))
+    plain, hidden = (pyarrow.parquet.read_metadata(tmp_path / name).metadata for name in ("plain", "hidden"))
+    assert (plain[b"hypersum.day"], plain[b"hypersum.version"]) == (DAY.encode(), b"1")
+    expected = {"hour": "0-7", "src": ["10.0.0.0/8", "::1"], "min_packets": 2}
+    assert json.loads(plain[b"hypersum.selection"]).items() >= expected.items()
+    assert json.loads(hidden[b"hypersum.selection"])["src"] == "withheld"
+
+
+def test_tables_and_matrices_in_memory():
+    day = Day(view_of(HOURS), 10**6)
+    ipv4 = day["0.0.0.0/0", :]
+    assert hypersum.read(day.to_arrow()).equals(day) and hypersum.read((day / 4).to_pandas()).equals(day / 4)
+    assert hypersum.read(ipv4.to_graphblas().T).equals(ipv4.T)
+    assert hypersum.read([ipv4.to_scipy(), ipv4.to_graphblas()]).equals(2 * ipv4)
+    with pytest.raises(MemoryError):
+        hypersum.read(day.to_arrow(), max_cells=10)
+
+
+def test_the_graph_challenge_s_windows_are_added_without_wrapping(tmp_path):
+    tar = challenge_tar(tmp_path / "a.tar", [([10, 0, 0, 1], [192, 0, 2, 255], 2**32 - 1)] * 3)
+    assert hypersum.read(tmp_path, byte_order="reversed").to_dict() == {
+        ("10.0.0.1", "192.0.2.255"): 3 * (2**32 - 1)
+    }
+    assert hypersum.read(tar, byte_order="numeric").row_keys() == ["1.0.0.10"]
+    with pytest.raises(hypersum.HypersumError, match="byte_order"):
+        hypersum.read(tar)
+
+
+def test_what_is_not_a_whole_matrix_is_refused_with_the_cause(tmp_path):
+    for kind in "mtx", "grb", "parquet":
+        export(view_of(HOURS), kind, tmp_path / kind)
+        (tmp_path / f"{kind}.rest.csv").unlink(missing_ok=True)
+        (tmp_path / f"cut-{kind}").write_bytes((tmp_path / kind).read_bytes()[:-300])
+    for source, cause in [
+        *((tmp_path / kind, "rest.csv") for kind in ("mtx", "grb")),
+        *((tmp_path / f"cut-{kind}", f"cut-{kind}") for kind in ("mtx", "grb", "parquet")),
+        (graphblas.Matrix.from_dense(np.eye(2)), r"2\^32 square"),
+        (pandas.DataFrame({"a": [1]}), "needs the columns"),
+        (pandas.DataFrame({"src": ["::1"], "dst": ["1.1.1.1"], "value": [1]}), "one family"),
+        (pandas.DataFrame({"src": ["1.0.0.0/8", "2.0.0.1"], "dst": "1.1.1.1", "value": 1}), "one length"),
+    ]:
+        with pytest.raises(hypersum.HypersumError, match=cause):
+            hypersum.read(source)
+
+
+def test_build_names_the_form_of_a_matrix(tmp_path):
+    forms = {
+        "csv": "CSV",
+        "d4m": "D4M",
+        "parquet": "Parquet",
+        "mtx": "Matrix Market",
+        "grb": "GraphBLAS matrix",
+    }
+    for kind in forms:
+        export(view_of(HOURS), kind, tmp_path / kind)
+    challenge_tar(tmp_path / "tar", [([1, 1, 1, 1], [2, 2, 2, 2], 1)])
+    forms["tar"] = "tar of GraphBLAS"
+    done = run("build", *forms, "--out", "store", "--tap", "a", cwd=tmp_path, text=True)
+    assert done.returncode == 1
+    assert [form for form in forms.values() if f"it is a {form}" not in done.stderr] == []
