@@ -1,4 +1,4 @@
-"""Three supervised etcd members under continuous writes. Run from the repository's root.
+"""Supervised etcd members under continuous writes. Run from the repository's root.
 
 python -m experiments.etcd_faults random --count 100   # any lost write ends it with an error
 python -m experiments.etcd_faults failover             # the leader is lost: time to the next commit
@@ -27,15 +27,15 @@ DISKS = ("intact", "old", "empty", "flipped")
 async def random_fault(rig, writer, rng, options):
     """At most one disk goes bad in each fault."""
     kind = rng.choice(options.kinds)
-    disk, (bad, second, third) = rng.choice(options.disks), rng.sample(range(3), 3)
+    disk, (bad, second, *rest) = rng.choice(options.disks), rng.sample(sorted(rig.pids), options.members)
     if kind == "paused":
         rig.signal(bad, signal.SIGSTOP)
         await asyncio.sleep(rng.uniform(0, 8))
         rig.signal(bad, signal.SIGCONT)
         return kind
-    down = {"one down": [bad], "two down": [bad, second]}.get(kind, [bad, second, third])
-    if kind == "lagging":  # Only `bad` and `third` get the last writes.
-        rig.kill(second)
+    down = {"one down": [bad], "two down": [bad, second]}.get(kind, [bad, second, *rest])
+    if kind == "lagging":  # Only a bare majority, with `bad` in it, gets the last writes.
+        rig.kill(*[second, *rest][: options.members // 2])
         await writer.more()
     rig.kill(*(member for member in down if member in rig.pids))
     rig.spoil(bad, disk)
@@ -45,7 +45,7 @@ async def random_fault(rig, writer, rng, options):
     if kind == "during recovery":
         for _ in range(3):
             await asyncio.sleep(rng.uniform(0.2, 2))
-            rig.kill(victim := rng.randrange(3))
+            rig.kill(victim := rng.randrange(options.members))
             rig.start(victim)
     return f"{kind}, {disk}"
 
@@ -53,7 +53,7 @@ async def random_fault(rig, writer, rng, options):
 async def run_random(rig, writer, options, times):
     rng = random.Random(options.seed)
     for _ in range(options.count):
-        for member in range(3):
+        for member in range(options.members):
             if rng.random() < 0.3 or not (rig.directory / f"old-{member}").exists():
                 rig.copy_disk(member)
         await writer.more()
@@ -118,7 +118,7 @@ async def run_rejoin(rig, writer, options, times):
 
 async def main(rig, options):
     times = defaultdict(list)
-    rig.start(0, 1, 2)
+    rig.start(*range(options.members))
     async with contextlib.aclosing(Writer(rig.catalog())) as writer:
         await writer.check(rig)
         if options.member != "gate":
@@ -136,9 +136,11 @@ if __name__ == "__main__":
     parser.add_argument("--count", type=int, default=12)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--member", choices=["gate", "learner", "plain"], default="gate")
+    parser.add_argument("--members", type=int, choices=[3, 5], default=3)
     parser.add_argument("--kinds", nargs="+", choices=KINDS, default=KINDS)
     parser.add_argument("--disks", nargs="+", choices=DISKS, default=DISKS)
     folder = Path(tempfile.mkdtemp(prefix="etcd-faults-"))
     print(f"logs are in {folder}", flush=True)
-    with Rig(folder) as three:
-        asyncio.run(main(three, parser.parse_args()))
+    options = parser.parse_args()
+    with Rig(folder, options.members) as rig:
+        asyncio.run(main(rig, options))

@@ -21,7 +21,7 @@ from hypersum.errors import HypersumError
 from hypersum.generate.traffic import FILE_PACKETS, Traffic, parse_minutes, plan_files
 from hypersum.periods import parse_day
 from hypersum.protocol import api
-from hypersum.protocol.config import MAX_CONTROL
+from hypersum.protocol.config import DEFAULT_CONTROL
 
 # The options that describe a run, which `prepare` and `local` share.
 JOB_OPTIONS: dict[str, dict[str, Any]] = {
@@ -39,7 +39,7 @@ JOB_OPTIONS: dict[str, dict[str, Any]] = {
     "flood": {"default": "none"},
     "closes": {"type": int, "default": 3, "help": "how many closes to make last files for"},
     "gzip-closes": {"type": int, "default": 0, "help": "further closes, of hour-long gzip files"},
-    "controls": {"type": int, "default": MAX_CONTROL, "help": "the first machines run the control nodes"},
+    "controls": {"type": int, "default": DEFAULT_CONTROL, "help": "the first machines run the control nodes"},
     "stream": {"type": int, "choices": (0, 1), "default": 0, "help": "1 generates the backlog as it is sent"},
 }
 CLOSE_OPTIONS: dict[str, dict[str, Any]] = {

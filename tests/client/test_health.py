@@ -45,7 +45,7 @@ def status(down="", day=DAY, usage=USAGE, halted="", state="in", drained=False, 
         (status(a={"used_bytes": 900}), [(1, "filling-disk")]),
         (status(a={"full": True}), [(1, "full-disk")]),
         (status(a={"full": True}, b={"full": True}), [(2, "full-disk")]),
-        (status(a={"etcd_waiting": True}), [(1, "catalog")]),
+        (status(a={"etcd_waiting": True, "etcd_members": 1}), [(1, "catalog")]),
         (status(a={"damaged": 1}), [(1, "damage")]),
         (status(a={"certificate_expires_s": NOW_S + 10 * 86400}), [(1, "certificate")]),
         (status(a={"certificate_expires_s": NOW_S + 3600}), [(2, "certificate")]),
@@ -53,6 +53,21 @@ def status(down="", day=DAY, usage=USAGE, halted="", state="in", drained=False, 
 )
 def test_each_trouble_has_its_level(cluster, expected):
     assert [(reason.level, reason.kind) for reason in judge(cluster, TAPS, NOW_S)] == expected
+
+
+@pytest.mark.parametrize(
+    ("members", "down", "expected"),
+    [
+        (3, "", None),
+        (3, "a", "2 of 3 control nodes serve the catalog: stop no other control node; start or replace a"),
+        (5, "", "4 of 5 control nodes serve the catalog: it can spare one more; start or replace the others"),
+        (5, "a", "3 of 5 control nodes serve the catalog: stop no other control node; start or replace a"),
+    ],
+)
+def test_health_says_how_many_control_nodes_can_be_spared(members, down, expected):
+    cluster = status(down, **{node: {"etcd_members": members} for node in NODES[:members]})
+    said = [reason.message for reason in judge(cluster, TAPS, NOW_S) if reason.kind == "catalog"]
+    assert [message.removesuffix(" in cluster.toml") for message in said] == ([expected] if expected else [])
 
 
 def test_only_a_listed_tap_can_be_silent():

@@ -1,4 +1,4 @@
-"""Three real etcd members, each under its supervisor in a process of its own, as on control nodes."""
+"""Real etcd members, each under its supervisor in a process of its own, as on control nodes."""
 
 import asyncio
 import contextlib
@@ -11,12 +11,15 @@ from pathlib import Path
 
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 
 from hypersum.deploy import setup
 from hypersum.deploy.local_processes import HOST, free_ports, spawn
 from hypersum.errors import Unavailable
-from hypersum.etcd.member import ADVERT_ROUTE, EtcdMember, Status, open_catalog
-from hypersum.etcd.process import client_address
+from hypersum.etcd.folder import read_progress
+from hypersum.etcd.member import EtcdMember, open_catalog
+from hypersum.etcd.members import ADVERT_ROUTE
+from hypersum.etcd.process import client_address, find_program
 from hypersum.protocol.config import ClusterConfig, Control, Settings, load
 from hypersum.protocol.tls import Identity
 from hypersum.store.catalog import HEAD
@@ -27,17 +30,40 @@ needs_etcd = pytest.mark.skipif(
 )
 
 
+def new_control(member):
+    port, *etcd_ports = free_ports(3)
+    return Control(str(member), f"{HOST}:{port}", *etcd_ports)
+
+
+def under_writes(directory, scenario, members=3):
+    async def main(rig):
+        rig.start(*range(members))
+        async with contextlib.aclosing(Writer(rig.catalog())) as writer:
+            await writer.check(rig)
+            for member in range(members):
+                rig.copy_disk(member)
+            await writer.more()
+            await scenario(rig, writer)
+
+    with Rig(directory, members) as rig:
+        asyncio.run(main(rig))
+
+
+async def until(condition):
+    async with asyncio.timeout(120):
+        while not condition():
+            await asyncio.sleep(0.05)
+
+
 class Rig:
     program = (__file__,)
 
     def __init__(self, directory, members=3):
         self.directory = directory
-        ports = iter(free_ports(3 * members))
-        control = [Control(str(i), f"{HOST}:{next(ports)}", next(ports), next(ports)) for i in range(members)]
-        self.config = setup.new_cluster(directory, control, "etcd", Settings())
-        setup.save(directory, self.config, self.config.admin_token)
+        self.configure(
+            setup.new_cluster(directory, list(map(new_control, range(members))), "etcd", Settings())
+        )
         self.identity = Identity(self.config, directory, directory / "client", HOST)
-        self.addresses = [client_address(member) for member in control]
         self.pids = {}
 
     def __enter__(self):
@@ -45,6 +71,34 @@ class Rig:
 
     def __exit__(self, *_):
         self.kill(*self.pids)
+
+    def configure(self, config=None, **changes):
+        """Write the settings, which a member reads when it next starts."""
+        self.config = replace(config or self.config, **changes)
+        setup.save(self.directory, self.config, self.config.admin_token)
+        self.addresses = [client_address(member) for member in self.config.control]
+
+    def wrap_etcd(self, line):
+        """From now on, run this line of shell before each start of etcd."""
+        real = find_program(replace(self.config, etcd_program="etcd"), self.directory)
+        script = self.directory / "draft"
+        script.write_text(f'#!/bin/sh\n{line}\nexec {real} "$@"\n')
+        script.chmod(0o700)
+        script.rename(self.directory / "wrapped")
+        self.configure(etcd_program="./wrapped")
+
+    def log(self, member):
+        return (self.directory / f"{member}.log").read_text()
+
+    def progress(self, member):
+        return read_progress(self.disk(member))
+
+    async def post(self, member, path):
+        gateway = Gateway(self.identity.peer_context)
+        try:
+            return parse(await gateway.post(self.addresses[member], path, b"{}"), dict)
+        finally:
+            await gateway.close()
 
     def start(self, *members):
         for i in members:
@@ -107,15 +161,11 @@ class Rig:
             await self.read(member, HEAD)
 
     async def leader(self):
-        gateway = Gateway(self.identity.peer_context)
-        try:
-            while True:
-                for i in self.pids:
-                    status = parse(await gateway.post(self.addresses[i], "maintenance/status", b"{}"), Status)
-                    if status.leader == status.header.member_id:
-                        return i
-        finally:
-            await gateway.close()
+        while True:
+            for i in self.pids:
+                status = await self.post(i, "maintenance/status")
+                if status.get("leader") == status["header"]["member_id"]:
+                    return i
 
 
 class Writer:

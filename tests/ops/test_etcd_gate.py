@@ -2,80 +2,91 @@
 
 import itertools
 
+import pytest
 from msgspec.structs import replace
 
-from hypersum.etcd.gate import PATIENCE_S, Advert, Start, Wait, cold_start, should_stop
-from hypersum.etcd.log import EMPTY
+from hypersum.etcd.gate import ABSENT_S, STUCK_S, Advert, Progress, Start, Wait, cold_start, majority
 
-TAILS = [EMPTY, (1, 3), (2, 5), (2, 9), (3, 7)]
-
-
-def waiting(tails, failed=()):
-    return [Advert("waiting", f"nonce {i}", tail, i in failed) for i, tail in enumerate(tails)]
+EMPTY = Progress()
 
 
-def starters(adverts):
-    return {i: start for i in range(3) if isinstance(start := cold_start(i, adverts), Start)}
+def at(revision, founding="first", seen=()):
+    return Progress(founding, revision, seen)
 
 
-def test_exactly_two_start_and_one_has_the_best_log():
-    for tails in itertools.product(TAILS, repeat=3):
-        adverts, ever_led = waiting(tails), max(tails) > (1, 3)
+def waiting(*disks, failed=()):
+    return [disk and Advert("waiting", f"nonce {i}", disk, i in failed) for i, disk in enumerate(disks)]
+
+
+def starters(adverts, waited_s=0):
+    asked = [i for i, advert in enumerate(adverts) if advert and advert.state == "waiting"]
+    return {i: start for i in asked if isinstance(start := cold_start(i, adverts, waited_s), Start)}
+
+
+def running(adverts, member):
+    return [replace(a, state="running", nonce="") if i == member else a for i, a in enumerate(adverts)]
+
+
+@pytest.mark.parametrize("count", [3, 5])
+def test_a_bare_majority_starts_and_has_the_best_disk(count):
+    for revisions in itertools.product([0, 1, 5, 9], repeat=count):
+        adverts = waiting(*(at(revision) if revision else EMPTY for revision in revisions))
         started = starters(adverts)
-        if ever_led and tails.count(EMPTY) == 2:
-            assert not started
+        if count - revisions.count(0) < majority(count):
+            assert set(started) == (set() if any(revisions) else {0})
             continue
-        first, second = started
-        assert max(tails[first], tails[second]) == max(tails)
-        founding = started[second].founding
-        assert bool(founding) != ever_led
-        assert started[first] == Start(founding, invites=adverts[second].nonce)
-        # Once one has started, its partner follows and the third stays out.
-        adverts[first] = Advert("running", invites=started[first].invites, founding=founding)
-        assert cold_start(second, adverts) == Start(founding)
-        assert isinstance(cold_start(3 - first - second, adverts), Wait)
-        adverts[second] = replace(adverts[second], nonce="after a restart")
-        assert isinstance(cold_start(second, adverts), Wait)
+        assert list(started.values()) == [Start()] * majority(count)
+        assert sorted(revisions[i] for i in started) == sorted(revisions)[-majority(count) :]
+        for first in started:  # Whichever starts first, the same ones follow.
+            assert set(starters(running(adverts, first))) == set(started) - {first}
 
 
-def of_foundings(cluster_ids, tails):
-    return [replace(a, cluster_id=id_) for a, id_ in zip(waiting(tails), cluster_ids, strict=True)]
+@pytest.mark.parametrize("count", [3, 5])
+def test_a_majority_goes_on_without_the_absent_after_a_wait(count):
+    for present in itertools.combinations(range(count), majority(count)):
+        adverts = waiting(*(at(9 + i) if i in present else None for i in range(count)))
+        assert not starters(adverts, ABSENT_S - 1)
+        assert set(starters(adverts, ABSENT_S)) == set(present)
+        assert set(starters(running(adverts, present[0]), ABSENT_S)) == set(present[1:])
+        adverts[present[0]] = Advert("busy")
+        assert not starters(adverts, 1e9)
 
 
-def test_a_longer_log_from_another_founding_counts_as_empty():
-    for stranger in range(3):
-        ids = [1 if i == stranger else 2 for i in range(3)]
-        started = starters(of_foundings(ids, [(6, 687) if id_ == 1 else (3, 946) for id_ in ids]))
-        assert set(started) == {0, 1, 2} - {stranger}
-        assert not any(start.founding for start in started.values())
+def test_an_empty_or_old_disk_makes_no_majority():
+    remembers = at(9, seen=(9, 8, 9))
+    for bad in EMPTY, at(7), at(99, "another"):
+        assert not starters(waiting(remembers, bad, None), 1e9)
+        assert set(starters(waiting(remembers, bad, at(12)), 1e9)) == {0, 2}
+    assert set(starters(waiting(remembers, at(8), None), ABSENT_S)) == {0, 1}
+    # With everybody there, nothing better can come, and the best log still wins.
+    assert set(starters(waiting(remembers, at(7), at(3)))) == {0, 1}
+
+
+def test_a_founding_needs_everybody_and_admits_only_those_who_waited():
+    assert not starters(waiting(EMPTY, EMPTY, None), 1e9)
+    adverts = waiting(EMPTY, EMPTY, EMPTY)
+    (start,) = starters(adverts).values()
+    adverts[0] = Advert("running", progress=Progress(start.founding), invites=start.invites)
+    assert starters(adverts) == {1: Start("nonce 0"), 2: Start("nonce 0")}
+    adverts[1] = replace(adverts[1], nonce="after a restart")
+    assert set(starters(adverts)) == {2}
 
 
 def test_rival_foundings_give_way_to_a_new_one():
-    for third in (EMPTY, (1, 3), (2, 5)):
-        first, second = starters(of_foundings([1, 2, 3], [(6, 687), (3, 946), third])).values()
-        assert first.founding == second.founding != ""
-    # A founding that never had a leader is no rival, so the one catalog isn't given up.
-    assert not starters(of_foundings([1, 2, 3], [(6, 687), (1, 3), (1, 3)]))
+    for third in (EMPTY, at(0, "c"), at(5, "c")):
+        assert starters(waiting(at(687, "a"), at(946, "b"), third))[0].founding == "nonce 0"
+    # A founding that never served is no rival, so the one catalog isn't given up.
+    decision = cold_start(0, waiting(at(687, "a"), at(0, "b"), at(0, "c")), 1e9)
+    assert isinstance(decision, Wait) and "cluster restore" in decision.reason
 
 
-def test_nobody_starts_without_all_three():
-    for third in (None, Advert("busy"), Advert("running")):
-        adverts = [*waiting([(2, 9), (2, 9)]), third]
-        assert isinstance(cold_start(0, adverts), Wait)
-        assert isinstance(cold_start(1, adverts), Wait)
+def test_a_failed_member_is_passed_over_only_if_others_will_do():
+    assert set(starters(waiting(at(9), at(9), at(5), failed=[0]))) == {1, 2}
+    assert set(starters(waiting(at(9), at(8), at(5), failed=[0, 1]))) == {0, 2}
+    assert set(starters(waiting(at(9), EMPTY, at(5), failed=[0]))) == {0, 2}
 
 
-def test_a_failed_member_is_passed_over_only_as_the_one_bad_disk():
-    assert set(starters(waiting([(2, 9), (2, 9), (2, 5)], failed=[0]))) == {1, 2}
-    assert set(starters(waiting([(2, 9), (2, 9), (2, 5)], failed=[0, 1]))) == {0, 1}
-    assert set(starters(waiting([(2, 9), EMPTY, (2, 5)], failed=[0]))) == {0, 2}
-
-
-def test_a_leaderless_member_stops_only_if_that_helps():
-    mine, (a, b) = Advert("running"), waiting([(2, 9), (2, 9)])
-    assert should_stop(mine, [a, b], 0)
-    assert not should_stop(replace(mine, invites=a.nonce), [a, b], 0)
-    assert not should_stop(mine, [a, mine], 0)
-    assert should_stop(mine, [a, mine], PATIENCE_S + 1)
-    assert not should_stop(mine, [a, None], 1000)
-    assert not should_stop(mine, [mine, mine], 1000)
+def test_the_rest_start_if_the_first_cannot_elect_a_leader():
+    adverts = running(running(waiting(at(9), at(9), at(5)), 0), 1)
+    assert not starters(adverts, STUCK_S)
+    assert set(starters(adverts, STUCK_S + 1)) == {2}

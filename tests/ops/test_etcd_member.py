@@ -3,38 +3,19 @@
 import asyncio
 import contextlib
 import os
-import shutil
 import signal
 import socket
 import ssl
 
 import pytest
-from msgspec.structs import replace
 
-from hypersum.deploy import setup
-from hypersum.deploy.local_processes import free_ports
 from hypersum.errors import Corrupt, Unavailable
-from hypersum.etcd.log import EMPTY, read_tail
-from hypersum.etcd.process import client_address
-from hypersum.protocol.config import Control
+from hypersum.etcd.folder import PROGRESS_FILE, read_progress
+from hypersum.etcd.gate import ABSENT_S
 from hypersum.store.etcd import EtcdCatalog
-from tests.ops.etcd_rig import Rig, Writer, needs_etcd
+from tests.ops.etcd_rig import Writer, needs_etcd, new_control, under_writes, until
 
 pytestmark = needs_etcd
-
-
-def under_writes(directory, scenario, members=3):
-    async def main(rig):
-        rig.start(*range(members))
-        async with contextlib.aclosing(Writer(rig.catalog())) as writer:
-            await writer.check(rig)
-            for member in range(members):
-                rig.copy_disk(member)
-            await writer.more()
-            await scenario(rig, writer)
-
-    with Rig(directory, members) as rig:
-        asyncio.run(main(rig))
 
 
 async def assert_unavailable(catalog):
@@ -83,7 +64,7 @@ def test_a_lagging_member_and_a_bad_disk_wait_for_the_only_holder(tmp_path, disk
     under_writes(tmp_path, scenario)
 
 
-def test_a_member_left_alone_stops_for_a_cold_start(tmp_path):
+def test_a_member_left_alone_is_joined_by_the_better_disk(tmp_path):
     async def scenario(rig, writer):
         rig.kill(0, 1)
         rig.spoil(0, "old")
@@ -97,11 +78,7 @@ def test_a_machine_with_a_new_address_replaces_a_lost_one(tmp_path):
     async def scenario(rig, writer):
         rig.kill(2)
         rig.spoil(2, "empty")
-        port, *etcd_ports = free_ports(3)
-        moved = Control("2", f"127.0.0.1:{port}", *etcd_ports)
-        config = replace(rig.config, control=(*rig.config.control[:2], moved))
-        setup.save(tmp_path, config, config.admin_token)
-        rig.addresses[2] = client_address(moved)
+        rig.configure(control=(*rig.config.control[:2], new_control(2)))
         rig.start(2)
         await writer.check(rig)
         for member in (0, 1):  # Each reads the new config, and needs the new member to rejoin.
@@ -119,9 +96,7 @@ def test_two_lost_disks_wait_until_the_third_is_given_up(tmp_path):
         for member in (0, 1):
             rig.spoil(member, "empty")
         rig.start(0, 1)
-        async with asyncio.timeout(120):
-            while "delete the third's too" not in (tmp_path / "0.log").read_text():
-                await asyncio.sleep(0.1)
+        await until(lambda: "delete the remaining ones too" in rig.log(0))
         assert not rig.disk(0).exists()
         rig.kill(2)
         rig.spoil(2, "empty")
@@ -133,11 +108,12 @@ def test_two_lost_disks_wait_until_the_third_is_given_up(tmp_path):
 
 def test_a_folder_from_an_earlier_founding_is_not_taken_for_this_one(tmp_path):
     async def scenario(rig, writer):
-        # Elections give the first founding's log a term that the second's won't have reached.
+        # Elections give the first founding's log a term and a revision that the second's won't have reached.
         for member in (0, 1, 2, 0):
             rig.kill(member)
             rig.start(member)
             await writer.check(rig)
+        await writer.more(300)
         rig.copy_disk(0)
         await writer.aclose()
         rig.kill(0, 1, 2)
@@ -149,7 +125,7 @@ def test_a_folder_from_an_earlier_founding_is_not_taken_for_this_one(tmp_path):
             for stopped in ((0, 1, 2), (0,)):  # A cold start, and then one behind the other two.
                 rig.kill(*stopped)
                 rig.spoil(0, "old")
-                assert len(stopped) == 1 or read_tail(rig.disk(0)) > read_tail(rig.disk(1))
+                assert len(stopped) == 1 or rig.progress(0).revision > rig.progress(1).revision
                 rig.start(*stopped)
                 await writer.check(rig)
 
@@ -157,10 +133,10 @@ def test_a_folder_from_an_earlier_founding_is_not_taken_for_this_one(tmp_path):
         rig.kill(0, 1, 2)
         rig.spoil(0, "old")
         rig.spoil(1, "empty")
-        last_tail = read_tail(rig.disk(2))
+        last = rig.progress(2)
         rig.start(0, 1, 2)
         assert [await rig.read(member) for member in range(3)] == [{}, {}, {}]
-        assert read_tail(rig.disk(2).with_suffix(".discarded")) == last_tail
+        assert read_progress(rig.disk(2).with_suffix(".discarded")) == last
 
     under_writes(tmp_path, scenario)
 
@@ -201,17 +177,87 @@ def test_one_member_dies_with_its_node_and_admits_no_stranger(tmp_path):
                 socket.create_connection(("127.0.0.1", rig.config.control[0].etcd_peer_port)).close()
                 await asyncio.sleep(0.05)
 
-        term, index = read_tail(rig.disk(0))
-        assert term == 2
-        assert index > writer.acknowledged
-        torn = shutil.copytree(rig.disk(0), tmp_path / "torn")
-        (segment,) = torn.glob("member/wal/*.wal")
-        log = segment.read_bytes()
-        segment.write_bytes(log[: log.rindex(b"catalog/head")] + bytes(4096))
-        assert read_tail(torn) == (term, index - 1)
-        assert read_tail(tmp_path / "absent") == EMPTY
-
         rig.start(0)
         await writer.check(rig)
 
     under_writes(tmp_path, scenario, members=1)
+
+
+@pytest.mark.parametrize("members", [3, 5])
+def test_restarts_end_by_themselves_while_a_minority_is_dead(tmp_path, members):
+    async def scenario(rig, writer):
+        rig.kill(*range(members // 2))
+        await writer.check(rig)
+        for restarted in [members - 1], list(rig.pids):
+            for member in restarted:
+                os.kill(rig.pids[member], signal.SIGTERM)
+                os.waitpid(rig.pids.pop(member), 0)
+            rig.start(*restarted)
+            await writer.check(rig)
+
+    under_writes(tmp_path, scenario, members)
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_a_bad_disk_gets_no_vote_however_long_the_only_holder_stays_away(tmp_path, disk):
+    async def scenario(rig, writer):
+        await until(
+            lambda: max(rig.progress(0).seen[1:2], default=0) > read_progress(tmp_path / "old-1").revision
+        )
+        rig.kill(0)
+        await writer.more()
+        rig.kill(1, 2)
+        rig.spoil(1, disk)
+        rig.start(0, 1)
+        await until(lambda: "neither old nor empty" in rig.log(1))
+        await asyncio.sleep(ABSENT_S - 8)
+        await assert_unavailable(rig.catalog())
+        rig.start(2)
+        await writer.check(rig)
+
+    under_writes(tmp_path, scenario)
+
+
+def test_five_members_survive_any_two_disks(tmp_path):
+    async def scenario(rig, writer):
+        leader = await rig.leader()
+        pair = leader, (leader + 1) % 5
+        for stopped in pair, range(5):
+            rig.kill(*pair)
+            await writer.more()
+            rig.kill(*set(stopped) - set(pair))
+            rig.spoil(pair[0], "old")
+            rig.spoil(pair[1], "empty")
+            rig.start(*stopped)
+            await writer.check(rig)
+
+    under_writes(tmp_path, scenario, members=5)
+
+
+def test_three_members_grow_to_five_under_writes(tmp_path):
+    async def scenario(rig, writer):
+        rig.configure(control=(*rig.config.control, new_control(3), new_control(4)))
+        rig.start(3, 4)
+        await writer.check(rig)  # A learner answers no such read.
+        listed = (await rig.post(0, "cluster/member/list"))["members"]
+        assert sorted((m["name"], m.get("isLearner", False)) for m in listed) == [
+            (f"m{i}", False) for i in range(5)
+        ]
+        rig.kill(0, 1)  # Member 2 still has the old settings.
+        await writer.check(rig)
+
+    under_writes(tmp_path, scenario)
+
+
+def test_folders_without_a_record_of_their_progress_are_continued(tmp_path):
+    """Release 0.4.0 kept none."""
+
+    async def scenario(rig, writer):
+        rig.kill(0, 1, 2)
+        for member in range(3):
+            (rig.disk(member) / PROGRESS_FILE).unlink()
+        rig.start(0, 1, 2)
+        await writer.check(rig)
+        assert not list(tmp_path.glob("*/etcd.discarded"))
+
+    under_writes(tmp_path, scenario)

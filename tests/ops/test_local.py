@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from hypersum.client import health
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import find_nodes, free_ports, has_ended, spawn, stop
@@ -110,6 +111,8 @@ def test_a_node_that_fails_is_named_and_the_rest_are_stopped(folder):
         (["up", "--set", "fanin=3"], "unknown field `fanin`"),
         (["up", "--set", "fan_in=1"], "at least 2"),
         (["up", "--set", "audit_every_s=soon"], "audit_every_s"),
+        (["up", "--control-nodes", "4"], "give 3 or 5"),
+        (["up", "--control-nodes", "5", "--nodes", "4"], "at least as many nodes"),
         (["down"], "no cluster here"),
         (["init", "--control", "a,b"], "three different machines"),
         (["init", "--control", "a,a,b"], "three different machines"),
@@ -130,10 +133,10 @@ def test_clusters_made_at_once_get_different_ports():
 
 
 @needs_etcd
-def test_machines_set_up_by_init_form_a_cluster(tmp_path):
+def test_machines_set_up_by_init_form_a_cluster_and_grow_to_five_control_nodes(tmp_path):
     """Each loopback address is a machine, which runs the unit's command on its own copy of the files."""
     port, client_port, peer_port = free_ports(3)
-    hosts = [f"127.0.0.{number}" for number in (2, 3, 4, 5)]
+    hosts = [f"127.0.0.{number}" for number in range(2, 8)]
     made = tmp_path / "made"
     words = ["cluster", "init", "--dir", made, "--control", ",".join(hosts[:3]), "--port", port]
     run(*words, "--etcd-client-port", client_port, "--etcd-peer-port", peer_port)
@@ -144,7 +147,8 @@ def test_machines_set_up_by_init_form_a_cluster(tmp_path):
     )
     assert Path(shlex.split(start)[0]).parent == Path(sys.executable).parent
     pids = []
-    try:
+
+    def start_machines(hosts):
         for host in hosts:
             etc = tmp_path / host / "etc"
             etc.mkdir(parents=True)
@@ -155,13 +159,46 @@ def test_machines_set_up_by_init_form_a_cluster(tmp_path):
             )
             command = command.replace("${ADDRESS}", f"{host}:{port}").replace("$OPTIONS", f"--listen {host}")
             pids.append(spawn(shlex.split(command), etc.parent / "log"))
+
+    try:
+        start_machines(hosts[:4])
         with Cluster(made / "client.toml", patience_s=120) as client:
             wait_for(lambda: len(client.call(api.GetStatus()).reports) == 4, "all four join")
             day = Day("2027-01-04")
             day.send(client, 3)
+        grow, store = ("cluster", "grow", "--dir", made, "--control"), ("--store", made / "client.toml")
+        assert "names 1 more" in run(*grow, hosts[4], code=1).err
+        assert "different machines" in run(*grow, f"{hosts[0]},{hosts[4]}", code=1).err
+        run(*grow, ",".join(hosts[4:]))
+        start_machines(hosts[4:])
+        run("cluster", "wait", *(f"{host}:{port}" for host in hosts[4:]), "--timeout", 120, *store)
+        stop(pids[:2])
+        with Cluster(made / "client.toml", patience_s=120) as client:
+            wait_for(lambda: len(client.call(api.GetStatus()).roster.down) == 2, "both are missed")
+            said = [reason.message for reason in health.check(lambda: client) if reason.kind == "catalog"]
+            assert said[0].startswith("3 of 5 control nodes serve the catalog: stop no other control node")
             client.publish(day.day)
             day.check(client)
     finally:
         stop(pids)
     for log in tmp_path.glob("*/log"):
         assert all("message" in json.loads(line) for line in log.read_text().splitlines())
+
+
+@needs_etcd
+def test_a_local_cluster_grows_to_five_control_nodes_and_survives_two(folder):
+    up(folder, "--catalog", "etcd")
+    day, store = Day("2027-01-04"), ("--store", folder / "client.toml")
+    with Cluster(folder / "client.toml") as client:
+        day.send(client, 2)
+    up(folder, "--control-nodes", 5)
+    run("cluster", "wait", "--timeout", 120, *store)
+    assert "can't be lowered" in up(folder, "--control-nodes", 3, code=1).err
+    nodes = local.read_nodes(folder)
+    assert [node.control for node in nodes] == [True] * 5
+    end(nodes[0])
+    end(nodes[1])
+    with Cluster(folder / "client.toml", patience_s=120) as client:
+        day.send(client, 2)
+        client.publish(day.day)
+        day.check(client)

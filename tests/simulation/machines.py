@@ -20,7 +20,7 @@ BLOBS = "/peer/blobs/"
 def in_memory(network, stored):
     parts = {
         "Identity": lambda *given: SimpleNamespace(peer_context=None, expires_s=0.0, host=given[-1]),
-        "EtcdMember": lambda *_: SimpleNamespace(waiting=False),
+        "EtcdMember": lambda *_: SimpleNamespace(waiting=False, count=0),
         "Peers": lambda address, _secret, _context, handlers: MemoryPeers(network, address, handlers),
         "Blobs": disks.MemoryBlobs,
         "open_catalog": lambda _config, _folder, own: MemoryCatalog(network, f"{own.host}:1", stored),

@@ -3,7 +3,6 @@
 import asyncio
 from collections import Counter
 from pathlib import Path
-from types import SimpleNamespace
 from unittest.mock import patch
 
 import msgspec
@@ -12,8 +11,9 @@ from msgspec.structs import replace
 
 from hypersum.control.heartbeat import SETTLE_S, Teams
 from hypersum.errors import Unavailable
-from hypersum.etcd import member as etcd_member
+from hypersum.etcd import members as etcd_members
 from hypersum.etcd.gate import Advert
+from hypersum.etcd.member import GATE_POLL_S
 from hypersum.node import follower
 from hypersum.node.follower import Disk, Follower
 from hypersum.node.joining import Crowd
@@ -194,17 +194,14 @@ def test_the_gate_gets_through_a_long_queue_and_takes_no_late_advert():
             return msgspec.json.encode(Advert("waiting", nonce=str(asked_s)))
 
     async def scenario():
-        with (
-            patch.object(etcd_member, "Gateway", Queued),
-            patch.object(etcd_member.etcd_process, "find_program"),
-        ):
-            member = etcd_member.EtcdMember(CONFIG, Path(), Path(), "0", SimpleNamespace(peer_context=None))
+        with patch.object(etcd_members, "Gateway", Queued):
+            members = etcd_members.Members(CONFIG, 0, None)
         started_s = now_s()
         while now_s() < started_s + 22:
-            asked_s, adverts = now_s(), await member._other_adverts()
-            assert now_s() <= asked_s + etcd_member.ASK_S
+            asked_s, adverts = now_s(), (await members.adverts(Advert()))[1:]
+            assert now_s() <= asked_s + etcd_members.ASK_S
             assert all(float(advert.nonce) >= asked_s for advert in adverts if advert)
-            await asyncio.sleep(etcd_member.GATE_POLL_S)
+            await asyncio.sleep(GATE_POLL_S)
         assert all(adverts)
 
     simulate(scenario(), 0)

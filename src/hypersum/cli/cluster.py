@@ -37,6 +37,7 @@ def up(
     directory: Directory,
     nodes: Annotated[int | None, typer.Option(help="How many. Default: as before, or 3.")] = None,
     catalog: Annotated[Backend | None, typer.Option(help="Default: as before, or sqlite.")] = None,
+    control_nodes: Annotated[int | None, typer.Option(help="3 or 5. Default: as before, or 3.")] = None,
     detach: Annotated[bool, typer.Option("--detach", help="Return, and leave the nodes running.")] = False,
     changes: Changes = None,
 ) -> None:
@@ -49,7 +50,7 @@ def up(
         if signal.getsignal(stop_signal) is not signal.SIG_IGN:  # As under nohup.
             signal.signal(stop_signal, signal.default_int_handler)
     settings = local.read_settings(directory).changed(changes or ())
-    cluster = local.up(directory, nodes, catalog.value if catalog else None, settings)
+    cluster = local.up(directory, nodes, catalog.value if catalog else None, settings, control_nodes)
     try:
         _describe(cluster)
         if not detach:
@@ -85,7 +86,8 @@ def down(directory: Directory) -> None:
 def init(
     directory: Annotated[Path, typer.Option("--dir", help="A new folder for the cluster's files.")],
     control: Annotated[
-        list[str], typer.Option(metavar="HOST[:PORT]", help="A control machine. Give three, in three zones.")
+        list[str],
+        typer.Option(metavar="HOST[:PORT]", help="A control machine. Give five, or three for a small site."),
     ],
     port: Annotated[int, typer.Option(min=1, max=65535, help="The nodes' port.")] = 7400,
     etcd_client_port: Annotated[int, typer.Option(min=1, max=65535)] = 7401,
@@ -102,7 +104,7 @@ def init(
     program = program or str(Path(sys.executable).with_name("hypersum"))
     setup.init(
         directory,
-        [host.strip() for hosts in control for host in hosts.split(",")],
+        _hosts(control),
         port=port,
         etcd_client_port=etcd_client_port,
         etcd_peer_port=etcd_peer_port,
@@ -113,6 +115,27 @@ def init(
     note(f"  hypersum node --config /etc/hypersum/cluster.toml --dir /var/lib/hypersum --address HOST:{port}")
     note(f"or install {setup.UNIT_FILE}, which runs {program}.")
     note(f"Keep {setup.CLIENT_FILE}: it holds the admin token.")
+
+
+def grow(
+    directory: Annotated[Path, typer.Option("--dir", help="The folder that `cluster init` wrote.")],
+    control: Annotated[
+        list[str], typer.Option(metavar="HOST[:PORT]", help="A new control machine. Give two.")
+    ],
+) -> None:
+    """Add two control machines to a cluster's three, so that it survives the loss of any two."""
+    from hypersum.deploy import local, setup
+
+    if local.read_nodes(directory):
+        raise HypersumError(f"{directory}: runs on this machine, so use `cluster up --control-nodes 5`")
+    added = " ".join(entry.id for entry in setup.grow(directory, _hosts(control)).control[-2:])
+    note(f"Copy the new cluster.toml from {directory} to every machine. Start the two new nodes, and run:")
+    note(f"  hypersum cluster wait {added}")
+    note("Then restart the other nodes one at a time, with `cluster wait` after each.")
+
+
+def _hosts(options: list[str]) -> list[str]:
+    return [host.strip() for hosts in options for host in hosts.split(",")]
 
 
 def wait(
@@ -156,7 +179,7 @@ def drain(
             time.sleep(POLL_S)
         control = [member.id for member in cluster.call(api.GetRoster()).members if member.control]
     if node in control:
-        note("It is a control node: until it is back or replaced, the other control nodes must stay up.")
+        note("It is a control node: until it is back or replaced, the catalog can spare one fewer.")
     note(f"Node {node} can be switched off.")
 
 
@@ -213,6 +236,6 @@ def restore(
 
 def register(app: typer.Typer) -> None:
     group = typer.Typer(no_args_is_help=True, help="Start, stop, set up and recover a cluster.")
-    for command in (up, down, init, wait, drain, backup, restore):
+    for command in (up, down, init, grow, wait, drain, backup, restore):
         group.command()(command)
     app.add_typer(group, name="cluster")

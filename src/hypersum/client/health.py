@@ -39,7 +39,9 @@ def check(connect: Callable[[], Cluster]) -> list[Reason]:
         # A halted cluster answers nothing else.
         return judge(status, [] if status.halted else cluster.call(api.ListTaps()), time.time())
     except HypersumError as error:
-        return [Reason(Severity.CRITICAL, "unreachable", str(error))]
+        advice = "; most control nodes must be up: start them, or read their logs"
+        message = f"{error}{advice}" if isinstance(error, Unavailable) else str(error)
+        return [Reason(Severity.CRITICAL, "unreachable", message)]
 
 
 def wait_for_nodes(cluster: Cluster, nodes: Sequence[str], timeout_s: float) -> None:
@@ -70,7 +72,13 @@ def _has_etcd(cluster: Cluster, member: api.Member) -> bool:
 
 
 def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> list[Reason]:
-    reasons = [*_days(status), *_nodes(status), *_disks(status), *_certificates(status, now_s)]
+    reasons = [
+        *_days(status),
+        *_nodes(status),
+        *_control_nodes(status),
+        *_disks(status),
+        *_certificates(status, now_s),
+    ]
     silent = [tap for tap in taps if tap.listed and now_s - tap.last_heard_s > SILENT_TAP_S]
     for heard, span in (True, f"for {SILENT_TAP_S // 3600} hours"), (False, "yet"):
         if names := [tap.name for tap in silent if bool(tap.last_heard_s) == heard]:
@@ -106,13 +114,29 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
         level = Severity.CRITICAL if sum(m.state == "in" for m in lost) >= status.copies else Severity.WARNING
         message = f"no heartbeat from {_some([m.id for m in lost])}: start again, or `cluster drain` for good"
         yield Reason(level, "lost-node", message)
-    if waiting := [node for node, report in _live_reports(status).items() if report.etcd_waiting]:
-        message = f"etcd isn't serving on {_some(waiting)}: stop no other control node, and read its log"
-        yield Reason(Severity.WARNING, "catalog", message)
     if damaged := [node for node, report in _live_reports(status).items() if report.damaged]:
         yield Reason(
             Severity.WARNING, "damage", f"damaged blobs were found on {_some(damaged)}: check the disks"
         )
+
+
+def _control_nodes(status: api.ClusterStatus) -> Iterator[Reason]:
+    # A control node that was drained and switched off has left the roster, and still counts in etcd.
+    reports = _live_reports(status)
+    if not (members := max((report.etcd_members for report in reports.values()), default=0)):
+        return
+    waiting = [node for node, report in reports.items() if report.etcd_waiting]
+    serving = sum(report.etcd_members > 0 for report in reports.values()) - len(waiting)
+    if serving < members:
+        spare = serving - (members // 2 + 1)
+        advice = ["it can spare one more" if spare > 0 else "stop no other control node"]
+        if serving + len(waiting) < members:
+            down = [m.id for m in status.roster.members if m.control and m.id not in reports]
+            advice.append(f"start or replace {_some(down) or 'the others in cluster.toml'}")
+        if waiting:
+            advice.append(f"etcd isn't serving on {_some(waiting)}, whose log says why")
+        message = f"{serving} of {members} control nodes serve the catalog: {'; '.join(advice)}"
+        yield Reason(Severity.WARNING, "catalog", message)
 
 
 def _disks(status: api.ClusterStatus) -> Iterator[Reason]:

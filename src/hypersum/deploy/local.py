@@ -30,9 +30,8 @@ from hypersum.errors import HypersumError, from_status
 from hypersum.etcd import process as etcd_process
 from hypersum.protocol import api
 from hypersum.protocol.config import (
-    MAX_CONTROL,
+    DEFAULT_CONTROL,
     CatalogKind,
-    ClientConfig,
     ClusterConfig,
     Control,
     Settings,
@@ -79,6 +78,7 @@ def up(
     nodes: int | None = None,
     catalog: CatalogKind | None = None,
     settings: Settings | None = None,
+    control_nodes: int | None = None,
 ) -> LocalCluster:
     """Start the folder's cluster, or a new one, and return once every node is up.
 
@@ -89,20 +89,22 @@ def up(
     durable.make_folder(directory)
     with _exclusive(directory):
         addresses = [node.address for node in read_nodes(directory)]
-        count = (len(addresses) or MAX_CONTROL) if nodes is None else nodes
+        count = max(len(addresses) or DEFAULT_CONTROL, control_nodes or 0) if nodes is None else nodes
         if not 1 <= count <= MAX_NODES:
             raise HypersumError(f"--nodes {count}: one machine can run from 1 to {MAX_NODES} nodes")
         if count < len(addresses):
             raise HypersumError(
                 f"{directory}: all {len(addresses)} nodes hold data; start them, and drain those to retire"
             )
+        if control_nodes not in (None, 3, 5) or count < (control_nodes or 0):
+            raise HypersumError(f"--control-nodes {control_nodes}: give 3 or 5, and at least as many nodes")
         addresses += [f"{HOST}:{port}" for port in free_ports(count - len(addresses))]
-        config = _configure(directory, addresses, catalog, settings)
+        config = _configure(directory, addresses, catalog, settings, control_nodes)
         running = {data: pid for pid, data in find_nodes(directory / CONFIG_FILE).items()}
         (directory / "nodes").mkdir(mode=0o700, exist_ok=True)  # Captures are private.
         started: list[int] = []
         try:
-            listed = [_describe(directory, i, addresses) for i in range(count)]
+            listed = [_describe(directory, i, addresses, config) for i in range(count)]
             for i, node in enumerate(listed):
                 if not (pid := running.get(Path(node.dir))):
                     # Issued here, so that hundreds of nodes don't each import the library for it.
@@ -155,20 +157,28 @@ def _exclusive(directory: Path) -> Iterator[None]:
 
 
 def _configure(
-    directory: Path, addresses: Sequence[str], catalog: CatalogKind | None, settings: Settings | None
+    directory: Path,
+    addresses: Sequence[str],
+    catalog: CatalogKind | None,
+    settings: Settings | None,
+    control_nodes: int | None,
 ) -> ClusterConfig:
     """Bring the files up to date. The list of nodes comes first, so a config always has its ports."""
-    control = [Control(str(i), address) for i, address in enumerate(addresses[:MAX_CONTROL])]
     path = directory / CONFIG_FILE
     old = load(path, ClusterConfig) if path.exists() else None
+    had = len(old.control) if old else 0
+    if control_nodes and control_nodes < had:
+        raise HypersumError(f"{directory}: has {had} control nodes, and their number can't be lowered")
+    wanted = addresses[: control_nodes or max(had, DEFAULT_CONTROL)]
+    control = [Control(str(i), address) for i, address in enumerate(wanted)]
     if old is None:
         if (directory / "nodes").exists():
             raise HypersumError(
                 f"{path}: is missing, but nodes' data is there; put it back, or use a new folder"
             )
         if catalog == "etcd":
-            for i in range(MAX_CONTROL if len(control) == MAX_CONTROL else 1):
-                control[i] = Control(control[i].id, control[i].address, *free_ports(2))
+            members = len(control) if len(control) >= DEFAULT_CONTROL else 1
+            control[:members] = map(_with_etcd, control[:members])
         config = setup.new_cluster(directory, control, catalog or "sqlite", settings or Settings())
         token = config.admin_token
     elif old.control[0].address != addresses[0]:
@@ -178,21 +188,26 @@ def _configure(
     elif catalog not in (None, old.catalog):
         raise HypersumError(f"{directory}: its catalog is in {old.catalog}; use a new folder for {catalog}")
     else:
-        control[: len(old.control)] = old.control  # etcd's members never change.
+        control[:had] = old.control
+        if len(old.etcd_members) > 1:
+            control[had:] = map(_with_etcd, control[had:])
         config = replace(old, control=tuple(control), settings=settings or old.settings)
-        client = directory / CLIENT_FILE
-        token = load(client, ClientConfig).token if client.exists() else config.admin_token
+        token = setup.admin_token(directory, config)
     if config.catalog == "etcd":
-        etcd_process.find_program(config, directory)
+        etcd_process.read_version(etcd_process.find_program(config, directory))
     if old and config != old:
         down(directory)
-    _write_nodes(directory, [_describe(directory, i, addresses) for i in range(len(addresses))])
+    _write_nodes(directory, [_describe(directory, i, addresses, config) for i in range(len(addresses))])
     if config != old or not (directory / CLIENT_FILE).exists():
         setup.save(directory, config, token)
     return config
 
 
-def _describe(directory: Path, index: int, addresses: Sequence[str]) -> LocalNode:
+def _with_etcd(control: Control) -> Control:
+    return Control(control.id, control.address, *free_ports(2))
+
+
+def _describe(directory: Path, index: int, addresses: Sequence[str], config: ClusterConfig) -> LocalNode:
     data = str(directory / "nodes" / str(index))
     cores = max(1, len(os.sched_getaffinity(0)) // len(addresses))
     command = (
@@ -200,7 +215,7 @@ def _describe(directory: Path, index: int, addresses: Sequence[str]) -> LocalNod
         *("--dir", data, "--address", addresses[index], "--id", str(index)),
         *("--zone", ZONES[index % len(ZONES)], "--cores", str(cores)),
     )
-    return LocalNode(str(index), 0, addresses[index], data, index < MAX_CONTROL, command)
+    return LocalNode(str(index), 0, addresses[index], data, index < len(config.control), command)
 
 
 def _wait_until_up(directory: Path, config: ClusterConfig, nodes: Sequence[LocalNode]) -> api.ClusterStatus:

@@ -6,6 +6,7 @@ import os
 import random
 import signal
 import socket
+import subprocess
 import tempfile
 import time
 from collections.abc import Sequence
@@ -18,6 +19,9 @@ HOST = "127.0.0.1"
 PORTS = range(10_000, 32_768)
 STOP_S = 10.0
 POLL_S = 0.05
+
+# A handle that is dropped warns that its process still runs, and later reaps it behind our back.
+_children: list[subprocess.Popen[bytes]] = []
 
 
 def free_ports(count: int) -> list[int]:
@@ -46,12 +50,12 @@ def free_ports(count: int) -> list[int]:
 
 def spawn(command: Sequence[str], log: Path) -> int:
     """Start a node in a session of its own, so that one signal reaches it and its etcd member."""
-    actions = [
-        (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
-        (os.POSIX_SPAWN_OPEN, 1, str(log), os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600),
-        (os.POSIX_SPAWN_DUP2, 1, 2),
-    ]
-    return os.posix_spawn(command[0], list(command), os.environ, file_actions=actions, setsid=True)
+    with open(log, "ab", opener=lambda path, flags: os.open(path, flags, 0o600)) as output:
+        child = subprocess.Popen(
+            command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True
+        )
+    _children.append(child)
+    return child.pid
 
 
 def find_nodes(config_path: Path) -> dict[int, Path]:

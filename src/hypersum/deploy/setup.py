@@ -5,16 +5,19 @@ import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from hypersum.deploy import service
 from hypersum.errors import HypersumError
 from hypersum.protocol.config import (
-    MAX_CONTROL,
+    CONTROL_COUNTS,
     CatalogKind,
     ClientConfig,
     ClusterConfig,
     Control,
     Settings,
     host_of,
+    load,
     save_secret,
     to_toml,
 )
@@ -48,12 +51,18 @@ def new_cluster(
     return config
 
 
-def save(directory: Path, config: ClusterConfig, admin_token: str) -> None:
+def save(directory: Path, config: ClusterConfig, token: str) -> None:
     """Write the admin's client file, and then the settings."""
     addresses = tuple(control.address for control in config.control)
-    client = ClientConfig(addresses, admin_token, (directory / config.ca_certificate).read_text())
+    client = ClientConfig(addresses, token, (directory / config.ca_certificate).read_text())
     save_secret(directory / CLIENT_FILE, to_toml(client))
     save_secret(directory / CONFIG_FILE, to_toml(config))
+
+
+def admin_token(directory: Path, config: ClusterConfig) -> str:
+    """Return the token in the admin's client file, which may have replaced the first."""
+    client = directory / CLIENT_FILE
+    return load(client, ClientConfig).token if client.exists() else config.admin_token
 
 
 def init(
@@ -69,17 +78,45 @@ def init(
     """Write the files for a cluster whose control nodes are `hosts`, each HOST or HOST:PORT."""
     if (directory / CONFIG_FILE).exists():
         raise HypersumError(f"{directory}: already holds a cluster's secrets; choose another folder")
-    addresses = [host if host.rpartition(":")[2].isdigit() else f"{host}:{port}" for host in hosts]
-    if len(addresses) not in (1, MAX_CONTROL) or len(set(map(host_of, addresses))) < len(addresses):
-        raise HypersumError(
-            "--control: name three different machines, or one if the catalog may stop with it"
-        )
-    if any(len({int(a.rpartition(":")[2]), etcd_client_port, etcd_peer_port}) < 3 for a in addresses):
-        raise HypersumError("a node's port and etcd's two ports must all differ")
-    control = [Control(address, address, etcd_client_port, etcd_peer_port) for address in addresses]
+    control = _with_control((), hosts, port, etcd_client_port, etcd_peer_port)
     config = new_cluster(directory, control, "etcd", settings)
-    ipv6 = all(address.startswith("[") for address in addresses)
+    ipv6 = all(entry.address.startswith("[") for entry in control)
     (directory / UNIT_FILE).write_text(service.unit(program, port, ipv6=ipv6))
     shutil.copy(ALERTS, directory)
     save(directory, config, config.admin_token)
     return config
+
+
+def grow(directory: Path, hosts: Sequence[str]) -> ClusterConfig:
+    """Add two control nodes to the files of a cluster that has three, on the ports of its first."""
+    old = load(directory / CONFIG_FILE, ClusterConfig)
+    if (len(old.etcd_members), len(hosts)) != (3, 2):
+        raise HypersumError(
+            f"a cluster grows from three etcd members to five; this one has {len(old.etcd_members)},"
+            f" and --control names {len(hosts)} more"
+        )
+    first = old.control[0]
+    ports = _port_of(first.address), first.etcd_client_port, first.etcd_peer_port
+    config = replace(old, control=_with_control(old.control, hosts, *ports))
+    save(directory, config, admin_token(directory, config))
+    return config
+
+
+def _with_control(
+    old: Sequence[Control], hosts: Sequence[str], port: int, etcd_client_port: int, etcd_peer_port: int
+) -> tuple[Control, ...]:
+    addresses = [host if host.rpartition(":")[2].isdigit() else f"{host}:{port}" for host in hosts]
+    control = (*old, *(Control(address, address, etcd_client_port, etcd_peer_port) for address in addresses))
+    if len(control) not in CONTROL_COUNTS or len({host_of(entry.address) for entry in control}) < len(
+        control
+    ):
+        raise HypersumError(
+            "--control: name five or three different machines in all, or one if the catalog may stop with it"
+        )
+    if any(len({_port_of(address), etcd_client_port, etcd_peer_port}) < 3 for address in addresses):
+        raise HypersumError("a node's port and etcd's two ports must all differ")
+    return control
+
+
+def _port_of(address: str) -> int:
+    return int(address.rpartition(":")[2])

@@ -1,10 +1,12 @@
-"""Who may start etcd when no leader exists. Pure decisions over the three members' adverts.
+"""Who may start etcd when no member has a leader. Pure decisions over the members' adverts.
 
-A disk can't show that it is old, so every disk is doubted at every start. It assumes that at most
-one is old, empty or damaged. Each acknowledged write is on two disks, so the best of all three logs
-holds it. Only the best two members start: both must vote, so the best log wins the election.
+Raft assumes that a member remembers what it acknowledged, and an old or empty disk doesn't. So only
+a bare majority starts, the members that are furthest on. Each of them must vote, so the best log
+wins. The others then join behind the leader.
 
-Logs can be compared only within one founding of etcd, so a folder from another counts as empty.
+If some members stay away, a majority goes on without them, but no disk that is empty or known to be
+old counts towards it. An old disk that only the absent members could have exposed may then lose
+commits. The nodes notice that, and halt the cluster until it is restored.
 """
 
 from collections.abc import Sequence
@@ -12,72 +14,108 @@ from typing import Literal
 
 from msgspec import Struct
 
-from hypersum.etcd.log import EMPTY, Tail
+ABSENT_S = 15.0  # How long a majority waits for the rest, whose disks may hold more.
+STUCK_S = 60.0  # After this, the members that started first evidently can't elect a leader alone.
 
-# Members write their first entries by themselves, in this term. Every leader's term is higher.
-FOUNDING_TERM = 1
-# etcd repeats its start-up proposal only after 5 s and two election timeouts.
-PATIENCE_S = 12.0
+
+class Progress(Struct, frozen=True):
+    """What a folder of etcd's is known to hold. Revisions can be compared only within one founding."""
+
+    founding: str = ""  # The token with which this etcd cluster was first started. Empty: no folder.
+    revision: int = 0  # At least this is on the disk. 0: it has never served.
+    seen: tuple[int, ...] = ()  # The highest revision that each member has advertised to this one.
 
 
 class Advert(Struct, frozen=True):
-    """What a member's supervisor tells the other two."""
+    """What a member's supervisor tells the others."""
 
-    # "waiting" promises that etcd is stopped, and stays so until the gate opens after this moment.
     state: Literal["busy", "waiting", "running"] = "busy"
     nonce: str = ""  # New for each wait.
-    tail: Tail = EMPTY
-    failed: bool = False  # etcd couldn't run on this disk.
-    # A member that has started names its partner's nonce, since the partner can no longer see it wait.
-    invites: str = ""
-    founding: str = ""
-    cluster_id: int = 0  # Of the founding that wrote the log.
+    progress: Progress = Progress()
+    failed: bool = False  # etcd couldn't run on this folder.
+    invites: tuple[str, ...] = ()  # From a founder: the nonces of the waits that found with it.
 
 
 class Start(Struct, frozen=True):
     founding: str = ""  # The token of a new etcd cluster, if there is none to continue.
-    invites: str = ""
+    invites: tuple[str, ...] = ()
 
 
 class Wait(Struct, frozen=True):
     reason: str
 
 
-def cold_start(me: int, adverts: Sequence[Advert | None]) -> Start | Wait:
-    """Decide for the waiting member `me`, from adverts fetched since its wait began (None: no answer)."""
-    mine = adverts[me]
-    for advert in adverts:
-        if mine and advert and advert.invites == mine.nonce:
-            return Start(advert.founding)
-    waiting = [advert for advert in adverts if advert and advert.state == "waiting"]
-    if len(waiting) < len(adverts):
-        return Wait("it needs the other two control nodes, either with a leader or both waiting")
-    logs = [advert.cluster_id for advert in waiting if advert.tail != EMPTY]
-    shared = [advert.tail != EMPTY and logs.count(advert.cluster_id) > 1 for advert in waiting]
-    led = [advert.tail[0] > FOUNDING_TERM for advert in waiting]
-    if not any(shared) and sum(led) == 1:
+def majority(members: int) -> int:
+    return members // 2 + 1
+
+
+def cold_start(me: int, adverts: Sequence[Advert | None], waited_s: float) -> Start | Wait:
+    """Decide for the waiting member `me`, from adverts fetched since its wait began (None: no answer).
+
+    `waited_s` is how long a majority has been present without a leader.
+    """
+    present, needed = present_in(adverts), majority(len(adverts))
+    mine, everyone = present[me], len(present) == len(adverts)
+    for advert in present.values():
+        if mine.nonce in advert.invites:
+            return Start(advert.progress.founding)
+    if needs_founding(adverts):
+        if me == 0 and all(advert.state == "waiting" for advert in present.values()):
+            return Start(mine.nonce, tuple(advert.nonce for advert in present.values()))
+        return Wait("the first control node is about to start a new catalog")
+    holders = _holders(present, needed)
+    if everyone and not holders:
         return Wait(
-            "two of the three control nodes have lost their etcd folders, and the third may be behind;"
-            " bring one back, or delete the third's too and run `hypersum cluster restore`"
+            "most control nodes have lost their etcd folders, and the rest may be behind;"
+            " bring a folder back, or delete the remaining ones too and run `hypersum cluster restore`"
         )
-    # A failure may have another cause than the disk, so it counts only as the one bad disk.
-    members = range(len(waiting))
-    one_bad = sum(waiting[i].failed or not shared[i] for i in members) == 1
-    _, *best_two = sorted(
-        members, key=lambda i: (not (one_bad and waiting[i].failed), shared[i], waiting[i].tail)
-    )
-    if me not in best_two:
-        return Wait("the other two control nodes start first")
-    # With rival foundings and no two alike, nothing says which is the newest. The nodes' witnesses
-    # halt the cluster when they see the new, empty catalog.
-    continues = any(shared[i] and led[i] for i in members)
-    founding = "" if continues else "".join(waiting[i].nonce for i in best_two)
-    best_two.remove(me)
-    return Start(founding, invites=waiting[best_two[0]].nonce)
+    sound = {i for i in holders if not _is_old(i, holders)}
+    if not everyone:
+        if len(sound) < needed:
+            return Wait(
+                f"it needs {needed} control nodes whose etcd folders are neither old nor empty, or all"
+                f" {len(adverts)}; start the absent ones, or replace those that are gone for good"
+            )
+        if waited_s < ABSENT_S:
+            return Wait(f"it gives the absent control nodes {ABSENT_S:g} s")
+    if me not in (holders if everyone else sound):
+        return Wait("its folder is old or empty, so it catches up once the others have a leader")
+
+    def rank(i: int) -> tuple[bool, bool, bool, int, int]:
+        advert = holders[i]
+        return advert.state == "running", i in sound, not advert.failed, advert.progress.revision, -i
+
+    if sum(rank(i) > rank(me) for i in holders) < needed or (me in sound and waited_s > STUCK_S):
+        return Start()
+    return Wait("the control nodes that are further on start first")
 
 
-def should_stop(mine: Advert, others: Sequence[Advert | None], leaderless_s: float) -> bool:
-    """Whether a running member without a leader should stop, so that a cold start can follow."""
-    reached = [advert for advert in others if advert]
-    stuck = sum(advert.state == "waiting" and advert.nonce != mine.invites for advert in reached)
-    return len(reached) == len(others) and (stuck == len(others) or (stuck > 0 and leaderless_s > PATIENCE_S))
+def present_in(adverts: Sequence[Advert | None]) -> dict[int, Advert]:
+    return {i: advert for i, advert in enumerate(adverts) if advert and advert.state != "busy"}
+
+
+def needs_founding(adverts: Sequence[Advert | None]) -> bool:
+    """Whether all members are present, and have no catalog to continue.
+
+    Of rival foundings that each have a minority, nothing says which is the newest. The nodes halt the
+    cluster when they see the new, empty catalog.
+    """
+    present = present_in(adverts)
+    served = {advert.progress.founding for advert in present.values() if advert.progress.revision}
+    return len(present) == len(adverts) and not _holders(present, majority(len(adverts))) and len(served) != 1
+
+
+def _holders(present: dict[int, Advert], needed: int) -> dict[int, Advert]:
+    """Return the members whose folders are of the founding that a majority has, if one has."""
+    foundings = [advert.progress.founding for advert in present.values()]
+    return {
+        i: advert
+        for i, advert in present.items()
+        if advert.progress.founding and foundings.count(advert.progress.founding) >= needed
+    }
+
+
+def _is_old(member: int, holders: dict[int, Advert]) -> bool:
+    """Whether another member remembers this one further on than its disk is."""
+    remembered = (seen for advert in holders.values() for seen in advert.progress.seen[member : member + 1])
+    return max(remembered, default=0) > holders[member].progress.revision

@@ -1,67 +1,52 @@
 """The supervisor of a control node's etcd member. etcd is never started any other way.
 
-Plain etcd loses acknowledged writes when a member returns on an old or empty disk. Here a member
-starts only after the other two have committed without it, or else through `etcd_gate`.
+Plain etcd loses acknowledged writes when a member returns on an old or empty disk. Here a member starts
+behind a leader (`joining`), or else when the `gate` allows. A folder on which etcd fails is left as it
+is until the same program has caught up in a new one, which shows that the folder was the cause.
 """
 
 import asyncio
 import contextlib
 import logging
 import secrets
-import shutil
 import subprocess
-import time
 from pathlib import Path
-from typing import NoReturn, TypeVar
+from time import monotonic
+from typing import NoReturn
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
-from hypersum.errors import Corrupt, Unavailable
+from hypersum.errors import Corrupt, HypersumError, Unavailable
+from hypersum.etcd import folder as etcd_folder
+from hypersum.etcd import gate, joining, upkeep
 from hypersum.etcd import process as etcd_process
-from hypersum.etcd.gate import Advert, Start, cold_start, should_stop
-from hypersum.etcd.log import Tail, read_cluster_id, read_tail
+from hypersum.etcd.gate import Advert, Progress, Start
+from hypersum.etcd.members import ASK_S, Members, Status
 from hypersum.protocol.config import ClusterConfig
 from hypersum.protocol.tls import Identity
 from hypersum.store.catalog import Catalog
-from hypersum.store.etcd import EtcdCatalog, Gateway, Header, Json, parse
+from hypersum.store.etcd import Answer, EtcdCatalog, TooLarge
 from hypersum.store.sqlite import SqliteCatalog
 
-T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-ADVERT_ROUTE = "/peer/etcd-advert"
-ASK_S = 1.0
-QUEUE_S = 60.0  # For a slow control node to accept a connection behind all the workers'.
-WRITE_S = 5.0  # A write that a slow disk can finish.
 GATE_POLL_S = 0.1
+RECORD_S = 0.1  # A folder's record of its progress is at most about this far behind.
 WATCH_POLL_S = 0.5
 CATCH_UP_S = 300.0  # For a member to serve once the others do, with a whole snapshot to fetch.
 AUDIT_EVERY_S = 600.0
-AUDIT_AGAIN_S = 5.0  # If a member didn't answer.
+AGAIN_S = 5.0  # Before an audit that too few answered, or another try at making room.
 REPORT_EVERY_S = 10.0
 MAX_BACKOFF_S = 30.0
-PROBE = {"key": b"gate"}
 
 
-class Answer(Struct):
-    header: Header
-    count: int = 0
+class Behind(Struct, frozen=True):
+    """The running cluster that a member may join."""
 
-
-class Status(Struct):
-    header: Header
-    leader: int = 0
-
-
-class Listed(Struct, rename={"id": "ID", "peer_urls": "peerURLs"}):
-    id: int
-    name: str
-    peer_urls: list[str]
-
-
-class Listing(Struct):
-    members: tuple[Listed, ...]
+    founding: str
+    peer_urls: dict[str, str]
 
 
 def open_catalog(config: ClusterConfig, config_dir: Path, identity: Identity) -> Catalog:
@@ -78,253 +63,185 @@ class EtcdMember:
         self, config: ClusterConfig, config_dir: Path, data_dir: Path, node_id: str, identity: Identity
     ) -> None:
         ids = [member.id for member in config.etcd_members]
-        self._idle = node_id not in ids
+        self.count = len(ids) if node_id in ids else 0
+        self.waiting = bool(self.count)  # While it is, this member adds nothing to the catalog's safety.
         self._advert = Advert()
-        self.waiting = not self._idle  # While it is, the catalog can't spare another member.
-        if self._idle:
+        if not self.count:
             return
-        self._config, self._identity = config, identity
-        self._program = etcd_process.find_program(config, config_dir)
+        self._config, self._identity, self._me = config, identity, ids.index(node_id)
         self._folder = data_dir / "etcd"
-        self._me = ids.index(node_id)
-        self._others = [i for i in range(len(ids)) if i != self._me]
-        self._addresses = [etcd_process.client_address(member) for member in config.etcd_members]
-        self._gateway = Gateway(identity.peer_context)
-        self._silent: dict[int, str] = {}  # Why each other supervisor didn't answer.
-        self._lasting: dict[int, asyncio.Task[Advert | str]] = {}  # One request to each may outlast ASK_S.
-        self._failed = False
+        self._program = etcd_process.find_program(config, config_dir)
+        etcd_process.command(self._program, etcd_process.flags(config, self._me, self._folder, identity))
+        self._members = Members(config, self._me, identity.peer_context)
+        self._adverts: list[Advert | None] = []  # The latest, since etcd was started.
+        self._failed = False  # On its own folder, the last time that it ran there.
+        self._try_new_folder = False
         self._backoff_s = 0.0  # Grows with each failure, until etcd is found sound.
 
     def advert(self) -> bytes:
         return msgspec.json.encode(self._advert)
 
     async def run(self) -> NoReturn:
-        if self._idle:
+        if not self.count:
             await asyncio.Future()
-        async with contextlib.aclosing(self), etcd_process.locked(self._folder.with_suffix(".lock")) as lock:
+        lock_path = self._folder.with_suffix(".lock")
+        async with contextlib.aclosing(self._members), etcd_process.locked(lock_path) as lock:
             while True:
                 try:
                     await self._run_once(lock)
-                except OSError as error:
-                    log.error("etcd can't start: %s", error)
-                    self._failed = True
+                except (OSError, HypersumError) as error:
+                    log.error("etcd can't run: %s", error)
+                    self._note_failure()
                 self._advert, self.waiting = Advert(), True
                 if self._failed:
                     await asyncio.sleep(ASK_S)
 
-    async def aclose(self) -> None:
-        for request in self._lasting.values():
-            request.cancel()
-        await self._gateway.close()
+    def _note_failure(self) -> None:
+        self._failed, self._try_new_folder = True, not self._try_new_folder
+        self._backoff_s = min(2 * self._backoff_s + ASK_S, MAX_BACKOFF_S)
 
     async def _run_once(self, lock: int) -> None:
-        cold = await self._pass_gate() if self._others else Start(founding=self._config.name)
-        start = cold or Start()
-        self._advert = Advert("running", invites=start.invites, founding=start.founding)
-        if self._failed and not cold:
-            log.warning("etcd failed on %s; it gets a new copy from the other two members", self._folder)
-            await asyncio.to_thread(self._discard_folder)
-        elif start.founding and self._others:
-            await self._discard_other_founding(keep=0)
-        log.info("starting etcd, %s", "cold" if cold else "behind the other two members")
+        progress = await asyncio.to_thread(etcd_folder.read_progress, self._folder)
+        if self.count > 1:
+            way = await self._pass_gate(progress)
+        else:
+            way = Start("" if progress.founding else secrets.token_hex(8))
+        start, peer_urls = (way, None) if isinstance(way, Start) else (Start(), way.peer_urls)
+        self._try_new_folder &= isinstance(way, Behind)
+        folder = self._folder.with_suffix(".new") if self._try_new_folder else self._folder
         flags = etcd_process.flags(
-            self._config, self._me, self._folder, self._identity, founding=start.founding
+            self._config, self._me, folder, self._identity, founding=start.founding, peer_urls=peer_urls
         )
-        async with etcd_process.running([self._program, *flags], lock) as process:
+        # The program may have been replaced since the node started.
+        command = await asyncio.to_thread(etcd_process.command, self._program, flags)
+        if self._try_new_folder or way.founding not in ("", progress.founding):
+            clear = etcd_folder.remove if self._try_new_folder else etcd_folder.set_aside
+            await asyncio.to_thread(clear, folder)
+            progress = Progress(way.founding)
+            await asyncio.to_thread(etcd_folder.write_progress, folder, progress)
+        self._advert, self._adverts = Advert("running", progress=progress, invites=start.invites), []
+        log.info("starting etcd in %s, %s", folder, "behind a leader" if peer_urls else "cold")
+        async with etcd_process.running(command, lock) as process, asyncio.TaskGroup() as group:
+            ended = asyncio.Event()
+            group.create_task(self._keep_recording(folder, ended))
             failure = await self._watch(process)
-        self._failed = bool(failure)
+            ended.set()
         if failure:
             log.error("etcd %s", failure)
+            self._note_failure()
+            return
+        if self._try_new_folder:
+            await asyncio.to_thread(etcd_folder.set_aside, self._folder)
+            await asyncio.to_thread(folder.rename, self._folder)
+        self._failed = self._try_new_folder = False
 
-    async def _discard_other_founding(self, *, keep: int) -> None:
-        # A log that can't be read shows no founding, and is left for etcd to judge.
-        if await asyncio.to_thread(read_cluster_id, self._folder) not in (0, keep):
-            log.warning("%s is from another founding of etcd, and is set aside", self._folder)
-            await asyncio.to_thread(self._discard_folder)
-
-    def _discard_folder(self) -> None:
-        # The rename makes it all or nothing. The last folder stays, for an operator to look into.
-        discarded = self._folder.with_suffix(".discarded")
-        shutil.rmtree(discarded, ignore_errors=True)
-        with contextlib.suppress(FileNotFoundError):
-            self._folder.rename(discarded)
-
-    async def _pass_gate(self) -> Start | None:
-        """Return how to start cold, or None to start behind the other two."""
-        tail: Tail | None = None
-        report_at = time.monotonic() + REPORT_EVERY_S
-        # Each warm start moves the leadership, so a member that keeps failing would disturb the others.
-        warm_at = time.monotonic() + self._backoff_s
-        if self._failed:
-            self._backoff_s = min(2 * self._backoff_s + ASK_S, MAX_BACKOFF_S)
+    async def _pass_gate(self, progress: Progress) -> Start | Behind:
+        members = self._members
+        waiting = Advert("waiting", secrets.token_hex(8), progress, self._failed)
+        # Each join moves the leadership, so a member that keeps failing would disturb the others.
+        join_at = monotonic() + (self._backoff_s if self._failed else 0)
+        excused_at, report_at = monotonic(), monotonic() + REPORT_EVERY_S
         while True:
-            adverts = await self._other_adverts()
-            alone = not any(advert and advert.state == "waiting" for advert in adverts)
-            if alone and time.monotonic() >= warm_at and await self._pass_warm():
-                return None
-            if self._advert.state == "waiting":
-                adverts.insert(self._me, self._advert)
-                decision = cold_start(self._me, adverts)
+            self._advert = waiting
+            adverts = await members.adverts(waiting)
+            # Asked last, so that a cold start doesn't meet a leader that remembers a longer log of ours.
+            serving = await members.serving(members.other_addresses)
+            if serving or len(gate.present_in(adverts)) < gate.majority(self.count):
+                excused_at = monotonic()
+            reason = "it is about to join the other members"
+            if not serving:
+                decision = gate.cold_start(self._me, adverts, monotonic() - excused_at)
                 if isinstance(decision, Start):
                     return decision
-                if time.monotonic() > report_at:
-                    log.warning(
-                        "etcd isn't started: %s", "; ".join([decision.reason, *self._silent.values()])
-                    )
-                    report_at = time.monotonic() + REPORT_EVERY_S
-            else:
-                tail = tail or await asyncio.to_thread(read_tail, self._folder)
-                cluster_id = await asyncio.to_thread(read_cluster_id, self._folder)
-                nonce = secrets.token_hex(8)
-                self._advert = Advert("waiting", nonce, tail, self._failed, cluster_id=cluster_id)
+                reason = decision.reason
+            elif monotonic() >= join_at:
+                try:
+                    return await self._join(serving, adverts)
+                except Unavailable as error:
+                    reason = f"it can't join the other members yet: {error}"
+            if monotonic() > report_at:
+                log.warning("etcd isn't started: %s", "; ".join([reason, *members.silent.values()]))
+                report_at = monotonic() + REPORT_EVERY_S
             await asyncio.sleep(GATE_POLL_S)
 
-    async def _pass_warm(self) -> bool:
-        """Show that the other two hold every write, and that neither remembers our log or our vote."""
-        statuses = await asyncio.gather(*(self._status(i) for i in self._others))
-        leaders = [
-            self._addresses[i]
-            for i, status in zip(self._others, statuses, strict=True)
-            if status and status.leader == status.header.member_id
-        ]
-        if not leaders:
-            return False
-        leader = leaders[0]
-        # From here on no cold start may count on us: the proof below must be newer than any "waiting".
-        self._advert = Advert()
-        try:
-            before = await self._post(leader, "kv/put", PROBE, Answer, WRITE_S)
-            status = await self._post(leader, "maintenance/status", {}, Status)
-            for member in (await self._post(leader, "cluster/member/list", {}, Listing)).members:
-                if member.name == f"m{self._me}":
-                    await self._claim(leader, member)
-                elif status.leader != member.id:
-                    # A new leader has no record of how far our log reached, which is what makes etcd
-                    # panic on a shorter log, or apply writes that were never committed.
-                    await self._post(
-                        leader, "maintenance/transfer-leadership", {"targetID": member.id}, Json, WRITE_S
-                    )
-            after = await self._post(leader, "kv/put", PROBE, Answer, WRITE_S)
-        except Unavailable as error:
-            log.info("etcd's other members can't commit yet: %s", error)
-            return False
-        if after.header.raft_term <= before.header.raft_term:
-            return False
-        await self._discard_other_founding(keep=after.header.cluster_id)
-        return True
+    async def _join(self, serving: dict[str, Status], adverts: list[Advert | None]) -> Behind:
+        for member, advert in zip(self._config.etcd_members, adverts, strict=True):
+            if (
+                (via := etcd_process.client_address(member)) in serving
+                and advert
+                and advert.state == "running"
+            ):
+                self._advert = Advert()  # No cold start may count on this member's staying out.
+                return Behind(advert.progress.founding, await joining.prepare(self._members, via))
+        raise Unavailable("their nodes don't answer")
 
-    async def _claim(self, leader: str, member: Listed) -> None:
-        """Take our place among the members, if this machine replaces one that had another address."""
-        urls = [etcd_process.peer_url(self._config.etcd_members[self._me])]
-        if member.peer_urls != urls:
-            await self._post(
-                leader, "cluster/member/update", {"ID": member.id, "peerURLs": urls}, Json, WRITE_S
-            )
+    async def _keep_recording(self, folder: Path, ended: asyncio.Event) -> None:
+        """Note how far each member has come. Only what is on disk is advertised, or it would seem old."""
+        seen = dict(enumerate(self._advert.progress.seen))
+        while not ended.is_set():
+            await asyncio.sleep(RECORD_S)
+            if not (status := await self._members.status(self._members.own_address)):
+                continue
+            saved = self._advert.progress
+            for i, advert in enumerate(self._adverts):
+                if advert and advert.progress.founding == saved.founding:
+                    seen[i] = max(seen.get(i, 0), advert.progress.revision)
+            revision = max(saved.revision, status.header.revision)
+            progress = Progress(saved.founding, revision, tuple(seen.get(i, 0) for i in range(self.count)))
+            if progress != saved:
+                try:
+                    await asyncio.to_thread(etcd_folder.write_progress, folder, progress)
+                except OSError as error:
+                    log.warning("etcd's progress can't be recorded: %s", error)
+                    await asyncio.sleep(AGAIN_S)
+                else:
+                    self._advert = replace(self._advert, progress=progress)
 
     async def _watch(self, process: subprocess.Popen[bytes]) -> str:
-        """Return how etcd failed, or nothing if it should stop for a cold start."""
-        led_at = excused_at = audit_at = time.monotonic()
+        """Return how etcd failed, or nothing if it should only be started again."""
+        members = self._members
+        led_at = excused_at = audit_at = room_at = monotonic()
         while process.poll() is None:
             await asyncio.sleep(WATCH_POLL_S)
-            status = await self._status(self._me)
-            self.waiting = not (
-                status and status.leader and (not self.waiting or await self._has_caught_up())
-            )
-            if not self._others:
+            self._adverts = await members.adverts(self._advert)
+            status = await members.status(members.own_address)
+            if not (status and status.leader):
+                self.waiting = True
+                if (
+                    self.count > 1
+                    and monotonic() - led_at > gate.ABSENT_S
+                    and gate.needs_founding(self._adverts)
+                ):
+                    self._try_new_folder = False
+                    return ""
+                if not await members.serving(members.other_addresses):
+                    excused_at = monotonic()
+                if monotonic() - excused_at > CATCH_UP_S:
+                    return "doesn't serve, although other members do"
                 continue
-            if status and status.leader:
-                led_at = excused_at = time.monotonic()
-                if led_at >= audit_at:
-                    try:
-                        await self._audit()
-                        audit_at, self._backoff_s = time.monotonic() + AUDIT_EVERY_S, 0
-                    except Corrupt as error:
-                        return f"is damaged: {error}"
-                    except Unavailable:
-                        audit_at = time.monotonic() + AUDIT_AGAIN_S
-                continue
-            if should_stop(self._advert, await self._other_adverts(), time.monotonic() - led_at):
-                return ""
-            if not all(
-                status and status.leader for status in await asyncio.gather(*map(self._status, self._others))
-            ):
-                excused_at = time.monotonic()
-            if time.monotonic() - excused_at > CATCH_UP_S:
-                return "doesn't serve, although the other members do"
-        if process.returncode in (-9, -15):  # A kill says nothing against the disk.
+            led_at = excused_at = monotonic()
+            try:
+                if status.is_learner:
+                    await joining.promote(members)
+                    continue
+                if self.waiting:
+                    # A member answers a read only once it has applied all that was committed before.
+                    await members.post(members.own_address, "kv/range", {"key": b"unused"}, Answer)
+                    if self._try_new_folder:
+                        return ""
+                    self.waiting = False
+                if upkeep.is_over_quota(status) and led_at >= room_at:
+                    await upkeep.make_room(members, status)
+                    room_at = monotonic() + AGAIN_S
+                if self.count > 1 and led_at >= audit_at:
+                    audit_at = led_at + AGAIN_S
+                    await upkeep.audit(members)
+                    audit_at, self._backoff_s = monotonic() + AUDIT_EVERY_S, 0
+            except Corrupt as error:
+                return f"is damaged: {error}"
+            except (Unavailable, TooLarge) as error:
+                log.info("etcd's upkeep is put off: %s", error)
+        if process.returncode in (-9, -15) and not self._try_new_folder:  # A kill says nothing of the disk.
             log.warning("etcd was killed by signal %d", -process.returncode)
             return ""
         return f"exited with status {process.returncode}"
-
-    async def _has_caught_up(self) -> bool:
-        """A member answers a read only once it has applied all that was committed before."""
-        with contextlib.suppress(Unavailable):
-            await self._post(self._addresses[self._me], "kv/range", PROBE, Answer)
-            return True
-        return False
-
-    async def _audit(self) -> None:
-        """Raise Corrupt if our copy fails a checksum, or differs from two that agree."""
-
-        async def count(revision: int) -> list[Answer]:
-            everything = {"key": b"\0", "range_end": b"\0", "count_only": True, "revision": revision}
-            order = (*self._others, self._me)
-            return [await self._post(self._addresses[i], "kv/range", everything, Answer) for i in order]
-
-        *theirs, ours = (answer.header.revision for answer in await count(0))
-        if ours < min(theirs):
-            raise Corrupt("it has missed commits that the other two have made")
-        first, second, ours = (answer.count for answer in await count(min(theirs)))
-        if first == second != ours:
-            raise Corrupt(f"it has {ours} records where the other two have {first}")
-        catalog = EtcdCatalog([self._addresses[self._me]], self._identity.peer_context)
-        try:
-            await catalog.read("")
-        finally:
-            await catalog.close()
-
-    async def _other_adverts(self) -> list[Advert | None]:
-        return await asyncio.gather(*map(self._fresh_advert, self._others))
-
-    async def _fresh_advert(self, member: int) -> Advert | None:
-        """A late request keeps its place in the member's queue, and leaves its connection to the next.
-
-        One that starts again at the back each second must wait for the whole queue to drain. A late answer
-        is dropped, since the gate may rely only on what was asked during the present wait.
-        """
-        url = f"https://{self._config.etcd_members[member].address}{ADVERT_ROUTE}"
-        request = asyncio.create_task(self._fetch_advert(url))
-        if member not in self._lasting or self._lasting[member].done():
-            self._lasting[member] = request
-        try:
-            done, _ = await asyncio.wait([request], timeout=ASK_S)
-        finally:
-            if request is not self._lasting[member]:
-                request.cancel()
-        answer = request.result() if done else f"{url}: no answer"
-        if isinstance(answer, Advert):
-            self._silent.pop(member, None)
-            return answer
-        self._silent[member] = answer
-        return None
-
-    async def _fetch_advert(self, url: str) -> Advert | str:
-        """Return the advert, or why there is none."""
-        headers = {"Authorization": f"Bearer {self._config.secret}"}
-        try:
-            async with asyncio.timeout(QUEUE_S):
-                return parse(await self._gateway.fetch("GET", url, None, headers), Advert)
-        except (Unavailable, TimeoutError) as error:
-            return str(error) or f"{url}: no answer"
-
-    async def _status(self, member: int) -> Status | None:
-        with contextlib.suppress(Unavailable):
-            return await self._post(self._addresses[member], "maintenance/status", {}, Status)
-        return None
-
-    async def _post(self, address: str, path: str, body: Json, kind: type[T], timeout_s: float = ASK_S) -> T:
-        try:
-            async with asyncio.timeout(timeout_s):
-                return parse(await self._gateway.post(address, path, msgspec.json.encode(body)), kind)
-        except TimeoutError as error:
-            raise Unavailable(f"{address}: no answer to {path}") from error

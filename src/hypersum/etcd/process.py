@@ -6,11 +6,12 @@ import fcntl
 import ipaddress
 import logging
 import os
+import re
 import shutil
 import subprocess
 import sys
 import threading
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 from typing import IO
 
@@ -27,6 +28,8 @@ HEARTBEAT_MS = 100
 ELECTION_MS = 1000
 STOP_S = 1.0  # Time for a leader to hand over and close its files. After that it only waits for its peers.
 POLL_S = 0.02
+OLDEST_VERSION = (3, 4, 16)
+VERSION_S = 60.0
 
 # Asks the kernel for SIGKILL when the parent dies, checks that it hasn't already, and becomes etcd.
 # A `preexec_fn` could do it, but isn't safe in a process with threads.
@@ -44,7 +47,56 @@ def find_program(config: ClusterConfig, config_dir: Path) -> str:
     path = os.pathsep.join([*os.get_exec_path(), str(Path(sys.executable).parent)])
     if found := shutil.which(config_dir / name if "/" in name else name, path=path):
         return str(found)
-    raise HypersumError(f"{name}: no such program; install etcd 3.4 or 3.5, or set etcd_program")
+    raise HypersumError(f"{name}: no such program; install etcd 3.4 or newer, or set etcd_program")
+
+
+def read_version(program: str) -> tuple[int, ...]:
+    """Return the version of an etcd that is new enough."""
+    said = _ask_version(program, [])
+    if not (found := re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", said)):
+        raise HypersumError(f"{program}: isn't etcd, since --version says {said[:100]!r}; set etcd_program")
+    if (version := tuple(map(int, found.groups()))) < OLDEST_VERSION:
+        oldest = ".".join(map(str, OLDEST_VERSION))
+        raise HypersumError(f"{program}: is etcd {'.'.join(found.groups())}; install {oldest} or newer")
+    return version
+
+
+def command(program: str, flags: Mapping[str, object]) -> list[str]:
+    """Return the command line, once this etcd has shown that it takes every flag."""
+    # A machine with several addresses may dial from one that its certificate doesn't name.
+    prefix = "" if read_version(program) >= (3, 6) else "experimental-"
+    words = [f"--{name}={value}" for name, value in flags.items()]
+    words.append(f"--{prefix}peer-skip-client-san-verification=true")
+    _ask_version(program, words)  # etcd parses its flags before it acts on --version.
+    return [program, *words]
+
+
+def _ask_version(program: str, words: list[str]) -> str:
+    try:
+        done = subprocess.run(
+            [program, *words, "--version"],
+            env=_environment(),
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            errors="replace",
+            timeout=VERSION_S,
+        )
+    except (OSError, subprocess.TimeoutExpired) as error:
+        raise HypersumError(f"{program}: can't be run: {error}") from error
+    if done.returncode:
+        cause = done.stderr.strip().partition("\n")[0] or f"status {done.returncode}"
+        raise HypersumError(f"{program}: doesn't start ({cause}); install an etcd from 3.4.16 to 3.7")
+    return done.stdout
+
+
+def _environment() -> dict[str, str]:
+    # etcd would take settings from other ETCD variables. 3.4 won't start on Arm without this one.
+    environment = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if os.uname().machine == "aarch64" else {}
+    return environment | {name: value for name, value in os.environ.items() if not name.startswith("ETCD")}
+
+
+def member_name(index: int) -> str:
+    return f"m{index}"
 
 
 def client_address(member: Control) -> str:
@@ -55,9 +107,18 @@ def peer_url(member: Control) -> str:
     return f"https://{host_of(member.address)}:{member.etcd_peer_port}"
 
 
-def flags(config: ClusterConfig, me: int, folder: Path, identity: Identity, *, founding: str) -> list[str]:
+def flags(
+    config: ClusterConfig,
+    me: int,
+    folder: Path,
+    identity: Identity,
+    *,
+    founding: str = "",
+    peer_urls: Mapping[str, str] | None = None,
+) -> dict[str, object]:
+    """`peer_urls` has the running cluster's members by name, which an empty folder must be told exactly."""
     members = config.etcd_members
-    peer_urls = [peer_url(member) for member in members]
+    peer_urls = peer_urls or {member_name(i): peer_url(member) for i, member in enumerate(members)}
     # etcd binds only to addresses, and a machine's own name often resolves to loopback.
     listen = host_of(members[me].address)
     try:
@@ -65,13 +126,13 @@ def flags(config: ClusterConfig, me: int, folder: Path, identity: Identity, *, f
     except ValueError:
         listen = listen if listen == "localhost" else "0.0.0.0"
     values: dict[str, object] = {
-        "name": f"m{me}",
+        "name": member_name(me),
         "data-dir": folder,
         "listen-client-urls": f"https://{listen}:{members[me].etcd_client_port}",
         "listen-peer-urls": f"https://{listen}:{members[me].etcd_peer_port}",
         "advertise-client-urls": f"https://{client_address(members[me])}",
-        "initial-advertise-peer-urls": peer_urls[me],
-        "initial-cluster": ",".join(f"m{i}={url}" for i, url in enumerate(peer_urls)),
+        "initial-advertise-peer-urls": peer_url(members[me]),
+        "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
         "initial-cluster-token": founding or config.name,  # Only a founding reads it.
         "initial-cluster-state": "new" if founding else "existing",
         "heartbeat-interval": HEARTBEAT_MS,
@@ -79,12 +140,10 @@ def flags(config: ClusterConfig, me: int, folder: Path, identity: Identity, *, f
         "pre-vote": "true",
         "max-txn-ops": MAX_COMMIT_KEYS + 1,  # And the head.
         "max-request-bytes": MAX_COMMIT_BYTES + 2**20,  # And checksums and framing.
-        "quota-backend-bytes": 8 * 2**30,
+        "quota-backend-bytes": config.etcd_quota_bytes,
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "2m",  # A read's pages share one revision, and take seconds.
         "snapshot-count": 5000,  # Entries stay in memory until the next snapshot.
-        # A machine with several addresses may dial from one that its certificate doesn't name.
-        "experimental-peer-skip-client-san-verification": "true",
         "logger": "zap",
         "log-outputs": "stderr",
         "log-level": "error",
@@ -93,7 +152,7 @@ def flags(config: ClusterConfig, me: int, folder: Path, identity: Identity, *, f
         values[side + "cert-file"] = values[side + "key-file"] = identity.path
         values[side + "trusted-ca-file"] = identity.ca_path
         values[side + "client-cert-auth"] = "true"
-    return [f"--{name}={value}" for name, value in values.items()]
+    return values
 
 
 @contextlib.asynccontextmanager
@@ -112,12 +171,9 @@ async def locked(path: Path) -> AsyncIterator[int]:
 @contextlib.asynccontextmanager
 async def running(command: list[str], lock: int) -> AsyncIterator[subprocess.Popen[bytes]]:
     """Run etcd in this process group. The signal at death follows the calling thread: use the main one."""
-    # etcd would take settings from other ETCD variables. 3.4 won't start on Arm without this one.
-    environment = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if os.uname().machine == "aarch64" else {}
-    environment |= {name: value for name, value in os.environ.items() if not name.startswith("ETCD")}
     process = subprocess.Popen(
         [sys.executable, "-I", "-S", "-c", TETHER, str(os.getpid()), *command],
-        env=environment,
+        env=_environment(),
         stdin=subprocess.DEVNULL,
         stderr=subprocess.PIPE,
         pass_fds=[lock],

@@ -81,6 +81,7 @@ class NodeReport(Struct, frozen=True):
     cpu_s: float
     chore_s: float = 0  # How long a fixed small computation has lately taken there.
     etcd_waiting: bool = False  # It has an etcd member, which isn't serving.
+    etcd_members: int = 0  # How many its settings name, if it has one of them.
 
 
 class Roster(Struct, frozen=True):

@@ -16,7 +16,8 @@ from hypersum.store import durable
 T = TypeVar("T")
 
 CatalogKind = Literal["sqlite", "etcd"]
-MAX_CONTROL = 3
+DEFAULT_CONTROL = 3
+CONTROL_COUNTS = (1, 3, 5)  # The catalog survives the loss of none, one or two of them.
 
 
 class Control(Struct, frozen=True, forbid_unknown_fields=True):
@@ -77,13 +78,16 @@ class ClusterConfig(Struct, frozen=True, forbid_unknown_fields=True):
     ca_key: str = "ca.key"
     sqlite_path: str = "catalog.sqlite"
     etcd_program: str = "etcd"
+    etcd_quota_bytes: int = 8 * 2**30  # The most that etcd's makers advise.
     settings: Settings = Settings()
 
     def __post_init__(self) -> None:
         if not self.control or len({control.id for control in self.control}) < len(self.control):
             raise ValueError("there must be a control node, and each needs an id of its own")
-        if self.catalog == "etcd" and len(self.etcd_members) not in (1, 3):
-            raise ValueError("one or three control nodes must have etcd ports")
+        if self.catalog == "etcd" and len(self.etcd_members) not in CONTROL_COUNTS:
+            raise ValueError("one, three or five control nodes must have etcd ports")
+        if self.etcd_quota_bytes < 2**20:
+            raise ValueError(f"etcd_quota_bytes is {self.etcd_quota_bytes}, but must be at least {2**20}")
 
     @property
     def etcd_members(self) -> tuple[Control, ...]:

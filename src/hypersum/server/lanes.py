@@ -20,7 +20,7 @@ from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
 from hypersum.errors import HypersumError
-from hypersum.etcd.member import ADVERT_ROUTE
+from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.node.recounting import Count
 from hypersum.node.transport import peer_route
 from hypersum.protocol import api, messages

@@ -145,6 +145,7 @@ class Node:
             memory_bytes=used.ru_maxrss * 1024,
             cpu_s=used.ru_utime + used.ru_stime,
             etcd_waiting=self.etcd.waiting,
+            etcd_members=self.etcd.count,
             chore_s=statistics.median(self._chores_s),
         )
 

@@ -30,6 +30,7 @@ T = TypeVar("T")
 ReadAt = Callable[[int, int], bytes | memoryview]  # (offset, size)
 
 # A connection keeps TLS buffers of a few writes, even when idle. A reply of one write is never held back.
+TCP_NOTSENT_LOWAT = 25  # Linux's number. A Python built with old headers lacks the name.
 WRITE_BYTES = 2**16
 MAX_PIECE_BYTES = 2**20
 PIECES_BYTES = 2**23  # Shared by the replies under way, down to one write each.
@@ -53,7 +54,7 @@ class _Reply:
             transport.set_write_buffer_limits(WRITE_BYTES)
             # The kernel would otherwise take megabytes for each reader that has stopped.
             if (connection := transport.get_extra_info("socket")).family != socket.AF_UNIX:
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 2 * WRITE_BYTES)
+                connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, 2 * WRITE_BYTES)
         await response.prepare(self.request)
         await self.write(response, head)
 

@@ -13,7 +13,7 @@ from aiohttp.typedefs import Handler
 
 from hypersum.control import coordinator
 from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Refused, Unavailable
-from hypersum.etcd.member import ADVERT_ROUTE
+from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.node.storage import receive
 from hypersum.node.transport import PROTOCOL_HEADER, as_error, keep_alive, peer_route, respond
 from hypersum.periods import day_of, parse_day

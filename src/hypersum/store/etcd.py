@@ -25,10 +25,19 @@ RETRY_S = 0.05  # After a quick refusal, as during an election.
 DEADLINE_S = 4.0
 # A large request gets more time before it is repeated, or the repeats would be what slows it.
 SLOWEST_BYTES_PER_S = 2e6
-BATCH_KEYS = 1000
-BATCH_BYTES = 1500 * BATCH_KEYS  # A full batch of receipts.
+# Before etcd 3.4.17, the gateway refuses a reply of over 4 MiB. etcd limits a page only by its keys,
+# so each page's limit follows from the size of the records in the last.
+PAGE_BYTES = 2 * 2**20
+FIRST_PAGE_KEYS = 128
+MAX_PAGE_KEYS = 4096
+# Deleting a key that never exists goes through the log, changes nothing, and works over the quota too.
+BARRIER = "kv/deleterange", {"key": b"unused"}
 
 Json = dict[str, Any]
+
+
+class TooLarge(HypersumError):
+    """The reply passes the gateway's limit."""
 
 
 class Gateway:
@@ -49,6 +58,8 @@ class Gateway:
         except (aiohttp.ClientError, OSError) as error:
             raise Unavailable(f"{url}: {error or type(error).__name__}") from error
         if response.status != 200:
+            if b"received message larger than max" in data:
+                raise TooLarge(f"{url}: this etcd can't send a record of over 4 MiB; install 3.4.17 or newer")
             raise Unavailable(f"{url}: {data[:300].decode(errors='replace').strip()}")
         return data
 
@@ -69,6 +80,11 @@ class Header(Struct):
     raft_term: int = 0
 
 
+class Answer(Struct):
+    header: Header
+    count: int = 0
+
+
 class Pair(Struct):
     key: bytes
     value: bytes = b""
@@ -84,7 +100,6 @@ class Response(Struct):
 
 
 class Txn(Struct):
-    header: Header
     succeeded: bool = False
     responses: tuple[Response, ...] = ()
 
@@ -99,7 +114,6 @@ def parse(data: bytes, kind: type[T]) -> T:
 class Batch(Struct):
     records: dict[str, bytes]
     more: bool
-    revision: int = 0
     succeeded: bool = False
 
 
@@ -114,7 +128,7 @@ def _parse_range(data: bytes) -> Batch:
 def _parse_txn(data: bytes) -> Batch:
     txn = parse(data, Txn)
     batch = _range_batch(txn.responses[0].response_range)
-    return Batch(batch.records, batch.more, txn.header.revision, txn.succeeded)
+    return Batch(batch.records, batch.more, txn.succeeded)
 
 
 def _span(prefix: str) -> Json:
@@ -128,17 +142,25 @@ class EtcdCatalog:
         self._gateway = Gateway(ssl_context)
 
     async def read(self, prefix: str) -> dict[str, bytes]:
-        span = _span(prefix) | {"limit": BATCH_KEYS}
-        # A plain read can be stale after a pause, before etcd 3.5.28. The put is never reached,
-        # but it sends the read through the log.
-        first = {"success": [{"request_range": span}], "failure": [{"request_put": {"key": b"unused"}}]}
-        batch, _ = await self._hedged("kv/txn", first, _parse_txn)
-        records, span["revision"] = batch.records, batch.revision
-        while batch.more:
+        # A plain read can be stale after a pause, before etcd 3.5.28. One at the barrier's revision can't.
+        barrier, _ = await self._hedged(*BARRIER, lambda data: parse(data, Answer))
+        span = _span(prefix) | {"revision": barrier.header.revision, "limit": FIRST_PAGE_KEYS}
+        records: dict[str, bytes] = {}
+        while True:
+            expected = 0 if prefix == HEAD else PAGE_BYTES
+            try:
+                page, _ = await self._hedged("kv/range", span, _parse_range, expected)
+            except TooLarge:
+                if span["limit"] == 1:
+                    raise
+                span["limit"] = max(1, span["limit"] // 8)
+                continue
+            records |= page.records
+            if not page.more:
+                return records
+            size = sum(len(key) + len(value) for key, value in page.records.items())
+            span["limit"] = max(1, min(MAX_PAGE_KEYS, PAGE_BYTES * len(page.records) // size))
             span["key"] = NAMESPACE + next(reversed(records)).encode() + b"\0"
-            batch, _ = await self._hedged("kv/range", span, _parse_range, BATCH_BYTES)
-            records |= batch.records
-        return records
 
     async def commit(
         self, *, old_head: bytes | None, new_head: bytes, puts: Mapping[str, bytes], deletes: Sequence[str]
@@ -169,18 +191,18 @@ class EtcdCatalog:
         await self._gateway.close()
 
     async def _hedged(
-        self, path: str, request: Json, to_batch: Callable[[bytes], Batch], reply_bytes: int = 0
-    ) -> tuple[Batch, int]:
+        self, path: str, request: Json, decode: Callable[[bytes], T], reply_bytes: int = 0
+    ) -> tuple[T, int]:
         """Return the first good answer, and how many attempts were started."""
         body = msgspec.json.encode(request)
         transfer_s = (len(body) + reply_bytes) / SLOWEST_BYTES_PER_S
         loop = asyncio.get_running_loop()
         deadline = loop.time() + DEADLINE_S + 3 * transfer_s
-        pending: set[asyncio.Task[tuple[str, Batch]]] = set()
+        pending: set[asyncio.Task[tuple[str, T]]] = set()
         cause: HypersumError = Unavailable("no answer")
 
-        async def attempt(address: str) -> tuple[str, Batch]:
-            return address, to_batch(await self._gateway.post(address, path, body))
+        async def attempt(address: str) -> tuple[str, T]:
+            return address, decode(await self._gateway.post(address, path, body))
 
         try:
             for attempts, address in enumerate(itertools.cycle(tuple(self._addresses)), 1):
@@ -191,12 +213,12 @@ class EtcdCatalog:
                 for task in done:
                     pending.remove(task)
                     try:
-                        winner, batch = task.result()
+                        winner, answer = task.result()
                     except (Unavailable, Corrupt) as error:
                         cause = error
                     else:
                         self._addresses.sort(key=winner.__ne__)
-                        return batch, attempts
+                        return answer, attempts
                 no_other_copy = isinstance(cause, Corrupt) and len(self._addresses) == 1
                 if no_other_copy or loop.time() > deadline:
                     break

@@ -1,0 +1,56 @@
+"""A member's folder. etcd's own files are never read: the supervisor keeps a record beside them."""
+
+import contextlib
+import logging
+import shutil
+from pathlib import Path
+
+import msgspec
+
+from hypersum.errors import Corrupt
+from hypersum.etcd.gate import Progress
+from hypersum.store import durable
+from hypersum.store.catalog import seal, unseal
+
+log = logging.getLogger(__name__)
+
+PROGRESS_FILE = "progress"
+UNRECORDED = Progress("unrecorded", revision=1)  # Release 0.4.0 kept no record.
+
+
+def read_progress(folder: Path) -> Progress:
+    # etcd makes this folder in one step, and starts afresh without it.
+    return _recorded(folder) if (folder / "member/wal").exists() else Progress()
+
+
+def _recorded(folder: Path) -> Progress:
+    try:
+        _, record = unseal(PROGRESS_FILE.encode(), (folder / PROGRESS_FILE).read_bytes())
+    except (FileNotFoundError, Corrupt):
+        return UNRECORDED
+    return msgspec.json.decode(record, type=Progress)
+
+
+def write_progress(folder: Path, progress: Progress) -> None:
+    folder.mkdir(mode=0o700, exist_ok=True)
+    with durable.writing(folder / PROGRESS_FILE) as file:
+        file.write(seal(PROGRESS_FILE, msgspec.json.encode(progress)))
+
+
+def set_aside(folder: Path) -> None:
+    """Keep the folder for an operator to look into, in place of the last, unless it never served."""
+    if folder.exists() and _recorded(folder).revision:
+        discarded = folder.with_suffix(".discarded")
+        log.warning("%s is set aside as %s", folder, discarded)
+        remove(discarded)
+        folder.rename(discarded)
+    else:
+        remove(folder)
+
+
+def remove(folder: Path) -> None:
+    # The rename makes it all or nothing.
+    doomed = folder.with_suffix(".removed")
+    shutil.rmtree(doomed, ignore_errors=True)
+    with contextlib.suppress(FileNotFoundError):
+        shutil.rmtree(folder.rename(doomed))

@@ -1,0 +1,74 @@
+"""Joining etcd members that have a leader, whatever this member's disk holds.
+
+The others first commit without this member, so a majority holds every write whatever it has forgotten.
+A member that is new to the cluster enters as a learner, and gets its vote once it has caught up.
+"""
+
+import asyncio
+import random
+
+from msgspec import Struct
+
+from hypersum.errors import Unavailable
+from hypersum.etcd.members import WRITE_S, Members, Status
+from hypersum.etcd.process import member_name, peer_url
+from hypersum.store.etcd import BARRIER, Answer, Json
+
+
+class Listed(Struct, rename={"id": "ID", "peer_urls": "peerURLs", "client_urls": "clientURLs"}):
+    id: int
+    peer_urls: list[str]
+    name: str = ""  # A member that was added has neither of these until it first serves.
+    client_urls: tuple[str, ...] = ()
+
+
+class Listing(Struct):
+    members: tuple[Listed, ...]
+
+
+async def prepare(members: Members, via: str) -> dict[str, str]:
+    """Make it safe to start behind the member at `via`, and return every member's peer URL by name."""
+    before = await members.post(via, *BARRIER, Answer, WRITE_S)
+    others = await _take_place(members, via)
+    await _move_leadership(members, others)
+    after = await members.post(via, *BARRIER, Answer, WRITE_S)
+    if after.header.raft_term <= before.header.raft_term:
+        raise Unavailable("the leader hasn't changed")
+    mine = {member_name(members.me): peer_url(members.config.etcd_members[members.me])}
+    return mine | {str(member.id): member.peer_urls[0] for member in others}
+
+
+async def promote(members: Members) -> None:
+    """Give this learner its vote, if it has caught up. etcd's own test is content with 90% of the log."""
+    for via, theirs in (await members.serving(members.other_addresses)).items():
+        await asyncio.sleep(1)  # The leader is always a little ahead.
+        ours = await members.post(members.own_address, "maintenance/status", {}, Status)
+        if ours.header.revision >= theirs.header.revision:
+            await members.post(via, "cluster/member/promote", {"ID": ours.header.member_id}, Json, WRITE_S)
+        return
+
+
+async def _take_place(members: Members, via: str) -> list[Listed]:
+    """Become a member at this address, and return the others. They may be more than the settings name."""
+    urls = [peer_url(members.config.etcd_members[members.me])]
+    listed = (await members.post(via, "cluster/member/list", {}, Listing)).members
+    mine = next((m for m in listed if m.name == member_name(members.me) or m.peer_urls == urls), None)
+    if mine is None:
+        await members.post(via, "cluster/member/add", {"peerURLs": urls, "isLearner": True}, Json, WRITE_S)
+    elif mine.peer_urls != urls:  # This machine replaces one that had another address.
+        await members.post(via, "cluster/member/update", {"ID": mine.id, "peerURLs": urls}, Json, WRITE_S)
+    return [member for member in listed if member is not mine]
+
+
+async def _move_leadership(members: Members, others: list[Listed]) -> None:
+    """A new leader has no record of how far our log reached.
+
+    That record is what makes etcd panic on a shorter log, or apply writes that were never committed.
+    """
+    serving = await members.serving([url.removeprefix("https://") for m in others for url in m.client_urls])
+    leaders = [address for address, status in serving.items() if status.leader == status.header.member_id]
+    followers = [status.header.member_id for address, status in serving.items() if address not in leaders]
+    if not leaders or not followers:
+        raise Unavailable("too few members answer for the leader to hand over")
+    target = {"targetID": random.choice(followers)}
+    await members.post(leaders[0], "maintenance/transfer-leadership", target, Json, WRITE_S)
