@@ -83,8 +83,8 @@ def main():
     parser.add_argument("member", nargs="*", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.member:
-        flags, shorter = process.flags, [f"--auto-compaction-retention={options.history}"]
-        process.flags = lambda *a, **k: flags(*a, **k) + shorter * bool(options.history)
+        flags, shorter = process.flags, {"auto-compaction-retention": options.history}
+        process.flags = lambda *a, **k: flags(*a, **k) | (shorter if options.history else {})
         return asyncio.run(supervise(Path(options.member[0]), options.member[1]))
     with tempfile.TemporaryDirectory() as directory, Rig(Path(directory)) as rig:
         rig.program = ("-m", "experiments.etcd_growth", *sys.argv[1:])

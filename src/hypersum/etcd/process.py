@@ -47,7 +47,7 @@ def find_program(config: ClusterConfig, config_dir: Path) -> str:
     path = os.pathsep.join([*os.get_exec_path(), str(Path(sys.executable).parent)])
     if found := shutil.which(config_dir / name if "/" in name else name, path=path):
         return str(found)
-    raise HypersumError(f"{name}: no such program; install etcd 3.4 or newer, or set etcd_program")
+    raise HypersumError(f"{name}: no such program; install etcd, or set etcd_program")
 
 
 def read_version(program: str) -> tuple[int, ...]:
@@ -85,7 +85,7 @@ def _ask_version(program: str, words: list[str]) -> str:
         raise HypersumError(f"{program}: can't be run: {error}") from error
     if done.returncode:
         cause = done.stderr.strip().partition("\n")[0] or f"status {done.returncode}"
-        raise HypersumError(f"{program}: doesn't start ({cause}); install an etcd from 3.4.16 to 3.7")
+        raise HypersumError(f"{program}: doesn't start ({cause}); install etcd 3.5")
     return done.stdout
 
 
