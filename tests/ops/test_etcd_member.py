@@ -12,7 +12,7 @@ import pytest
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.etcd.folder import PROGRESS_FILE, read_progress
 from hypersum.etcd.gate import ABSENT_S
-from hypersum.store.etcd import EtcdCatalog
+from hypersum.store.etcd import FIRST_PAGE_KEYS, EtcdCatalog
 from tests.ops.etcd_rig import Writer, needs_etcd, new_control, under_writes, until
 
 pytestmark = needs_etcd
@@ -143,6 +143,7 @@ def test_a_folder_from_an_earlier_founding_is_not_taken_for_this_one(tmp_path):
 
 def test_a_member_with_a_damaged_record_is_replaced(tmp_path):
     async def scenario(rig, writer):
+        await writer.more(FIRST_PAGE_KEYS)  # The damaged key moves to another page.
         await asyncio.sleep(0.5)  # etcd writes its database a little after its log.
         rig.kill(0)
         database = rig.disk(0) / "member/snap/db"
@@ -259,5 +260,40 @@ def test_folders_without_a_record_of_their_progress_are_continued(tmp_path):
         rig.start(0, 1, 2)
         await writer.check(rig)
         assert not list(tmp_path.glob("*/etcd.discarded"))
+
+    under_writes(tmp_path, scenario)
+
+
+def test_a_member_that_holds_lost_commits_takes_the_majoritys_catalog(tmp_path):
+    """Nobody present can expose this old disk, so the catalog goes backwards. The members must still agree."""
+
+    async def scenario(rig, writer):
+        rig.kill(0)
+        await writer.more()
+        rig.copy_disk(1)
+        await writer.more(50)
+        await writer.aclose()
+        rig.kill(1, 2)
+        rig.spoil(1, "old")
+        rig.start(0, 1)
+        shorter = await rig.read(0)
+        assert len(shorter) < writer.acknowledged
+        rig.start(2)
+        assert await rig.read(2) == shorter
+        await until(rig.disk(2).with_suffix(".discarded").exists)
+
+    under_writes(tmp_path, scenario)
+
+
+def test_a_replacement_folder_is_the_members_own_as_soon_as_it_serves(tmp_path):
+    async def scenario(rig, writer):
+        rig.kill(0)
+        rig.spoil(0, "flipped")
+        rig.start(0)
+        await rig.read(0)
+        rig.kill(0, 1, 2)
+        rig.spoil(2, "empty")
+        rig.start(0, 1, 2)
+        await writer.check(rig)
 
     under_writes(tmp_path, scenario)

@@ -20,6 +20,7 @@ pytestmark = needs_etcd
     ("line", "cause"),
     [
         ("echo etcd Version: 3.3.25; exit", "is etcd 3.3.25; install 3.4.16 or newer"),
+        ("echo etcd Version: 3.5.1; exit", "can lose writes"),
         ("echo hello; exit", "isn't etcd"),
         ("exit 127", r"doesn't start \(status 127\)"),
         ('[ $# = 1 ] || set -- --gone-flag "$@"', "flag provided but not defined: -gone-flag"),
@@ -56,8 +57,10 @@ def test_a_folder_is_kept_while_the_program_cannot_start(tmp_path, cause):
                 rig.wrap_etcd(f'case "$*" in *--version) ;; *) {fault};; esac')
             rig.start(0)
             await until(lambda: rig.log(0).count("etcd exited with status") >= 2)
-            assert witness.exists()
-            rig.wrap_etcd("")
+            rig.kill(0)
+            assert len(list(tmp_path.glob("0/etcd*/witness"))) == 1
+        rig.wrap_etcd("")
+        rig.start(0)
         await writer.check(rig)
         assert witness.exists()
         assert not rig.disk(0).with_suffix(".discarded").exists()

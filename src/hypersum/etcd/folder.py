@@ -37,6 +37,25 @@ def write_progress(folder: Path, progress: Progress) -> None:
         file.write(seal(PROGRESS_FILE, msgspec.json.encode(progress)))
 
 
+def suspect(folder: Path) -> None:
+    """Make way for a new folder. The present one is kept until etcd has caught up in that."""
+    if (kept := folder.with_suffix(".suspect")).exists():
+        remove(folder)  # It is an earlier try.
+    elif folder.exists():
+        folder.rename(kept)
+
+
+def put_back(folder: Path) -> None:
+    """Undo `suspect`, if etcd didn't get as far as making a log in the new folder either."""
+    if (kept := folder.with_suffix(".suspect")).exists() and not read_progress(folder).founding:
+        remove(folder)
+        kept.rename(folder)
+
+
+def give_up_suspect(folder: Path) -> None:
+    set_aside(folder.with_suffix(".suspect"))
+
+
 def set_aside(folder: Path) -> None:
     """Keep the folder for an operator to look into, in place of the last, unless it never served."""
     if folder.exists() and _recorded(folder).revision:

@@ -24,6 +24,7 @@ class Progress(Struct, frozen=True):
     founding: str = ""  # The token with which this etcd cluster was first started. Empty: no folder.
     revision: int = 0  # At least this is on the disk. 0: it has never served.
     seen: tuple[int, ...] = ()  # The highest revision that each member has advertised to this one.
+    partial_starts: int = 0  # How often a majority has gone on without the rest.
 
 
 class Advert(Struct, frozen=True):
@@ -39,6 +40,7 @@ class Advert(Struct, frozen=True):
 class Start(Struct, frozen=True):
     founding: str = ""  # The token of a new etcd cluster, if there is none to continue.
     invites: tuple[str, ...] = ()
+    partial_starts: int = 0  # Their new number, if this is one.
 
 
 class Wait(Struct, frozen=True):
@@ -86,7 +88,8 @@ def cold_start(me: int, adverts: Sequence[Advert | None], waited_s: float) -> St
         return advert.state == "running", i in sound, not advert.failed, advert.progress.revision, -i
 
     if sum(rank(i) > rank(me) for i in holders) < needed or (me in sound and waited_s > STUCK_S):
-        return Start()
+        before = max(advert.progress.partial_starts for advert in holders.values())
+        return Start(partial_starts=0 if everyone else before + 1)
     return Wait("the control nodes that are further on start first")
 
 

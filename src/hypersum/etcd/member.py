@@ -1,8 +1,8 @@
 """The supervisor of a control node's etcd member. etcd is never started any other way.
 
 Plain etcd loses acknowledged writes when a member returns on an old or empty disk. Here a member starts
-behind a leader (`joining`), or else when the `gate` allows. A folder on which etcd fails is left as it
-is until the same program has caught up in a new one, which shows that the folder was the cause.
+behind a leader (`joining`), or else when the `gate` allows. A folder on which etcd fails is kept
+until the same program has caught up in a new one, which shows that the folder was the cause.
 """
 
 import asyncio
@@ -46,6 +46,7 @@ class Behind(Struct, frozen=True):
     """The running cluster that a member may join."""
 
     founding: str
+    partial_starts: int
     peer_urls: dict[str, str]
 
 
@@ -74,8 +75,7 @@ class EtcdMember:
         etcd_process.command(self._program, etcd_process.flags(config, self._me, self._folder, identity))
         self._members = Members(config, self._me, identity.peer_context)
         self._adverts: list[Advert | None] = []  # The latest, since etcd was started.
-        self._failed = False  # On its own folder, the last time that it ran there.
-        self._try_new_folder = False
+        self._failures = 0  # In a row.
         self._backoff_s = 0.0  # Grows with each failure, until etcd is found sound.
 
     def advert(self) -> bytes:
@@ -88,58 +88,57 @@ class EtcdMember:
         async with contextlib.aclosing(self._members), etcd_process.locked(lock_path) as lock:
             while True:
                 try:
-                    await self._run_once(lock)
+                    failure = await self._run_once(lock)
                 except (OSError, HypersumError) as error:
-                    log.error("etcd can't run: %s", error)
-                    self._note_failure()
+                    failure = f"can't run: {error}"
                 self._advert, self.waiting = Advert(), True
-                if self._failed:
+                if failure:
+                    log.error("etcd %s", failure)
+                    self._failures += 1
+                    self._backoff_s = min(2 * self._backoff_s + ASK_S, MAX_BACKOFF_S)
                     await asyncio.sleep(ASK_S)
 
-    def _note_failure(self) -> None:
-        self._failed, self._try_new_folder = True, not self._try_new_folder
-        self._backoff_s = min(2 * self._backoff_s + ASK_S, MAX_BACKOFF_S)
-
-    async def _run_once(self, lock: int) -> None:
+    async def _run_once(self, lock: int) -> str:
+        await asyncio.to_thread(etcd_folder.put_back, self._folder)
         progress = await asyncio.to_thread(etcd_folder.read_progress, self._folder)
         if self.count > 1:
             way = await self._pass_gate(progress)
         else:
             way = Start("" if progress.founding else secrets.token_hex(8))
         start, peer_urls = (way, None) if isinstance(way, Start) else (Start(), way.peer_urls)
-        self._try_new_folder &= isinstance(way, Behind)
-        folder = self._folder.with_suffix(".new") if self._try_new_folder else self._folder
         flags = etcd_process.flags(
-            self._config, self._me, folder, self._identity, founding=start.founding, peer_urls=peer_urls
+            self._config, self._me, self._folder, self._identity, founding=start.founding, peer_urls=peer_urls
         )
         # The program may have been replaced since the node started.
         command = await asyncio.to_thread(etcd_process.command, self._program, flags)
-        if self._try_new_folder or way.founding not in ("", progress.founding):
-            clear = etcd_folder.remove if self._try_new_folder else etcd_folder.set_aside
-            await asyncio.to_thread(clear, folder)
-            progress = Progress(way.founding)
-            await asyncio.to_thread(etcd_folder.write_progress, folder, progress)
+        progress = await asyncio.to_thread(self._prepare_folder, progress, way)
         self._advert, self._adverts = Advert("running", progress=progress, invites=start.invites), []
-        log.info("starting etcd in %s, %s", folder, "behind a leader" if peer_urls else "cold")
+        log.info("starting etcd, %s", "behind a leader" if peer_urls else "cold")
         async with etcd_process.running(command, lock) as process, asyncio.TaskGroup() as group:
             ended = asyncio.Event()
-            group.create_task(self._keep_recording(folder, ended))
+            group.create_task(self._keep_recording(ended))
             failure = await self._watch(process)
             ended.set()
-        if failure:
-            log.error("etcd %s", failure)
-            self._note_failure()
-            return
-        if self._try_new_folder:
-            await asyncio.to_thread(etcd_folder.set_aside, self._folder)
-            await asyncio.to_thread(folder.rename, self._folder)
-        self._failed = self._try_new_folder = False
+        return failure
+
+    def _prepare_folder(self, progress: Progress, way: Start | Behind) -> Progress:
+        if way.founding not in ("", progress.founding):
+            etcd_folder.set_aside(self._folder)
+            progress = Progress(way.founding)
+        # If the others went on without this member, its log may hold commits whose numbers they have
+        # used again, which Raft can't mend. After failures, the folder and a new one are tried in turn.
+        elif isinstance(way, Behind) and (way.partial_starts > progress.partial_starts or self._failures % 2):
+            etcd_folder.suspect(self._folder)
+            progress = Progress(way.founding)
+        progress = replace(progress, partial_starts=max(progress.partial_starts, way.partial_starts))
+        etcd_folder.write_progress(self._folder, progress)
+        return progress
 
     async def _pass_gate(self, progress: Progress) -> Start | Behind:
         members = self._members
-        waiting = Advert("waiting", secrets.token_hex(8), progress, self._failed)
+        waiting = Advert("waiting", secrets.token_hex(8), progress, self._failures > 0)
         # Each join moves the leadership, so a member that keeps failing would disturb the others.
-        join_at = monotonic() + (self._backoff_s if self._failed else 0)
+        join_at = monotonic() + (self._backoff_s if self._failures else 0)
         excused_at, report_at = monotonic(), monotonic() + REPORT_EVERY_S
         while True:
             self._advert = waiting
@@ -172,10 +171,16 @@ class EtcdMember:
                 and advert.state == "running"
             ):
                 self._advert = Advert()  # No cold start may count on this member's staying out.
-                return Behind(advert.progress.founding, await joining.prepare(self._members, via))
+                theirs = [
+                    a.progress for a in adverts if a and a.progress.founding == advert.progress.founding
+                ]
+                partial_starts = max(progress.partial_starts for progress in theirs)
+                return Behind(
+                    advert.progress.founding, partial_starts, await joining.prepare(self._members, via)
+                )
         raise Unavailable("their nodes don't answer")
 
-    async def _keep_recording(self, folder: Path, ended: asyncio.Event) -> None:
+    async def _keep_recording(self, ended: asyncio.Event) -> None:
         """Note how far each member has come. Only what is on disk is advertised, or it would seem old."""
         seen = dict(enumerate(self._advert.progress.seen))
         while not ended.is_set():
@@ -183,14 +188,21 @@ class EtcdMember:
             if not (status := await self._members.status(self._members.own_address)):
                 continue
             saved = self._advert.progress
-            for i, advert in enumerate(self._adverts):
-                if advert and advert.progress.founding == saved.founding:
-                    seen[i] = max(seen.get(i, 0), advert.progress.revision)
-            revision = max(saved.revision, status.header.revision)
-            progress = Progress(saved.founding, revision, tuple(seen.get(i, 0) for i in range(self.count)))
+            known = {
+                i: a.progress
+                for i, a in enumerate(self._adverts)
+                if a and a.progress.founding == saved.founding
+            }
+            seen |= {i: max(seen.get(i, 0), theirs.revision) for i, theirs in known.items()}
+            progress = Progress(
+                saved.founding,
+                max(saved.revision, status.header.revision),
+                tuple(seen.get(i, 0) for i in range(self.count)),
+                max(each.partial_starts for each in (saved, *known.values())),
+            )
             if progress != saved:
                 try:
-                    await asyncio.to_thread(etcd_folder.write_progress, folder, progress)
+                    await asyncio.to_thread(etcd_folder.write_progress, self._folder, progress)
                 except OSError as error:
                     log.warning("etcd's progress can't be recorded: %s", error)
                     await asyncio.sleep(AGAIN_S)
@@ -212,7 +224,6 @@ class EtcdMember:
                     and monotonic() - led_at > gate.ABSENT_S
                     and gate.needs_founding(self._adverts)
                 ):
-                    self._try_new_folder = False
                     return ""
                 if not await members.serving(members.other_addresses):
                     excused_at = monotonic()
@@ -227,9 +238,8 @@ class EtcdMember:
                 if self.waiting:
                     # A member answers a read only once it has applied all that was committed before.
                     await members.post(members.own_address, "kv/range", {"key": b"unused"}, Answer)
-                    if self._try_new_folder:
-                        return ""
-                    self.waiting = False
+                    await asyncio.to_thread(etcd_folder.give_up_suspect, self._folder)
+                    self.waiting, self._failures = False, 0
                 if upkeep.is_over_quota(status) and led_at >= room_at:
                     await upkeep.make_room(members, status)
                     room_at = monotonic() + AGAIN_S
@@ -239,9 +249,9 @@ class EtcdMember:
                     audit_at, self._backoff_s = monotonic() + AUDIT_EVERY_S, 0
             except Corrupt as error:
                 return f"is damaged: {error}"
-            except (Unavailable, TooLarge) as error:
+            except (Unavailable, TooLarge, OSError) as error:
                 log.info("etcd's upkeep is put off: %s", error)
-        if process.returncode in (-9, -15) and not self._try_new_folder:  # A kill says nothing of the disk.
+        if process.returncode in (-9, -15):  # A kill says nothing of the disk.
             log.warning("etcd was killed by signal %d", -process.returncode)
             return ""
         return f"exited with status {process.returncode}"

@@ -29,6 +29,7 @@ ELECTION_MS = 1000
 STOP_S = 1.0  # Time for a leader to hand over and close its files. After that it only waits for its peers.
 POLL_S = 0.02
 OLDEST_VERSION = (3, 4, 16)
+UNSOUND_VERSIONS = [(3, 5, 0), (3, 5, 1), (3, 5, 2)]  # A crash can leave their members with different data.
 VERSION_S = 60.0
 
 # Asks the kernel for SIGKILL when the parent dies, checks that it hasn't already, and becomes etcd.
@@ -58,6 +59,10 @@ def read_version(program: str) -> tuple[int, ...]:
     if (version := tuple(map(int, found.groups()))) < OLDEST_VERSION:
         oldest = ".".join(map(str, OLDEST_VERSION))
         raise HypersumError(f"{program}: is etcd {'.'.join(found.groups())}; install {oldest} or newer")
+    if version in UNSOUND_VERSIONS:
+        raise HypersumError(
+            f"{program}: is etcd {'.'.join(found.groups())}, which can lose writes; upgrade it"
+        )
     return version
 
 

@@ -92,7 +92,7 @@ class Pair(Struct):
 
 class Range(Struct):
     kvs: tuple[Pair, ...] = ()
-    more: bool = False
+    count: int = 0
 
 
 class Response(Struct):
@@ -113,12 +113,12 @@ def parse(data: bytes, kind: type[T]) -> T:
 
 class Batch(Struct):
     records: dict[str, bytes]
-    more: bool
+    remaining: int  # The keys from this batch's first to the end of the range.
     succeeded: bool = False
 
 
 def _range_batch(found: Range) -> Batch:
-    return Batch(dict(unseal(pair.key[len(NAMESPACE) :], pair.value) for pair in found.kvs), found.more)
+    return Batch(dict(unseal(pair.key[len(NAMESPACE) :], pair.value) for pair in found.kvs), found.count)
 
 
 def _parse_range(data: bytes) -> Batch:
@@ -128,7 +128,7 @@ def _parse_range(data: bytes) -> Batch:
 def _parse_txn(data: bytes) -> Batch:
     txn = parse(data, Txn)
     batch = _range_batch(txn.responses[0].response_range)
-    return Batch(batch.records, batch.more, txn.succeeded)
+    return Batch(batch.records, batch.remaining, txn.succeeded)
 
 
 def _span(prefix: str) -> Json:
@@ -142,22 +142,30 @@ class EtcdCatalog:
         self._gateway = Gateway(ssl_context)
 
     async def read(self, prefix: str) -> dict[str, bytes]:
+        for _ in self._addresses:
+            if (records := await self._read_pages(prefix)) is not None:
+                return records
+        raise Corrupt("etcd's members hold different keys")
+
+    async def _read_pages(self, prefix: str) -> dict[str, bytes] | None:
+        """Return None if pages came from members that disagree, as when one has a damaged key."""
         # A plain read can be stale after a pause, before etcd 3.5.28. One at the barrier's revision can't.
         barrier, _ = await self._hedged(*BARRIER, lambda data: parse(data, Answer))
         span = _span(prefix) | {"revision": barrier.header.revision, "limit": FIRST_PAGE_KEYS}
         records: dict[str, bytes] = {}
+        totals = set()
         while True:
-            expected = 0 if prefix == HEAD else PAGE_BYTES
             try:
-                page, _ = await self._hedged("kv/range", span, _parse_range, expected)
+                page, _ = await self._hedged("kv/range", span, _parse_range, PAGE_BYTES)
             except TooLarge:
                 if span["limit"] == 1:
                     raise
                 span["limit"] = max(1, span["limit"] // 8)
                 continue
+            totals.add(len(records) + page.remaining)
             records |= page.records
-            if not page.more:
-                return records
+            if len(page.records) >= page.remaining:
+                return records if len(totals) == 1 else None
             size = sum(len(key) + len(value) for key, value in page.records.items())
             span["limit"] = max(1, min(MAX_PAGE_KEYS, PAGE_BYTES * len(page.records) // size))
             span["key"] = NAMESPACE + next(reversed(records)).encode() + b"\0"
