@@ -141,9 +141,10 @@ def test_a_folder_from_an_earlier_founding_is_not_taken_for_this_one(tmp_path):
     under_writes(tmp_path, scenario)
 
 
-def test_a_member_with_a_damaged_record_is_replaced(tmp_path):
+@pytest.mark.parametrize("more", [0, FIRST_PAGE_KEYS], ids=["few records", "several pages"])
+def test_a_member_with_a_damaged_record_is_replaced(tmp_path, more):
     async def scenario(rig, writer):
-        await writer.more(FIRST_PAGE_KEYS)  # The damaged key moves to another page.
+        await writer.more(more)
         await asyncio.sleep(0.5)  # etcd writes its database a little after its log.
         rig.kill(0)
         database = rig.disk(0) / "member/snap/db"
@@ -265,7 +266,7 @@ def test_folders_without_a_record_of_their_progress_are_continued(tmp_path):
 
 
 def test_a_member_that_holds_lost_commits_takes_the_majoritys_catalog(tmp_path):
-    """Nobody present can expose this old disk, so the catalog goes backwards. The members must still agree."""
+    """Nobody present can expose this old disk, so the catalog goes backwards. Members must still agree."""
 
     async def scenario(rig, writer):
         rig.kill(0)
