@@ -71,6 +71,9 @@ class Rig:
 
     def __exit__(self, *_):
         self.kill(*self.pids)
+        # etcd sets 128 MB aside for each folder's log, and pytest keeps what tests leave.
+        for log in list(self.directory.glob("**/member/wal")):
+            shutil.rmtree(log)
 
     def configure(self, config=None, **changes):
         """Write the settings, which a member reads when it next starts."""
