@@ -55,6 +55,20 @@ def publish(folder, traffic, tile_cells=2_000_000):
     return folder / "store"
 
 
+def publish_with_late_files(folder, traffic, tile_cells):
+    """Leave some cells to two later builds, so that tiles have additions."""
+    for tap, turns in ("tap", range(2, 12)), ("late", [0]), ("later", [1]):
+        own = {
+            period: {ends: packets for n, (ends, packets) in enumerate(cells.items()) if n % 12 in turns}
+            for period, cells in traffic.items()
+        }
+        captures = write_captures(
+            folder / "captures", {key: cells for key, cells in own.items() if cells}, tap
+        )
+        build([captures / tap], folder / "store", jobs=2, shape=Shape(tile_cells=tile_cells))
+    return folder / "store"
+
+
 def ipv4_cells(src, dst, counts):
     src, dst, counts = (np.asarray(each, np.uint64) for each in np.broadcast_arrays(src, dst, counts))
     return count_keys(Section.SRC4, src << np.uint64(32) | dst, counts)
@@ -66,14 +80,14 @@ class Memory:
     def __init__(self, tile_cells=2_000_000):
         self.tile_cells, self.blobs, self.published, self.scans = tile_cells, [], {}, 0
 
-    def publish(self, day, hours, taps=None, unsigned=()):
+    def publish(self, day, hours, taps=None, unsigned=(), made_s=2.0**40):
         """`hours` has a list of `Cells` by source for each hour."""
         inputs = {
             hour: [encode([cells, transpose(cells)]) for cells in parts] for hour, parts in hours.items()
         }
         inputs[WHOLE_DAY] = [tile for tiles in inputs.values() for tile in tiles]
         periods = {period: self._period(tiles) for period, tiles in inputs.items()}
-        self.published[day] = Manifest(day, 1, 0, 0, periods, self._part(b""), taps or {}, unsigned, {})
+        self.published[day] = Manifest(day, 1, 0, made_s, periods, self._part(b""), taps or {}, unsigned, {})
         return self
 
     def _period(self, inputs):

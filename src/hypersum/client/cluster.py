@@ -25,6 +25,7 @@ from hypersum.client.race import Ask, Race, Sign, Suspects
 from hypersum.client.transport import Failure, Transport
 from hypersum.client.upload import Upload
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable, from_status
+from hypersum.forks import per_process
 from hypersum.periods import parse_day
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Manifest, Part
@@ -82,6 +83,10 @@ class Cluster:
         self._manifest_at = lru_cache(MANIFESTS_KEPT)(lambda part: records.decode_manifest(self.part(part)))
         self._map: _Map | None = None
         self._map_asked_s = 0.0
+        self._reserve_failure: tuple[float, Unavailable] | None = None
+        per_process(self, Cluster._make_locks)
+
+    def _make_locks(self) -> None:
         self._map_lock = threading.Lock()
 
     def __enter__(self) -> Self:

@@ -20,7 +20,6 @@ from hypersum.protocol import api
 from hypersum.protocol.messages import ListFolders
 from hypersum.protocol.placement import COPIES
 from hypersum.store import layout
-from hypersum.store.blobs import JOURNAL
 from hypersum.store.commits import Commits
 from hypersum.store.format1 import OldDay, OldReceipt, old_receipts
 from hypersum.store.index import DayIndex

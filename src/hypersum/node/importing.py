@@ -6,7 +6,7 @@ from functools import partial
 
 import xxhash
 
-from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.errors import Corrupt, NotFound
 from hypersum.node.ingest import Ingest
 from hypersum.node.transport import first_answer
 from hypersum.plan.receipt import Ref

@@ -103,6 +103,7 @@ class NodeReport(Struct, frozen=True):
     repairs: int = 0  # Blobs that it has yet to fetch or check.
     settings: Settings | None = None  # On a control node, what its cluster.toml says for the whole cluster.
     etcd_waiting: bool = False  # It has an etcd member, which isn't serving.
+    etcd_members: int = 0  # How many its settings name, if it has one of them.
 
 
 class Roster(Struct, frozen=True):

@@ -161,6 +161,7 @@ class Node:
             memory_bytes=used.ru_maxrss * 1024,
             cpu_s=used.ru_utime + used.ru_stime,
             etcd_waiting=self.etcd.waiting,
+            etcd_members=self.etcd.count,
             probe_s=statistics.median(self._probes_s),
             spare_bytes=spare_bytes,
             clock_s=self.clock_s(),

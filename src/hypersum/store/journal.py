@@ -130,7 +130,9 @@ class Journal:
                     await self._progressed.wait_for(lambda: self.written >= wanted)
             except TimeoutError:
                 cause = self._failure or "the nodes are slow to answer"
-                raise Unavailable(f"the catalog's last changes are not yet copied to the nodes: {cause}") from None
+                raise Unavailable(
+                    f"the catalog's last changes are not yet copied to the nodes: {cause}"
+                ) from None
 
     def mend(self) -> None:
         """Write a new checkpoint, since a blob of the journal is lost."""

@@ -6,7 +6,6 @@ the snapshot stands. If not, format 1 miscounted, and the day is asked to be pub
 """
 
 import logging
-from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
