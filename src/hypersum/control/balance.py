@@ -133,7 +133,8 @@ def grown(layout: Layout, new_id: Callable[[], str]) -> list[Group]:
         while len(chosen) < width:
             chosen.append(table.pick(chosen))
         for _ in range(min(SLOTS_PER_NODE, wanted - made)):
-            table.changed[name := new_id()] = Group(name, ())
+            name = new_id()
+            table.changed[name] = Group(name, ())
             table.assign(name, dict(enumerate(chosen)))
     return list(table.changed.values())
 
