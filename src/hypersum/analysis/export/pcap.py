@@ -50,7 +50,7 @@ def _is_a_capture(path: Path, source: Source) -> bool:
     for info in source.days() if isinstance(source, Folder) else ():
         for receipt in source.receipts(info.day):
             with suppress(OSError):
-                if receipt.path and path.samefile(os.fsdecode(receipt.path)):
+                if receipt.segment.path and path.samefile(os.fsdecode(receipt.segment.path)):
                     return True
     return False
 
