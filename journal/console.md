@@ -20,6 +20,21 @@ A page is five requests, and a publication can fall between them. So the page fi
 link, and names it in the rest. A snapshot of an unfinished day has no number, so the console keeps the last 16 that it opened,
 and a page whose snapshot is gone is told to reload.
 
+## Open pages
+
+At first only Filling reloaded, and only after one success. Every other page stayed as it was drawn, through
+publications and outages. The options were reasoned out, not timed.
+
+| Option | Verdict |
+| --- | --- |
+| Reload the whole page on a timer | A pass over the tiles for every reader, and lost typing |
+| Push events from the console | The cluster has no events to pass on, so the console would poll anyway. A stream also checks its token only once |
+| Poll the list of days, and redraw only a page that is behind (chosen) | One small request shows a new day, snapshot or version, an outage and a revocation |
+
+That request gives up after 2 s, where a command waits 30 s, so a change of coordinator can show as a short notice.
+With a one-node cluster paused, the notice came after 2.5 to 3.9 s in three runs.
+Queries moved from the URL to the body, since aiohttp refuses a request line over 8 kB, which 600 addresses exceed.
+
 ## Cost
 
 `python -m bench.console` has 30 readers open pages at once. On 8 local nodes, one of them killed, with a day of 10 million
@@ -39,7 +54,7 @@ day is 11,520 records from the coordinator, during the close. Now all viewers sh
 
 ## The heat map
 
-It is a roll-up of the selection, so it has no logic of its own on the nodes. A roll-up has one length for both ends, which is why
-the map's two windows have one length too. A map of a /24 against everything would otherwise ask for /30s of everything.
+It is a roll-up of the selection, so it has no logic of its own on the nodes. Each end is rolled up by itself, so a map of
+a /24 against everything is still 64 by 64. While roll-ups had one length, the longer window was widened in silence.
 The first map of a day reads every by-source tile once. Keeping a coarse map in each tile's summary would avoid that, but would add to
 every close. That was not tried.

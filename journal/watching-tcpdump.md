@@ -45,7 +45,8 @@ one wrong timestamp would otherwise vouch for years.
 
 `send --done` first trusted its own listing, and signed off with a file open or under rsync's temporary name.
 It now looks again after sending, by the watcher's rule. It fails rather than waits, since a quiet tap's file
-can stay open for days. An unreadable folder holds back every tap, because it may contain any tap's folder.
+can stay open for days. The second look took 2 ms for one file, 54 ms for 288 and 1.9 s for 10,000, in one run on a
+shared machine. An unreadable folder holds back every tap, because it may contain any tap's folder.
 
 The watcher's notes are only an optimisation. The first version stopped if it couldn't write them. But
 a long outage fills the disk, and then sending is the only thing that makes room.

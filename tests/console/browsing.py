@@ -72,6 +72,47 @@ def chromium():
         yield browser
 
 
+def open_link(browser, running, fragment=""):
+    browser.get("about:blank")
+    browser.get(f"{running.url}#{fragment}")
+
+
+def sign_in(browser, running, fragment=""):
+    """Open a page as from the printed link, in a browser that has kept nothing."""
+    open_link(browser, running)
+    browser.execute_script("localStorage.clear(); sessionStorage.clear()")
+    open_link(browser, running, f"token={running.token}&{fragment}")
+
+
+def link(browser):
+    return dict(urllib.parse.parse_qsl(browser.current_url.partition("#")[2]))
+
+
+def texts(browser, selector):
+    script = "return [...document.querySelectorAll(arguments[0])].map((element) => element.textContent)"
+    return browser.execute_script(script, selector)
+
+
+def click(browser, selector, text=""):
+    found = wait_for(browser, selector, text)
+    next(each for each in found if text in each.get_attribute("textContent")).click()
+
+
+def enter(browser, name, text):
+    """Replace a field's text, and press Enter."""
+    from selenium.webdriver import Keys
+
+    wait_for(browser, f"input[name={name}]")[0].send_keys(Keys.CONTROL, "a", Keys.NULL, text, Keys.ENTER)
+
+
+def clipboard(browser, write=None):
+    browser.execute_cdp_cmd(
+        "Browser.grantPermissions", {"permissions": ["clipboardReadWrite", "clipboardSanitizedWrite"]}
+    )
+    call = "readText()" if write is None else "writeText(arguments[0])"
+    return browser.execute_script(f"return navigator.clipboard.{call}", write)
+
+
 def wait_for(browser, selector, text=""):
     """Return the matches once one has the text and every panel has loaded."""
     from selenium.webdriver.support.wait import WebDriverWait

@@ -1,9 +1,11 @@
 """The pages, in real Chromium."""
 
+from functools import partial
+
 import pytest
 
 from tests.analysis.stores import ARP, publish, write_captures
-from tests.console.browsing import chromium, console, wait_for
+from tests.console.browsing import click, console, open_link, sign_in, wait_for
 from tests.exports.samples import DAY, hypersum
 
 SCANNER = "203.0.113.9"
@@ -11,12 +13,6 @@ MARKUP = "<img src=x onerror=alert(1)>&amp;"
 QUIET = {(f"10.0.0.{n}", "198.51.100.7"): n for n in range(1, 21)} | {("2001:db8::1", "::1"): 2, ARP: 1}
 SCAN = {(SCANNER, f"10.7.{n // 256}.{n % 256}"): 1 for n in range(3000)}
 TRAFFIC = {(DAY, hour): QUIET | (SCAN if hour == 14 else {}) for hour in range(24)}
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with chromium() as browser:
-        yield browser
 
 
 @pytest.fixture(scope="module")
@@ -33,27 +29,17 @@ def running(browser, tmp_path_factory):
 
 @pytest.fixture
 def visit(browser, running):
-    def visit(fragment):
-        browser.get("about:blank")
-        browser.get(f"{running.url}#{fragment}")
-
-    visit(f"token={running.token}")
+    sign_in(browser, running)
     wait_for(browser, "#version", "version 2")
     browser.get_log("browser")
-    return visit
-
-
-def click(browser, selector, text=""):
-    next(
-        each for each in wait_for(browser, selector, text) if text in each.get_attribute("textContent")
-    ).click()
+    return partial(open_link, browser, running)
 
 
 def test_the_hunt_leads_from_a_finding_to_its_host(browser, running, visit):
     assert running.token not in browser.current_url
     wait_for(browser, ".figures", f"Packets{24 * 213 + 3001:,}")
     assert len(wait_for(browser, ".degrees circle")) > 2
-    assert wait_for(browser, ".fan-out li")[0].text.split() == [SCANNER, "3,000"]
+    assert wait_for(browser, ".fan-out tbody tr")[0].text.split() == [SCANNER, "3,000"]
     loaded = browser.execute_script("return performance.getEntriesByType('resource').map((e) => e.name)")
     assert loaded and all(url.startswith(running.url) for url in loaded)
 
@@ -101,7 +87,7 @@ def test_filters_apply_and_a_bad_one_stays_text(browser, visit):
     wait_for(browser, "input[name=exclude]")[0].send_keys(f"{SCANNER}, 2001:DB8::/32\n")
     wait_for(browser, ".figures", f"Packets{24 * 211 + 1:,}")
     wait_for(browser, "input[name=src]")[0].send_keys("<i>x\n")
-    wait_for(browser, ".failure", "'<i>x' is not an address")
+    wait_for(browser, ".mistake", "'<i>x' is not an address")
 
 
 def test_the_filling_view_shows_names_as_text(browser, visit):

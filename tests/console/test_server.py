@@ -19,7 +19,7 @@ from tests.analysis.stores import ARP, pcap, publish
 from tests.console.browsing import console
 from tests.exports.samples import DAY, hypersum
 
-NAMES = ["days", "filling", "pin", *PANELS]
+NAMES = ["days", "filling", "pin", "changes", *PANELS]
 CELLS = {("10.1.2.3", "255.0.0.1"): 5, ("10.1.2.4", "255.0.0.1"): 2, ("2001:db8::1", "fe80::1"): 3, ARP: 1}
 
 
@@ -36,7 +36,7 @@ def running(store):
 
 @pytest.mark.parametrize("name", NAMES)
 def test_no_data_without_the_token_even_once_it_is_cached(running, name):
-    query = {"day": DAY, "address": "10.1.2.3"}
+    query = {"day": DAY, "against_day": DAY, "address": "10.1.2.3", "by": "links"}
     assert running.get(name, **query)[0] == 200
     for token in ("", "wrong", running.token[:-1], "é"):
         status, body = running.get(name, token, **query)
@@ -70,7 +70,10 @@ def test_a_busy_port_names_the_remedy(store):
     ("window", "cells"),
     [
         ({}, [[2, 63, 7]]),
-        ({"rows": "10.1.2.3/24", "columns": "255.0.0.0/28"}, [[0, 0, 5], [1, 0, 2]]),
+        ({"rows": "10.1.2.3/24", "columns": "255.0.0.0/28"}, [[0, 1, 5], [1, 1, 2]]),
+        ({"rows": "2001:db8::/124", "columns": "0.0.0.0/0"}, [[1, 63, 3]]),
+        ({"src": "10.1.2.3 10.1.2.4"}, [[3, 63, 5], [4, 63, 2]]),
+        ({"either": "fe80::1"}, [[8, 63, 3]]),
         ({"rows": "10.1.2.0/28", "columns": "255.0.0.0/28"}, [[3, 1, 5], [4, 1, 2]]),
         ({"rows": "10.1.2.3", "columns": "255.0.0.1"}, [[0, 0, 5]]),
         ({"rows": "::/0", "columns": "::/0"}, [[8, 63, 3]]),
@@ -98,6 +101,11 @@ def test_hourly_series(running, query, packets, cells):
     assert hours == [(0, 0)] * 7 + [(packets, cells)] + [(0, 0)] * 16
 
 
+def test_an_ipv6_filter_that_matches_nothing_still_gets_an_ipv6_map(running):
+    found = running.get("heat", day=DAY, src="fd00::/8")[1]
+    assert (found["width"], found["cells"]) == (128, [])
+
+
 def test_a_filtered_overview(running):
     overview = running.get("overview", day=DAY, dst="255.0.0.0/8")[1]
     assert overview["totals"] == {"packets": 7, "cells": 2, "unaddressed": 0}
@@ -115,7 +123,7 @@ def test_a_filtered_overview(running):
         {"version": "9" * 5000},
         {"version": "²"},
         {"hour": "24"},
-        {"rows": "::/0"},
+        {"rows": "::/8", "columns": "10.0.0.0/8"},
         {"rows": "10.0.0.0/33"},
         {"snapshot": "gone"},
     ],
@@ -163,7 +171,7 @@ def test_a_cluster_s_tokens_roles_and_revocations_apply(cluster):
             admin.call(api.CreateToken(role, secret, role))
         admin.upload("north", "a.pcap", pcap([(start_s(DAY), "10.0.0.1", "10.0.0.2", 3)]))
         admin.publish(DAY)
-        query = {"day": DAY, "address": "10.0.0.1"}
+        query = {"day": DAY, "against_day": DAY, "address": "10.0.0.1", "by": "links"}
         assert running.get("host", tokens["read"], **query)[1]["total"]["sent"] == 3
         filling = running.get("filling", tokens["read"], **query)[1]
         assert filling["totals"]["included"] == {"files": 1, "windows": 1, "packets": 3}

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from hypersum.cli.common import Store, note
+from hypersum.cli.selection import LabelFiles, open_labels
 from hypersum.errors import HypersumError
 
 
@@ -19,6 +20,7 @@ def console(
     port: Annotated[int, typer.Option(min=0, max=65535, help="0 takes any free port.")] = 8470,
     certificate: Annotated[Path | None, typer.Option(help="A PEM certificate chain, for TLS.")] = None,
     key: Annotated[Path | None, typer.Option(help="Its private key, if it is in another file.")] = None,
+    labels: LabelFiles = None,
 ) -> None:
     """Serve a web page for watching a day fill, and for hunting in it."""
     import asyncio
@@ -40,7 +42,7 @@ def console(
         ) from None
     if not tls and not all(address.is_loopback for address in addresses):
         raise HypersumError(f"on {host}, tokens would cross the network in the clear: add --certificate")
-    server = Console(store)
+    server = Console(store, open_labels(labels))
 
     def announce(bound_port: int) -> None:
         name = socket.gethostname() if addresses[0].is_unspecified else f"[{host}]" if ":" in host else host

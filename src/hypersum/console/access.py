@@ -7,40 +7,58 @@ at every request, so that the cluster's roles and revocations apply here as they
 import hmac
 import re
 import secrets
+from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
 
 from hypersum.analysis.store import open_source
 from hypersum.client.cluster import Cluster
-from hypersum.errors import Denied
+from hypersum.errors import Denied, Unavailable
+from hypersum.plan.manifest import DayInfo
+from hypersum.protocol import api
 from hypersum.store.source import Source
 
 MAX_READERS = 256  # Tokens whose connections are kept open.
+OWN_PREFIX = "console-"
+OWN_REFUSED = "the cluster refuses the client file that this console was started with"
+PROMPT_S = 2.0  # A page asks again by itself, so it is better told of an outage than kept waiting.
 
 
 class Access:
     def __init__(self, store: Path) -> None:
-        self.own_token = secrets.token_urlsafe(24)
+        self.own_token = OWN_PREFIX + secrets.token_urlsafe(24)
         self._store = store
         self._own = open_source(store)
-        self._own.days()  # A store that can't be read fails here, and not in the browser.
+        with suppress(Unavailable):  # The pages say so, and wait for the cluster.
+            _published(self._own)  # A store that can't be read fails here, and not in the browser.
         self._guest = lru_cache(MAX_READERS)(self._connect)
 
-    def source(self, token: str) -> Source:
-        """Return the store as this token sees it. Its first read raises Denied if the token is no good."""
+    def admit(self, token: str) -> tuple[Source, list[DayInfo]]:
+        """Return the store as this token sees it, and its published days. Fails promptly in an outage."""
         if not re.fullmatch(r"[ -~]{1,256}", token):
             raise Denied("a token is needed: open the link that `hypersum console` printed, or enter one")
         if hmac.compare_digest(token, self.own_token):
-            return self._own
+            try:
+                return self._own, _published(self._own)
+            except Denied as error:
+                raise Denied(f"{OWN_REFUSED}: {error}") from None
+        if token.startswith(OWN_PREFIX):
+            raise Denied(
+                "the link is from an earlier start of the console: open the one that it printed last"
+            )
         if not isinstance(self._own, Cluster):
             raise Denied("the token is wrong: open the link that `hypersum console` printed")
-        return self._guest(token)
+        return (guest := self._guest(token)), _published(guest)
 
     def _connect(self, token: str) -> Cluster:
         cluster = Cluster(self._store, token=token)
         try:
-            cluster.days()  # Only a good token takes a place in the cache.
+            _published(cluster)  # Only a good token takes a place in the cache.
         except BaseException:
             cluster.close()
             raise
         return cluster
+
+
+def _published(source: Source) -> list[DayInfo]:
+    return source.call(api.ListDays(), patience_s=PROMPT_S) if isinstance(source, Cluster) else source.days()

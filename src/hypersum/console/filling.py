@@ -5,6 +5,7 @@ from collections import defaultdict
 from hypersum.client.cluster import Cluster
 from hypersum.client.health import check
 from hypersum.client.windows import progress, runs_text
+from hypersum.console.access import PROMPT_S
 from hypersum.errors import NotFound
 from hypersum.periods import HOURS
 from hypersum.plan.manifest import Manifest
@@ -35,11 +36,14 @@ class FollowedCluster(Cluster):
 
 
 def days(source: Source) -> object:
-    """Return each day's newest version, which is 0 for a day that is still filling."""
-    versions = {info.day: info.version for info in source.days()}
+    """Return each day's newest version, which is 0 while it fills, and what its newest snapshot adds."""
     if isinstance(source, Cluster):
-        versions = {day.day: 0 for day in source.call(api.GetStatus()).days} | versions
-    return [{"day": day, "version": versions[day]} for day in sorted(versions)]
+        states = source.call(api.GetStatus(), patience_s=PROMPT_S).days
+        return [
+            {"day": day.day, "version": day.version, "unpublished": day.included - day.published}
+            for day in states
+        ]
+    return [{"day": info.day, "version": info.version, "unpublished": 0} for info in source.days()]
 
 
 def filling(source: Source, day: str) -> object:
@@ -60,7 +64,7 @@ def filling(source: Source, day: str) -> object:
 
     status = source.call(api.GetStatus()) if isinstance(source, Cluster) else None
     state = next((each for each in status.days if each.day == day), None) if status else None
-    unsigned = state.unsigned_taps if state else snapshot.unsigned_taps if snapshot else ()
+    signed, unsigned = _sign_offs(state, published)
     included = snapshot.taps if snapshot else {}
     return {
         "version": published.version if published else 0,
@@ -74,10 +78,10 @@ def filling(source: Source, day: str) -> object:
                 "name": tap,
                 "packets": included[tap].packets if tap in included else [0] * len(HOURS),
                 "pending_windows": pending[tap],
-                "signed_off": bool(state and tap in state.signed_off),
+                "signed_off": tap in signed,
                 "awaited": tap in unsigned,
             }
-            for tap in sorted({*included, *pending, *unsigned})
+            for tap in sorted({*included, *pending, *signed, *unsigned})
         ],
         "files": [
             {
@@ -92,6 +96,14 @@ def filling(source: Source, day: str) -> object:
         "nodes": _nodes(status) if status else None,
         "health": check(lambda: source) if isinstance(source, Cluster) else [],
     }
+
+
+def _sign_offs(state: api.DayStatus | None, published: Manifest | None) -> tuple[set[str], set[str]]:
+    """Return the taps that signed off, and those that didn't. A publication keeps those of its own time."""
+    signed = set(state.signed_off if state else ())
+    if published is None:
+        return signed, set(state.unsigned_taps if state else ())
+    return signed - set(published.unsigned_taps), set(published.unsigned_taps)
 
 
 def _close(source: Source, published: Manifest | None) -> object:

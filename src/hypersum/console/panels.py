@@ -1,28 +1,29 @@
-"""What each part of the hunt and host pages shows, as a function of a pinned view."""
+"""What each part of the hunt, host and comparison pages shows, as a function of a pinned view."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from ipaddress import ip_network
 from typing import get_args
 
 import numpy as np
+from msgspec import to_builtins
+from msgspec.structs import asdict
 
-from hypersum.analysis.addresses import Addresses, Words, packed
 from hypersum.analysis.hunt import search as hunt
+from hypersum.analysis.labels import LABEL_FIELDS, Labels
 from hypersum.analysis.query import host, stats, top
+from hypersum.analysis.query.diff import largest_changes
 from hypersum.analysis.reductions import Tabulate
-from hypersum.analysis.rows import column_of, row_of
-from hypersum.analysis.selection import Rollup
+from hypersum.analysis.selection import hours_text
 from hypersum.analysis.view import Totals, View, each
+from hypersum.console.heat import heat
+from hypersum.console.query import Query, narrowed, prefix_of, read
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary
 from hypersum.periods import HOURS
 
-Query = Mapping[str, str]
-
-HEAT_BITS = 6  # A heat map is 64 prefixes square.
 TOP_SHOWN = 10
+MAX_SHOWN = 10_000
 FEW_ROWS = 4096
 
 
@@ -50,7 +51,7 @@ def hourly(view: View, _: Query) -> object:
     hours = [view.where(hours=(hour,)) for hour in HOURS]
     by = view.selection.filter
     for by_destination, rows in enumerate((by.src, by.dst)):
-        if rows is not None and _size(rows) <= FEW_ROWS:
+        if rows is not None and rows.count() <= FEW_ROWS:
             # One scan across the hours takes a tenth of the CPU of one for each.
             sums = np.zeros((2, len(hours)), np.uint64)
             for section in addressed_sections(bool(by_destination)):
@@ -60,49 +61,58 @@ def hourly(view: View, _: Query) -> object:
     return each(View.totals, hours)
 
 
-def _size(addresses: Addresses) -> int:
-    return sum(int.from_bytes(last) - int.from_bytes(first) + 1 for first, last in addresses.ranges())
-
-
-def heat(view: View, query: Query) -> object:
-    """Return [row, column, packets] for the parts of two prefixes. The longer is widened to match."""
-    try:
-        windows = [ip_network(query.get(axis, "0.0.0.0/0").strip(), False) for axis in ("rows", "columns")]
-    except ValueError as error:
-        raise HypersumError(f"{error}: the map needs two prefixes, such as 10.0.0.0/8") from None
-    if windows[0].version != windows[1].version:
-        raise HypersumError("the map's two prefixes must both be IPv4, or both IPv6")
-    width = windows[0].max_prefixlen
-    length = min(window.prefixlen for window in windows)
-    rows, columns = (str(window.supernet(new_prefix=length)) for window in windows)
-    bits = min(length + HEAT_BITS, width)
-    side = 1 << bits - length
-    inside = view.selection.filter.within(src=Addresses.parse([rows]), dst=Addresses.parse([columns]))
-
-    def place(address: Words) -> int:
-        return (int.from_bytes(packed(address)) >> width - bits) % side
-
-    cells = [
-        (place(row), place(column), packets)
-        for chunk in view.where(filter=inside, rollup=Rollup.both(min(bits, 32), bits)).cells()
-        for row, column, packets in zip(
-            row_of(chunk.keys), column_of(chunk.keys), chunk.counts.tolist(), strict=True
-        )
-    ]
-    starts = [str(int(ip_network(window).network_address)) for window in (rows, columns)]
-    return {"width": width, "length": length, "bits": bits, "starts": starts, "cells": cells}
+def ranking(view: View, query: Query) -> object:
+    return {"entries": top.top(view, query.get("by", ""), _length(query))}
 
 
 def findings(view: View, query: Query) -> object:
     notes: list[str] = []
     ignored = [query["exclude"]] if query.get("exclude") else []
-    return {"found": hunt.hunt(view, ignored=ignored, on_note=notes.append), "notes": notes}
+    found = hunt.hunt(view, ignored=ignored, on_note=notes.append)
+    spans = [{"hours_text": hours_text(finding.hours)} for finding in found]
+    return {"found": [asdict(one) | span for one, span in zip(found, spans, strict=True)], "notes": notes}
+
+
+def one_host(view: View, query: Query) -> object:
+    found = host.host(view, str(prefix_of(query.get("address", ""))), _length(query))
+    by = view.selection.filter
+    selected = {"src": narrowed(by.src, found.address), "dst": narrowed(by.dst, found.address)}
+    return asdict(found) | {"selected": selected}
+
+
+def changes(view: View, against: View, query: Query) -> object:
+    only = query.get("only")
+    entries, matched = largest_changes(view, against, _length(query), new=only == "new", gone=only == "gone")
+    return {"entries": entries, "matched": matched}
+
+
+def labelled(answer: object, labels: Labels) -> object:
+    """Add `labels`: the name of each address in the answer that has one."""
+    if not labels or not isinstance(answer, dict):
+        return answer
+    names = {text: labels.of(text) for text in set(_addresses(to_builtins(answer)))}
+    return answer | {"labels": {text: name for text, name in names.items() if name}}
+
+
+def _addresses(value: object) -> Iterator[str]:
+    if isinstance(value, dict):
+        yield from (value[field] for field in LABEL_FIELDS if isinstance(value.get(field), str))
+        value = list(value.values())
+    for item in value if isinstance(value, list | tuple) else ():
+        yield from _addresses(item)
+
+
+def _length(query: Query) -> int:
+    if not 1 <= (n := read(query, "n", int) or TOP_SHOWN) <= MAX_SHOWN:
+        raise HypersumError(f"a list has 1 to {MAX_SHOWN:,} rows here: use `hypersum export` for more")
+    return n
 
 
 PANELS: dict[str, Callable[[View, Query], object]] = {
     "overview": overview,
     "hourly": hourly,
     "heat": heat,
+    "top": ranking,
     "findings": findings,
-    "host": lambda view, query: host.host(view, query.get("address", "").strip(), TOP_SHOWN),
+    "host": one_host,
 }

@@ -12,19 +12,21 @@ from collections import OrderedDict
 from collections.abc import Callable, Hashable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import replace
+from hashlib import sha256
 from pathlib import Path
 from typing import Generic, TypeVar
 
 import msgspec
 from aiohttp import web
 
-from hypersum.analysis.selection import Selection
+from hypersum.analysis.labels import Labels
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
-from hypersum.console.access import Access
+from hypersum.console.access import OWN_REFUSED, Access
 from hypersum.console.filling import FollowedCluster, days, filling
-from hypersum.console.panels import PANELS, Query
-from hypersum.errors import HypersumError, NotFound
+from hypersum.console.panels import PANELS, changes, labelled
+from hypersum.console.query import FieldError, Query, selection_of
+from hypersum.errors import Denied, HypersumError, NotFound
 from hypersum.periods import parse_day
 from hypersum.plan.manifest import Manifest
 from hypersum.store.source import Source
@@ -32,10 +34,12 @@ from hypersum.store.source import Source
 T = TypeVar("T")
 
 STATIC = Path(__file__).with_name("static")
-KEPT_ANSWERS = 512  # At most 80 kB each.
+KEPT_ANSWERS = 512
+KEPT_ANSWER_BYTES = 2**19  # So at most 256 MiB in all.
+MAX_QUERY_BYTES = 2**20  # About 60,000 pasted addresses. A browser's link holds twice that.
 KEPT_SNAPSHOTS = 16  # With their pages, a few megabytes each.
-KEPT_FILLINGS = 8
-FILLING_AGE_S = 2
+KEPT_LOOKS = 16
+LOOK_AGE_S = 1
 THREADS = 32
 HEADERS = {
     "Content-Security-Policy": "default-src 'self'; base-uri 'none'; frame-ancestors 'none'",
@@ -48,8 +52,8 @@ HEADERS = {
 class Recent(Generic[T]):
     """The latest results. Callers who want one that is under way wait for it, and a failure isn't kept."""
 
-    def __init__(self, size: int) -> None:
-        self._size = size
+    def __init__(self, size: int, keeps: Callable[[T], bool] = lambda _: True) -> None:
+        self._size, self._keeps = size, keeps
         self._results: OrderedDict[Hashable, Future[T]] = OrderedDict()
         self._lock = threading.Lock()
 
@@ -64,65 +68,63 @@ class Recent(Generic[T]):
             try:
                 mine.set_result(make())
             except Exception as error:
+                mine.set_exception(error)
+            if mine.exception() or not self._keeps(mine.result()):
                 with self._lock:
                     self._results.pop(key, None)
-                mine.set_exception(error)
         return result.result()
 
 
 class Console:
-    def __init__(self, store: Path) -> None:
-        self.access = Access(store)
+    def __init__(self, store: Path, labels: Labels) -> None:
+        self.access, self._labels = Access(store), labels
         self._followed = open_source(store) if store.is_dir() else FollowedCluster(store)
-        self._fillings: Recent[bytes] = Recent(KEPT_FILLINGS)
-        self._answers: Recent[bytes] = Recent(KEPT_ANSWERS)
+        self._looks: Recent[bytes] = Recent(KEPT_LOOKS)
+        self._answers: Recent[bytes] = Recent(KEPT_ANSWERS, lambda answer: len(answer) <= KEPT_ANSWER_BYTES)
         self._snapshots: Recent[View] = Recent(KEPT_SNAPSHOTS)
 
     def answer(self, token: str, name: str, query: Query) -> bytes:
-        source = self.access.source(token)
+        source, published = self.access.admit(token)
+        # All who watch share one look at the cluster.
+        moment = (name, query.get("day"), tuple(published), time.monotonic() // LOOK_AGE_S)
         if name == "days":
-            return msgspec.json.encode(days(source))
+            return self._looks.get(moment, lambda: msgspec.json.encode(days(source)))
         if name == "filling":
-            source.days()  # This has the token checked. All who watch then share one look at the day.
-            day = parse_day(query.get("day", ""))
-            moment = (day, time.monotonic() // FILLING_AGE_S)
-            return self._fillings.get(moment, lambda: msgspec.json.encode(filling(self._followed, day)))
-        view = self._open(source, query)  # This reads from the store, and so has the token checked.
-        (manifest,) = view.manifests.values()
+            return self._looks.get(moment, lambda: self._filling(parse_day(query.get("day", ""))))
+        views = [
+            self._open(source, query, side) for side in (["", "against_"] if name == "changes" else [""])
+        ]
+        manifests = [manifest for view in views for manifest in view.manifests.values()]
         if name == "pin":
-            shown = {"day": manifest.day, "version": manifest.version, "files": manifest.cutoff}
+            shown = {"day": manifests[0].day, "version": manifests[0].version, "files": manifests[0].cutoff}
             return msgspec.json.encode(
-                shown | {"snapshot": _snapshot_id(manifest), "caveats": view.caveats()}
+                shown | {"snapshot": _snapshot_id(manifests[0]), "caveats": views[0].caveats()}
             )
-        if name not in PANELS:
+        if name not in PANELS and name != "changes":
             raise NotFound(f"the console has no panel {name!r}")
-        # Findings depend on earlier days too.
-        baseline = tuple(source.days()) if name == "findings" else ()
-        key = (name, _snapshot_id(manifest), tuple(sorted(query.items())), baseline)
-        return self._answers.get(key, lambda: msgspec.json.encode(PANELS[name](view, query)))
 
-    def _open(self, source: Source, query: Query) -> View:
-        version = query.get("version", "")
-        if version not in ("", "so-far") and not (version.isdecimal() and len(version) < 19):
-            raise HypersumError(f"{version[:40]!r} is not a version: use a number, or so-far")
-        src, dst, either, exclude = (
-            [query[name]] if query.get(name) else None for name in ("src", "dst", "either", "exclude")
-        )
-        day = parse_day(query.get("day", ""))
-        selection = Selection.parse(
-            day,
-            hour=query.get("hour") or None,
-            src=src,
-            dst=dst,
-            either=either,
-            exclude=exclude,
-            so_far=version == "so-far",
-            version=int(version) if version.isdecimal() else None,
-        )
+        def work_out() -> bytes:
+            found = changes(views[0], views[1], query) if name == "changes" else PANELS[name](views[0], query)
+            return msgspec.json.encode(labelled(found, self._labels))
+
+        # Findings depend on earlier days too.
+        baseline = published if name == "findings" else ()
+        key = (name, [*map(_snapshot_id, manifests)], sorted(query.items()), baseline)
+        return self._answers.get(sha256(repr(key).encode()).digest(), work_out)
+
+    def _filling(self, day: str) -> bytes:
+        try:
+            return msgspec.json.encode(filling(self._followed, day))
+        except Denied as error:  # The reader's own token is good, so this must not sign them out.
+            raise HypersumError(f"{OWN_REFUSED}: {error}") from None
+
+    def _open(self, source: Source, query: Query, side: str) -> View:
+        selection = selection_of(query, side)
+        (day,) = selection.days
         newest = View.open(source, selection)
         newest_id = _snapshot_id(newest.manifests[day])
         # A snapshot has no number to ask the store for, so a page's panels find theirs here.
-        wanted = query.get("snapshot", newest_id)
+        wanted = query.get(f"{side}snapshot", newest_id)
 
         def first_seen() -> View:
             if wanted != newest_id:
@@ -137,20 +139,37 @@ def make_app(console: Console) -> web.Application:
         return web.FileResponse(STATIC / "index.html")
 
     async def data(request: web.Request) -> web.Response:
-        token = request.headers.get("Authorization", "").removeprefix("Bearer ")
+        token = request.headers.get("Authorization", "").removeprefix("Bearer").strip()
         try:
-            body = await asyncio.to_thread(console.answer, token, request.match_info["name"], request.query)
+            query = await _query_of(request)
+            body = await asyncio.to_thread(console.answer, token, request.match_info["name"], query)
         except HypersumError as error:
-            return web.json_response({"error": str(error)}, status=error.status)
+            field = {"field": error.field} if isinstance(error, FieldError) else {}
+            return web.json_response({"error": str(error), **field}, status=error.status)
         return web.Response(body=body, content_type="application/json")
 
     async def add_headers(_: web.Request, response: web.StreamResponse) -> None:
         response.headers.update(HEADERS)
 
-    app = web.Application()
-    app.add_routes([web.get("/", page), web.get("/api/{name}", data), web.static("/static", STATIC)])
+    app = web.Application(client_max_size=MAX_QUERY_BYTES)
+    app.add_routes([web.get("/", page), web.static("/static", STATIC)])
+    app.add_routes(route("/api/{name}", data) for route in (web.get, web.post))
     app.on_response_prepare.append(add_headers)
     return app
+
+
+async def _query_of(request: web.Request) -> Query:
+    """Pages post it, since a pasted list of addresses is too long for a URL."""
+    if request.method != "POST":
+        return request.query
+    try:
+        return msgspec.json.decode(await request.read(), type=dict[str, str])
+    except web.HTTPRequestEntityTooLarge:
+        raise HypersumError(
+            f"the filters are over {MAX_QUERY_BYTES >> 20} MiB: give so long a list to a command, as @FILE"
+        ) from None
+    except ValueError as error:
+        raise HypersumError(f"the request is malformed: {error}") from None
 
 
 async def serve(

@@ -1,103 +1,91 @@
-// The frame around every view: the token, the day, and which version is shown.
+// Keeps the page in step with the link and with the store. It looks at the list of days every two
+// seconds, and so learns of a new day, snapshot or version, of an outage, and of a revoked token.
 
-import { failure, h } from "./dom.js";
-import { fillingView } from "./filling.js";
-import { hostView, huntView } from "./hunt.js";
-import { addressHref, current, forgetToken, get, go, href, keepToken, settle } from "./link.js";
+import { forgetToken, get, offerToken } from "./api.js";
+import { clock, h, loaded } from "./dom.js";
+import { Frame, signInForm } from "./frame.js";
+import { current, settle } from "./link.js";
+import { openPage } from "./pages.js";
+
+const LOOK_MS = 2000;
+const ANSWER_MS = 6000;
+const REDRAW_MS = 10_000; // A page of a filling day costs a pass over the tiles each time.
 
 let leaving = new AbortController();
 
-async function show() {
+function start() {
   leaving.abort();
-  const { signal } = (leaving = new AbortController());
-  const { token, ...state } = current();
+  leaving = new AbortController();
+  const { token, ...link } = current();
   if (token) {
-    keepToken(token);
-    settle(state);
+    offerToken(token);
+    settle(link);
   }
-  const badge = h("span", { class: "badge", id: "version" }, "no version");
-  let days = [];
-  let content;
-  try {
-    days = await get("days", {}, signal);
-    content = await view(state, days, badge, signal);
-  } catch (error) {
-    if (signal.aborted) return;
-    if (error.denied) return document.body.replaceChildren(signIn(error));
-    const newest = href({ ...state, version: null });
-    content = [failure(error), state.version && h("p", {}, h("a", { href: newest }, "Open the newest version"))];
-  }
-  if (signal.aborted) return;
-  document.title = ["hypersum", state.day, state.address].filter(Boolean).join(" · ");
-  document.body.replaceChildren(header(state, days, badge), h("main", { class: state.view }, content));
+  follow(link, leaving.signal);
 }
 
-async function view(state, days, badge, signal) {
-  if (!days.length) throw new Error("This store has no days yet: add captures with `hypersum send` or `build`.");
-  const newestPublished = days.findLast((each) => each.version);
-  state.day ||= (state.view === "filling" ? days.at(-1) : (newestPublished ?? days.at(-1))).day;
-  if (state.view === "filling") {
-    settle(state);
-    return fillingView(state, badge, signal);
-  }
-  const newest = days.find((each) => each.day === state.day)?.version;
-  if (newest === 0) state.version ||= "so-far";
-  const pin = await get("pin", { day: state.day, version: state.version }, signal);
-  // The link names the day and the version, so that whoever gets it sees the same cells.
-  state.day = pin.day;
-  if (state.version !== "so-far") state.version = String(pin.version);
-  settle(state);
-  badge.textContent = state.version === "so-far" ? `so far · ${pin.files} files` : `version ${pin.version}`;
-  badge.classList.toggle("unfinished", state.version === "so-far");
-  const { day, version, hour, src, dst, either, exclude } = state;
-  const panel = (name, more = {}) =>
-    get(name, { day, version, hour, src, dst, either, exclude, snapshot: pin.snapshot, ...more }, signal);
-  const superseded = newest > pin.version;
-  return [
-    pin.caveats.map((caveat) => h("p", { class: "caveat" }, caveat)),
-    superseded && h("p", { class: "caveat" },
-      h("a", { href: href({ ...state, version: newest }) }, `Version ${newest}`), " is newer than this."),
-    (state.view === "host" ? hostView : huntView)(state, panel),
-  ];
-}
-
-function header(state, days, badge) {
-  const tab = (view, label) => h("a", {
-    href: href({ view, day: state.day, version: view === "hunt" ? state.version : null }),
-    "aria-current": state.view === view && "page",
-  }, label);
-  const chooseDay = (event) => go({ ...state, day: event.target.value, version: null });
-  const search = (event) => {
-    event.preventDefault();
-    location.hash = addressHref(state, event.target.address.value.trim());
-  };
-  const signOut = () => {
+async function follow(link, signal) {
+  const frame = new Frame(link, () => {
     forgetToken();
-    show();
+    start();
+  });
+  let page = null;
+  let heard = null; // When the store last answered.
+  let drawing = false;
+  let missed = false; // The page may have failed panels from an outage.
+  let days = [];
+
+  const draw = async () => {
+    drawing = true;
+    missed = false;
+    const next = await openPage(link, days, signal);
+    // A page that replaces another is finished out of sight, so that nothing flickers.
+    if (page?.pin && next.pin) await loaded(next.element);
+    drawing = false;
+    if (signal.aborted) return;
+    if (next.error?.denied) return deny(next.error);
+    page = { ...next, drawn: Date.now() };
+    settle(page.link);
+    link = page.link;
+    frame.show(page.element);
+    frame.update(page, days);
   };
-  return h("header", {},
-    h("a", { class: "brand", href: "#" }, h("img", { src: "static/icon.svg", alt: "" }), "hypersum"),
-    h("nav", {}, tab("hunt", "Hunt"), tab("filling", "Filling")),
-    h("select", { "aria-label": "Day", onchange: chooseDay }, days.toReversed().map(({ day, version }) =>
-      h("option", { value: day, selected: day === state.day }, version ? day : `${day} (filling)`))),
-    badge,
-    h("form", { onsubmit: search, role: "search" },
-      h("input", { name: "address", placeholder: "Go to an address or prefix", "aria-label": "Address", required: true })),
-    h("button", { onclick: signOut }, "Sign out"));
+  const deny = (error) => {
+    leaving.abort();
+    document.body.replaceChildren(signInForm(error, (token) => {
+      offerToken(token);
+      start();
+    }));
+  };
+
+  frame.show(h("div", { class: "loading" }));
+  while (!signal.aborted) {
+    try {
+      if (!document.hidden || !page) {
+        days = await get("days", {}, AbortSignal.any([signal, AbortSignal.timeout(ANSWER_MS)]));
+        if (signal.aborted) return;
+        heard = Date.now();
+        frame.warn(null);
+        frame.update(page, days);
+        const published = days.find(({ day }) => day === page?.state.day)?.version !== page?.pin?.version;
+        const rested = !page?.pin || published || Date.now() - page.drawn > REDRAW_MS;
+        if (!drawing && (!page || ((missed || (page.isBehind(days) && rested)) && !isInUse(page.element)))) draw();
+      }
+    } catch (error) {
+      if (signal.aborted) return;
+      if (error.denied) return deny(error);
+      missed = true;
+      frame.warn(`${page ? `Not live: this page is as of ${clock(heard)}.` : "Waiting for the store."} ${error.message}`);
+    }
+    await new Promise((resolve) => setTimeout(resolve, LOOK_MS));
+  }
 }
 
-function signIn(error) {
-  const submit = (event) => {
-    event.preventDefault();
-    keepToken(event.target.token.value.trim());
-    show();
-  };
-  return h("form", { class: "card sign-in", onsubmit: submit },
-    h("h1", { class: "brand" }, h("img", { src: "static/icon.svg", alt: "" }), "hypersum"),
-    h("p", { role: "alert" }, error.message),
-    h("input", { name: "token", type: "password", placeholder: "Token", "aria-label": "Token", required: true }),
-    h("button", { class: "primary" }, "Sign in"));
+// Drawing again would drop what the reader is typing, has selected or has scrolled to.
+function isInUse(element) {
+  const typed = [...element.querySelectorAll("input")].some((input) => input.value !== input.defaultValue);
+  return typed || !getSelection().isCollapsed || element.querySelector(".rows:hover")?.scrollTop > 0;
 }
 
-addEventListener("hashchange", show);
-show();
+addEventListener("hashchange", start);
+start();

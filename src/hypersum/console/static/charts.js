@@ -21,10 +21,17 @@ export const legend = (least, most, unit) =>
 const label = (x, y, anchor, text) => svg("text", { x, y, "text-anchor": anchor }, text);
 const rule = (x1, x2, y) => svg("line", { x1, x2, y1: y, y2: y });
 
-// One bar an hour. `link` gives the address that a bar leads to, and `chosen` the bars to keep bright.
-export function hourBars(values, unit, { link, chosen = () => true, height = 146 } = {}) {
+// Tells the hours that a filter such as "3,9-14" keeps.
+export function chosenHours(text) {
+  const spans = (text?.trim() || "0-23").split(",").map((span) => span.split("-").map(Number));
+  return (hour) => spans.some((span) => span[0] <= hour && hour <= span.at(-1));
+}
+
+// One bar an hour. `link` gives the address that a bar leads to, `chosen` the bars to keep bright, and
+// `most` the top of the scale.
+export function hourBars(values, unit, { link, chosen = () => true, height = 146, most = 1 } = {}) {
   const [left, right, top, bottom] = [44, 480, 22, height - 18];
-  const most = Math.max(...values, 1);
+  most = Math.max(...values, most, 1);
   const step = (right - left) / values.length;
   const y = (value) => bottom - ((bottom - top) * value) / most;
   return svg("svg", { viewBox: `0 0 ${right} ${height}`, class: "chart", role: "img", "aria-label": `${unit} by hour` },
@@ -73,11 +80,4 @@ function fit(bins, alpha, delta) {
   });
   const scale = bins.reduce((sum, bin) => sum + bin[2], 0) / masses.reduce((sum, mass) => sum + mass);
   return bins.map(([least], i) => [least, masses[i] * scale]);
-}
-
-// Rows of [label, value], each over a bar of its share of the largest.
-export function ranking(rows) {
-  if (!rows.length) return empty("Nothing.");
-  return h("ol", { class: "ranking" }, rows.map(([name, value]) =>
-    h("li", {}, h("i", { style: { width: `${(100 * value) / rows[0][1]}%` } }), h("span", {}, name), h("b", {}, exact(value)))));
 }

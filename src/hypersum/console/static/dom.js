@@ -25,6 +25,10 @@ export const empty = (text) => h("p", { class: "empty" }, text);
 
 export const failure = (error) => h("p", { class: "failure", role: "alert" }, error.message);
 
+export const caveats = (texts) => texts.map((text) => h("p", { class: "caveat" }, text));
+
+export const clock = (ms) => `${new Date(ms).toISOString().slice(11, 19)} UTC`;
+
 export const card = (name, title, ...body) =>
   h("section", { class: `card ${name}` }, h("h2", {}, title), ...body);
 
@@ -36,6 +40,11 @@ export function later(promise) {
     .then((content) => box.replaceChildren(...[content].flat()))
     .finally(() => box.classList.remove("loading"));
   return box;
+}
+
+// Resolves once nothing in the element is a placeholder.
+export async function loaded(element) {
+  while (element.querySelector(".loading")) await new Promise((resolve) => setTimeout(resolve, 50));
 }
 
 export const figures = (...items) =>

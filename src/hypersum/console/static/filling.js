@@ -1,8 +1,9 @@
 // The day as it fills. It reloads itself until the reader leaves.
 
+import { get } from "./api.js";
 import { legend, logShare, shade } from "./charts.js";
-import { card, empty, exact, failure, figures, h, short, table, twoDigits } from "./dom.js";
-import { get, href } from "./link.js";
+import { card, caveats, clock, empty, exact, failure, figures, h, short, table, twoDigits } from "./dom.js";
+import { href, scope } from "./link.js";
 
 const RELOAD_MS = 3000;
 
@@ -19,11 +20,12 @@ export async function fillingView(state, badge, signal) {
     page.replaceChildren(h("div", {}, draw(state, day)));
   };
   const reload = async () => {
-    if (signal.aborted) return;
+    if (signal.aborted || !page.isConnected) return;
     if (!document.hidden) {
       await load().catch((error) => {
         shown = null;
-        page.replaceChildren(failure(error));
+        page.lastChild.classList.add("stale");
+        page.replaceChildren(failure(error), page.lastChild);
       });
     }
     setTimeout(reload, RELOAD_MS);
@@ -35,15 +37,15 @@ export async function fillingView(state, badge, signal) {
 
 function draw(state, day) {
   const { included, pending } = day.totals;
-  const taken = day.snapshot_s && `${new Date(day.snapshot_s * 1000).toISOString().slice(11, 19)} UTC`;
+  const taken = day.snapshot_s && clock(day.snapshot_s * 1000);
   return [
-    [day.waiting_for, ...day.health.map((reason) => reason.message)].filter(Boolean).map((text) => h("p", { class: "caveat" }, text)),
+    caveats([day.waiting_for, ...day.health.map((reason) => reason.message)].filter(Boolean)),
     figures(
       ["Packets included", included.packets], ["Windows included", included.windows], ["Files included", included.files],
       ["Packets waiting", pending.packets], ["Windows waiting", pending.windows],
-      ["Newest snapshot", taken ? h("a", { href: href({ day: state.day, version: "so-far" }) }, taken) : "none"]),
+      ["Newest snapshot", taken ? h("a", { href: href({ ...scope(state), version: "so-far" }) }, taken) : "none"]),
     h("div", { class: "board" },
-      card("taps", "Packets included, by tap and hour", tapGrid(day.taps)),
+      card("taps", "Packets included, by tap and hour", tapGrid(day.taps, day.version ? "no sign-off" : "awaited")),
       h("div", { class: "stack" },
         card("nodes", "Nodes", nodes(day.nodes)),
         card("close", day.close ? `The close of ${day.close.day}, version ${day.close.version}` : "The last close",
@@ -53,7 +55,7 @@ function draw(state, day) {
   ];
 }
 
-function tapGrid(taps) {
+function tapGrid(taps, unsigned) {
   if (!taps.length) return empty("No tap has sent any of this day.");
   const values = taps.flatMap((tap) => tap.packets).filter(Boolean);
   const [least, most] = [Math.min(...values), Math.max(...values)];
@@ -72,7 +74,7 @@ function tapGrid(taps) {
         h("span", { class: "name", title: tap.name }, tap.name),
         tap.packets.map((packets, hour) => cell(tap, packets, hour)),
         h("b", {}, short(tap.packets.reduce((sum, packets) => sum + packets))),
-        h("small", { class: tap.awaited && "awaited" }, tap.signed_off ? "signed off" : tap.awaited ? "awaited" : ""),
+        h("small", { class: tap.awaited && "awaited" }, tap.signed_off ? "signed off" : tap.awaited ? unsigned : ""),
       ])),
     h("footer", {}, h("span", { class: "key" }, h("i", { class: "waiting" }), "acknowledged, not yet included"),
       values.length > 0 && legend(least, most, "packets")),

@@ -2,6 +2,7 @@
 
 import { legend, logShare, shade } from "./charts.js";
 import { exact, h, svg } from "./dom.js";
+import { field as input, mistake, submitTo } from "./filters.js";
 import { go, href } from "./link.js";
 
 const ZOOM_BITS = 4;
@@ -13,44 +14,44 @@ function addressText(value, width) {
   return new URL(`http://[${full}]`).hostname.slice(1, -1); // The browser knows the short form.
 }
 
-export function heatMap(state, { width, length, bits, starts, cells }) {
-  const side = 2 ** (bits - length);
-  const unit = SIZE / side;
-  const zoomed = Math.min(length + ZOOM_BITS, bits);
+export function heatMap(state, { width, axes, cells }) {
+  // Each of these has one value for the rows, and one for the columns.
+  const sides = axes.map(({ bits, length }) => 2 ** (bits - length));
+  const units = sides.map((side) => SIZE / side);
+  const zoomed = axes.map(({ bits, length }) => Math.min(length + ZOOM_BITS, bits));
+  const boxes = axes.map(({ bits }, axis) => 2 ** (bits - zoomed[axis]));
   // The prefix of length `size` around the `place`-th row (axis 0) or column (axis 1).
-  const prefix = (axis, place, size) => {
+  const prefix = (axis, place, size = axes[axis].bits) => {
     const spare = BigInt(width - size);
-    const first = ((BigInt(starts[axis]) + (BigInt(place) << BigInt(width - bits))) >> spare) << spare;
+    const first = ((BigInt(axes[axis].start) + (BigInt(place) << BigInt(width - axes[axis].bits))) >> spare) << spare;
     return addressText(first, width) + (size < width ? `/${size}` : "");
   };
-  const around = (row, column, size) => ({ ...state, rows: prefix(0, row, size), columns: prefix(1, column, size) });
+  const around = (row, column, sizes) => ({ ...state, rows: prefix(0, row, sizes[0]), columns: prefix(1, column, sizes[1]) });
 
   const values = cells.map((cell) => cell[2]);
   const [least, most] = [Math.min(...values), Math.max(...values)];
-  const packets = new Map(cells.map(([row, column, value]) => [row * side + column, value]));
+  const packets = new Map(cells.map(([row, column, value]) => [`${row},${column}`, value]));
   const resting = `${exact(values.reduce((sum, value) => sum + value, 0))} packets. Click to zoom.`;
   const readout = h("p", { class: "readout" }, resting);
-  const box = 2 ** (bits - zoomed);
-  const cursor = svg("rect", { class: "cursor", width: box * unit, height: box * unit });
+  const cursor = svg("rect", { class: "cursor", width: boxes[1] * units[1], height: boxes[0] * units[0] });
   const field = svg("rect", { class: "field", width: SIZE, height: SIZE });
   const under = (event) => {
     const { x, y, width: shown } = field.getBoundingClientRect();
-    return [event.clientY - y, event.clientX - x].map((at) => Math.min(Math.max(Math.floor((at / shown) * side), 0), side - 1));
+    return [event.clientY - y, event.clientX - x].map((at, axis) => Math.min(Math.max(Math.floor((at / shown) * sides[axis]), 0), sides[axis] - 1));
   };
   const point = (event) => {
     const [row, column] = under(event);
-    cursor.setAttribute("x", (column - (column % box)) * unit);
-    cursor.setAttribute("y", (row - (row % box)) * unit);
-    const value = packets.get(row * side + column) ?? 0;
-    readout.textContent = `${prefix(0, row, bits)} → ${prefix(1, column, bits)}: ${exact(value)} packets`;
+    cursor.setAttribute("x", (column - (column % boxes[1])) * units[1]);
+    cursor.setAttribute("y", (row - (row % boxes[0])) * units[0]);
+    const value = packets.get(`${row},${column}`) ?? 0;
+    readout.textContent = `${prefix(0, row)} → ${prefix(1, column)}: ${exact(value)} packets`;
   };
-  const ticks = side < 4 ? [0] : width === 32 ? [0, 1, 2, 3] : [0, 2];
-  const tick = (axis, quarter) => prefix(axis, (quarter * side) / 4, width);
+  const ticks = (axis) => sides[axis] < 4 ? [0] : width === 32 ? [0, 1, 2, 3] : [0, 2];
+  const tick = (axis, quarter) => prefix(axis, (quarter * sides[axis]) / 4, width);
   const map = svg("svg", { viewBox: `${-LEFT} ${-TOP} ${LEFT + SIZE + 1} ${TOP + SIZE + 1}`, class: "chart map", role: "img", "aria-label": "Heat map" },
-    ticks.map((quarter) => [
-      svg("text", { x: (quarter * SIZE) / 4, y: -6 }, tick(1, quarter)),
-      svg("text", { transform: `translate(-6 ${(quarter * SIZE) / 4}) rotate(-90)`, "text-anchor": "end" }, tick(0, quarter)),
-    ]),
+    ticks(1).map((quarter) => svg("text", { x: (quarter * SIZE) / 4, y: -6 }, tick(1, quarter))),
+    ticks(0).map((quarter) =>
+      svg("text", { transform: `translate(-6 ${(quarter * SIZE) / 4}) rotate(-90)`, "text-anchor": "end" }, tick(0, quarter))),
     svg("g", {
       onpointermove: point,
       onpointerleave: () => (readout.textContent = resting),
@@ -58,25 +59,33 @@ export function heatMap(state, { width, length, bits, starts, cells }) {
     },
     field,
     cells.map(([row, column, value]) =>
-      svg("rect", { x: column * unit, y: row * unit, width: unit, height: unit, fill: shade(logShare(value, least, most)) })),
+      svg("rect", { x: column * units[1], y: row * units[0], width: units[1], height: units[0], fill: shade(logShare(value, least, most)) })),
     cursor));
 
-  const [rows, columns] = [prefix(0, 0, length), prefix(1, 0, length)];
-  const jump = (event) => {
-    event.preventDefault();
-    go({ ...state, ...Object.fromEntries(new FormData(event.target)) });
-  };
-  const button = (text, target) => h("a", { class: "button", href: href(target) }, text);
-  const whole = (window) => ({ ...state, rows: window, columns: window });
+  const lengths = axes.map(({ length }) => length);
+  // A whole axis adds nothing to its filter. Otherwise the filter is narrowed to the window, never widened.
+  const [src, dst] = axes.map(({ length, selected }, axis) => (length ? selected : state[["src", "dst"][axis]]));
+  const inside = lengths.some(Boolean);
+  const buttons = [
+    inside && button("Out", around(0, 0, lengths.map((length) => Math.max(length - ZOOM_BITS, 0)))),
+    inside && axes.every(({ selected }) => selected) && button("Select", { ...state, src, dst }),
+  ];
   return [
-    h("form", { class: "window", onsubmit: jump },
-      h("input", { name: "rows", value: rows, "aria-label": "Sources on the map" }), "→",
-      h("input", { name: "columns", value: columns, "aria-label": "Destinations on the map" }),
-      h("button", { hidden: true }),
-      length > 0 && button("Out", around(0, 0, Math.max(length - ZOOM_BITS, 0))),
-      length > 0 && button("Select", { ...state, src: rows, dst: columns }),
-      button("IPv4", whole(null)), button("IPv6", whole("::/0"))),
+    windowForm(state, lengths.map((length, axis) => prefix(axis, 0, length)), buttons),
     map,
     h("footer", {}, readout, cells.length > 0 && legend(least, most, "")),
   ];
+}
+
+const button = (text, target) => h("a", { class: "button", href: href(target) }, text);
+
+// The map's controls, which stay when the map can't be drawn.
+export function windowForm(state, [rows, columns], buttons, error) {
+  const whole = (window) => ({ ...state, rows: window, columns: window });
+  return h("form", { class: "window", onsubmit: submitTo(state) },
+    input("rows", rows, error, { "aria-label": "Sources on the map", class: rows?.length > 18 && "long" }), "→",
+    input("columns", columns, error, { "aria-label": "Destinations on the map", class: columns?.length > 18 && "long" }),
+    h("button", { hidden: true }),
+    buttons, button("IPv4", whole("0.0.0.0/0")), button("IPv6", whole("::/0")),
+    mistake(error));
 }

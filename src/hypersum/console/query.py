@@ -1,0 +1,65 @@
+"""Reads what a page sends. A mistake names its field, so that the page can show it there."""
+
+from collections.abc import Callable, Mapping
+from ipaddress import IPv4Network, IPv6Network, ip_address, summarize_address_range
+from typing import TypeVar
+
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.selection import Filter, Selection, parse_hours
+from hypersum.errors import HypersumError
+from hypersum.periods import HOURS, parse_day
+
+T = TypeVar("T")
+Query = Mapping[str, str]
+Prefix = IPv4Network | IPv6Network
+
+
+class FieldError(HypersumError):
+    def __init__(self, field: str, message: str) -> None:
+        super().__init__(message)
+        self.field = field
+
+
+def read(query: Query, field: str, parse: Callable[[str], T]) -> T | None:
+    """Return a field's value, or None if it is blank."""
+    if not (text := query.get(field, "").strip()):
+        return None
+    try:
+        return parse(text)
+    except (HypersumError, ValueError) as error:
+        raise FieldError(field, str(error).removeprefix(f"--{field} ")) from None
+
+
+def selection_of(query: Query, side: str = "") -> Selection:
+    """`side` starts the names of the day and the version, for a page that shows two."""
+    version = query.get(f"{side}version", "")
+    if version not in ("", "so-far") and not (version.isdecimal() and len(version) < 19):
+        raise HypersumError(f"{version[:40]!r} is not a version: use a number, or so-far")
+    ends = ("src", "dst", "either", "exclude")
+    return Selection(
+        days=(parse_day(query.get(f"{side}day", "")),),
+        hours=read(query, "hour", parse_hours) or tuple(HOURS),
+        filter=Filter(**{end: read(query, end, lambda text: Addresses.parse([text])) for end in ends}),
+        so_far=version == "so-far",
+        version=int(version) if version.isdecimal() else None,
+    )
+
+
+def prefix_of(text: str) -> Prefix:
+    """Read one address or prefix, in any notation that a filter takes."""
+    prefixes = _prefixes(Addresses.parse([text]))
+    if len(prefixes) != 1:
+        raise HypersumError(f"{text[:80]!r} is not one address or prefix: put it in a filter instead")
+    return prefixes[0]
+
+
+def narrowed(chosen: Addresses | None, to: str) -> str:
+    """Return what a filter's field should hold to keep only its part in a prefix. Empty if it has none."""
+    if chosen is None:
+        return to
+    parts = _prefixes(chosen & Addresses.parse([to]))
+    return " ".join(str(part.network_address if part.num_addresses == 1 else part) for part in parts)
+
+
+def _prefixes(addresses: Addresses) -> list[Prefix]:
+    return [part for ends in addresses.ranges() for part in summarize_address_range(*map(ip_address, ends))]

@@ -1,0 +1,43 @@
+// Requests to the console, and the token that they carry.
+
+import { given } from "./link.js";
+
+const TOKEN = "hypersum-token";
+
+// A new token stays with this tab until it has worked, so that an old link can't displace a good one.
+export const offerToken = (token) => sessionStorage.setItem(TOKEN, token);
+
+export function forgetToken() {
+  sessionStorage.removeItem(TOKEN);
+  localStorage.removeItem(TOKEN);
+}
+
+// The names of the addresses in every answer so far.
+export const labels = new Map();
+
+export async function get(name, query = {}, signal = undefined) {
+  const offered = sessionStorage.getItem(TOKEN);
+  const kept = localStorage.getItem(TOKEN);
+  const response = await fetch(`api/${name}`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${(offered ?? kept ?? "").replace(/[^ -~]/g, "?")}` },
+    body: JSON.stringify(Object.fromEntries(given(query).map(([field, value]) => [field, String(value)]))),
+    signal,
+  }).catch((cause) => {
+    throw new Error(cause.name === "TimeoutError"
+      ? "The console doesn't answer."
+      : "The console can't be reached: is `hypersum console` still running?");
+  });
+  const body = await response.json().catch(() => ({ error: `The console answered ${response.status}: see its log.` }));
+  const denied = response.status === 403;
+  if (offered != null && (response.ok || denied)) {
+    sessionStorage.removeItem(TOKEN);
+    if (response.ok) localStorage.setItem(TOKEN, offered);
+    else if (kept) return get(name, query, signal).catch((error) => Promise.reject(error.denied ? failed(body, response) : error));
+  }
+  if (!response.ok || body.error) throw failed(body, response);
+  for (const [address, label] of Object.entries(body.labels ?? {})) labels.set(address, label);
+  return body;
+}
+
+const failed = ({ error, field }, { status }) => Object.assign(new Error(error), { field, status, denied: status === 403 });

@@ -1,0 +1,44 @@
+// Two days side by side, under the same filters, and the links that differ between them.
+
+import { hourBars } from "./charts.js";
+import { card, empty, exact, h, later, table } from "./dom.js";
+import { dayOptions } from "./frame.js";
+import { headline, hourOptions } from "./hunt.js";
+import { go, href } from "./link.js";
+import { list } from "./lists.js";
+
+export function compareView(state, pin, other, days) {
+  if (!other) return empty("There is no other day to compare with yet.");
+  const both = (name, more) => Promise.all([pin, other].map(({ panel }) => panel(name, more)));
+  const against = Object.fromEntries(Object.entries(other.query).map(([name, value]) => [`against_${name}`, value]));
+  const changes = (name, title, only, columns, from = state) => card(name, title,
+    list(from, `${name}-${only === "gone" ? state.day : other.day}`, { src: "src", dst: "dst", ...columns }, (n) => pin.panel("changes", { ...against, only, n })));
+  const choose = (event) => go({ ...state, against: event.target.value, against_version: null });
+  const swapped = { ...state, day: other.day, version: state.against_version, against: state.day, against_version: state.version };
+  return [
+    h("div", { class: "title compared" }, h("h1", {}, state.day), "against",
+      h("select", { "aria-label": "Against", onchange: choose }, dayOptions(days, other.day)),
+      h("span", { class: `badge ${state.against_version === "so-far" ? "unfinished" : ""}` }, other.name),
+      h("a", { class: "button", href: href(swapped) }, "Swap")),
+    h("div", { class: "sides" },
+      card("totals", "Totals", later(both("overview").then((found) => totals(pin, other, found.map(headline))))),
+      card("hours", "Packets by hour", later(both("hourly", { hour: null }).then((series) => {
+        const most = Math.max(...series.flat().map((hour) => hour.packets));
+        return series.map((hours, i) => hourBars(hours.map((hour) => hour.packets), `packets on ${[pin, other][i].day}`,
+          { ...hourOptions(state), most, height: 90 }));
+      })))),
+    h("div", { class: "changes" },
+      changes("changed", "Links that changed most", null, { packets: "packets", against: "against", change: "change" }),
+      changes("new", `New: not on ${other.day}`, "new", { packets: "packets" }),
+      // Their addresses lead to the day that has them.
+      changes("gone", `Gone: only on ${other.day}`, "gone", { against: "packets" }, swapped)),
+  ];
+}
+
+function totals(pin, other, [now, before]) {
+  const signed = (number, text) => `${number > 0 ? "+" : ""}${text}`;
+  return table(["", pin.day, other.day, "Change", ""], now.map(([label, value], i) => {
+    const change = value - before[i][1];
+    return [label, value, before[i][1], signed(change, exact(change)), before[i][1] ? signed(change, `${((100 * change) / before[i][1]).toFixed(1)}%`) : ""];
+  }));
+}

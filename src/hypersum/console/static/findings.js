@@ -1,0 +1,46 @@
+// A day's findings, with their number and a filter by kind.
+
+import { empty, exact, h } from "./dom.js";
+import { href, scope, settle } from "./link.js";
+import { addressLink, exportButtons } from "./lists.js";
+
+const COLUMNS = {
+  kind: "kind", address: "address", peer: "peer", hours_text: "hours", recurring: "recurring",
+  value: "value", baseline: "baseline", why: "why", command: "command",
+};
+
+export function findingList(state, { found, notes }) {
+  const remarks = notes.map((note) => h("footer", {}, note));
+  if (!found.length) return [empty("Nothing stands out."), ...remarks];
+  const kinds = Map.groupBy(found, (finding) => finding.kind);
+  const chosen = () => kinds.get(state.kind) ?? found;
+  const items = h("ol");
+  const count = h("span", { class: "count" });
+  const draw = () => {
+    const recurring = chosen().filter((finding) => finding.recurring).length;
+    count.textContent = `${exact(chosen().length)} finding${chosen().length === 1 ? "" : "s"}${recurring ? `, ${exact(recurring)} recurring` : ""}`;
+    items.replaceChildren(...chosen().map((finding) => item(state, finding)));
+  };
+  const choose = (event) => {
+    state.kind = event.target.value;
+    settle(state);
+    draw();
+  };
+  draw();
+  return [
+    h("div", { class: "tools" }, count,
+      h("select", { "aria-label": "Kind", onchange: choose }, h("option", { value: "" }, "All kinds"),
+        [...kinds].map(([kind, all]) => h("option", { value: kind, selected: kind === state.kind }, `${kind} (${exact(all.length)})`))),
+      exportButtons(`${state.day}-findings`, COLUMNS, chosen)),
+    h("div", { class: "rows" }, items, remarks),
+  ];
+}
+
+const item = (state, { kind, address, peer, hours, hours_text, recurring, why, command }) =>
+  h("li", {},
+    h("span", { class: `badge ${kind}` }, kind), " ",
+    kind === "quiet-tap" ? h("a", { href: href({ view: "filling", ...scope(state), version: null }) }, address) : addressLink(state, address),
+    peer && [" → ", addressLink(state, peer)], " ",
+    h("span", { class: "when" }, `hour${hours.length === 1 ? "" : "s"} ${hours_text}`, recurring && " · recurring"),
+    h("p", {}, why),
+    h("code", {}, command));

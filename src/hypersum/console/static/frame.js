@@ -1,0 +1,87 @@
+// What surrounds every view: the tabs, the day, which version is shown, and notices.
+
+import { h } from "./dom.js";
+import { addressState, go, href, scope } from "./link.js";
+
+const TABS = { hunt: "Hunt", compare: "Compare", filling: "Filling" };
+
+const brand = () => [h("img", { src: "static/icon.svg", alt: "" }), "hypersum"];
+
+export function dayOptions(days, chosen) {
+  const known = days.map(({ day, version }) => [day, version ? day : `${day} (filling)`]);
+  if (chosen && !days.some(({ day }) => day === chosen)) known.push([chosen, `${chosen} (no data)`]);
+  return known.sort().reverse().map(([day, text]) => h("option", { value: day, selected: day === chosen }, text));
+}
+
+export class Frame {
+  #state;
+  #shown;
+  #nav = h("nav");
+  #picker = h("select", { "aria-label": "Day", onchange: (event) => go({ ...this.#state, day: event.target.value, version: null }) });
+  #badge = h("span", { id: "version" });
+  #outage = h("p", { class: "failure outage", role: "alert", hidden: true });
+  #newer = h("div");
+  #content = h("div", { class: "content" });
+
+  constructor(state, signOut) {
+    this.#state = state;
+    const search = (event) => {
+      event.preventDefault();
+      go(addressState(this.#state, event.target.address.value.trim()));
+    };
+    document.body.replaceChildren(
+      h("header", {},
+        h("a", { class: "brand", href: "#" }, brand()), this.#nav, this.#picker, this.#badge,
+        h("form", { onsubmit: search, role: "search" },
+          h("input", { name: "address", placeholder: "Go to an address or prefix", "aria-label": "Address", required: true })),
+        h("button", { onclick: signOut }, "Sign out")),
+      h("main", {}, this.#outage, this.#newer, this.#content));
+    this.update(null, []);
+  }
+
+  show(element) {
+    this.#content.replaceChildren(element);
+  }
+
+  warn(text) {
+    if (this.#outage.textContent !== (text ?? "")) this.#outage.textContent = text;
+    this.#outage.hidden = !text;
+    this.#content.classList.toggle("stale", Boolean(text));
+  }
+
+  update(page, days) {
+    const state = (this.#state = page?.state ?? this.#state);
+    const newest = days.find(({ day }) => day === state.day)?.version;
+    const newer = page?.pin && state.version !== "so-far" && newest > page.pin.version && newest;
+    if (page && this.#badge !== page.badge) {
+      this.#badge.replaceWith(page.badge);
+      this.#badge = page.badge;
+    }
+    // Drawing the same again would close the open picker.
+    const shown = JSON.stringify([state, newer, days.map(({ day, version }) => [day, !version])]);
+    if (newer) {
+      page.badge.textContent = `version ${page.pin.version}, superseded`;
+      page.badge.classList.add("unfinished");
+    }
+    if (this.#shown === (this.#shown = shown)) return;
+    document.title = ["hypersum", state.day, state.address].filter(Boolean).join(" · ");
+    this.#picker.replaceChildren(...dayOptions(days, state.day));
+    this.#nav.replaceChildren(...Object.entries(TABS).map(([view, label]) =>
+      h("a", { href: href({ view, ...scope(state), ...(view === "filling" && { version: null }) }), "aria-current": state.view === view && "page" }, label)));
+    this.#newer.replaceChildren(newer
+      ? h("p", { class: "caveat" }, h("a", { href: href({ ...state, version: newer }) }, `Version ${newer}`), " is newer than this.")
+      : "");
+  }
+}
+
+export function signInForm(error, signIn) {
+  const submit = (event) => {
+    event.preventDefault();
+    signIn(event.target.token.value.trim());
+  };
+  return h("form", { class: "card sign-in", onsubmit: submit },
+    h("h1", { class: "brand" }, brand()),
+    h("p", { role: "alert" }, error.message),
+    h("input", { name: "token", type: "password", placeholder: "Token", "aria-label": "Token", required: true }),
+    h("button", { class: "primary" }, "Sign in"));
+}
