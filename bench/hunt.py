@@ -2,8 +2,8 @@
 
     python -m bench.hunt [--packets 2e7] [--seeds 5]
 
-Each seed gives a network with three quiet days. The last is hunted as it is, and again with the events,
-each time with and without the two days before it.
+Each seed gives a network with seven quiet days. The last is hunted as it is, and again with the events,
+each time with and without the days before it.
 """
 
 import argparse
@@ -20,9 +20,12 @@ from hypersum.periods import HOURS
 from tests.analysis import planted
 from tests.analysis.stores import Memory
 
-*EARLIER, DAY = "2027-01-02", "2027-01-03", "2027-01-04"
+*EARLIER, DAY = (f"2027-01-0{n}" for n in range(1, 8))
 PEERS = (30, 100, 300, 1000, 10_000)
 PACKETS = (1000, 3000, 10_000, 30_000, 100_000)
+SOURCES = (100, 1000, 3000, 6000, 30_000)
+EACH = (2, 5, 10, 50, 200)
+WEEK_LONG = "scan all week, destinations a day"
 KINDS = {
     "scan in one hour, destinations": (PEERS, planted.scan),
     "scan all day, destinations an hour": (PEERS, lambda at, n: planted.scan(at, n, HOURS)),
@@ -37,7 +40,17 @@ KINDS = {
     "subnet wakes at 18:00, packets an hour": (PACKETS, lambda at, n: planted.subnet(at, n, range(18, 24))),
     "subnet stops at 20:00": (PACKETS, lambda at, n: planted.subnet(at, n, range(20))),
     "subnet new all day": (PACKETS, lambda at, n: planted.subnet(at, n, HOURS)),
+    "reflection in one hour, sources": (SOURCES, planted.reflection),
+    "reflection all day, sources": (SOURCES, lambda at, n: planted.reflection(at, n, HOURS)),
+    "carpet on a /24, packets a host": (EACH, lambda at, n: planted.carpet(wide(at, 24), n)),
+    "carpet on a /20": (EACH, lambda at, n: planted.carpet(wide(at, 20), n)),
+    WEEK_LONG: ((20, 50, 100, 300, 1000), lambda at, n: planted.slow_scan(at, n, DAY)),
 }
+
+
+def wide(address: str, bits: int) -> str:
+    """Give each carpet a /16 of its own."""
+    return f"200.{address.split('.')[2]}.0.0/{bits}"
 
 
 def main() -> None:
@@ -48,7 +61,7 @@ def main() -> None:
     found: Counter[tuple[str, int, int]] = Counter()
     alarms: dict[tuple[str, int], list[str]] = defaultdict(list)
     for seed in range(options.seeds):
-        addresses = (f"198.18.{n}.0" for n in count(seed * 50 % 200))
+        addresses = (f"198.18.{n}.0" for n in count(seed * 40 % 160))
         events = {(name, n): make(next(addresses), n) for name, (sizes, make) in KINDS.items() for n in sizes}
         keys = np.concatenate(
             [cells.keys[:, 0] for event in events.values() for cells in event.cells.values()]
@@ -57,12 +70,13 @@ def main() -> None:
         # The other end of a heavy planted link did change, so a finding about it is no false alarm.
         subnets = {*(keys[counts >= 1000] >> 40).tolist()}
         subnets |= {int(ip_network(event.address)[0]) >> 8 for event in events.values()}
-        store = Memory()
-        for day in EARLIER:
-            store.publish(day, planted.quiet_day(day, options.packets, seed))
-        quiet = planted.quiet_day(DAY, options.packets, seed)
+        quiet = {day: planted.quiet_day(day, options.packets, seed) for day in (*EARLIER, DAY)}
+        slow = [(event.address, n) for (name, n), event in events.items() if name == WEEK_LONG]
         for label, present in ("quiet", {}), ("planted", events):
-            store.publish(DAY, planted.with_events(quiet, present.values()))
+            store = Memory().publish(DAY, planted.with_events(quiet[DAY], present.values()))
+            for day in EARLIER:
+                scans = [planted.slow_scan(*scan, day) for scan in slow if present]
+                store.publish(day, planted.with_events(quiet[day], scans))
             for baseline in 0, 7:
                 reported = {(f.kind, f.address) for f in hunt(View.open(store, Selection((DAY,))), baseline)}
                 found.update((*case, baseline) for case, event in present.items() if event[:2] in reported)

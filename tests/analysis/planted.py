@@ -1,6 +1,7 @@
 """Generated days of ordinary traffic, events to plant in them, and the finding that each should give."""
 
-from ipaddress import IPv4Address
+from datetime import date
+from ipaddress import IPv4Address, IPv4Network
 from typing import NamedTuple
 
 import numpy as np
@@ -54,6 +55,35 @@ def scan(address, peers, hours=(14,), tries=1):
 def flood(address, sources, hours=(3,), each=1):
     cells = {h: ipv4_cells(_strangers(address, h, sources), _number(address), each) for h in hours}
     return Event("flood", address, cells)
+
+
+def reflection(address, sources, hours=(3,)):
+    """Half of the sources send one packet and half two, each in one of the hours at random."""
+    senders = _strangers(address, 0, sources)
+    senders = np.concatenate([senders, senders[::2]])
+    when = np.random.default_rng(sources).choice(hours, len(senders))
+    return Event("flood", address, {h: ipv4_cells(senders[when == h], _number(address), 1) for h in hours})
+
+
+def carpet(prefix, packets, hours=(16,), sources=5000):
+    """Each host of a prefix gets about `packets` in each hour, from some of `sources` reflectors."""
+    network, cells = IPv4Network(prefix), {}
+    for hour in hours:
+        random, size = np.random.default_rng([int(network[0]), hour]), packets * network.num_addresses
+        senders = random.choice(_strangers(str(network[0]), 0, sources), size)
+        cells[hour] = ipv4_cells(
+            senders, int(network[0]) + random.integers(network.num_addresses, size=size), 1
+        )
+    return Event("flood", prefix, cells)
+
+
+def slow_scan(address, peers, day):
+    """It reaches `peers` destinations over the day, and others on each day."""
+    targets = _strangers(address, date.fromisoformat(day).toordinal(), peers)
+    hours = range(min(peers, len(HOURS)))
+    return Event(
+        "scan", address, {h: ipv4_cells(_number(address), targets[h :: len(HOURS)], 1) for h in hours}
+    )
 
 
 def beacon(address, packets, jitter=0, absent=()):

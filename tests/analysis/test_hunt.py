@@ -8,7 +8,7 @@ from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
 from hypersum.matrix.cells import count_keys
 from hypersum.matrix.keys import Section
-from hypersum.periods import HOURS
+from hypersum.periods import HOURS, start_s
 from hypersum.plan.manifest import TapHours
 from tests.analysis import planted
 from tests.analysis.stores import Memory, ipv4_cells
@@ -79,6 +79,82 @@ def test_earlier_days_show_slow_events_and_rank_the_habitual_last(quiet):
     assert {(f.kind, f.address) for f in found[:3]} == {slow[:2], new[:2], gone[:2]}
     assert {(f.kind, f.address) for f in found[3:] if f.kind != "change"} == {NIGHTLY[:2], habit[:2]}
     assert [f.recurring for f in found] == [False] * 3 + [True] * (len(found) - 3)
+
+
+def test_a_finding_that_goes_on_is_reported_every_day(quiet):
+    store, days = Memory(tile_cells=30_000), [f"2027-01-{n:02}" for n in range(1, 13)]
+    link = {h: ipv4_cells([0xC6120101], 0xC6120201, 5000 + 300 * (h % 5)) for h in HOURS}
+    for n, day in enumerate(days):
+        events = [planted.slow_scan("198.18.0.1", 1440, day), planted.Event("", "", link)] if n >= 5 else []
+        store.publish(day, planted.with_events(quiet[(*EARLIER, DAY)[n % 3]], events))
+    for day in days[5], days[6], days[9], days[11]:
+        found = hunt(View.open(store, Selection((day,))))
+        assert {(f.kind, f.address, f.recurring) for f in found} == {
+            (kind, address, day != days[5])
+            for kind, address in [
+                ("scan", "198.18.0.1"),
+                ("flood", "198.18.2.1"),
+                ("change", "198.18.1.0/24"),
+            ]
+        }
+
+
+def test_a_scan_that_adds_up_over_days_but_not_a_host_that_keeps_its_peers(quiet):
+    store = Memory(tile_cells=3000)
+    for day in *EARLIER, DAY:
+        events = [planted.slow_scan("198.18.0.1", 150, day), planted.slow_scan("198.18.1.1", 150, DAY)]
+        store.publish(day, planted.with_events(quiet[day], events))
+    assert [(f.kind, f.address, f.value, f.recurring) for f in findings(store)] == [
+        ("scan", "198.18.0.1", 450, False)
+    ]
+
+
+@pytest.mark.parametrize(
+    "event",
+    [
+        planted.carpet("198.18.4.0/24", 20),
+        planted.carpet("198.18.4.0/22", 150, hours=(16, 17)),  # Each host would be a flood by itself.
+        planted.carpet("198.18.4.0/22", 30, sources=12),  # Each source would be a scanner.
+        planted.carpet("198.18.16.0/20", 6),  # No /24 stands out.
+        planted.carpet("198.18.4.0/23", 10, hours=HOURS),
+    ],
+    ids=range(5),
+)
+def test_a_carpet_bombed_prefix_is_one_finding(quiet, event):
+    (found,) = findings(store_with(quiet, [event], []))
+    totals = [int(cells.counts.sum()) for cells in event.cells.values()]
+    assert (found.kind, found.address, found.hours) == (*event[:2], list(event.cells))
+    assert found.value == (sum(totals) if len(totals) == len(HOURS) else max(totals))
+
+
+def test_a_sweep_of_a_prefix_is_no_carpet(quiet):
+    sweep = planted.Event("scan", "198.18.0.1", {9: ipv4_cells(0xC6120001, 0xC6130000 + np.arange(2**16), 5)})
+    assert [(f.kind, f.address) for f in findings(store_with(quiet, [sweep])) if f.kind != "change"] == [
+        sweep[:2]
+    ]
+
+
+def test_reflections_in_an_hour_all_day_and_on_a_busy_host(quiet):
+    bursts = {h: np.random.default_rng(h).geometric(0.1, 2000 + 40 * h) for h in HOURS}
+    clients = {h: ipv4_cells(np.arange(1, len(n) + 1) << 16, 0xC6120201, n) for h, n in bursts.items()}
+    events = [planted.reflection(f"198.18.{n}.1", 6000, hours) for n, hours in enumerate([(3,), HOURS, (3,)])]
+    found = findings(store_with(quiet, [*events, planted.Event("", "", clients)]))
+    assert sorted((f.kind, f.address, f.hours, f.value) for f in found) == [
+        (*event[:2], list(event.cells), value)
+        for event, value in zip(events, (6000, 6000, 8120), strict=True)
+    ]
+
+
+def test_a_day_that_was_published_early_lacks_nothing_in_its_future(quiet):
+    taps = {"a": TapHours((1000,) * 24, 1), "b": TapHours((1000,) * 24, 1)}
+    so_far = {"a": TapHours((1000,) * 8 + (9,) + (0,) * 15, 1), "b": TapHours((1000,) * 3 + (0,) * 21, 1)}
+    evening = planted.subnet("198.18.7.0", 5000, range(18, 24))
+    store = Memory().publish(EARLIER[1], planted.with_events(quiet[EARLIER[1]], [evening]), taps)
+    hours = {hour: quiet[DAY][hour] for hour in range(8)} | {8: [ipv4_cells([1], 2, 9)]}
+    store.publish(DAY, hours, so_far, made_s=start_s(DAY) + 8.5 * 3600)
+    assert [(f.address, f.hours) for f in findings(store)] == [("b", [3, 4, 5, 6, 7])]
+    (caveat,) = View.open(store, Selection((DAY,))).caveats()
+    assert "published at 2027-01-04 08:30 UTC, before the day had ended" in caveat
 
 
 def test_a_stray_earlier_day_is_no_baseline(quiet):

@@ -6,8 +6,9 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from hypersum.analysis.addresses import Words, comparable
-from hypersum.analysis.selection import Filter
+from hypersum.analysis.addresses import Ends, Words, comparable
+from hypersum.analysis.notation import V4, V6
+from hypersum.analysis.selection import Filter, Lengths
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import Cells, count_keys
 from hypersum.matrix.keys import Section
@@ -57,11 +58,18 @@ def prefixes_of(keys: Words, bits: int) -> Words:
     return rows[run_starts(rows)]
 
 
+def prefix_ends(firsts: Words, lengths: Lengths) -> Ends:
+    return firsts, firsts | host_bits(firsts, lengths)
+
+
+def host_bits(addresses: Words, lengths: Lengths) -> Words:
+    words, width = addresses.shape[1], V4 if addresses.shape[1] == 1 else V6
+    return np.asarray(mask_of(words, 8 * width) ^ mask_of(words, lengths.bits(width)))
+
+
 def look_up(prefixes: Words, bits: int, layers: Sequence[Cells]) -> Rows:
     """Tabulate distinct, sorted prefixes of rows. The degree of a shorter prefix counts its cells."""
-    spare = mask_of(prefixes.shape[1], bits) ^ mask_of(
-        prefixes.shape[1], 32 if prefixes.shape[1] == 1 else 128
-    )
+    spare = host_bits(prefixes, Lengths(bits, bits))
     if prefixes.shape[1] == 1:
         first, last = prefixes << np.uint64(32), (prefixes | spare) << np.uint64(32) | np.uint64(2**32 - 1)
     else:

@@ -106,7 +106,7 @@ class View:
 
     def is_unfinished(self, day: str) -> bool:
         """Whether the day's later hours may simply not have arrived."""
-        return self.selection.so_far or bool(published_early(self.manifests[day]))
+        return not self.manifests[day].version or bool(published_early(self.manifests[day]))
 
     def pages(self) -> list[Outline]:
         """Return the pages of the selected periods that have packets."""

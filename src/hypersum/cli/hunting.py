@@ -1,9 +1,12 @@
 """Commands for following a lead: host, diff, seen, hunt, taps and packets."""
 
 import dataclasses
+import os
 import shlex
+import signal
 import sys
-from typing import TYPE_CHECKING, Annotated
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
 
 import msgspec
 import typer
@@ -25,6 +28,7 @@ from hypersum.cli.selection import (
 from hypersum.errors import NotFound
 
 if TYPE_CHECKING:
+    from hypersum.analysis.hunt.follow import Search
     from hypersum.analysis.view import View
 
 
@@ -127,50 +131,97 @@ def seen(choice: Choice, labels: LabelFiles = None, as_json: Json = False) -> No
     sys.stdout.buffer.write(b"]\n" if before == b"," else b"[]\n")
 
 
-@selects(without=SUM_OPTIONS)
+@selects(without=SUM_OPTIONS, needs_day=False)
 def hunt(
-    context: typer.Context,
-    view: "View",
+    choice: Choice,
     baseline: Annotated[str, typer.Option(metavar="Nd", help="Earlier days to compare with.")] = "7d",
     ignore: Annotated[
         list[str] | None,
         typer.Option(metavar="ADDRESS|PREFIX|@FILE", help="The same as --exclude."),
     ] = None,
+    follow: Annotated[
+        bool, typer.Option("--follow", help="Run on, and print each new finding once, as a line of JSON.")
+    ] = False,
+    webhook: Annotated[
+        str | None,
+        typer.Option(metavar="URL", envvar="HYPERSUM_WEBHOOK", help="--follow also posts them here."),
+    ] = None,
+    state: Annotated[Path | None, typer.Option(metavar="FILE", help="Where --follow remembers them.")] = None,
+    labels: LabelFiles = None,
     as_json: Json = False,
 ) -> None:
     """Find scans, floods, hourly beacons, changed subnets and quiet taps."""
-    from hypersum.analysis.addresses import Addresses
-    from hypersum.analysis.hunt.search import hunt as search
-    from hypersum.analysis.hunt.search import parse_baseline
+    from hypersum.analysis.hunt import search
+
+    if not follow and (state or (webhook and webhook != os.environ.get("HYPERSUM_WEBHOOK"))):
+        raise typer.BadParameter("--webhook and --state go with --follow")
+    if not follow and not choice.days:
+        raise typer.BadParameter("give a DAY, or --follow")
+    choice = dataclasses.replace(choice, exclude=[*(choice.exclude or ()), *(ignore or ())])
+    # A finding's command must work when pasted, and read the same cells.
+    sets = ("src", "dst", "either", "exclude")
+    options = [word for name in sets for item in getattr(choice, name) or () for word in (f"--{name}", item)]
+    named = any(word.startswith("--store") for word in sys.argv)
+    ending = f" --store {shlex.quote(str(choice.store))}" if named else ""
+    days, names = search.parse_baseline(baseline), open_labels(labels)
+
+    def findings(view: "View") -> list[dict[str, Any]]:
+        found = search.hunt(view, days, narrowed=options, on_note=(lambda _: None) if follow else note)
+        return list(names.added_to([replace(each, command=each.command + ending) for each in found]))
+
+    if follow:
+        identity = [str(choice.store.resolve()), choice.days, choice.hour, options, days, webhook]
+        _follow(choice, findings, state or _state_file(identity), webhook)
+    elif as_json:
+        print_json(findings(choice.open()))
+    else:
+        _print_findings(findings(choice.open()))
+
+
+def _print_findings(findings: list[dict[str, Any]]) -> None:
     from hypersum.analysis.selection import hours_text
 
-    if ignore:
-        chosen = view.selection.filter
-        excluded = Addresses.parse(ignore, files=True) | (chosen.exclude or Addresses())
-        view = view.where(filter=replace(chosen, exclude=excluded))
-    # A finding's command must work when pasted, and read the same cells.
-    typed = context.params
-    options = [
-        word
-        for name in ("src", "dst", "either", "exclude")
-        for item in typed[name] or ()
-        for word in (f"--{name}", item)
-    ]
-    findings = search(view, parse_baseline(baseline), ignored=ignore or (), narrowed=options, on_note=note)
-    if any(word.startswith("--store") for word in sys.argv):
-        store = shlex.quote(str(typed["store"]))
-        findings = [replace(found, command=f"{found.command} --store {store}") for found in findings]
-    if as_json:
-        print_json(findings)
-        return
     for rank, found in enumerate(findings, 1):
-        again = ", as on earlier days" if found.recurring else ""
-        hours = f"{'hour' if len(found.hours) == 1 else 'hours'} {hours_text(found.hours)}"
-        print(printable(f"{rank}. {found.kind} {found.address}, {found.day} {hours}{again}"))
-        print("  ", printable(found.why))
-        print("  ", printable(found.command))
+        again = ", as on earlier days" if found["recurring"] else ""
+        hours = f"{'hour' if len(found['hours']) == 1 else 'hours'} {hours_text(found['hours'])}"
+        label = f" ({found['label']})" if found.get("label") else ""
+        peer = f"; {found['peer']} is {found['peer_label']}" if found.get("peer_label") else ""
+        print(printable(f"{rank}. {found['kind']} {found['address']}{label}, {found['day']} {hours}{again}"))
+        print("  ", printable(found["why"] + peer))
+        print("  ", printable(found["command"]))
     if not findings:
         note("nothing stands out")
+
+
+def _state_file(identity: object) -> Path:
+    from hashlib import sha256
+
+    from hypersum.client.sent_log import state_folder
+
+    return state_folder() / f"hunt-{sha256(repr(identity).encode()).hexdigest()[:16]}.sqlite"
+
+
+def _follow(choice: Choice, findings: "Search", state: Path, webhook: str | None) -> None:
+    from hypersum.analysis.hunt.follow import Follower, Webhook
+    from hypersum.analysis.store import open_source
+
+    if choice.version is not None:
+        raise typer.BadParameter("--follow reads the newest snapshots: drop --version")
+    selection = dataclasses.replace(choice, days=choice.days or "today", so_far=True).selection()
+    # `today` must move on at midnight.
+    fixed = choice.days not in ("", "today")
+    follower = Follower(
+        open_source(choice.store),
+        selection if fixed else replace(selection, days=()),
+        findings,
+        state,
+        webhook=Webhook(webhook) if webhook else None,
+        on_finding=print_json,
+        on_note=note,
+    )
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    note(f"following new findings, which are remembered in {state}")
+    follower.run()
 
 
 @selects(without=CELL_OPTIONS)

@@ -88,12 +88,14 @@ def announced(view: "View") -> "View":
     return view
 
 
-def selects(*, without: tuple[str, ...] = ()) -> Callable[[Command], Command]:
+def selects(*, without: tuple[str, ...] = (), needs_day: bool = True) -> Callable[[Command], Command]:
     """Replace a command's `view` parameter with the shared options, but for those in `without`.
 
     A command that opens its own view takes `choice` instead.
     """
     shared = {name: p for name, p in inspect.signature(Choice).parameters.items() if name not in without}
+    if not needs_day:
+        shared["days"] = shared["days"].replace(default="")
 
     def decorate(command: Command) -> Command:
         own = inspect.signature(command).parameters

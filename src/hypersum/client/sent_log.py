@@ -20,13 +20,17 @@ CREATE TABLE IF NOT EXISTS days (tap TEXT, day TEXT, signed INTEGER, PRIMARY KEY
 """
 
 
+def state_folder() -> Path:
+    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "hypersum"
+
+
 class SentLog:
     def __init__(
         self, cluster_id: str, tap: str | None, folders: Sequence[Path], on_note: Callable[[str], None]
     ) -> None:
         """Open the one for this cluster, tap and folders, so that another cluster gets every file."""
         identity = repr((cluster_id, tap, sorted(str(folder.resolve()) for folder in folders)))
-        home = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "hypersum"
+        home = state_folder()
         path = home / f"watch-{hashlib.sha256(identity.encode()).hexdigest()[:16]}.sqlite"
         try:
             home.mkdir(parents=True, exist_ok=True)

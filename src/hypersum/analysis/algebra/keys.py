@@ -5,12 +5,10 @@ from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network
 from itertools import islice
 from pathlib import Path
 
-import numpy as np
-
-from hypersum.analysis.addresses import Addresses, Ends, Words
+from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.algebra.terms import Term, check_size
 from hypersum.analysis.notation import V4, V6
-from hypersum.analysis.rows import mask_of, row_of
+from hypersum.analysis.rows import host_bits, prefix_ends, row_of
 from hypersum.analysis.selection import Lengths
 from hypersum.errors import HypersumError
 
@@ -46,17 +44,8 @@ def rows_of(vector: Term, max_cells: int) -> Addresses:
     return Addresses.covering(part.ends(width) for part in parts for width in (V4, V6))
 
 
-def prefix_ends(firsts: Words, lengths: Lengths) -> Ends:
-    return firsts, firsts | _host_bits(firsts, lengths)
-
-
 def cuts_a_prefix(chosen: Addresses, lengths: Lengths) -> bool:
     for firsts, lasts in map(chosen.ends, (V4, V6)):
-        if ((firsts | ~lasts) & _host_bits(firsts, lengths)).any():
+        if ((firsts | ~lasts) & host_bits(firsts, lengths)).any():
             return True
     return False
-
-
-def _host_bits(addresses: Words, lengths: Lengths) -> Words:
-    words, width = addresses.shape[1], V4 if addresses.shape[1] == 1 else V6
-    return np.asarray(mask_of(words, 8 * width) ^ mask_of(words, lengths.bits(width)))

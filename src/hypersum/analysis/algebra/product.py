@@ -10,7 +10,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.algebra.keys import prefix_ends
 from hypersum.analysis.algebra.terms import (
     Held,
     Stored,
@@ -22,7 +21,7 @@ from hypersum.analysis.algebra.terms import (
     valued,
     values,
 )
-from hypersum.analysis.rows import column_of, distinct, find, join, row_of
+from hypersum.analysis.rows import column_of, distinct, find, join, prefix_ends, row_of
 from hypersum.analysis.selection import Filter, Rollup
 from hypersum.matrix.cells import Cells, Words
 from hypersum.matrix.keys import Section

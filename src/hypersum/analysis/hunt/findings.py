@@ -3,14 +3,16 @@
 import shlex
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from hashlib import sha256
 from math import log, log10
 from typing import Literal
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Words, packed
-from hypersum.analysis.hunt.signals import MIN_PEERS, SUBNET, Marks, Rules
+from hypersum.analysis.hunt.signals import DAY_RATIO, MIN_PEERS, SLOW_DAYS, SUBNET, Marks, Rules
 from hypersum.analysis.notation import parse_range
 from hypersum.analysis.rows import Rows
 from hypersum.analysis.selection import Lengths, hours_text
@@ -26,6 +28,7 @@ QUIET_PACKETS = 100  # Expected in an hour. With fewer, a silence may be chance.
 
 
 class Finding(Struct, frozen=True, kw_only=True):
+    id: str  # The same whenever this day is hunted again, though the finding grows.
     kind: Kind
     address: str  # Or a prefix, or a tap's name.
     hours: list[int]
@@ -58,6 +61,8 @@ class Judge:
             ):
                 found = found or self._rise(kind, address, row.packets, least, "received {:,} packets")
             found = found or self._thin(kind, address, row, did)
+            if section.by_destination and not found and (hours := _hours(self.rules.crowded(row)[0])):
+                found = self._surge(kind, address, row.degree, hours, MIN_PEERS, did)
             findings += [found] if found else []
         return findings
 
@@ -74,7 +79,27 @@ class Judge:
             if found and all((prefix, hour) in explained for hour in found.hours):
                 continue
             if found := found or self._fall(prefix, packets, did):
-                findings.append(found)
+                side = "to" if section.by_destination else "from"
+                findings.append(replace(found, id=_id(self.day, "change", side, prefix)))
+        return findings
+
+    def carpet(self, prefix: str, packets: Words, hours: list[int]) -> Finding:
+        did, least = "received {:,} packets, spread over its hosts,", self.rules.min_packets
+        found = self._rise("flood", prefix, packets, least, did)
+        return found or self._surge("flood", prefix, packets, hours, least, did)
+
+    def slow_scans(self, days: Rows, today: Rows) -> list[Finding]:
+        """`days` has a column for the day, for each earlier day, and for their sum."""
+        findings = []
+        for at, (*each, value) in enumerate(days.degree.tolist()):
+            address, active = Lengths().text(packed(days.addresses[at])), sum(map(bool, each))
+            why = f"reached {value:,} destinations over {active} days, {each[0]:,} of them on this one, "
+            why += "and hardly any on two"
+            hours = _hours(today.packets[at, :WHOLE_DAY] > 0)
+            found = self._finding("scan", address, hours, value, 0, why, DAY_RATIO * MIN_PEERS, None)
+            # It is new on the day when it first adds up to enough.
+            again = active > SLOW_DAYS and value - each[0] >= DAY_RATIO * MIN_PEERS
+            findings.append(replace(found, recurring=again))
         return findings
 
     def beacon(self, src: str, dst: str, packets: Words, log_chance: float, before: int) -> Finding:
@@ -84,6 +109,7 @@ class Judge:
         if self.rules.growth:
             why += f"; {before:,} in all on an earlier day" if before else "; new since the earlier days"
         return Finding(
+            id=_id(self.day, "beacon", src, dst),
             kind="beacon",
             address=src,
             peer=dst,
@@ -100,13 +126,18 @@ class Judge:
     def _rise(self, kind: Kind, address: str, values: Words, least: int, did: str) -> Finding | None:
         rules = self.rules
         if hours := _hours(rules.surges(values, least)[0]):
-            peak = max(hours, key=lambda hour: int(values[0, hour]))
-            value, usual = int(values[0, peak]), int(rules.usual(values)[0])
-            why = f"{did.format(value)} in hour {peak}, against {usual:,} in its quiet hours"
-            return self._finding(kind, address, hours, value, usual, why, least, values)
+            return self._surge(kind, address, values, hours, least, did)
         if rules.rose(values, least)[0]:
-            return self._by_day(kind, address, values, least, did)
+            return self._by_day(kind, address, values, rules.lower_days(values, least)[0], least, did)
         return None
+
+    def _surge(
+        self, kind: Kind, address: str, values: Words, hours: list[int], least: int, did: str
+    ) -> Finding:
+        peak = max(hours, key=lambda hour: int(values[0, hour]))
+        value, usual = int(values[0, peak]), int(self.rules.usual(values)[0])
+        why = f"{did.format(value)} in hour {peak}, against {usual:,} in its quiet hours"
+        return self._finding(kind, address, hours, value, usual, why, least, values)
 
     def _fall(self, prefix: str, values: Words, did: str) -> Finding | None:
         rules = self.rules
@@ -116,25 +147,40 @@ class Judge:
             why = f"{did.format(value)} in hour {low}, against {usual:,} in its median hour"
             return self._finding("change", prefix, hours, value, usual, why, rules.min_packets, None)
         if rules.fell(values)[0]:
-            return self._by_day("change", prefix, values, rules.min_packets, did)
+            return self._by_day(
+                "change", prefix, values, rules.higher_days(values)[0], rules.min_packets, did
+            )
         return None
 
     def _thin(self, kind: Kind, address: str, row: Rows, did: str) -> Finding | None:
         fresh = _hours(self.rules.fresh(row)[0])
         if not (hours := fresh or _hours(self.rules.thin(row)[0])):
             return None
-        peak = max(hours, key=lambda hour: int(row.degree[0, hour]))
+        hourly = [hour for hour in hours if hour != WHOLE_DAY]
+        peak = max(hourly or hours, key=lambda hour: int(row.degree[0, hour]))
         value, usual = int(row.degree[0, peak]), int(self.rules.usual(row.degree)[0])
-        each = row.packets[0, peak] / value
-        why = f"{did.format(value)} in hour {peak}, with only {each:.1f} packets for each"
+        if not hourly:
+            hourly, usual = (
+                _hours(row.degree[0, :WHOLE_DAY] > 0),
+                _before(row.degree) if self.rules.growth else 0,
+            )
+        when = "the day" if peak == WHOLE_DAY else f"hour {peak}"
+        why = f"{did.format(value)} in {when}, with only {row.packets[0, peak] / value:.1f} packets for each"
         why += ", and new ones every hour" if fresh else ""
-        return self._finding(kind, address, hours, value, usual, why, MIN_PEERS, row.degree)
+        return self._finding(kind, address, hourly, value, usual, why, MIN_PEERS, row.degree)
 
-    def _by_day(self, kind: Kind, address: str, values: Words, least: int, did: str) -> Finding:
-        value, before = int(values[0, WHOLE_DAY]), _before(values)
+    def _by_day(
+        self, kind: Kind, address: str, values: Words, unlike: Marks, least: int, did: str
+    ) -> Finding:
+        """`unlike` marks the earlier days from which this one differs."""
+        value, before = int(values[0, WHOLE_DAY]), int(np.median(values[0, WHOLE_DAY + 1 :][unlike]))
         hours = _hours(values[0, :WHOLE_DAY] > 0) if value > before else list(self.rules.full_hours)
         why = f"{did.format(value)} in the day, against {before:,} on an earlier day"
-        return self._finding(kind, address, hours, value, before, why, least, None)
+        if lasted := int(unlike.argmax()):
+            why += f"; it has been so for {lasted + 1} days"
+        return replace(
+            self._finding(kind, address, hours, value, before, why, least, None), recurring=lasted > 0
+        )
 
     def _finding(
         self,
@@ -154,15 +200,15 @@ class Judge:
             recurring = RECURRING_RATIO * (today - before) < value - min(baseline, value // RECURRING_RATIO)
             why += f"; {today:,} in the day, against {before:,} on an earlier day"
         low, high = sorted([value, baseline])
-        rollup = ["--rollup", f"{SUBNET.v4},{SUBNET.v6}"] if kind == "change" else []
         return Finding(
+            id=_id(self.day, kind, address),
             kind=kind,
             address=address,
             hours=hours,
             value=value,
             baseline=baseline,
             why=why,
-            command=_command("host", address, self.day, *rollup, *self.options),
+            command=_command("host", address, self.day, *self.options),
             day=self.day,
             score=_score(high, low, least),
             recurring=recurring,
@@ -170,7 +216,7 @@ class Judge:
 
 
 def quiet_taps(
-    manifest: Manifest, earlier: Sequence[Manifest], options: Sequence[str], *, so_far: bool
+    manifest: Manifest, earlier: Sequence[Manifest], options: Sequence[str], arrived: int
 ) -> Iterator[Finding]:
     """Find the hours in which a tap saw far less than it usually does, given what the others saw."""
     usual = {tap: _busy_hour(seen.packets) for old in reversed(earlier) for tap, seen in old.taps.items()}
@@ -188,9 +234,9 @@ def quiet_taps(
     # The median tap that was heard sets each hour's level, so a flood on one can't make the rest look quiet.
     shares = (seen / np.maximum(rates, 1)).T
     expected = rates * [min(np.median(hour[hour > 0]), 1) if hour.any() else 1 for hour in shares]
-    # The newest hour of a snapshot is still arriving. Without earlier days, a day may simply be short.
+    # Without earlier days, a day may simply be short.
     first, last = (0, HOURS[-1]) if earlier else (busy[0], busy[-1])
-    watched = np.isin(HOURS, range(first, busy[-1] if so_far else last + 1))
+    watched = np.isin(HOURS, range(first, min(arrived, last + 1)))
     quiet = (QUIET_RATIO * seen < expected) & (expected >= QUIET_PACKETS) & watched
     for tap, packets, due, marks in zip(names, seen, expected, quiet, strict=True):
         if not packets.any() and tap in manifest.unsigned_taps:
@@ -199,6 +245,7 @@ def quiet_taps(
             value, baseline = int(packets[hours].sum()), round(due[hours].sum())
             why = f"saw {value:,} packets in hours {hours_text(hours)}, "
             yield Finding(
+                id=_id(manifest.day, "quiet-tap", tap),
                 kind="quiet-tap",
                 address=tap,
                 hours=hours,
@@ -226,6 +273,10 @@ def _score(high: int, low: int, least: int) -> float:
 
 def _hours(marks: Marks) -> list[int]:
     return [int(hour) for hour in np.flatnonzero(marks)]
+
+
+def _id(*names: str) -> str:
+    return sha256("\0".join(names).encode(errors="replace")).hexdigest()[:16]
 
 
 def _command(*words: str) -> str:

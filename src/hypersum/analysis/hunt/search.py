@@ -1,33 +1,48 @@
 """Finds scans, floods, beacons, changed subnets and quiet taps, and ranks them.
 
-One pass over both orientations looks at every row of every hour, and at the latest earlier day.
-Only what stands out is then looked up in the other earlier days. docs/hunting.md states each rule.
+One pass over both orientations looks at every row of every hour, and at the latest and the oldest earlier
+day. Only what stands out is then looked up in the days between. docs/hunting.md states each rule.
 """
 
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import date
 from statistics import median_low
 
 import numpy as np
 from msgspec.structs import replace
 
-from hypersum.analysis.addresses import Addresses, packed
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.hunt.carpets import Carpet, find_carpets
 from hypersum.analysis.hunt.findings import Finding, Judge, quiet_taps
-from hypersum.analysis.hunt.signals import MIN_PEERS, SUBNET, Rules, Sightings, Survey, steadiness
+from hypersum.analysis.hunt.history import History
+from hypersum.analysis.hunt.signals import (
+    MIN_PEERS,
+    SUBNET,
+    WIDER,
+    Rules,
+    Sightings,
+    Survey,
+    never_twice,
+    steadiness,
+)
 from hypersum.analysis.reductions import Tabulate
-from hypersum.analysis.rows import Rows, concatenate, find, joined, largest
+from hypersum.analysis.rows import Rows, concatenate, joined, largest
 from hypersum.analysis.selection import MAX_DAYS, Lengths, Rollup, Selection
 from hypersum.analysis.view import View, each, pages_of
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section
-from hypersum.periods import HOURS, WHOLE_DAY
+from hypersum.periods import HOURS, WHOLE_DAY, start_s
 from hypersum.plan.manifest import Manifest
 
-MAX_CANDIDATES = 200  # Of hosts, of subnets and of beacons, in each section: the largest.
+MAX_FINDINGS = 200  # Of hosts, of subnets and of beacons, in each section.
+MAX_CANDIDATES = 2000  # Of each kind, that are looked up in the earlier days: the largest.
 MIN_PACKETS = 2000  # In an hour, for a flood or a change,
 MIN_SHARE = 0.0005  # and at least this much of an ordinary hour's traffic.
 FULL_SHARE = 4  # An hour or an earlier day with under a quarter of the usual traffic is no baseline.
+ARRIVAL_S = 900  # What an hour's last files get to arrive, before their absence means anything.
+
+Note = Callable[[str], None]
 
 
 def parse_baseline(text: str) -> int:
@@ -43,7 +58,7 @@ def hunt(
     *,
     ignored: Sequence[str] = (),
     narrowed: Sequence[str] = (),
-    on_note: Callable[[str], None] = lambda _: None,
+    on_note: Note = lambda _: None,
 ) -> list[Finding]:
     """Return the findings that touch the view's hours, most notable first. All hours are the baseline.
 
@@ -65,14 +80,22 @@ def hunt(
             on_note(caveat)
         findings += _hunt_day(view.where(days=(day,)), opened, narrowed, on_note)
     findings = [finding for finding in findings if hours.intersection(finding.hours)]
-    return sorted(findings, key=lambda finding: (finding.recurring, -finding.score))
+    return sorted(findings, key=_rank)
 
 
-def _hunt_day(
-    view: View, past: View, narrowed: Sequence[str], on_note: Callable[[str], None]
-) -> Iterator[Finding]:
+def _rank(finding: Finding) -> tuple[bool, float]:
+    return finding.recurring, -finding.score
+
+
+def _hunt_day(view: View, past: View, narrowed: Sequence[str], on_note: Note) -> Iterator[Finding]:
     ((day, manifest),) = view.manifests.items()
-    usual_hour, full_hours = _ordinary(manifest)
+    newest, arrived = len(HOURS), len(HOURS)  # The hours before these are whole, and have had time to come.
+    if view.is_unfinished(day):
+        newest = max((hour for hour in manifest.periods if hour != WHOLE_DAY), default=0)
+        elapsed = int(manifest.created_s - ARRIVAL_S - start_s(day)) // 3600
+        # Packets from after the snapshot's own time mean that the clock says nothing of this day.
+        arrived = min(newest, max(elapsed, newest - 1, 0))
+    usual_hour, full_hours = _ordinary(manifest, before=newest)
     volumes = {
         old: hour * len(full) for old in past.manifests for hour, full in [_ordinary(past.manifests[old])]
     }
@@ -86,9 +109,7 @@ def _hunt_day(
     options = ["--so-far"] if view.selection.so_far else []
     if view.selection.version is not None:
         options = ["--version", str(view.selection.version)]
-    yield from quiet_taps(
-        manifest, [past.manifests[old] for old in comparable], options, so_far=view.selection.so_far
-    )
+    yield from quiet_taps(manifest, [past.manifests[old] for old in comparable], options, arrived)
     if not full_hours:
         return
     rules = Rules(
@@ -97,75 +118,128 @@ def _hunt_day(
         # About one false alarm a day if every cell of an hour were a candidate. Few are.
         beacon_chance=1 / min(max(min(manifest.periods[hour].cells for hour in full_hours), 10**5), 10**8),
         growth=tuple(volume / volumes[old] for old in comparable),
+        arrived=arrived,
     )
-    judge = Judge(day, rules, [*options, *narrowed])
-    earlier = [past.where(days=(old,)) for old in comparable]
-    layers = [*(view.where(hours=(hour,)) for hour in HOURS), view, *earlier[:1]]
-    pages_of([*layers, *earlier])
-    first_look = replace(rules, growth=rules.growth[:1])
+    history = History(view, [past.where(days=(old,)) for old in comparable])
+    yield from _Search(history, Judge(day, rules, [*options, *narrowed]), on_note).findings()
 
-    def search(section: Section) -> list[Finding]:
-        seen = list(view.reduce(section, Survey(first_look), layers))
-        if not seen:
+
+class _Search:
+    def __init__(self, history: History, judge: Judge, on_note: Note) -> None:
+        self._history, self._judge, self._on_note = history, judge, on_note
+        growth = judge.rules.growth
+        self._first_look = replace(judge.rules, growth=(*growth[:1], *growth[1:][-1:]), first_look=True)
+
+    def findings(self) -> Iterator[Finding]:
+        history, sections = self._history, list(Section)[1:]
+        layers = [*history.today, *history.earlier[:1], *history.earlier[1:][-1:]]
+        pages_of([*layers, *history.earlier])
+        surveys = each(lambda at: list(history.view.reduce(at, Survey(self._first_look), layers)), sections)
+        seen = {section: parts for section, parts in zip(sections, surveys, strict=True) if parts}
+        carpets = {
+            section: self._carpets(section, seen[section]) for section in seen if section.by_destination
+        }
+        yield from (carpet.finding for found in carpets.values() for carpet in found)
+
+        def judged(section: Section) -> list[Finding]:
+            bombed = carpets.get(section if section.by_destination else section.transposed, [])
+            return self._judged(section, seen[section], bombed)
+
+        for findings in each(judged, list(seen)):
+            yield from findings
+
+    def _carpets(self, section: Section, seen: Sequence[Sightings]) -> list[Carpet]:
+        levels = {lengths: _whole(part.wider[n] for part in seen) for n, lengths in enumerate(WIDER)}
+        levels[SUBNET] = _whole(part.subnets for part in seen)
+        risen = {
+            lengths: self._with_history(rows[self._first_look.spread_rises(rows)], section, lengths)
+            for lengths, rows in levels.items()
+        }
+        return find_carpets(self._history, self._judge, section, risen)
+
+    def _judged(
+        self, section: Section, seen: Sequence[Sightings], carpets: Sequence[Carpet]
+    ) -> list[Finding]:
+        def candidates(rows: Rows, lengths: Lengths) -> Rows:
+            for carpet in carpets:
+                rows = rows[~carpet.explains(self._history, section, rows, lengths)]
+            return self._with_history(rows, section, lengths)
+
+        hosts, subnets = _whole(part.hosts for part in seen), _whole(part.subnets for part in seen)
+        hosts = candidates(hosts[self._first_look.odd_hosts(hosts, section.by_destination)], Lengths())
+        subnets = candidates(subnets[self._first_look.odd_subnets(subnets)], SUBNET)
+        found = self._judge.hosts(section, hosts)
+        changes = self._judge.subnets(section, subnets, found)
+        known = {finding.address for finding in found}
+        found += (scan for scan in self._slow_scans(section, seen) if scan.address not in known)
+        return [*self._first(found), *self._first(changes), *self._beacons(section, seen)]
+
+    def _first(self, findings: list[Finding]) -> list[Finding]:
+        self._note_excess(len(findings), MAX_FINDINGS)
+        return sorted(findings, key=_rank)[:MAX_FINDINGS]
+
+    def _note_excess(self, count: int, most: int) -> None:
+        if count > most:
+            day = self._judge.day
+            self._on_note(f"{day}: {count:,} of a kind stand out, and {most:,} are kept: --ignore the known")
+
+    def _with_history(self, rows: Rows, section: Section, lengths: Lengths) -> Rows:
+        """Keep the largest rows, and give them a column for each earlier day that the survey left out."""
+        self._note_excess(len(rows), MAX_CANDIDATES)
+        sizes = np.maximum(rows.packets // np.uint64(MIN_PACKETS // MIN_PEERS), rows.degree).max(axis=1)
+        rows = rows[largest(sizes, MAX_CANDIDATES)]
+        more = self._history.look_up(section, rows.addresses, lengths, self._history.earlier[1:-1])
+        packets, degree = (
+            np.hstack([known[:, : WHOLE_DAY + 2], between, known[:, WHOLE_DAY + 2 :]])
+            for known, between in ((rows.packets, more.packets), (rows.degree, more.degree))
+        )
+        return Rows(rows.addresses, packets, degree)
+
+    def _slow_scans(self, section: Section, seen: Sequence[Sightings]) -> list[Finding]:
+        history, parts = self._history, [part.roaming for part in seen if part.roaming is not None]
+        if not parts:
             return []
-        hosts = concatenate(list(joined(part.hosts for part in seen)))
-        hosts = hosts[first_look.odd_hosts(hosts, section.by_destination)]
-        subnets = concatenate(list(joined(part.subnets for part in seen)))
-        subnets = subnets[first_look.odd_subnets(subnets)]
-        most = max(len(hosts), len(subnets), sum(len(part.beacon_keys) for part in seen))
-        if most > MAX_CANDIDATES:
-            on_note(
-                f"{day}: {most:,} of a kind stand out, and {MAX_CANDIDATES} are listed: --ignore the known"
-            )
-        found = judge.hosts(section, _with_history(hosts, section, Lengths(), earlier[1:]))
-        found += judge.subnets(section, _with_history(subnets, section, SUBNET, earlier[1:]), found)
-        return found + _beacons(judge, seen, section, earlier)
+        rows = _whole(parts)
+        rows = rows[never_twice(rows)]
+        rows = rows[largest(rows.degree[:, 0], MAX_CANDIDATES)]
+        days = history.look_up(
+            section, rows.addresses, Lengths(), [history.view, *history.earlier, history.all]
+        )
+        days = days[self._judge.rules.slow_scans(days)]
+        return self._judge.slow_scans(
+            days, history.look_up(section, days.addresses, Lengths(), history.today)
+        )
 
-    for findings in each(search, list(Section)[1:]):
-        yield from findings
+    def _beacons(self, section: Section, seen: Sequence[Sightings]) -> list[Finding]:
+        keys = np.concatenate([part.beacon_keys for part in seen])
+        packets = np.concatenate([part.beacon_packets for part in seen])
+        if not len(keys):
+            return []
+        self._note_excess(len(keys), MAX_FINDINGS)
+        judge, days = self._judge, self._history.earlier
+        chances = steadiness(packets[:, judge.rules.full_hours])
+
+        def finding(at: int) -> Finding:
+            src, dst = Rollup().ends(keys[at].astype(">u8").tobytes())
+            before = 0
+            if days:
+                pair = days[0].selection.filter.within(src=Addresses.parse([src]), dst=Addresses.parse([dst]))
+                for row in days[0].where(filter=pair).reduce(section, Tabulate(), days):
+                    before = int(np.median(row.packets))
+            return judge.beacon(src, dst, packets[at], float(chances[at]), before)
+
+        return each(finding, np.argsort(chances, kind="stable")[:MAX_FINDINGS].tolist())
 
 
-def _ordinary(manifest: Manifest) -> tuple[int, tuple[int, ...]]:
+def _whole(parts: Iterable[Rows]) -> Rows:
+    """Join the scans' tables, and the halves of each row that a cut divided."""
+    parts = list(parts)
+    return concatenate([parts[0][:0], *joined(parts)])
+
+
+def _ordinary(manifest: Manifest, before: int = len(HOURS)) -> tuple[int, tuple[int, ...]]:
     """Return the packets of an ordinary hour, and the hours that have nearly as many or more."""
     packets = {hour: period.packets for hour, period in manifest.periods.items() if hour != WHOLE_DAY}
+    packets = {hour: count for hour, count in packets.items() if hour < before} or packets
     usual = median_low(packets.values()) if packets else 0
     return usual, tuple(hour for hour in sorted(packets) if packets[hour] * FULL_SHARE >= usual)
-
-
-def _with_history(rows: Rows, section: Section, rollup: Lengths, days: Sequence[View]) -> Rows:
-    """Keep the largest rows, and give them a column for each of these days."""
-    sizes = np.maximum(rows.packets // np.uint64(MIN_PACKETS // MIN_PEERS), rows.degree).max(axis=1)
-    rows = rows[largest(sizes, MAX_CANDIDATES)]
-    if not days or not rows:
-        return rows
-    wanted = Addresses.parse(rollup.text(packed(address)) for address in rows.addresses)
-    view = days[0].where(
-        filter=days[0].selection.filter.within(**{"dst" if section.by_destination else "src": wanted})
-    )
-    packets, degree = np.zeros((2, len(rows), len(days)), np.uint64)
-    for part in joined(view.reduce(section, Tabulate(rollup), days)):
-        at, found = find(rows.addresses, part.addresses)
-        packets[at], degree[at] = part.packets[found], part.degree[found]
-    return Rows(rows.addresses, np.hstack([rows.packets, packets]), np.hstack([rows.degree, degree]))
-
-
-def _beacons(
-    judge: Judge, seen: Sequence[Sightings], section: Section, days: Sequence[View]
-) -> list[Finding]:
-    keys = np.concatenate([part.beacon_keys for part in seen])
-    packets = np.concatenate([part.beacon_packets for part in seen])
-    if not len(keys):
-        return []
-    chances = steadiness(packets[:, judge.rules.full_hours])
-    kept = np.argsort(chances, kind="stable")[:MAX_CANDIDATES]
-
-    def finding(at: int) -> Finding:
-        src, dst = Rollup().ends(keys[at].astype(">u8").tobytes())
-        before = 0
-        if days:
-            pair = days[0].selection.filter.within(src=Addresses.parse([src]), dst=Addresses.parse([dst]))
-            for row in days[0].where(filter=pair).reduce(section, Tabulate(), days):
-                before = int(np.median(row.packets))
-        return judge.beacon(src, dst, packets[at], float(chances[at]), before)
-
-    return each(finding, kept.tolist())

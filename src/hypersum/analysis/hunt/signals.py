@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Words
 from hypersum.analysis.reductions import Reduction
-from hypersum.analysis.rows import Rows, find, look_up, prefixes_of, table
+from hypersum.analysis.rows import Rows, find, look_up, prefixes_of, row_of, rows_of, table
 from hypersum.analysis.selection import Count, Lengths
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import Cells, add
@@ -24,14 +24,19 @@ Floats = NDArray[np.float64]
 Marks = NDArray[np.bool_]
 
 SUBNET = Lengths(24, 48)
+WIDER = (Lengths(16, 32), Lengths(20, 40))  # Destinations too, since a flood may be spread over one.
 HOUR_RATIO = 8  # A day's ordinary swing between night and afternoon is 2 to 4 times.
 DAY_RATIO = 4
 MIN_PEERS = 100
 THIN_PEERS = 1000  # So many peers in an hour stand out by their shape alone,
-THIN_PACKETS = 1.5  # if each gets fewer packets than this, as no conversation does.
+THIN_PACKETS = 2  # if each gets fewer packets than this, as no conversation does.
 FRESH_SHARE = 0.98  # So does a host with this share of each hour's peers seen in no other hour,
 FRESH_HOURS = 8  # for this many hours,
 FRESH_PACKETS = 5  # and at most a few tries for each.
+CROWD_RATIO = 2  # A busy host's sources, over those of its busy hours.
+SLOW_PEERS = 20  # On each day of a scan that only adds up over
+SLOW_DAYS = 3  # at least so many,
+SLOW_PACKETS = 3  # with at most this many tries for each.
 BEACON_HOURS = 8  # With fewer hours of traffic, steadiness proves nothing.
 BEACON_SLIPS = 2  # Hours in which a beacon may be absent or off its count.
 BEACON_PACKETS = 3600  # An hour. More than one a second is a stream.
@@ -45,7 +50,9 @@ class Rules(Struct, frozen=True):
     full_hours: Annotated[tuple[Annotated[int, Meta(ge=0, lt=24)], ...], Meta(min_length=1, max_length=24)]
     min_packets: Count  # In an hour, for a flood or a change.
     beacon_chance: float
-    growth: tuple[float, ...] = ()  # The day's traffic over each earlier day's.
+    growth: tuple[float, ...] = ()  # The day's traffic over each earlier day's, the latest first.
+    arrived: int = len(HOURS)  # From this hour on, what is missing may still come.
+    first_look: bool = False  # With only two of the earlier days, a difference from either is enough.
 
     def usual(self, values: Words) -> Words:
         """The lower quartile of the hours, so that an event of up to 17 hours is not its own baseline."""
@@ -62,11 +69,21 @@ class Rules(Struct, frozen=True):
     def slumps(self, values: Words) -> Marks:
         median = self.median(values)[:, None]
         low = (HOUR_RATIO * values[:, :WHOLE_DAY] <= median) & (median >= self.min_packets)
-        return np.asarray(low & np.isin(HOURS, self.full_hours))
+        return np.asarray(low & np.isin(HOURS, self.full_hours) & (np.array(HOURS) < self.arrived))
 
     def thin(self, rows: Rows) -> Marks:
+        """The last column is the whole day."""
+        peers, packets = rows.degree[:, : WHOLE_DAY + 1], rows.packets[:, : WHOLE_DAY + 1]
+        least = [THIN_PEERS] * len(HOURS) + [DAY_RATIO * THIN_PEERS]
+        return np.asarray((peers >= least) & (packets < THIN_PACKETS * peers))
+
+    def crowded(self, rows: Rows) -> Marks:
+        """The hours in which a crowd of light senders joins a host's usual ones, as in a reflection."""
         peers, packets = rows.degree[:, :WHOLE_DAY], rows.packets[:, :WHOLE_DAY]
-        return np.asarray((peers >= THIN_PEERS) & (packets < THIN_PACKETS * peers))
+        busy = np.sort(peers[:, self.full_hours], axis=1)[:, 3 * len(self.full_hours) // 4, None]
+        each = packets / np.maximum(peers, 1)
+        lighter = each < np.median(each[:, self.full_hours], axis=1, keepdims=True)
+        return np.asarray((peers >= np.maximum(CROWD_RATIO * busy, busy + THIN_PEERS)) & lighter)
 
     def fresh(self, rows: Rows) -> Marks:
         peers, all_day = rows.degree[:, :WHOLE_DAY], rows.degree[:, WHOLE_DAY]
@@ -78,35 +95,61 @@ class Rules(Struct, frozen=True):
 
     def rose(self, values: Words, least: int) -> Marks:
         """Say which rows' whole day is far above the earlier days'. `least` is for an hour."""
-        if not self.growth:
-            return np.zeros(len(values), bool)
-        before = np.median(values[:, WHOLE_DAY + 1 :] * np.maximum(self.growth, 1), axis=1)
-        return np.asarray(values[:, WHOLE_DAY] >= DAY_RATIO * np.maximum(before, least))
+        return self._differs(self.lower_days(values, least))
 
     def fell(self, values: Words) -> Marks:
-        if not self.growth:
-            return np.zeros(len(values), bool)
-        before = np.median(values[:, WHOLE_DAY + 1 :] * np.minimum(self.growth, 1), axis=1)
-        return np.asarray(before >= DAY_RATIO * np.maximum(values[:, WHOLE_DAY], self.min_packets))
+        return self._differs(self.higher_days(values) & (self.arrived == len(HOURS)))
+
+    def lower_days(self, values: Words, least: int) -> Marks:
+        before = values[:, WHOLE_DAY + 1 :] * np.maximum(self.growth, 1)
+        return np.asarray(values[:, WHOLE_DAY, None] >= DAY_RATIO * np.maximum(before, least))
+
+    def higher_days(self, values: Words) -> Marks:
+        before = values[:, WHOLE_DAY + 1 :] * np.minimum(self.growth, 1)
+        return np.asarray(before >= DAY_RATIO * np.maximum(values[:, WHOLE_DAY, None], self.min_packets))
+
+    def _differs(self, days: Marks) -> Marks:
+        """From most of the earlier days, or from all those before a change that has lasted since."""
+        if self.first_look:
+            return np.asarray(days.any(axis=1))
+        lasting = days.any(axis=1) & (days[:, 1:] >= days[:, :-1]).all(axis=1)
+        return np.asarray(lasting | (2 * days.sum(axis=1) > len(self.growth)))
+
+    def slow_scans(self, days: Rows) -> Marks:
+        """The columns are the day, each earlier day, and their sum."""
+        steady = (days.degree[:, :-1] >= SLOW_PEERS).sum(axis=1) >= SLOW_DAYS
+        return np.asarray(never_twice(days) & steady & (days.degree[:, -1] >= DAY_RATIO * MIN_PEERS))
 
     def odd_hosts(self, rows: Rows, by_destination: bool) -> Marks:
-        odd = (self.surges(rows.degree, MIN_PEERS) | self.thin(rows) | self.fresh(rows)).any(
-            axis=1
-        ) | self.rose(rows.degree, MIN_PEERS)
+        odd = self._rises(rows.degree, MIN_PEERS) | self.thin(rows).any(axis=1) | self.fresh(rows).any(axis=1)
         if by_destination:
-            odd |= self.surges(rows.packets, self.min_packets).any(axis=1) | self.rose(
-                rows.packets, self.min_packets
-            )
+            odd |= self._rises(rows.packets, self.min_packets) | self.crowded(rows).any(axis=1)
         return np.asarray(odd)
 
+    def spread_rises(self, rows: Rows) -> Marks:
+        """Say which prefixes have both more packets and more links."""
+        return self._rises(rows.packets, self.min_packets) & self._rises(rows.degree, MIN_PEERS)
+
+    def _rises(self, values: Words, least: int) -> Marks:
+        return np.asarray(self.surges(values, least).any(axis=1) | self.rose(values, least))
+
     def odd_subnets(self, rows: Rows) -> Marks:
-        hourly = (self.surges(rows.packets, self.min_packets) | self.slumps(rows.packets)).any(axis=1)
-        return np.asarray(hourly | self.rose(rows.packets, self.min_packets) | self.fell(rows.packets))
+        falls = self.slumps(rows.packets).any(axis=1) | self.fell(rows.packets)
+        return np.asarray(self._rises(rows.packets, self.min_packets) | falls)
+
+
+def never_twice(days: Rows) -> Marks:
+    """Say which rows reach other peers on each day, with few tries. The last column is the days' sum."""
+    peers, packets = days.degree[:, -1], days.packets[:, -1]
+    apart = peers >= FRESH_SHARE * days.degree[:, :-1].sum(axis=1)
+    return np.asarray(apart & (days.degree[:, 0] >= SLOW_PEERS) & (packets <= SLOW_PACKETS * peers))
 
 
 class Sightings(Struct, frozen=True, array_like=True):
     hosts: Rows
     subnets: Rows
+    wider: tuple[Rows, ...]  # For each of WIDER, among destinations.
+    roaming: Rows | None  # Sources on the day, on the one before, and on both.
     beacon_keys: Words
     beacon_packets: Words  # [n, 24]
 
@@ -124,9 +167,15 @@ class Survey(Reduction[Sightings], frozen=True):
             _table(layers, rollup.bits(section.address_size), rules.min_packets, peers)
             for rollup, peers in ((Lengths(), MIN_PEERS), (SUBNET, np.inf))
         )
+        wider = (
+            _table(layers, lengths.bits(section.address_size), rules.min_packets, np.inf)
+            for lengths in (WIDER if section.by_destination else ())
+        )
         return Sightings(
             hosts[_with_ends(rules.odd_hosts(hosts, section.by_destination))],
             subnets[_with_ends(rules.odd_subnets(subnets))],
+            tuple(rows[_with_ends(rules.spread_rises(rows))] for rows in wider),
+            _roaming(*layers[WHOLE_DAY:][:2]) if rules.growth and not section.by_destination else None,
             *_beacons(
                 [layer[:0] if section.by_destination else layer for layer in layers[:WHOLE_DAY]], rules
             ),
@@ -181,6 +230,15 @@ def _beacons(layers: Sequence[Cells], rules: Rules) -> tuple[Words, Words]:
     )
     kept = np.sort(steady[np.argsort(chance[steady], kind="stable")[:MAX_BEACONS]])
     return keys[kept], packets[kept]
+
+
+def _roaming(day: Cells, before: Cells) -> Rows:
+    """Tabulate the sources that may be scanning slowly, and the first and the last."""
+    both, rows = add([day, before]), rows_of(day)
+    light = rows.addresses[(rows.degree >= SLOW_PEERS) & (rows.packets <= SLOW_PACKETS * rows.degree)]
+    ends = row_of(np.concatenate([both.keys[:1], both.keys[-1:]]))
+    found = table([light, ends], 8 * day.section.address_size, [day, before, both])
+    return found[_with_ends(never_twice(found))]
 
 
 def _table(layers: Sequence[Cells], bits: int, packets: int, peers: float) -> Rows:

@@ -1,0 +1,184 @@
+"""Hunts each new snapshot, and reports each finding once, across restarts too.
+
+A finding is recorded only after it is printed, and marked only after the webhook accepts it. So a crash
+in between repeats it, under the same id, and never loses it.
+"""
+
+import sqlite3
+import time
+import urllib.request
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import closing
+from http.client import HTTPException
+from pathlib import Path
+from typing import Any, NoReturn
+from urllib.error import HTTPError
+from urllib.parse import urlsplit
+
+import msgspec
+from msgspec.structs import replace
+
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.view import View
+from hypersum.client.cluster import Cluster
+from hypersum.errors import Denied, HypersumError, NotFound
+from hypersum.periods import parse_day
+from hypersum.protocol import api
+from hypersum.store.source import Source
+
+PAUSE_S = 3.0
+WEBHOOK_TIMEOUT_S = 10.0
+SCHEMA = """
+PRAGMA locking_mode = EXCLUSIVE;
+BEGIN EXCLUSIVE;
+CREATE TABLE IF NOT EXISTS findings (id TEXT PRIMARY KEY, unposted BLOB);
+CREATE TABLE IF NOT EXISTS hunted (day TEXT PRIMARY KEY, version INTEGER, created_s REAL);
+COMMIT;
+"""
+
+Search = Callable[[View], Iterable[dict[str, Any]]]  # Returns findings as they are to be printed.
+
+
+class Webhook:
+    """Its URL often holds a secret, so messages name only the host."""
+
+    def __init__(self, url: str) -> None:
+        try:
+            parts = urlsplit(url)
+            usable = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0
+        except ValueError:
+            usable = False
+        if not usable or parts.username or not url.isascii() or " " in url:
+            raise HypersumError(
+                "--webhook: give an http:// or https:// URL, with no user name or space in it"
+            )
+        self._url, self.host = url, parts.hostname
+        # No handler for redirects: one would turn the POST into a GET, which then seems to succeed.
+        self._opener = urllib.request.OpenerDirector()
+        for name in "Proxy", "HTTP", "HTTPS":
+            self._opener.add_handler(getattr(urllib.request, f"{name}Handler")())
+
+    def post(self, body: bytes) -> None:
+        request = urllib.request.Request(self._url, body, {"Content-Type": "application/json"})
+        with self._opener.open(request, timeout=WEBHOOK_TIMEOUT_S) as reply:
+            if reply.status // 100 != 2:
+                raise HTTPError(self._url, reply.status, reply.reason, reply.headers, None)
+
+
+class Follower:
+    """With no days in the selection, it follows yesterday, today, and any day that gets new packets."""
+
+    def __init__(
+        self,
+        source: Source,
+        selection: Selection,
+        search: Search,
+        state: Path,
+        *,
+        webhook: Webhook | None,
+        on_finding: Callable[[dict[str, Any]], None],
+        on_note: Callable[[str], None],
+    ) -> None:
+        self._source, self._selection, self._search, self._state = source, selection, search, state
+        self._webhook, self._on_finding, self._on_note = webhook, on_finding, on_note
+        self._troubles: list[str] = []
+        try:
+            state.parent.mkdir(parents=True, exist_ok=True)
+            state.touch(0o600)
+            self._db = sqlite3.connect(state, timeout=0)
+            self._db.executescript(SCHEMA)
+        except sqlite3.Error as error:
+            raise HypersumError(f"{state}: {error}: stop the other `hunt --follow`, or use --state") from None
+
+    def close(self) -> None:
+        self._db.close()
+
+    def run(self) -> NoReturn:
+        with closing(self):
+            while True:
+                began_s = time.monotonic()
+                self.turn()
+                # A day's hunt reads all of it, so it leaves the nodes half of the time at least.
+                time.sleep(max(PAUSE_S, min(time.monotonic() - began_s, 5 * PAUSE_S)))
+
+    def turn(self) -> None:
+        """Hunt what has changed. A store or a webhook that fails is tried again in the next turn."""
+        troubles: list[str] = []
+
+        def tolerating(action: Callable[..., Any], *arguments: str) -> Any:
+            try:
+                return action(*arguments)
+            except Denied:
+                raise
+            except HypersumError as error:
+                troubles.append(str(error))
+
+        try:
+            for day in tolerating(self._days) or ():
+                tolerating(self._hunt, day)
+            tolerating(self._post)
+        except sqlite3.Error as error:
+            raise HypersumError(
+                f"{self._state}: {error}: findings would repeat, so this has stopped"
+            ) from None
+        for trouble in troubles:
+            if trouble not in self._troubles:
+                self._on_note(f"{trouble}; trying again")
+        self._troubles = troubles
+
+    def _days(self) -> Sequence[str]:
+        if self._selection.days:
+            return self._selection.days[::-1]
+        versions = {info.day: info.version for info in self._source.days()}
+        recent = {parse_day("today"), parse_day("yesterday")}
+        if not self._db.execute("PRAGMA user_version").fetchone()[
+            0
+        ]:  # On a first start, the past isn't news.
+            with self._db:
+                past = [(day, version) for day, version in versions.items() if day not in recent]
+                self._db.executemany("REPLACE INTO hunted VALUES (?, ?, NULL)", past)
+                self._db.execute("PRAGMA user_version = 1")
+        hunted = dict(self._db.execute("SELECT day, version FROM hunted"))
+        recent |= {day for day, version in versions.items() if hunted.get(day) != version}
+        if isinstance(self._source, Cluster):
+            recent |= {
+                day.day for day in self._source.call(api.GetStatus()).days if day.included > day.published
+            }
+        return sorted(recent, reverse=True)
+
+    def _hunt(self, day: str) -> None:
+        try:
+            view = View.open(self._source, replace(self._selection, days=(day,), so_far=True))
+        except NotFound:  # Nothing of it has arrived yet.
+            return
+        manifest = view.manifests[day]
+        stamp = day, manifest.version, manifest.created_s
+        if stamp == self._db.execute("SELECT * FROM hunted WHERE day = ?", [day]).fetchone():
+            return
+        for finding in self._search(view):
+            if not self._db.execute("SELECT 1 FROM findings WHERE id = ?", [finding["id"]]).fetchone():
+                self._on_finding(finding)
+                with self._db:
+                    body = msgspec.json.encode(finding) if self._webhook else None
+                    self._db.execute("INSERT INTO findings VALUES (?, ?)", [finding["id"], body])
+        with self._db:
+            self._db.execute("REPLACE INTO hunted VALUES (?, ?, ?)", stamp)
+
+    def _post(self) -> None:
+        if self._webhook is None:
+            return
+        failure: Exception | None = None
+        for name, body in self._db.execute(
+            "SELECT * FROM findings WHERE unposted NOTNULL ORDER BY rowid"
+        ).fetchall():
+            try:
+                self._webhook.post(body)
+            except (OSError, HTTPException) as error:
+                failure = error
+                if isinstance(error, HTTPError) and error.code in (400, 413, 422):
+                    continue  # It dislikes this finding, which must not hold up the others.
+                break
+            with self._db:
+                self._db.execute("UPDATE findings SET unposted = NULL WHERE id = ?", [name])
+        if failure:
+            raise HypersumError(f"the webhook at {self._webhook.host} failed: {failure}")
