@@ -45,8 +45,9 @@ def main():
         runs = [(decode([data], buffers)[0], decode(pieces, buffers)[0]) for _ in range(args.runs)]
         extra_ms = [(cut_s - whole_s) / len(sizes) * 1e3 for whole_s, cut_s in runs]
         print(
-            f"{path.name}: one pass {statistics.median(run[0] for run in runs):.3f} s; {len(sizes)} hand-overs "
-            f"of {statistics.median(extra_ms):.2f} ms ({max(extra_ms):.2f}) and {statistics.mean(sizes) / 1e3:.0f} kB"
+            f"{path.name}: one pass {statistics.median(run[0] for run in runs):.3f} s; "
+            f"{len(sizes)} hand-overs of {statistics.median(extra_ms):.2f} ms ({max(extra_ms):.2f}) "
+            f"and {statistics.mean(sizes) / 1e3:.0f} kB"
         )
 
 

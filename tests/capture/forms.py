@@ -75,6 +75,25 @@ def sll2(rest):
     return rest[:2] + struct.pack(">2xIHBB8x", 1, 1, 0, 6) + rest[2:]
 
 
+def nsh(kind, payload, words=2):
+    return struct.pack(">HBBBB", 0x894F, 0x0F, 0xC0 | words, 2, kind) + bytes(4 * words - 4) + payload
+
+
+def nflog(packet, order="<", family=None):
+    attributes = (1, typed(packet)[:2] + b"\1\0"), (10, b"refused by rule 7\0"), (9, packet)
+    header = struct.pack(">BxH", family or (2 if packet[0] >> 4 == 4 else 10), 3)
+    parts = [struct.pack(order + "HH", 4 + len(value), kind) + value for kind, value in attributes]
+    return header + b"".join(map(padded, parts))
+
+
+def pflog(packet, size, family6):
+    return padded(bytes([size, 2 if packet[0] >> 4 == 4 else family6]).ljust(size, b"\1")) + packet
+
+
+def ppi(link, frame, fields=b""):
+    return struct.pack("<2xHI", 8 + len(fields), link) + fields + frame
+
+
 # Each is a link type, and the way to wrap an IP packet for it.
 LINKS = {
     "ethernet": (1, ethernet),
@@ -91,6 +110,25 @@ LINKS = {
     "mpls-in-pppoe": (1, lambda p: MACS + pppoe(b"\x02\x81" + mpls(p)[2:])),
     "snap": (1, lambda p: MACS + vlan(snap(typed(p)))),
     "vlan-in-snap": (1, lambda p: MACS + snap(vlan(typed(p)))),
+    "arista-64": (1, lambda p: MACS + b"\xd2\x8b\0\1\0\x10" + bytes(range(8)) + typed(p)),
+    "arista-48": (1, lambda p: MACS + b"\xd2\x8b\0\1\1\x20" + bytes(range(6)) + vlan(typed(p))),
+    "fabricpath": (1, lambda p: MACS + b"\x89\x03\0\x60" + VENDOR_MACS + vlan(typed(p))),
+    "ttag": (1, lambda p: MACS + b"\x89\x88" + bytes(range(6)) + typed(p)),
+    "macsec": (1, lambda p: MACS + b"\x88\xe5\x01\0\0\0\0\7" + typed(p)),
+    "macsec-channel": (1, lambda p: MACS + b"\x88\xe5\x22\0\0\0\0\7" + bytes(8) + vlan(typed(p))),
+    "hsr": (1, lambda p: MACS + b"\x89\x2f\0\x40\0\7" + typed(p)),
+    "nsh": (1, lambda p: MACS + nsh(1 if p[0] >> 4 == 4 else 2, p, 6)),
+    "nsh-ethernet": (1, lambda p: MACS + nsh(3, ethernet(p))),
+    "nsh-nsh-mpls": (1, lambda p: MACS + nsh(4, nsh(5, mpls(p)[2:])[2:])),
+    "nflog": (239, nflog),
+    "nflog-bridge": (239, lambda p: nflog(p, family=7)),
+    "nflog-big-endian": (239, lambda p: nflog(p, ">")),
+    "pflog-openbsd": (117, lambda p: pflog(p, 100, 24)),
+    "pflog-freebsd": (117, lambda p: pflog(p, 69, 28)),
+    "ppi": (192, lambda p: ppi(1, ethernet(p))),
+    "ppi-raw": (192, lambda p: ppi(101, p, b"\x08\0\4\0\1\0\0\0")),
+    "preamble": (274, lambda p: b"\x55" * 7 + b"\xd5" + ethernet(p)),
+    "preamble-preemptable": (274, lambda p: b"\x55" * 7 + b"\xe6" + MACS + vlan(typed(p))),
     "raw": (101, bytes),
     "raw-12": (12, bytes),
     "raw-14": (14, bytes),

@@ -3,6 +3,7 @@
 import io
 import shutil
 import subprocess
+import zlib
 from collections import Counter
 
 import pytest
@@ -71,7 +72,14 @@ def test_tshark_reads_times_lengths_and_names():
 
 @needs_tshark
 def test_tshark_agrees_on_every_link_and_tag():
-    cases = [(name, pair) for name in LINKS for pair in (V4, V6)]
-    captures = [forms.pcap([(NOON, LINKS[name][1](ip(*pair)))], LINKS[name][0]) for name, pair in cases]
+    def capture(link, wrap, pair):
+        frame = wrap(ip(*pair))
+        if link == 274 or frame[12:14] == b"\x89\x03":  # tshark expects a checksum, and tests the first's.
+            frame += zlib.crc32(frame[8:]).to_bytes(4, "little")
+        return forms.pcap([(NOON, frame)], link)
+
+    # tshark takes NFLOG's byte order from the file's, and these files are little-endian.
+    cases = [(name, pair) for name in LINKS if name != "nflog-big-endian" for pair in (V4, V6)]
+    captures = [capture(*LINKS[name], pair) for name, pair in cases]
     rows = tshark(evidence(*captures), "ip.src", "ip.dst", "ipv6.src", "ipv6.dst")
     assert [case for case, row in zip(cases, rows, strict=True) if row != case[1]] == []

@@ -224,7 +224,7 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
         if (read == PACKET && r.link == LINK_ERF) read = r.end - r.frame < 16 ? DAMAGED : open_erf(&r);
         if (read == OTHER || (read == PACKET && !r.wire && r.end > r.frame)) continue; /* The second is filler. */
         if (read != PACKET) { stop = read; break; }
-        Found found = find_addresses(r.link, r.frame, r.end - (r.end - r.frame >= 24 && ends_with_header(r.end) ? 24 : 0));
+        Found found = find_addresses(r.link, r.frame, r.end - (r.end - r.frame >= 24 && ends_with_header(r.end) ? 24 : 0), r.wire);
         if (found.outcome > SRC6) { stop = found.outcome == UNKNOWN_LINK ? BAD_LINK : DEEP; break; }
 
         if (r.second != filled.second || !filled.runs)

@@ -4,9 +4,11 @@
 
 /* These numbers are matrix.keys.Section and matrix.keys.Reason. The last two outcomes stop the walk. */
 enum { UNADDRESSED, SRC4, SRC6, UNKNOWN_LINK, TOO_MANY_TAGS };
-enum { TRUNCATED, ETHERTYPE, LLC, PPP, FAMILY, IP_VERSION, MPLS };
-enum { LINK_ETHERNET = 1, LINK_PPP = 9, LINK_RAW = 101, LINK_ERF = 197 };
+enum { TRUNCATED, ETHERTYPE, LLC, PPP, FAMILY, IP_VERSION, MPLS, LINK = 8 };
+enum { LINK_ETHERNET = 1, LINK_PPP = 9, LINK_RAW = 101, LINK_PPI = 192, LINK_ERF = 197 };
 #define MAX_TAGS 4096 /* More than fit in a jumbo frame, so no sender can get a tap's file refused. */
+#define MAX_GUESSES 4 /* Pseudowires inside each other. Each doubles the work. */
+#define MAX_TRAILER 48 /* What may follow an IP packet: padding, a checksum, a tap's timestamp. */
 
 typedef const uint8_t *Bytes;
 typedef struct { int outcome; uint64_t reason; Bytes addresses; } Found;
@@ -49,30 +51,102 @@ INLINE Found ip(Bytes p, Bytes end) {
 
 INLINE int is_ip(uint32_t type) { return (type == 0x0800) | (type == 0x86dd); }
 INLINE int is_vlan(uint32_t type) { return type == 0x8100 || type == 0x88a8 || type == 0x9100 || type == 0x9200; }
-INLINE int leads_to_ip(uint32_t type) { return is_ip(type) || is_vlan(type) || type == 0x8847 || type == 0x8864; }
+
+/* Where the framing is a guess, the header must confirm it. `lost` bytes of the frame weren't captured. */
+typedef struct { int64_t lost, depth; } Guess;
+
+static Found tagged(uint32_t type, Bytes p, Bytes end, Guess guess);
+
+INLINE int length_fits(Bytes header, Bytes end, Guess guess) {
+    int64_t stated = header[0] >> 4 == 4 ? be16(header + 2) : 40 + be16(header + 4);
+    return (uint64_t)(end - header + guess.lost - stated) <= MAX_TRAILER;
+}
+
+INLINE int is_routed(uint8_t first) { return first >> 5 == 1 || first >= 0xfc; } /* An IPv6 address's first byte */
+
+/* How many of three signs show that a header is real, or 0 unless two do. Any one may be missing, since
+ * taps slice packets, anonymisers leave checksums wrong, and senders forge addresses. */
+static int signs(Found found, Bytes end, Guess guess) {
+    int count = 0;
+    if (found.outcome == SRC4) {
+        Bytes p = found.addresses - 12;
+        uint32_t size = 4 * (p[0] & 15), sum = 0;
+        for (uint32_t at = 0; at < size && end - p >= size; at += 2) sum += be16(p + at);
+        /* As the start of a MAC, 0x45 would be a multicast one that nothing uses. */
+        count = length_fits(p, end, guess) + (p[0] == 0x45) + (sum && sum % 0xffff == 0);
+    } else if (found.outcome == SRC6) {
+        Bytes p = found.addresses - 8;
+        int usual = be16(p + 4) >= 8 && memchr("\x04\x06\x11\x29\x2b\x2c\x2f\x32\x3a\x84", p[6], 10); /* Next header */
+        count = length_fits(p, end, guess) + usual + (is_routed(p[8]) && is_routed(p[24]));
+    }
+    return count < 2 ? 0 : count;
+}
+
+/* The better confirmed of two readings. The first has an EtherType on its side, so it wins a tie. */
+static Found confirmed(Found first, Found second, Found neither, Bytes end, Guess guess) {
+    int first_signs = signs(first, end, guess), second_signs = signs(second, end, guess);
+    return second_signs > first_signs ? second : first_signs ? first : neither;
+}
+
+INLINE int is_ethertype(uint32_t type) { return is_ip(type) || is_vlan(type) || type == 0x0806 || type >> 9 == 0x44; }
+
+/* Every sign that a header which starts as this one does could show. */
+INLINE int is_certain(Found found, Bytes end, Guess guess) { return signs(found, end, guess) == 2 + (found.outcome == SRC6); }
+
+/* MPLS doesn't name its payload: IP, or an Ethernet pseudowire with or without a control word. */
+static Found mpls_payload(Bytes p, Bytes end, Guess guess) {
+    Found neither = unaddressed(MPLS, 0), bare = neither, other = neither;
+    int deeper = guess.depth++ < MAX_GUESSES, framed = end - p >= 14 && is_ethertype(be16(p + 12));
+    if (framed && deeper) bare = tagged(be16(p + 12), p + 14, end, guess);
+    if (p[0] >> 4 == 0 && end - p >= 18 && deeper) other = tagged(be16(p + 16), p + 18, end, guess);
+    if (p[0] >> 4 == 4 || p[0] >> 4 == 6) {
+        other = ip(p, end);
+        if (other.outcome == UNADDRESSED && other.reason >> 32 == TRUNCATED) neither = other;
+        /* A frame that holds no IP has no header to outweigh the signs that its MACs show by chance. */
+        if (other.outcome != UNADDRESSED && framed && p[0] != 0x45 && !is_certain(other, end, guess)) other = neither;
+    }
+    return confirmed(bare, other, neither, end, guess);
+}
 
 #define BARE_PPP 0x10000 /* Stands in for an EtherType where a PPP header comes first. */
 
 /* `p` is just past the EtherType `type`. Each turn peels one tag. */
-INLINE Found peel(uint32_t type, Bytes p, Bytes end) {
+INLINE Found peel(uint32_t type, Bytes p, Bytes end, Guess guess) {
     for (int tags = 0; tags <= MAX_TAGS; tags++) {
         int size; /* Of this tag, whose last two bytes are the next EtherType. */
         if (OFTEN(is_ip(type))) return ip(p, end);
         if (OFTEN(type == 0x8100) || is_vlan(type)) size = 4;
-        else if (type == 0x8926) size = 6;                   /* VN-Tag */
-        else if (type == 0x893f || type == 0x8909) size = 8; /* 802.1BR, Cisco metadata */
-        else if (type == 0x88e7) size = 18;                  /* 802.1ah: a service tag, then Ethernet */
+        else if (type == 0x8926 || type == 0x892f) size = 6;                   /* VN-Tag, HSR */
+        else if (type == 0x893f || type == 0x8909 || type == 0x8988) size = 8; /* 802.1BR, Cisco metadata, ttag */
+        else if (type == 0x88e7) size = 18; /* 802.1ah: a service tag, then Ethernet */
+        else if (type == 0x8903) size = 16; /* FabricPath, likewise */
         else if (OFTEN(type == 0x8847) || type == 0x8848) {
             for (; end - p >= 4 && !(p[2] & 1); p += 4) /* Down to the bottom of the label stack. */
                 if (++tags > MAX_TAGS) return (Found){TOO_MANY_TAGS, 0, 0};
             NEED(4);
             p += 4;
             NEED(1);
-            if (p[0] >> 4 == 4 || p[0] >> 4 == 6) return ip(p, end);
-            /* MPLS doesn't name its payload. Try an Ethernet pseudowire with a control word, then without. */
-            if (p[0] >> 4 == 0 && end - p >= 18 && leads_to_ip(be16(p + 16))) size = 18;
-            else if (end - p >= 14 && leads_to_ip(be16(p + 12))) size = 14;
-            else return unaddressed(MPLS, 0);
+            int usual = end - p >= 20 && p[0] == 0x45 && length_fits(p, end, guess) && !is_ethertype(be16(p + 12));
+            return OFTEN(usual) ? ip(p, end) : mpls_payload(p, end, guess);
+        } else if (type == 0xd28b) { /* Arista's timestamp, of 64 or 48 bits */
+            NEED(4);
+            if (be16(p) != 1 || (p[3] >> 4 != 1 && p[3] >> 4 != 2)) return unaddressed(ETHERTYPE, type);
+            size = p[3] >> 4 == 1 ? 14 : 12;
+        } else if (type == 0x88e5) { /* MACsec, unless it is of a later version or has changed the text */
+            NEED(1);
+            if (p[0] & 0x8c) return unaddressed(ETHERTYPE, type);
+            size = p[0] & 0x20 ? 16 : 8;
+        } else if (type == 0x894f) { /* NSH names IPv4, IPv6, Ethernet, NSH and MPLS by 1 to 5. */
+            NEED(4);
+            int next = p[3];
+            size = 4 * (p[1] & 63);
+            if (p[0] >> 6 || size < 8 || next < 1 || next > 5) return unaddressed(ETHERTYPE, type);
+            NEED(size);
+            p += size, size = 14;
+            if (next != 3) {
+                type = next < 3 ? 0x0800 : next == 4 ? 0x894f : 0x8847;
+                continue;
+            }
         } else if (type == 0x8864 || type == BARE_PPP) {
             size = type == BARE_PPP ? 0 : 6; /* PPPoE's session header */
             NEED(size + 2);
@@ -100,38 +174,81 @@ INLINE Found peel(uint32_t type, Bytes p, Bytes end) {
 }
 
 /* Only Ethernet is worth a copy of that loop. */
-static Found tagged(uint32_t type, Bytes p, Bytes end) { return peel(type, p, end); }
+static Found tagged(uint32_t type, Bytes p, Bytes end, Guess guess) { return peel(type, p, end, guess); }
 
-/* Linux puts small numbers of its own in a cooked header's protocol field. Only 4 means LLC. */
-INLINE Found cooked(uint32_t type, Bytes p, Bytes end) {
-    return type > 1500 || type == 4 ? tagged(type, p, end) : unaddressed(ETHERTYPE, type);
+/* Linux puts small numbers of its own in a cooked header's protocol field. Only 4 means LLC.
+ * Some kernels name IP there, and yet leave a VLAN tag's last four bytes in front of it. */
+INLINE Found cooked(uint32_t type, Bytes p, Bytes end, Guess guess) {
+    if (!is_ip(type)) return type > 1500 || type == 4 ? tagged(type, p, end, guess) : unaddressed(ETHERTYPE, type);
+    NEED(4);
+    if (OFTEN(!is_ip(be16(p + 2)) && !is_vlan(be16(p + 2)))) return ip(p, end);
+    Found inner = tagged(be16(p + 2), p + 4, end, guess);
+    return confirmed(inner, ip(p, end), inner.outcome == UNADDRESSED ? inner : unaddressed(ETHERTYPE, 0x8100), end, guess);
 }
 
-INLINE Found find_addresses(int64_t link, Bytes p, Bytes end) {
+INLINE Found of_family(uint32_t family, Bytes p, Bytes end) {
+    int known = family == 2 || family == 10 || family == 23 || family == 24 || family == 28 || family == 30;
+    return known ? ip(p, end) : unaddressed(FAMILY, family);
+}
+
+/* A Linux firewall's log: attributes in the writer's byte order, which the first one's small type shows. */
+static Found nflog(Bytes p, Bytes end) {
+    NEED(8);
+    uint32_t family = p[0], big = !p[6];
+    for (p += 4;;) {
+        NEED(4);
+        uint32_t fields = load32(p, big), size = big ? fields >> 16 : fields & 0xffff, type = big ? p[3] : p[2];
+        if (size < 4) return unaddressed(TRUNCATED, 0);
+        if (type == 9) return of_family(family, p + 4, end - p > size ? p + size : end);
+        NEED((size + 3) & ~3);
+        if (type == 1 && size >= 6 && is_ip(be16(p + 4))) family = 2; /* A bridge's rules see IP too. */
+        p += (size + 3) & ~3;
+    }
+}
+
+/* `wire` is the frame's length before it was cut to the snap length. */
+INLINE Found find_addresses(int64_t link, Bytes p, Bytes end, int64_t wire) {
+    Guess guess = {wire - (end - p), 0};
+    if (link == LINK_PPI) { /* A header of stated length, which names the real link type */
+        NEED(8);
+        int size = p[2] | p[3] << 8;
+        if (p[0] || size < 8) return unaddressed(LINK, link);
+        NEED(size);
+        link = load32(p + 4, 0), p += size;
+    }
     if (link == LINK_ETHERNET) {
         NEED(14);
-        return is_ip(be16(p + 12)) ? ip(p + 14, end) : peel(be16(p + 12), p + 14, end);
+        return is_ip(be16(p + 12)) ? ip(p + 14, end) : peel(be16(p + 12), p + 14, end, guess);
     }
     switch (link) {
     case 12: case 14: case LINK_RAW: case 228: case 229:
         return ip(p, end);
     case 113: /* Linux SLL */
         NEED(16);
-        return cooked(be16(p + 14), p + 16, end);
+        return cooked(be16(p + 14), p + 16, end, guess);
     case 276: /* Linux SLL2 */
         NEED(20);
-        return cooked(be16(p), p + 20, end);
-    case 0: case 108: { /* NULL and LOOP: an address family, in either byte order */
+        return cooked(be16(p), p + 20, end, guess);
+    case 0: case 108: /* NULL and LOOP: an address family, in either byte order */
         NEED(4);
-        uint32_t family = load32(p, !be16(p));
-        int known = family == 2 || family == 10 || family == 23 || family == 24 || family == 28 || family == 30;
-        return known ? ip(p + 4, end) : unaddressed(FAMILY, family);
-    }
+        return of_family(load32(p, !be16(p)), p + 4, end);
+    case 117: /* A BSD firewall's log: a header of stated length, padded to whole words */
+        NEED(4);
+        if (p[0] < 4) return unaddressed(LINK, link);
+        NEED((p[0] + 3) & ~3);
+        return of_family(p[1], p + ((p[0] + 3) & ~3), end);
+    case 239:
+        return nflog(p, end);
+    case 274: /* Ethernet after its preamble. Other delimiters than these start the rest of a preempted frame. */
+        for (int i = 0; i < 7 && p < end && p[0] == 0x55; i++) p++;
+        NEED(15);
+        if (!memchr("\xd5\xe6\x4c\x7f\xb3", p[0], 5)) return unaddressed(LINK, link);
+        return tagged(be16(p + 13), p + 15, end, guess);
     case LINK_PPP: case 50: case 104: /* Serial links. The first byte tells Cisco HDLC from PPP. */
         NEED(4);
-        return (p[0] & 0x7f) == 0x0f ? tagged(be16(p + 2), p + 4, end) : tagged(BARE_PPP, p, end);
+        return (p[0] & 0x7f) == 0x0f ? tagged(be16(p + 2), p + 4, end, guess) : tagged(BARE_PPP, p, end, guess);
     case 51: /* PPPoE without its Ethernet header */
-        return tagged(0x8864, p, end);
+        return tagged(0x8864, p, end, guess);
     }
     return (Found){UNKNOWN_LINK, 0, 0};
 }
