@@ -154,6 +154,13 @@ Most of the IPv6 leaf's gain is the sort in [capture-walk.md](capture-walk.md). 
 We wrote for AVX-512 first, because the development machine has it. The first idle run then came from a machine that gained a sixth in a close and nothing in encoding, just as ours does with those loops off.
 A round waits for its slowest machine, so three loops got AVX2 twins as well. [tile-codec.md](tile-codec.md) has both.
 
+### Removing the AVX-512 twins
+
+They were 262 dense lines that every change of the codec had to repeat, and they helped only where every machine of a round had AVX-512.
+Two more series of `python -m experiments.core.rewriting`, on a much busier machine, confirmed the ratio in the table below: a worker took 22.4 against 25.1 ns a cell
+with and without them, and then 29.1 against 33.1. A reader took 7.3 against 9.1, and 10.9 against 11.8. We gave up those 12 to 14% of a worker's time, and removed the file.
+The vector merge and the rows' ends went with it, since they had no AVX2 twins. "As it is" in that table is the code before this.
+
 ### What is left
 
 A close is now 50% native loops, 32% zstd, and 18% interpreter, copies, page faults and checksums. No function has more than 13%.
