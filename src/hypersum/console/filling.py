@@ -104,10 +104,9 @@ def filling(source: Source, day: str) -> object:
 
 def _sign_offs(state: api.DayStatus | None, published: Manifest | None) -> tuple[set[str], set[str]]:
     """Return the taps that signed off, and those that didn't. A publication keeps those of its own time."""
-    signed = set(state.signed_off if state else ())
     if published is None:
-        return signed, set(state.unsigned_taps if state else ())
-    return signed - set(published.unsigned_taps), set(published.unsigned_taps)
+        return set(state.signed_off if state else ()), set(state.unsigned_taps if state else ())
+    return set(published.signed_off), set(published.unsigned_taps)
 
 
 def _close(source: Source, published: Manifest | None) -> object:

@@ -64,7 +64,7 @@ class Coordinator:
         losses = Losses(index, self.rounds, self.janitor.redundancy)
         self._migration = Migration(state, self.heartbeats, index, journal, pieces)
         self._restoring: asyncio.Task[None] | None = None
-        self._restored: asyncio.Future[Restored] = asyncio.get_running_loop().create_future()
+        self.restored: asyncio.Future[Restored] = asyncio.get_running_loop().create_future()
         self._handlers: dict[type[api.Call[Any]], Handler] = {
             Join: self.heartbeats.join,
             Admit: self._admit,
@@ -124,7 +124,7 @@ class Coordinator:
             group.create_task(self.rounds.run())
             group.create_task(self.janitor.run())
             try:
-                raise await self._restored
+                raise await self.restored
             finally:
                 if self._restoring:
                     self._restoring.cancel()
@@ -223,6 +223,6 @@ class Coordinator:
 
     async def _plan_restore(self, call: api.Restore) -> None:
         try:
-            self._restored.set_result(await plan_restore(self.state, self.heartbeats, call))
+            self.restored.set_result(await plan_restore(self.state, self.heartbeats, call))
         except HypersumError as error:
             raise HypersumError(f"the catalog is not recovered: {error}") from error

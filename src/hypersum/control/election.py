@@ -113,9 +113,9 @@ class Election:
                     self._storage, self._pieces, commits, self._admin_token, absent
                 )
                 await self.coordinator.run()
-        except* Restored as ending:
-            assert isinstance(ending.exceptions[0], Restored)
-            self._restored = ending.exceptions[0]
+        except* Restored:
+            assert self.coordinator
+            self._restored = self.coordinator.restored.result()
         finally:
             self.coordinator = None
             self._term_ended.set_result(None)

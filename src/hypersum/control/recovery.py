@@ -18,7 +18,7 @@ from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.merging import ORPHAN_DAYS, ORPHAN_RECEIPTS, histories, merge
 from hypersum.control.migration import FROM_DISKS, OLD, moved_aside
 from hypersum.control.old_disks import OldDisks
-from hypersum.control.state import HALTED, LINEAGE, MEMBERS, State
+from hypersum.control.state import HALTED, LINEAGE, MEMBERS, WATERMARK, State
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.node.relay import ask_each
 from hypersum.periods import start_s
@@ -28,6 +28,7 @@ from hypersum.plan.receipt import Receipt, Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import Inventory, ListFolders, Read
 from hypersum.protocol.placement import COPIES, SPARE_CONTROL_FROM
+from hypersum.protocol.watermark import Watermark
 from hypersum.protocol.witness import Lineage
 from hypersum.store.blobs import JOURNAL, TRAILER_BYTES
 from hypersum.store.catalog import HEAD
@@ -82,7 +83,9 @@ class Restored(Exception):
         ]
         for at in range(0, len(stale), 1000):
             commits.stage({}, stale[at : at + 1000])
-        commits.stage({HALTED: RESTORING, LINEAGE: Lineage(forgotten=self.commit)}, [PENDING])
+        # A lost history may have aborted any earlier id, and deleted its blobs.
+        forgotten = {LINEAGE: Lineage(forgotten=self.commit), WATERMARK: Watermark(floor=self.commit)}
+        commits.stage({HALTED: RESTORING, **forgotten}, [PENDING])
         await commits.flush()
 
 
