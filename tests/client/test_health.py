@@ -1,12 +1,10 @@
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from hypersum.client import health
 from hypersum.client.health import judge
-from hypersum.errors import Unavailable
 from hypersum.protocol import api
 
 NOW_S = 1.8e9
@@ -17,12 +15,20 @@ USAGE = api.DayUsage("2027-01-04", 5, 5, 0, (), True)
 TAPS = [api.Tap("east", True, NOW_S - 3600), api.Tap("retired", False, 0)]
 
 
-def status(down="", day=DAY, usage=USAGE, halted="", state="in", drained=False, **reports):
+def status(down="", day=DAY, usage=USAGE, halted="", state="in", drained=False, upkeep=None, **reports):
     *others, last = (api.Member(node, f"{node}:1", "z", 1, control=node == "a") for node in NODES)
     members = (*others, replace(last, state=state, drained=drained))
     reports = {node: replace(REPORT, **reports.get(node, {})) for node in NODES}
     return api.ClusterStatus(
-        "a", 1, api.Roster(members, frozenset(down)), reports, 3, (day,), (usage,), halted
+        "a",
+        1,
+        api.Roster(members, frozenset(down)),
+        reports,
+        3,
+        (day,),
+        (usage,),
+        halted,
+        upkeep or api.Upkeep(),
     )
 
 
@@ -46,6 +52,12 @@ def status(down="", day=DAY, usage=USAGE, halted="", state="in", drained=False, 
         (status(a={"full": True}), [(1, "full-disk")]),
         (status(a={"full": True}, b={"full": True}), [(2, "full-disk")]),
         (status(a={"etcd_waiting": True, "etcd_members": 1}), [(1, "catalog")]),
+        (status(a={"failing": True}), [(1, "failing-disk")]),
+        (status(day=replace(DAY, late=True, alarm=True)), [(2, "inexact")]),
+        (status(day=replace(DAY, doubtful=True)), [(1, "doubtful")]),
+        (status(upkeep=api.Upkeep(wrong_clocks={"a": 9e5})), [(1, "wrong-clock")]),
+        (status(upkeep=api.Upkeep(other_settings=("a",))), [(1, "settings")]),
+        (status(upkeep=api.Upkeep(moving_bytes=5)), [(0, "moving")]),
         (status(a={"damaged": 1}), [(1, "damage")]),
         (status(a={"certificate_expires_s": NOW_S + 10 * 86400}), [(1, "certificate")]),
         (status(a={"certificate_expires_s": NOW_S + 3600}), [(2, "certificate")]),
@@ -82,9 +94,38 @@ def test_a_new_tap_is_not_said_to_have_been_silent_for_hours():
 
 def test_a_wait_trusts_neither_an_old_report_nor_a_control_node_without_etcd(monkeypatch):
     monkeypatch.setattr(health, "POLL_S", 0)
-    # The reports say nothing of etcd, as when they have passed through a node of 0.1.0.
-    statuses = [status(), status(), status(down="a"), *[status(a={"boot": "new"})] * 3]
-    answers = [Unavailable("no answer"), *(b"# HELP\nhypersum_etcd_waiting %d.0\n" % n for n in (1, 0))]
-    cluster = SimpleNamespace(call=lambda *_, **__: statuses.pop(0), metrics=Mock(side_effect=answers))
-    health.wait_for_nodes(cluster, ["a"], timeout_s=600)
+    restarted = [status(a={"boot": "new", "etcd_waiting": waiting}) for waiting in (True, True, False)]
+    statuses = [status(), status(), status(down="a"), *restarted]
+    health.wait_for_nodes(SimpleNamespace(call=lambda *_, **__: statuses.pop(0)), ["a"], timeout_s=600)
     assert statuses == []
+
+
+@pytest.mark.parametrize(
+    ("upkeep", "fate"),
+    [
+        (
+            api.Upkeep(waiting_copies=2, waiting_s=240),
+            "2 are on silent nodes, and they are made again in 4 minutes",
+        ),
+        (
+            api.Upkeep(waiting_copies=2, waiting_s=None),
+            "2 are on silent nodes, and none is made again while half",
+        ),
+        (
+            api.Upkeep(2, moving_bytes=3 * 10**9, moving_s=60),
+            "2 are being made again (3,000.0 MB left to move, for about 60 s)",
+        ),
+        (api.Upkeep(stuck_copies=2), "2 can't be made"),
+    ],
+)
+def test_missing_copies_are_said_to_be_made_again_only_when_they_are(upkeep, fate):
+    (reason,) = judge(status(usage=replace(USAGE, missing_copies=2), upkeep=upkeep), TAPS, NOW_S)
+    assert reason.message.startswith(f"copies of 2027-01-04 are missing: {fate}")
+
+
+def test_a_thousand_days_in_trouble_take_a_few_lines():
+    usage = [replace(USAGE, day=f"day{n}", missing_copies=1, lost=("x",)) for n in range(1000)]
+    days = [replace(DAY, day=f"day{n}", late=True) for n in range(1000)]
+    reasons = judge(replace(status(), usage=usage, days=days), TAPS, NOW_S)
+    assert [r.kind for r in reasons] == [*["late-publication"] * 6, *["lost-data"] * 6, "missing-copies"]
+    assert "and 995 more" in reasons[-1].message

@@ -1,5 +1,6 @@
 """Judges a cluster from its status, with the exit codes that monitoring systems expect."""
 
+import math
 import time
 from collections.abc import Callable, Iterator, Sequence
 from enum import IntEnum
@@ -56,24 +57,18 @@ def wait_for_nodes(cluster: Cluster, nodes: Sequence[str], timeout_s: float) -> 
         wanted = nodes or [m.id for m in members if m.state != "draining"]
         fresh.intersection_update(wanted)
         up = [m for m in members if m.state == "in" and m.id in fresh]
-        if not (late := sorted(set(wanted) - {m.id for m in up if not m.control or _has_etcd(cluster, m)})):
+        if not (late := sorted(set(wanted) - {m.id for m in up if not reports[m.id].etcd_waiting})):
             return
         if time.monotonic() > give_up_s and status.reports is not first:
             raise Unavailable(f"not in service after {timeout_s:g} s: {_some(late)}; see `hypersum status`")
         time.sleep(POLL_S)
 
 
-def _has_etcd(cluster: Cluster, member: api.Member) -> bool:
-    """Ask the node itself: in an upgrade, a coordinator or relay of 0.1.0 drops this from its report."""
-    try:
-        return b"\nhypersum_etcd_waiting 1" not in cluster.metrics(member.address)
-    except Unavailable:
-        return False
-
-
 def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> list[Reason]:
     reasons = [
         *_days(status),
+        *_copies(status),
+        *_agreement(status),
         *_nodes(status),
         *_control_nodes(status),
         *_disks(status),
@@ -90,20 +85,77 @@ def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> l
 def _days(status: api.ClusterStatus) -> Iterator[Reason]:
     if status.halted:
         yield Reason(Severity.CRITICAL, "halted", f"publication and deletion have stopped: {status.halted}")
-    for day in status.days:
-        if day.late:
+    for kind, level, days in (
+        ("inexact", Severity.CRITICAL, [day for day in status.days if day.alarm]),
+        ("late-publication", Severity.CRITICAL, [day for day in status.days if day.late and not day.alarm]),
+    ):
+        for day in days[-NAMES_SHOWN:]:
             cause = day.waiting_for or f"{day.included} of {day.receipts} captures are added up"
-            yield Reason(Severity.CRITICAL, "late-publication", f"{day.day} is overdue: {cause}")
-    for usage in status.usage:
-        if usage.lost:
-            message = (
-                f"{usage.day} has too few copies to restore {_some(usage.lost)}: "
-                f"bring their nodes back, send them again, or run `hypersum salvage {usage.day}`"
+            yield Reason(
+                level, kind, f"{day.day} {'does not add up' if day.alarm else 'is overdue'}: {cause}"
             )
-            yield Reason(Severity.CRITICAL, "lost-data", message)
-        if usage.missing_copies:
-            message = f"{usage.day} lacks {usage.missing_copies} copies, which are being made again"
-            yield Reason(Severity.WARNING, "missing-copies", message)
+        if rest := [day.day for day in days[:-NAMES_SHOWN]]:
+            yield Reason(level, kind, f"the same holds for {_some(rest)}: see `hypersum status`")
+    if doubtful := [day.day for day in status.days if day.doubtful]:
+        message = f"a restore was overridden, so {_some(doubtful)} may lack captures: send their files again"
+        yield Reason(Severity.WARNING, "doubtful", message)
+
+
+def _copies(status: api.ClusterStatus) -> Iterator[Reason]:
+    damaged, upkeep = [usage for usage in status.usage if usage.lost], status.upkeep
+    for usage in damaged[-NAMES_SHOWN:]:
+        message = (
+            f"{usage.day} has too few copies to restore {_some(usage.lost)}: "
+            f"bring their nodes back, send them again, or run `hypersum salvage {usage.day}`"
+        )
+        yield Reason(Severity.CRITICAL, "lost-data", message)
+    if rest := [usage.day for usage in damaged[:-NAMES_SHOWN]]:
+        yield Reason(
+            Severity.CRITICAL, "lost-data", f"data of {_some(rest)} is lost too: see `hypersum usage`"
+        )
+    if not (days := [usage.day for usage in status.usage if usage.missing_copies]):
+        return
+    if upkeep.waiting_s is None:
+        wait = "none is made again while half of the cluster is silent"
+    else:
+        wait = f"they are made again in {duration_text(upkeep.waiting_s)}, unless the nodes come back"
+    fates = (
+        (upkeep.repairing_copies, f"are being made again ({moving_text(upkeep)})"),
+        (upkeep.waiting_copies, f"are on silent nodes, and {wait}"),
+        (upkeep.stuck_copies, "can't be made, since the disks that may take them are full: add nodes"),
+    )
+    causes = "; ".join(f"{count:,} {fate}" for count, fate in fates if count) or "they can't be made again"
+    yield Reason(Severity.WARNING, "missing-copies", f"copies of {_some(days)} are missing: {causes}")
+
+
+def duration_text(seconds: float) -> str:
+    if seconds < 120:
+        return f"{math.ceil(seconds)} s"
+    return f"{seconds / 60:.0f} minutes" if seconds < 7200 else f"{seconds / 3600:.0f} hours"
+
+
+def moving_text(upkeep: api.Upkeep) -> str:
+    return f"{upkeep.moving_bytes / 1e6:,.1f} MB left to move, for about {duration_text(upkeep.moving_s)}"
+
+
+def _agreement(status: api.ClusterStatus) -> Iterator[Reason]:
+    upkeep = status.upkeep
+    if upkeep.wrong_clocks:
+        clocks = [
+            f"{node} ({duration_text(abs(error_s))} {'ahead' if error_s > 0 else 'behind'})"
+            for node, error_s in sorted(upkeep.wrong_clocks.items())
+        ]
+        effect = "the time of most nodes is used" if upkeep.clocks_agree else "nothing expires or falls due"
+        message = f"the clock differs from the others on {_some(clocks)}, so {effect}: set it"
+        yield Reason(Severity.WARNING, "wrong-clock", message)
+    if upkeep.other_settings:
+        message = (
+            f"cluster.toml on {_some(upkeep.other_settings)} has other settings than the cluster uses: "
+            "give all control nodes the same file, and restart them"
+        )
+        yield Reason(Severity.WARNING, "settings", message)
+    if upkeep.moving_bytes and not upkeep.repairing_copies and not upkeep.stuck_copies:
+        yield Reason(Severity.OK, "moving", moving_text(upkeep))
 
 
 def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
@@ -114,6 +166,9 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
         level = Severity.CRITICAL if sum(m.state == "in" for m in lost) >= status.copies else Severity.WARNING
         message = f"no heartbeat from {_some([m.id for m in lost])}: start again, or `cluster drain` for good"
         yield Reason(level, "lost-node", message)
+    if failing := [node for node, report in _live_reports(status).items() if report.failing]:
+        message = f"the disk of {_some(failing)} can't be written, so its copies move to others: replace it"
+        yield Reason(Severity.WARNING, "failing-disk", message)
     if damaged := [node for node, report in _live_reports(status).items() if report.damaged]:
         yield Reason(
             Severity.WARNING, "damage", f"damaged blobs were found on {_some(damaged)}: check the disks"

@@ -15,6 +15,10 @@ groups:
         expr: hypersum_late_days > 0
         labels: {severity: critical}
         annotations: {summary: "Publication is overdue. hypersum status names what it waits for."}
+      - alert: HypersumInexact
+        expr: hypersum_inexact_days > 0
+        labels: {severity: critical}
+        annotations: {summary: "A day's counts don't add up, so it is not published. hypersum health says why."}
       - alert: HypersumLostData
         expr: hypersum_lost_blobs > 0
         for: 2m
@@ -49,6 +53,15 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} refuses uploads. Add nodes, or delete old days."}
+      - alert: HypersumDiskFailing
+        expr: hypersum_disk_failing == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} can't write to its disk. Replace it."}
+      - alert: HypersumWrongClock
+        expr: hypersum_wrong_clocks > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes have the wrong time. hypersum health names them."}
       - alert: HypersumDamagedBlobs
         expr: increase(hypersum_damaged_blobs_total[1h]) > 0
         labels: {severity: warning}

@@ -35,6 +35,7 @@ async def render(node: Node) -> bytes:
     gauge("disk_used_bytes", "Size of this node's blobs.", report.used_bytes)
     gauge("disk_free_bytes", "Room left on this node.", report.free_bytes)
     gauge("disk_full", "1 if this node refuses uploads.", report.full)
+    gauge("disk_failing", "1 if this node's disk can't be written.", report.failing)
     gauge("uploads", "Uploads under way on this node.", len(report.uploads))
     counter(
         "acknowledged_packets", "Packets that this node has acknowledged.", await node.acknowledged_packets()
@@ -50,6 +51,9 @@ async def render(node: Node) -> bytes:
         gauge("late_days", "Days whose publication is overdue.", sum(day.late for day in status.days))
         gauge("missing_copies", "Copies yet to be restored.", sum(day.missing_copies for day in status.usage))
         gauge("lost_blobs", "Captures and tiles beyond repair.", sum(len(day.lost) for day in status.usage))
+        gauge("inexact_days", "Days whose counts don't add up.", sum(day.alarm for day in status.days))
+        gauge("moving_bytes", "Bytes yet to be copied between nodes.", status.upkeep.moving_bytes)
+        gauge("wrong_clocks", "Nodes whose clock differs from most.", len(status.upkeep.wrong_clocks))
         heard = Gauge(
             "hypersum_tap_heard_seconds", "When a listed tap last sent.", ["tap"], registry=registry
         )
