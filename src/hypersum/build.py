@@ -211,6 +211,7 @@ class _Builder:
             new,
             [Worker(HERE, self.jobs)],
             lambda band: drive(band, lambda _, order: self.crew.perform(order), down=tuple),
+            merge=True,  # A folder has no other rounds.
         )
         pointer, _ = await round_.write(contents, version=day.last_version + 1)
         self.index.point(day.day, pointer, new.receipts)
