@@ -23,6 +23,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [identity](identity.md) | A capture's identity by its packets, counting in pieces, and what may follow the last record |
 | [lost-captures](lost-captures.md) | A day that has lost a capture for good |
 | [etcd-gate](etcd-gate.md) | Starting etcd on a disk that may be old |
+| [control-majority](control-majority.md) | Restarting the catalog without every control node, five members, and etcd's limits |
 | [etcd-growth](etcd-growth.md) | Whether etcd's files are bounded |
 | [export-formats](export-formats.md) | Exports to formats that hold less than we do |
 | [host-and-hunt-speed](host-and-hunt-speed.md) | `host` in 200 ms, and a first `hunt` in 5 s |

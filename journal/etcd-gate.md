@@ -1,5 +1,7 @@
 # Starting etcd on a disk that may be old
 
+This is the gate of release 0.4.0, whose commands ran at `ded6683`. Rejoining behind a leader is unchanged. [The start without a leader was replaced](control-majority.md).
+
 ## The problem
 
 Raft assumes that a member remembers what it acknowledged. A machine restored from an image, or given a new disk, doesn't,
