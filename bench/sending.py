@@ -16,6 +16,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager, suppress
 from itertools import cycle
 from pathlib import Path
@@ -106,13 +107,19 @@ def tiny(options):
         )
 
 
+def write_large(folder, index):
+    plain_captures.write(folder, 0, index)
+    path = folder / f"{index:03}.pcap.zst"
+    path.write_bytes(zstandard.compress(zstandard.decompress(path.read_bytes()), 3))
+    return path
+
+
 def large_files(folder, count):
-    """Yield single zstd frames of 5 million packets each."""
+    """Yield single zstd frames of 5 million packets each. A child would inherit this process's peak size."""
     folder.mkdir(exist_ok=True)
     for index in range(count):
-        plain_captures.write(folder, 0, index)
-        path = folder / f"{index:03}.pcap.zst"
-        path.write_bytes(zstandard.compress(zstandard.decompress(path.read_bytes()), 3))
+        with ProcessPoolExecutor(1) as pool:
+            path = pool.submit(write_large, folder, index).result()
         yield path
         path.unlink()
 

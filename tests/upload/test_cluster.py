@@ -113,7 +113,7 @@ def test_a_rebuild_needs_no_carry_nor_leaf_and_no_one_shard(nine, client, day):
 def test_damage_in_a_late_piece_refuses_the_whole_file(client, day, form):
     plain = bytearray(capture(day)[0])
     plain[24 + 36 * (PACKETS - 100) + 11] = 0x7F  # A record of 2 GB.
-    with pytest.raises(Refused, match=f"{24 + 36 * (PACKETS - 100):,}"):
+    with pytest.raises(Refused, match=f"offset {24 + 36 * (PACKETS - 100)}:"):
         client.upload("late damage", "name", FORMS[form](plain))
     client.call(api.SignOff("late damage", day), busy_s=60)
     assert client.receipts(day) == []
