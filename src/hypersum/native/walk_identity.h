@@ -13,7 +13,7 @@
 
 typedef struct {
     uint64_t place[BATCH], time_us[BATCH], lengths[BATCH]; /* Link << 48 | index; wire << 32 | captured */
-    Bytes frame[BATCH], end;                               /* All before `end` may be read. */
+    uintptr_t frame[BATCH], end;                           /* All before `end` may be read. */
     uint8_t tail[2 * BLOCK];                               /* The block before `end`, and room to read on. */
     uint64_t sums[2];
 } Batch;
@@ -32,37 +32,41 @@ __attribute__((constructor)) static void fill_tables(void) {
     memset(masks, 0xff, BLOCK);
 }
 
+#define ADD_BLOCK(WIDTH, MULTIPLY, words) /* `words` is the block's vector number `v`. */                            \
+    for (int v = 0; v < BLOCK / WIDTH; v++)                                                                          \
+        for (int h = 0; h < 2; h++) {                                                                                \
+            Lanes keyed = (Lanes)((words) + (keys[h][v] *= ((const Words *)factors)[v]));                            \
+            sums[h] += (Lanes)MULTIPLY(keyed, keyed >> 32);                                                          \
+        }
+
 /* Defines a function that adds a batch's first `count` packets to its sums, with vectors of `WIDTH` bytes.
  * `MULTIPLY` gives the 64-bit products of the low halves of two vectors' lanes. */
-#define DEFINE_HASH(name, WIDTH, MULTIPLY)                                                                     \
-    static void name(Batch *batch, int64_t count) {                                                            \
-        typedef uint32_t Words __attribute__((vector_size(WIDTH), aligned(1), may_alias));                     \
-        typedef uint64_t Lanes __attribute__((vector_size(WIDTH)));                                            \
-        uint32_t seeds[2][BATCH];                                                                              \
-        uint64_t firsts = 0, seconds = 0;                                                                      \
-        for (int64_t i = 0; i < count; i++) {                                                                  \
+#define DEFINE_HASH(name, WIDTH, MULTIPLY)                                                                           \
+    static void name(Batch *batch, int64_t count) {                                                                  \
+        typedef uint32_t Words __attribute__((vector_size(WIDTH), aligned(1), may_alias));                           \
+        typedef uint64_t Lanes __attribute__((vector_size(WIDTH)));                                                  \
+        const uint64_t end = batch->end, to_tail = (uintptr_t)batch->tail + BLOCK - end;                             \
+        uint32_t seeds[2][BATCH];                                                                                    \
+        uint64_t firsts = 0, seconds = 0, before[BATCH], lasts[BATCH], cuts[BATCH];                                  \
+        for (int64_t i = 0; i < count; i++) { /* The compiler takes several packets at once here. */                 \
             uint64_t first = mix(mix(batch->place[i]) ^ batch->time_us[i]), second = mix(first ^ batch->lengths[i]); \
-            firsts += first, seconds += second, seeds[0][i] = second | 1, seeds[1][i] = second >> 32 | 1;      \
-        }                                                                                                      \
-        Lanes sums[2] = {{firsts}, {seconds}};                                                                 \
-        for (int64_t i = 0; i < count; i++) {                                                                  \
-            Words keys[2][BLOCK / WIDTH];                                                                      \
-            for (int v = 0; v < BLOCK / WIDTH; v++)                                                            \
-                keys[0][v] = (Words){0} + seeds[0][i], keys[1][v] = (Words){0} + seeds[1][i];                  \
-            Bytes p = batch->frame[i];                                                                         \
-            for (int64_t left = (uint32_t)batch->lengths[i]; left > 0; left -= BLOCK, p += BLOCK) {            \
-                if (!OFTEN(batch->end - p >= BLOCK)) p = batch->tail + BLOCK - (batch->end - p);               \
-                const Words *mask = (const Words *)(masks + (left < BLOCK ? BLOCK - left : 0));                \
-                for (int v = 0; v < BLOCK / WIDTH; v++)                                                        \
-                    for (int h = 0; h < 2; h++) {                                                              \
-                        keys[h][v] *= ((const Words *)factors)[v];                                             \
-                        Lanes keyed = (Lanes)((((const Words *)p)[v] & mask[v]) + keys[h][v]);                 \
-                        sums[h] += (Lanes)MULTIPLY(keyed, keyed >> 32);                                        \
-                    }                                                                                          \
-            }                                                                                                  \
-        }                                                                                                      \
-        const Lanes ends[2] = {sums[0], sums[1]}; /* Indexing `sums` would keep them out of registers. */      \
-        for (int v = 0; v < WIDTH / 8; v++) batch->sums[0] += ends[0][v], batch->sums[1] += ends[1][v];        \
+            uint64_t size = (uint32_t)batch->lengths[i], some = size != 0, seed = (second | 0x100000001) & -some;    \
+            firsts += first, seconds += second, seeds[0][i] = seed, seeds[1][i] = seed >> 32;                        \
+            before[i] = (size - some) & -BLOCK, cuts[i] = BLOCK - (size - before[i]);                                \
+            uint64_t left = end - batch->frame[i] - before[i];                                                       \
+            lasts[i] = end - left + (to_tail & -(uint64_t)(left < BLOCK));                                           \
+        }                                                                                                            \
+        Lanes sums[2] = {{firsts}, {seconds}};                                                                       \
+        for (int64_t i = 0; i < count; i++) {                                                                        \
+            Words keys[2][BLOCK / WIDTH];                                                                            \
+            for (int v = 0; v < BLOCK / WIDTH; v++)                                                                  \
+                keys[0][v] = (Words){0} + seeds[0][i], keys[1][v] = (Words){0} + seeds[1][i];                        \
+            for (uint64_t at = 0; !OFTEN(at == before[i]); at += BLOCK)                                              \
+                ADD_BLOCK(WIDTH, MULTIPLY, ((const Words *)(batch->frame[i] + at))[v])                               \
+            ADD_BLOCK(WIDTH, MULTIPLY, ((const Words *)lasts[i])[v] & ((const Words *)(masks + cuts[i]))[v])         \
+        }                                                                                                            \
+        const Lanes ends[2] = {sums[0], sums[1]}; /* Indexing `sums` would keep them out of registers. */            \
+        for (int v = 0; v < WIDTH / 8; v++) batch->sums[0] += ends[0][v], batch->sums[1] += ends[1][v];              \
     }
 
 #ifdef __x86_64__
@@ -83,12 +87,12 @@ DEFINE_HASH(hash_128, 16, TIMES_128)
 INLINE void start_batch(Batch *batch, Bytes data, Bytes end) {
     int64_t size = end - data < BLOCK ? end - data : BLOCK;
     if (size) memcpy(batch->tail + BLOCK - size, end - size, size);
-    batch->end = end, batch->sums[0] = batch->sums[1] = 0;
+    batch->end = (uintptr_t)end, batch->sums[0] = batch->sums[1] = 0;
 }
 
 /* Put a packet in a batch that has `count`, and return how many it has then. */
 INLINE int64_t identify(Batch *batch, int64_t count, uint64_t place, uint64_t time_us, uint64_t lengths, Bytes frame) {
     batch->place[count] = place, batch->time_us[count] = time_us;
-    batch->lengths[count] = lengths, batch->frame[count] = frame;
+    batch->lengths[count] = lengths, batch->frame[count] = (uintptr_t)frame;
     return OFTEN(count + 1 < BATCH) ? count + 1 : (hash_batch(batch, BATCH), 0);
 }
