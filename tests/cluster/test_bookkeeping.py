@@ -4,13 +4,11 @@ import pytest
 from msgspec import json
 
 from hypersum.errors import HypersumError
-from hypersum.node.follower import DISK_FORMAT, Disk, Follower
+from hypersum.node.label import DISK_FORMAT, Disk, read_label
 from hypersum.plan import records
 from hypersum.plan.manifest import FORMAT_VERSION
-from hypersum.protocol.api import Member
-from hypersum.protocol.config import ClusterConfig, Control
-from hypersum.protocol.horizon import Horizon
-from hypersum.protocol.witness import KEPT_REIGNS, Lineage, Witness
+from hypersum.protocol.watermark import Watermark
+from hypersum.protocol.witness import KEPT_TERMS, Lineage, Witness
 from hypersum.store import layout
 from hypersum.store.commits import CATALOG_FORMAT, decode_head
 
@@ -24,19 +22,19 @@ def test_prefixes_match_just_the_first_receipts(last):
     assert not layout.receipt_key("2027-01-05", 0).startswith(prefixes)
 
 
-def test_a_horizon_aborts_old_ids_that_are_not_running():
-    horizon = Horizon().raised(10, running=["5-a", "12-a"])
-    assert [owner for owner in ("5-a", "5-b", "9-b", "10-b", "12-a") if horizon.is_aborted(owner)] == [
+def test_a_watermark_aborts_old_ids_that_are_not_running():
+    watermark = Watermark().raised(10, running=["5-a", "12-a"])
+    assert [owner for owner in ("5-a", "5-b", "9-b", "10-b", "12-a") if watermark.is_aborted(owner)] == [
         "5-b",
         "9-b",
     ]
-    assert horizon.raised(11, running=[]).is_aborted("5-a")
+    assert watermark.raised(11, running=[]).is_aborted("5-a")
 
 
 def test_what_is_aborted_stays_so():
-    horizon = Horizon().raised(10, running=[])
-    assert horizon.raised(20, running=["5-a"]).is_aborted("5-a")
-    assert horizon.raised(3, running=["5-a"]).is_aborted("5-a")
+    watermark = Watermark().raised(10, running=[])
+    assert watermark.raised(20, running=["5-a"]).is_aborted("5-a")
+    assert watermark.raised(3, running=["5-a"]).is_aborted("5-a")
 
 
 def test_a_lineage_includes_only_commits_that_led_to_it():
@@ -50,9 +48,9 @@ def test_a_lineage_includes_only_commits_that_led_to_it():
 
 def test_a_lineage_stays_short_and_trusts_what_it_forgets():
     lineage = Lineage()
-    for number in range(1, KEPT_REIGNS + 6):
+    for number in range(1, KEPT_TERMS + 6):
         lineage = lineage.after(Witness(str(number), 10 * number))
-    assert len(lineage.ends) == KEPT_REIGNS
+    assert len(lineage.ends) == KEPT_TERMS
     assert lineage.includes(Witness("5", 50), "now")
     assert not lineage.includes(Witness("5", 51), "now")
 
@@ -77,6 +75,5 @@ def test_a_newer_manifest_is_refused_whatever_its_fields():
 )
 def test_a_newer_or_foreign_disk_is_refused(tmp_path, label, complaint):
     (tmp_path / "disk.json").write_bytes(json.encode(label))
-    config = ClusterConfig("ours", "secret", "token", (Control("0", "host:1"),), "sqlite")
     with pytest.raises(HypersumError, match=complaint):
-        Follower(config, Member("0", "host:1", "a", 1), tmp_path, None, None)
+        read_label(tmp_path, "ours")

@@ -20,15 +20,22 @@ def kept(client, day):
     return {receipt.name for receipt in client.receipts(day) if receipt.stored}
 
 
-def test_a_file_that_adds_nothing_is_kept_until_its_second_day_is_published(start_cluster):
-    with connect(start_cluster(1, keep_captures_s=0, audit_every_s=0.1)) as client:
+def uploads_on_disk(cluster):
+    return {path.name.partition(".")[0] for path in cluster.directory.glob("nodes/*/blobs/captures/*")}
+
+
+def test_a_capture_is_kept_until_its_second_day_is_published(start_cluster):
+    cluster = start_cluster(1, keep_captures_s=0, audit_every_s=0.1)
+    with connect(cluster) as client:
         for name, data in ("long", capture(0, 200)), ("short", capture(0, 150)), ("other", capture(1, 50)):
             client.upload("tap", name, data)
         client.publish(FIRST)
-        wait_for(lambda: "other" not in kept(client, FIRST), "a capture of the first day alone expires")
-        assert kept(client, FIRST) == {"long", "short"}
-        client.publish(SECOND)
-        wait_for(lambda: not kept(client, FIRST), "every capture expires")
+        wait_for(lambda: not kept(client, FIRST), "the first day lets its captures go")
+        wait_for(lambda: len(uploads_on_disk(cluster)) == 2, "a capture of the first day alone is deleted")
+        assert kept(client, SECOND) == {"long", "short"}
+        client.rebuild(SECOND)
+        wait_for(lambda: not uploads_on_disk(cluster), "every capture is deleted")
+    assert cells_of(cluster.client_file, SECOND) == bulk_cells(SECONDS[100:], SOURCES[100:])
 
 
 def test_an_expired_capture_is_kept_again_when_it_refills_a_deleted_day(start_cluster):
@@ -39,11 +46,26 @@ def test_an_expired_capture_is_kept_again_when_it_refills_a_deleted_day(start_cl
             client.publish(day)
         run("delete", FIRST, "--captures", "--store", cluster.client_file)
         client.call(api.Delete(SECOND))
-        client.upload("tap", "crossing", capture(0, 200))
-        # Its blobs are in the first day's folder, where only that day's receipts keep them.
-        assert kept(client, FIRST) == kept(client, SECOND) == {"crossing"}
+        assert client.upload("tap", "crossing", capture(0, 200)).new_packets == 100
+        assert (kept(client, FIRST), kept(client, SECOND)) == (set(), {"crossing"})
         client.rebuild(SECOND)
-        run("delete", FIRST, "--captures", "--store", cluster.client_file)
-        assert kept(client, FIRST) == kept(client, SECOND) == set()
     assert cells_of(cluster.client_file, FIRST) == bulk_cells(SECONDS[:100], SOURCES[:100])
     assert cells_of(cluster.client_file, SECOND) == bulk_cells(SECONDS[100:], SOURCES[100:])
+
+
+def test_stray_days_are_deleted_by_range_and_the_real_day_keeps_its_capture(start_cluster, tmp_path):
+    cluster = start_cluster(3, audit_every_s=0.1)
+    store, seconds = ("--store", cluster.client_file), np.r_[np.arange(399) * 86400, SECONDS[:100]]
+    with connect(cluster) as client:
+        for number in range(8):
+            client.upload("tap", str(number), bulk(seconds, np.full(len(seconds), number)))
+        client.publish(FIRST)
+        status = client.call(api.GetStatus())
+        assert (status.term, len(status.days)) == (1, 400)
+        assert "not yet published" in run("delete", "1970-01-01..1999-12-31", *store, code=1).err
+        run("publish", "1970-01-01..1999-12-31", *store)
+        assert "399 days" in run("delete", "1970-01-01..1999-12-31", *store).out
+        assert [day.day for day in client.call(api.GetStatus()).days] == [FIRST]
+        wait_for(lambda: not list(cluster.directory.glob("nodes/*/blobs/19*/*")), "the stray days' blobs go")
+        assert client.rebuild(FIRST).packets == 800
+    assert "800 packets" in run("packets", FIRST, "--out", tmp_path / "all.pcapng", *store).err

@@ -13,7 +13,6 @@ from hypersum.generate.records import stream
 from hypersum.generate.truth import truth_of
 from hypersum.periods import start_s
 from hypersum.protocol import api
-from hypersum.store.blobs import owner_of
 from tests.capture.forms import bulk, bulk_cells
 from tests.client.commands import cells_of, run, wait_for
 from tests.ops.days import Day, connect, wait_for_all_copies
@@ -29,7 +28,7 @@ def cluster(start_cluster):
 def lose(cluster, *parts):
     """Remove every copy of the blobs that have any of `parts` in their names."""
     local.down(cluster.directory)
-    paths = [path for node in cluster.nodes for path in Path(node.dir).rglob("2027-*/*")]
+    paths = [path for node in cluster.nodes for path in Path(node.dir).glob("blobs/*/*")]
     doomed = [path for path in paths if any(part in path.name for part in parts)]
     assert doomed
     for path in doomed:
@@ -39,16 +38,17 @@ def lose(cluster, *parts):
 
 def upload_of(client, file, day=DAY):
     [receipt] = (r for r in client.receipts(day) if (r.tap, r.name) == (file.tap, file.stem))
-    return owner_of(receipt.stored.whole.blob)
+    return receipt.segment.upload
 
 
 def blobs(cluster, day=DAY):
     return [path for node in cluster.nodes for path in Path(node.dir).rglob(f"{day}/*")]
 
 
-def only_the_marker_is_left(cluster):
-    paths = blobs(cluster)
-    return [path.suffix for path in paths] == [".deleted"] * 3 and len({path.name for path in paths}) == 1
+def nothing_is_left(cluster, but=()):
+    return not blobs(cluster) and {path.name.partition(".")[0] for path in blobs(cluster, "captures")} == set(
+        but
+    )
 
 
 def stuck_day(cluster, client, *, snapshot_first=False):
@@ -96,7 +96,10 @@ def test_only_a_day_that_a_loss_holds_up_can_be_given_up(cluster):
         assert "would delete" in run("delete", DAY, "--give-up", "--dry-run", *store).out
         assert len(client.receipts(DAY)) == 6
         run("delete", DAY, "--give-up", *store)
-        wait_for(lambda: only_the_marker_is_left(cluster), "the day's blobs go")
+        wait_for(
+            lambda: nothing_is_left(cluster, but=[r.segment.upload for r in client.receipts(sound.day)]),
+            "the day's blobs go",
+        )
         run("health", *store)
         assert client.days() == []
 
@@ -124,14 +127,17 @@ def test_a_published_day_that_loses_a_capture_keeps_its_matrix(cluster):
 def test_lost_receipts_are_reported_and_their_day_can_be_given_up(cluster):
     store = "--store", cluster.client_file
     with connect(cluster) as client:
-        stuck_day(cluster, client)
-        run("salvage", DAY, *store)  # This moves the receipts to an archive.
-        lose(cluster, ".archive")
-        wait_for(lambda: ".archive" in str(client.call(api.GetStatus()).usage), "the report")
-        assert ".archive" in run("health", *store, code=2).out
-        assert len([path for path in blobs(cluster) if ".capture" in path.name]) == 15
+        (day := Day(DAY)).send(client, 3)
+        client.publish(DAY)
+        run("delete", DAY, "--captures", *store)  # Only the snapshot has those receipts now.
+        day.send(client, 3)
+        client.publish(DAY)
+        lose(cluster, ".receipts")
+        wait_for(lambda: ".receipts" in str(client.call(api.GetStatus()).usage), "the report")
+        assert ".receipts" in run("health", *store, code=2).out
+        assert len([path for path in blobs(cluster, "captures") if ".leaves" not in path.name]) >= 9
         run("delete", DAY, "--give-up", *store)
-        wait_for(lambda: only_the_marker_is_left(cluster), "the day's blobs go")
+        wait_for(lambda: nothing_is_left(cluster), "the day's blobs go")
         run("health", *store)
 
 
@@ -141,10 +147,9 @@ def test_giving_up_a_day_spares_what_the_next_day_still_needs(cluster):
     with connect(cluster) as client:
         client.upload("tap", "crossing", bulk(seconds, sources))
         stuck_day(cluster, client)
-        assert f"not yet published in {second}" in run("delete", DAY, "--give-up", *store, code=1).err
-        client.publish(second)
         run("delete", DAY, "--give-up", *store)
-        wait_for(lambda: only_the_marker_is_left(cluster), "the day's blobs go")
-        assert [receipt.stored for receipt in client.receipts(second)] == [None]
+        [crossing] = client.receipts(second)
+        wait_for(lambda: nothing_is_left(cluster, but=[crossing.segment.upload]), "the day's blobs go")
+        client.rebuild(second)
         run("verify", second, "--deep", *store)
     assert cells_of(cluster.client_file, second) == bulk_cells(seconds[100:], sources[100:])

@@ -12,7 +12,7 @@ from hypersum.protocol.uploads import Lease, OpenUpload
 from hypersum.protocol.view import View
 from hypersum.protocol.witness import Witness
 
-PROTOCOL = 1
+PROTOCOL = 2
 
 
 class Echo(Struct, frozen=True):
