@@ -4,11 +4,13 @@
 
 Start it in place of `hypersum` in the steps of bench/README.md. FILE gets a JSON list a line: the kind of
 span, its start and end, the task that it belongs to, and details. It is for one-core nodes.
+`{pid}` in FILE stands for the process. HYPERSUM_SET changes constants, as in `control.rounds.GATHER_S=1e9`.
 """
 
 import asyncio
 import contextvars
 import functools
+import importlib
 import json
 import os
 import threading
@@ -16,14 +18,16 @@ import time
 from collections import deque
 from pathlib import Path
 
+import aiohttp
+
 from hypersum.cli.main import main
-from hypersum.node import ingest, sending, storage, transport
+from hypersum.node import sending, storage, transport
 from hypersum.protocol import messages
 from hypersum.server import node
 from hypersum.store import blobs
 
 SAMPLE_S = 0.25
-CALLS = messages.Add, messages.Read, messages.Lead, messages.Offer, messages.CountAgain
+UNTRACED = messages.Heartbeat, messages.HeartbeatTeam
 spans = deque()
 task = contextvars.ContextVar("task", default="")
 
@@ -60,19 +64,28 @@ def trace(owner, name, describe, kind=None):
     setattr(owner, name, functools.wraps(function)(wrapper))
 
 
+def kind_of(order):
+    if order.final:
+        return "append" if order.kept else "write"
+    return "partials" if blobs.PARTIAL in order.inputs[0].ref.blob else "leaves"
+
+
 def name_of(order):
-    return f"{order.lo.hex()}-{order.hi.hex()}-{order.inputs[0].ref.blob[-12:]}"
+    return f"{kind_of(order)} {order.lo.hex()}-{order.hi.hex()}-{order.inputs[0].ref.blob[-12:]}"
 
 
 def describe_task(site, order):
     task.set(name_of(order))
-    return order.final, len(order.inputs), len(order.old), len(order.kept)
+    return kind_of(order), len(order.inputs), len(order.old)
 
 
 def describe_call(peers, address, call):
-    if isinstance(call, CALLS):
-        return type(call).__name__, address, name_of(call.order) if isinstance(call, messages.Add) else ""
-    return None
+    if isinstance(call, UNTRACED):
+        return None
+    kind = type(call).__name__
+    if isinstance(call, messages.Read):
+        kind += f" {'here' if address.endswith(peers._address) else 'for'} {task.get().partition(' ')[0]}"
+    return kind, address, name_of(call.order) if isinstance(call, messages.Add) else ""
 
 
 async def compute(self, function, compute=storage.Storage.compute):
@@ -103,10 +116,16 @@ if __name__ == "__main__":
     trace(transport.Peers, "call", describe_call)
     trace(storage.Storage, "read_local", lambda *_: (), "read")
     trace(
-        sending.Copier, "_put", lambda _, attempt, blob, *rest: (attempt.target.address, blob[-14:]), "copy"
+        sending.Copier, "_put", lambda _, attempt, blob, data, *rest: (attempt.target.id, len(data)), "copy"
     )
-    trace(ingest.Ingest, "upload", lambda _, tap, name, *rest, **options: (name,))
+    trace(
+        aiohttp.TCPConnector, "_create_connection", lambda _, request, *rest: (request.url.port,), "connect"
+    )
     trace(blobs.Draft, "commit", lambda draft, name, synced=True: (draft.size, synced))
     storage.Storage.compute = compute
-    threading.Thread(target=sample, args=[Path(os.environ["HYPERSUM_TRACE"])], daemon=True).start()
+    for change in os.environ.get("HYPERSUM_SET", "").split():
+        module, _, name = change.partition("=")[0].rpartition(".")
+        setattr(importlib.import_module(f"hypersum.{module}"), name, json.loads(change.partition("=")[2]))
+    path = Path(os.environ["HYPERSUM_TRACE"].format(pid=os.getpid()))
+    threading.Thread(target=sample, args=[path], daemon=True).start()
     main()
