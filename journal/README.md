@@ -16,6 +16,8 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [capture-threads](capture-threads.md) | Decompression, and one capture on several cores |
 | [capture-walk](capture-walk.md) | Walking records in C, and turning windows into leaves |
 | [catalog](catalog.md) | The catalog's interface: one compare-and-swap |
+| [catalog-journal](catalog-journal.md) | The catalog's changes are copied to the nodes before any answer, so a restore replays them and decides nothing again |
+| [set-of-captures](set-of-captures.md) | One rule makes a day a function of its captures, which ends every known double count; and how format 1 is migrated |
 | [client-failover](client-failover.md) | How a client gets past a failed node |
 | [cold-start](cold-start.md) | Thousands of nodes starting together |
 | [console](console.md) | The console: whose token, which version, and at what cost to the cluster |
