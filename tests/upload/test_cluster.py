@@ -4,7 +4,7 @@ import gzip
 import lzma
 import os
 import signal
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from itertools import combinations
 from pathlib import Path
 
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from hypersum.client import resuming, spreading, upload
 from hypersum.client.cluster import Cluster
 from hypersum.client.spreading import Spreading
-from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
+from hypersum.errors import Busy, Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import start_s
 from hypersum.protocol import api
 from hypersum.protocol.placement import Layout
@@ -115,8 +115,25 @@ def test_damage_in_a_late_piece_refuses_the_whole_file(client, day, form):
     plain[24 + 36 * (PACKETS - 100) + 11] = 0x7F  # A record of 2 GB.
     with pytest.raises(Refused, match=f"offset {24 + 36 * (PACKETS - 100)}:"):
         client.upload("late damage", "name", FORMS[form](plain))
-    client.call(api.SignOff("late damage", day), busy_s=60)
     assert client.receipts(day) == []
+
+
+@pytest.mark.parametrize("ends_well", [False, True])
+def test_an_upload_holds_up_the_sign_off_of_its_own_day_only(client, ends_well):
+    tap, day, day_before = f"signing {ends_well}", f"2020-0{1 + ends_well}-02", f"2020-0{1 + ends_well}-01"
+    plain = capture(day)[0]
+
+    def chunks():
+        yield plain[:-1]
+        client.call(api.SignOff(tap, day_before), busy_s=60)
+        with pytest.raises(Busy, match="still under way"):
+            client.call(api.SignOff(tap, day), patience_s=1)
+        yield plain[-1:] if ends_well else 1 / 0
+
+    with nullcontext() if ends_well else pytest.raises(ZeroDivisionError):
+        client.upload(tap, "name", chunks)
+    client.call(api.SignOff(tap, day), busy_s=60)
+    assert len(client.receipts(day)) == ends_well
 
 
 def test_a_node_spreads_a_whole_file_that_it_is_given(nine, client, day):

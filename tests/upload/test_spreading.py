@@ -206,6 +206,12 @@ def test_idle_nodes_make_all_parity_but_the_last():
     assert world.run() == ACK and world.sent == size + 2 * max(cut(size)[-1])
 
 
+def test_a_sender_that_is_ahead_of_the_counting_makes_the_parity(monkeypatch):
+    monkeypatch.setitem(globals(), "COUNT_S", 2 * PUT_S)
+    world = World(size := 960 * MIB, idle=True)
+    assert world.run() == ACK and 1.4 * size < world.sent <= 1.5 * size
+
+
 @pytest.mark.parametrize("fault", ["stop", "slow"])
 @pytest.mark.parametrize("piece", [4, 7, 15])
 def test_a_stopped_or_slow_node_costs_a_piece_and_little_time(fault, piece):

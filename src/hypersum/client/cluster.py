@@ -205,7 +205,7 @@ class Cluster:
         parent: Parent | None = None,
     ) -> Ack:
         """Send a capture until it is acknowledged, or has got no further for `timeout_s`."""
-        upload = Upload(self._transport, self.call, timeout_s, on_sent, on_retry)
+        upload = Upload(self._transport, self.call, self._patience_s, timeout_s, on_sent, on_retry)
         if isinstance(body, Path):
             with body.open("rb") as file:
                 return upload.run(tap, name, FileSource(file), parent)

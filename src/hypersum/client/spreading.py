@@ -20,6 +20,7 @@ from hypersum.protocol.stripes import shard_size
 from hypersum.protocol.uploads import CountPiece, EndUpload, OpenUpload, Protect, PutShard, Target
 
 STREAMS = 3  # Shards on their way at once. Fewer leave a link idle, and more hold up the carry.
+AHEAD_PIECES = STREAMS + 1  # Stored, and not yet counted. A few end at about the same time.
 OPEN_RUNS = 6  # How far sending may run ahead of counting.
 RUNS_AT_ONCE = 4  # In one call for places. A tap's usual file then needs no coordinator until its end.
 RENEW_S = uploads.LEASE_S / 10
@@ -95,7 +96,8 @@ class Spreading:
             self._reaching = self._reaching or Reach(needed + (needed == self._size))
         progress.settle()
         self._opening = self._opening or self._open_if_due(now_s)
-        window = range(len(progress.runs))[progress.settled :][:OPEN_RUNS] if progress.upload else ()
+        window = range(len(progress.runs))[progress.settled :][:OPEN_RUNS] if progress.upload else range(0)
+        self._use_slack(window)
         puts = [put for at in window for put in self._puts(progress.runs[at])]
         self._sending = {put: self._sending[put] for put in puts if put in self._sending}
         for put in puts:
@@ -109,6 +111,20 @@ class Spreading:
         self._stragglers.watch({job: kind for job in on_nodes if (kind := self._kind_if_ready(job))}, now_s)
         others: list[Job | None] = [self._reaching, self._opening]
         return [*filter(None, others), *on_nodes]
+
+    def _use_slack(self, window: range) -> None:
+        """A sender that is ahead of the counting has time for the parity, which halves the nodes' traffic."""
+        runs = [self.progress.runs[at] for at in window]
+        if (
+            not self.progress.counted_whole
+            and sum(bool(piece.kept) and not piece.count for run in runs for piece in run.pieces)
+            >= AHEAD_PIECES
+        ):
+            for run in runs:
+                if len(run.pieces) > 1 and 0 < sum(bool(piece.kept) for piece in run.pieces) < len(
+                    run.pieces
+                ):
+                    run.delegated = False
 
     def _open_if_due(self, now_s: float) -> OpenUpload | None:
         progress = self.progress

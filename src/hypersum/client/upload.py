@@ -44,6 +44,7 @@ class _Attempt:
 class Upload:
     transport: Transport
     call: Caller
+    patience_s: float
     timeout_s: float  # Counted only while nothing gets further.
     on_sent: Callable[[int], None]
     on_retry: Callable[[HypersumError], None]
@@ -150,7 +151,11 @@ class Upload:
             return self._spool.size
         if isinstance(job, OpenUpload):
             time.sleep(pause_s(self._spreading.setbacks) if self._spreading.setbacks else 0)
-            return self.call(job, busy_s=self._left_s())
+            # A cluster that has never answered is more likely a mistake than a link that will come back.
+            left_s = max(self._left_s(), TICK_S)
+            return self.call(
+                job, patience_s=left_s if job.ticket else min(left_s, self.patience_s), busy_s=left_s
+            )
         assert exchange
         if isinstance(job, Put):
             written = partial(self._events.put, (attempt, _WRITTEN))

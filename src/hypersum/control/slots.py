@@ -20,8 +20,8 @@ from hypersum.store.blobs import new_owner
 STEP_S = 0.6  # About how long a tap takes to send four pieces.
 CHOICES = 4  # Groups to compare. Looking at all would cost nodes times stripes.
 # Work, in units of receiving one shard.
-PIECE_WORK, CODING_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 4.5, 10.0, 100.0
-IDLE_WORK = 4.0  # A node with less than this in a step has time to make parity.
+PIECE_WORK, CODING_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 2.0, 10.0, 100.0
+IDLE_UPLOADS = 4  # Nodes that are at work on fewer, for each core, have time to make parity.
 
 
 class _Choice(NamedTuple):
@@ -76,12 +76,15 @@ class Slots:
         for due, share in (step - 1, 0.5), (step, 1), (step + 1, 0.5):
             self._work.setdefault(due, Counter())[member.id] += share * work / member.cores  # type: ignore[assignment]
 
+    def _uploads(self, member: Member) -> float:
+        return len(self._state.reports[member.id].uploads) / member.cores
+
     def _load(self, member: Member, step: int) -> float:
         """What it reports stands for the work that has taken longer than planned."""
         state = self._state
         suspect = member.id in state.quiet or member.id in self._stalling
         planned = self._work[step][member.id] if step in self._work else 0
-        return planned + len(state.reports[member.id].uploads) / member.cores + suspect * SUSPECT_WORK
+        return planned + self._uploads(member) + suspect * SUSPECT_WORK
 
     def _is_usable(self, member: Member) -> bool:
         state = self._state
@@ -121,8 +124,8 @@ class Slots:
         choice, layout = self._choose(pieces, step, avoid), self._state.layout
         members = layout.slots(group_of(choice.chosen))
         held, chosen = 1 if choice.copied else pieces, choice.chosen
-        idle = not choice.copied and self._load(members[chosen[0]], step) + choice.work < IDLE_WORK
-        if idle:  # The least busy node makes the parity.
+        idle = not choice.copied and sum(self._uploads(members[s]) for s in chosen) < IDLE_UPLOADS * SHARDS
+        if idle:  # The least busy node may be asked for the parity.
             chosen = [*chosen[1 : DATA_SHARDS + 1], chosen[0], chosen[-1]]
             self._add_work(members[chosen[DATA_SHARDS]], step + 1, CODING_WORK)
         for index, slot in enumerate(chosen):

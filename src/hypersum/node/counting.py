@@ -14,6 +14,7 @@ from hypersum.plan.receipt import LeafEntry, Parent, Ref
 from hypersum.work.pieces import Packer
 
 T = TypeVar("T")
+GIVE_WAY_S = 0.1  # About one walk. So a shard gets a few megabytes a second, however many there are.
 COUNTS_PER_CORE = 4  # Each may hold 150 MB.
 
 
@@ -26,6 +27,7 @@ def first_carry(parent: Parent | None) -> bytes | None:
 class Counting:
     def __init__(self, storage: Storage, sample_stride: int) -> None:
         self._storage, self._sample_stride = storage, sample_stride
+        self._walks: set[asyncio.Future[None]] = set()  # Those that an upload's next piece waits for.
         self.use_cores(storage.follower.me.cores)
 
     def use_cores(self, cores: int) -> None:
@@ -34,6 +36,11 @@ class Counting:
 
     async def run(self, work: Callable[[], T]) -> T:
         return await asyncio.wrap_future(self._threads.submit(work))
+
+    async def give_way(self) -> None:
+        """Let the walks under way have the core. Meanwhile a connection's bytes wait in the kernel."""
+        if self._walks:
+            await asyncio.wait(self._walks, timeout=GIVE_WAY_S)
 
     async def save(self, blob: str, data: bytes, *, synced: bool = True) -> Ref:
         """Keep the one copy of something that can be made again."""
@@ -49,15 +56,24 @@ class Counting:
         last: bool,
         skip: int = 0,
         on_carry: Callable[[bytes], object] = lambda _: None,
+        urgent: bool = False,
     ) -> tuple[PieceCensus, tuple[LeafEntry, ...]]:
         """With no prefix the leaves are dropped. `on_carry` is called on the event loop."""
         loop, packer = asyncio.get_running_loop(), Packer(prefix or "", self.save)
+
+        walk: asyncio.Future[None] = loop.create_future()
+
+        def end_walk() -> None:
+            if walk in self._walks:
+                self._walks.remove(walk)
+                walk.set_result(None)
 
         def count() -> PieceCensus:
             with ExitStack() as turn:
 
                 def hand_over(carry: bytes) -> None:
                     loop.call_soon_threadsafe(on_carry, carry)
+                    loop.call_soon_threadsafe(end_walk)
                     turn.enter_context(self._sorting)
 
                 return count_piece(
@@ -70,4 +86,10 @@ class Counting:
                     sample_stride=self._sample_stride,
                 )
 
-        return await self.run(count), await packer.finish()
+        if urgent:
+            self._walks.add(walk)
+        try:
+            census = await self.run(count)
+        finally:
+            end_walk()
+        return census, await packer.finish()

@@ -149,7 +149,7 @@ class NodePieces:
                 return True
             return False
 
-        return await asyncio.to_thread(has_all)
+        return not call.blobs or await asyncio.to_thread(has_all)
 
     async def is_whole(self, segment: Segment) -> bool:
         blobs = defaultdict[str, list[str]](list)

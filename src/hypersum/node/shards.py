@@ -10,32 +10,30 @@ import logging
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator
-from contextlib import aclosing, contextmanager, suppress
+from contextlib import aclosing, contextmanager
 from typing import Any
 
 from hypersum.capture.pieces import NoHandOver
-from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.errors import HypersumError, Unavailable
 from hypersum.native import _loops
 from hypersum.node.captures import Captures
+from hypersum.node.carries import Carries, commit_once
 from hypersum.node.counting import Counting, first_carry
 from hypersum.node.seals import Counted, Kept, Seals, Ticket
-from hypersum.node.storage import MAX_READ_BYTES, Storage
+from hypersum.node.storage import Storage
 from hypersum.periods import day_of
 from hypersum.plan import records
-from hypersum.plan.receipt import CAPTURES, Piece, Ref
+from hypersum.plan.receipt import CAPTURES, Piece
 from hypersum.protocol import api
-from hypersum.protocol.messages import PassCarry, Read
 from hypersum.protocol.stripes import DATA_SHARDS, ROWS, Bytes, Sketch
 from hypersum.protocol.uploads import CountPiece, PieceCount, Protect, PutShard
-from hypersum.store.blobs import CHUNK_BYTES, PARTIAL, Draft, trailer
+from hypersum.store.blobs import CHUNK_BYTES
 from hypersum.work.site import all_of
 
 log = logging.getLogger(__name__)
 
 SENDER_SILENCE_S = 60.0
 WRITE_BYTES = 2**20
-CARRY_WAIT_S = 4.0
-POLL_S = 0.01  # For a carry, which another of the node's processes may receive.
 PARITY_JOBS = 3  # Each holds two shards in memory.
 
 
@@ -43,8 +41,8 @@ class Shards:
     def __init__(self, storage: Storage, captures: Captures, counting: Counting, seals: Seals) -> None:
         self._storage, self._captures, self._counting, self._seals = storage, captures, counting, seals
         self._blobs, self._follower = storage.blobs, storage.follower
+        self.carries = Carries(storage)
         self._calls: Counter[Ticket] = Counter()
-        self._carry_came = asyncio.Event()
         self._coding = asyncio.Semaphore(PARITY_JOBS)
 
     def under_way(self) -> tuple[api.Upload, ...]:
@@ -82,7 +80,7 @@ class Shards:
 
             def commit() -> bytes:
                 write()
-                self._commit(draft, blob)
+                commit_once(self._blobs, draft, blob)
                 return sketch.finish() if sketch else b""
 
             async with asyncio.timeout(SENDER_SILENCE_S) as silence:
@@ -92,6 +90,7 @@ class Shards:
                         break
                     if size - draft.size >= WRITE_BYTES:
                         await asyncio.to_thread(write)
+                        await self._counting.give_way()
                     silence.reschedule(asyncio.get_running_loop().time() + SENDER_SILENCE_S)
             if size != head.size:
                 raise HypersumError(f"{blob} doesn't have the {head.size:,} bytes that were announced")
@@ -101,13 +100,6 @@ class Shards:
             return self._seals.seal(
                 Kept(blob, me.id, me.disk, size, draft.checksum, sums, times[0]), ticket.upload
             )
-
-    def _commit(self, draft: Draft, blob: str) -> None:
-        """A name is never reused: what is there may have been acknowledged."""
-        with suppress(NotFound), self._blobs.open(blob) as earlier:
-            if earlier.recorded_trailer() != trailer(draft.checksum):
-                raise Corrupt(f"{blob} was sent before, with other bytes")
-        draft.commit(blob)
 
     async def send(self, endpoint: str, head: PutShard, chunks: AsyncIterator[Bytes]) -> bytes:
         """Have any node keep a shard."""
@@ -124,33 +116,6 @@ class Shards:
                 await self._follower.peers.finish(line, "PUT", head.path("/peer"), body()), bytes
             )
 
-    async def on_pass_carry(self, call: PassCarry) -> None:
-        await self._counting.save(_carry_blobs(call.upload, call.index)[1], call.carry, synced=False)
-        self._carry_came.set()
-        self._carry_came = asyncio.Event()
-
-    async def _await_carry(self, upload: str, index: int) -> bytes:
-        poll_s, give_up_s = POLL_S if self._follower.me.cores > 1 else 1, time.monotonic() + CARRY_WAIT_S
-        while time.monotonic() < give_up_s:
-            came = self._carry_came
-            for blob in _carry_blobs(upload, index):
-                with suppress(NotFound):
-                    self._blobs.open(blob).close()
-                    return await self._storage.on_read(Read(Ref(blob, (), 0, MAX_READ_BYTES), verified=True))
-            with suppress(TimeoutError):
-                async with asyncio.timeout(poll_s):
-                    await came.wait()
-        raise TimeoutError
-
-    async def _keep_carry(self, upload: str, index: int, carry: bytes | None) -> Ref | None:
-        if not index or carry is None:
-            return None
-        synced, unsynced = _carry_blobs(upload, index)
-        with self._blobs.draft() as draft:
-            await asyncio.to_thread(lambda: (draft.write(carry), self._commit(draft, synced)))  # type: ignore[func-returns-value]
-        await asyncio.to_thread(self._blobs.delete, unsynced)
-        return Ref(synced, (self._follower.me.id,), 0, len(carry))
-
     async def on_count_piece(self, call: CountPiece) -> PieceCount:
         with self.working_on(call.ticket) as ticket:
             try:
@@ -163,39 +128,50 @@ class Shards:
     async def _count(self, upload: str, call: CountPiece) -> PieceCount:
         kept, times = self._seals.open(call.kept, Kept, upload), [time.time()]
         made: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
-
-        async def pass_on() -> tuple[bytes, bool]:
-            if call.next_node is None:
-                return b"", True
-            carry, passed = await made, False
-            with suppress(Unavailable):
-                await self._follower.peers.call(
-                    self._member(call.next_node).endpoint, PassCarry(upload, call.index + 1, carry)
-                )
-                passed = True
-            trace["passed_s"], trace["carry_bytes"] = round(time.time() - times[0], 3), len(carry)
-            return records.digest(carry), passed
+        trace: dict[str, float] = {}
 
         def on_carry(carry: bytes) -> None:
-            trace["walked_s"] = round(time.time() - times[0], 3)
+            trace["walked_s"], trace["carry_bytes"] = round(time.time() - times[0], 3), len(carry)
             if not made.done():
                 made.set_result(carry)
 
-        trace: dict[str, float] = {}
-        with await asyncio.to_thread(self._captures.open_local, kept.blob, kept.checksum) as payload:
-            carry = await self._await_carry(upload, call.index) if call.index else first_carry(call.parent)
-            times.append(time.time())
-            prefix, last = f"{CAPTURES}/{upload}", call.next_node is None
-            counting = self._counting.count(
-                io.BufferedReader(payload), carry, prefix, last=last, on_carry=on_carry
-            )
-            work: list[Any] = [counting, pass_on(), self._keep_carry(upload, call.index, carry)]
-            (census, leaves), (carry_out, passed), ref = await all_of(work)
-        _trace("counted", kept.blob, times, "carry_came_s", "done_s", piece=call.index, **trace)
-        carry_in = records.digest(carry) if carry else b""
-        counted = Counted(kept.checksum, carry_in, carry_out, Piece(0, kept.size, census, leaves, ref))
-        day = day_of(census.hours[0].epoch_hour) if census.hours else None
-        return PieceCount("done" if passed else "not passed", self._seals.seal(counted, upload), day)
+        async def count() -> tuple[bytes | None, Piece]:
+            with await asyncio.to_thread(self._captures.open_local, kept.blob, kept.checksum) as payload:
+                carry = (
+                    await self.carries.wait_for(upload, call.index)
+                    if call.index
+                    else first_carry(call.parent)
+                )
+                times.append(time.time())
+                stream, prefix, last = (
+                    io.BufferedReader(payload),
+                    f"{CAPTURES}/{upload}",
+                    call.next_node is None,
+                )
+                work: list[Any] = [
+                    self._counting.count(stream, carry, prefix, last=last, on_carry=on_carry, urgent=True)
+                ]
+                if call.index and carry:
+                    work.append(asyncio.shield(self.carries.keep(upload, call.index, carry)))
+                counted, *ref = await all_of(work)
+            return carry, Piece(0, kept.size, *counted, *ref)
+
+        async def pass_on() -> bool:
+            if call.next_node is None:
+                return True
+            passed = await self.carries.pass_on(self._member(call.next_node), upload, call.index + 1, made)
+            trace["passed_s"] = round(time.time() - times[0], 3)
+            return passed
+
+        both: list[Any] = [count(), pass_on()]
+        (carry, piece), passed = await all_of(both)
+        _trace("counted", kept.blob, times, "carry_came_s", "done_s", **trace)
+        digests = (
+            records.digest(c) if c else b"" for c in (carry, made.result() if call.next_node else None)
+        )
+        sealed = self._seals.seal(Counted(kept.checksum, next(digests), next(digests), piece), upload)
+        day = day_of(piece.census.hours[0].epoch_hour) if piece.census.hours else None
+        return PieceCount("done" if passed else "not passed", sealed, day)
 
     async def on_protect(self, call: Protect) -> tuple[bytes, ...]:
         times, pieces = [time.time()], len(call.kept)
@@ -226,6 +202,7 @@ class Shards:
                 for row, total in made.items():
                     _loops.add_scaled(total[offset:], data, row[index])
                 offset += len(data)
+                await self._counting.give_way()
         if offset < kept.size:
             raise Unavailable(f"{kept.blob} was cut on its way")
 
@@ -233,11 +210,6 @@ class Shards:
 async def _in_chunks(data: memoryview) -> AsyncIterator[Bytes]:
     for offset in range(0, len(data), CHUNK_BYTES):
         yield data[offset : offset + CHUNK_BYTES]
-
-
-def _carry_blobs(upload: str, index: int) -> tuple[str, str]:
-    """Return a carry's name once it is synced, and before. The walk doesn't wait for that."""
-    return f"{CAPTURES}/{upload}.carry-{index}", f"{CAPTURES}/{upload}.{PARTIAL}-carry-{index}"
 
 
 def _trace(event: str, blob: str, times: list[float], *names: str, **fields: float) -> None:

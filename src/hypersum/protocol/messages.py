@@ -145,6 +145,10 @@ class FindIdentities(Call[list[bytes]], frozen=True):
 class HasBlobs(Call[bool], frozen=True):
     blobs: tuple[str, ...]
 
+    @property
+    def hasty(self) -> bool:
+        return not self.blobs
+
 
 class CountInService(Call[int], frozen=True):
     """Return how many nodes were in service when this one last followed a coordinator, or 0 if it wasn't."""

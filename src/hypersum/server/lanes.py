@@ -33,7 +33,14 @@ log = logging.getLogger(__name__)
 # Each of these goes to the least busy lane.
 JOBS = messages.Add, messages.CountStored, messages.FindIdentities
 # These stay in the lane that has their connection.
-LOCAL = messages.Read, messages.PassCarry, uploads.CountPiece, uploads.Protect, uploads.EndUpload
+LOCAL = (
+    messages.Read,
+    messages.HasBlobs,
+    messages.PassCarry,
+    uploads.CountPiece,
+    uploads.Protect,
+    uploads.EndUpload,
+)
 PR_SET_PDEATHSIG = 1
 
 

@@ -124,7 +124,7 @@ class Node:
                 messages.Lead: self._on_lead,
                 messages.Add: lambda call: perform(self.storage, call.order),
                 messages.Read: self.storage.on_read,
-                messages.PassCarry: self.ingest.shards.on_pass_carry,
+                messages.PassCarry: self.ingest.shards.carries.on_pass_carry,
                 uploads.CountPiece: self.ingest.shards.on_count_piece,
                 uploads.Protect: self.ingest.shards.on_protect,
                 uploads.EndUpload: self.ingest.on_end_upload,

@@ -165,11 +165,13 @@ class Routes:
     async def _get_blob(self, request: web.Request) -> web.StreamResponse:
         blob, blobs = _blob(request), self._node.blobs
         with blobs.open(blob) as payload:
-            response = web.StreamResponse()
+            trailer, response = payload.recorded_trailer(), web.StreamResponse()
+            response.content_length = max(0, payload.size) + len(trailer)
             await response.prepare(request)
             while chunk := await asyncio.to_thread(payload.read, SEND_BYTES):
                 await response.write(chunk)
-            await response.write_eof(payload.recorded_trailer())
+                await self._node.counting.give_way()
+            await response.write_eof(trailer)
         return response
 
     def _check_tap(self, request: web.Request, tap: str) -> None:
