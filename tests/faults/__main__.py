@@ -23,6 +23,10 @@ SCENARIOS = {
         runs.beyond,
         runs.losses,
         runs.catalog,
+        runs.restores,
+        runs.emptied,
+        runs.five,
+        runs.upkeep,
         runs.rounds,
     )
 }

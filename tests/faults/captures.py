@@ -1,7 +1,8 @@
 """Captures with known answers, written without any of the product's code.
 
 A stream is what one run of tcpdump writes. It has one or more segments, and each file that a tap
-sends is its first few segments: so the files of one stream are prefixes of each other.
+sends is its first few segments: so the files of one stream are prefixes of each other. Streams that
+begin with the same segments are forks. A segment's `key` stands for all the packets up to its end.
 """
 
 import bz2
@@ -55,8 +56,8 @@ def frame(pair):
     return bytes(12) + b"\x86\xdd" + struct.pack(">IHBB", 6 << 28, 0, 59, 64) + src + dst
 
 
-def record(second, micros, pair):
-    body = frame(pair)
+def record(second, micros, pair, payload=b""):
+    body = frame(pair) + payload
     return struct.pack("<IIII", second, micros, len(body), len(body)) + body
 
 
@@ -90,26 +91,34 @@ def draw_runs(rng: random.Random, start_s, span_s, *, runs, repeat, spread):
     ]
 
 
-def write_stream(rng, tap, segments):
-    """Return a capture for each prefix of `segments`, and the truth as the history records it."""
+def write_stream(rng, tap, segments, *, cuts=True, payload_bytes=0):
+    """Return a capture for each prefix of `segments`, and the truth as the history records it.
+
+    Payloads are noise, so that a file stays large when it is compressed. They follow from the packet's run.
+    """
     data, position, days = bytearray(FILE_HEADER), 0, set()
     captures, truth = [], []
     for number, runs in enumerate(segments, 1):
         cells, windows = defaultdict(Counter), defaultdict(set)
         for second, micros, pair, count in runs:
-            data += record(second, micros, pair) * count
+            if payload_bytes:
+                noise = random.Random(micros).randbytes
+                data += b"".join(record(second, micros, pair, noise(payload_bytes)) for _ in range(count))
+            else:
+                data += record(second, micros, pair) * count
             hour = hour_name(second)
             cells[hour][",".join(pair)] += count
             windows[hour].update(range(position // WINDOW, (position + count - 1) // WINDOW + 1))
             position += count
         days.update(hour[:10] for hour in cells)
         # A file that is read while it grows usually ends inside a record.
-        cut = number < len(segments) and rng.random() < 0.5
+        cut = cuts and number < len(segments) and rng.random() < 0.5
         whole = bytes(data) + (record(*segments[number][0][:3])[: rng.randint(1, 45)] if cut else b"")
         captures.append(Capture(xxhash.xxh3_128_hexdigest(whole), tap, tuple(sorted(days)), whole))
         truth.append(
             {
                 "id": captures[-1].id,
+                "key": xxhash.xxh3_128_hexdigest(data),
                 "packets": position,
                 "cut_short": cut,
                 "cells": cells,
@@ -117,6 +126,32 @@ def write_stream(rng, tap, segments):
             }
         )
     return captures, truth
+
+
+def as_pcapng(data):
+    """Return the same packets as editcap would save them, in nanoseconds. A cut record stays cut."""
+
+    def block(kind, body):
+        size = struct.pack("<I", 12 + len(body) + -len(body) % 4)
+        return struct.pack("<I", kind) + size + body + bytes(-len(body) % 4) + size
+
+    blocks = [
+        block(0x0A0D0D0A, struct.pack("<IHHq", 0x1A2B3C4D, 1, 0, -1)),
+        block(1, struct.pack("<HHIHHB3xI", 1, 0, 65535, 9, 1, 9, 0)),
+    ]
+    at = len(FILE_HEADER)
+    while at + 16 <= len(data):
+        second, micros, size, _ = struct.unpack_from("<IIII", data, at)
+        if at + 16 + size > len(data):
+            break
+        high, low = divmod((second * 10**6 + micros) * 1000 + 999, 2**32)
+        blocks.append(
+            block(6, struct.pack("<IIIII", 0, high, low, size, size) + data[at + 16 : at + 16 + size])
+        )
+        at += 16 + size
+    if at < len(data):
+        blocks.append(block(6, struct.pack("<IIIII", 0, 1, 1, 34, 34) + frame(UNADDRESSED)[:34])[:-20])
+    return b"".join(blocks)
 
 
 def spoil(capture):

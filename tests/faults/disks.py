@@ -1,5 +1,6 @@
 """Checks redundancy on the disks themselves, whatever the cluster says of it."""
 
+import base64
 import contextlib
 import itertools
 from collections import defaultdict
@@ -7,11 +8,17 @@ from collections import defaultdict
 import msgspec
 import xxhash
 
+from hypersum.protocol.api import FindManifest
 from tests.faults.history import Failed
 from tests.faults.wire import as_failure
 
 TRAILER = 24  # A blob ends with its payload's XXH3-128, then eight bytes of magic.
-MARKER_BYTES = 200
+JOURNAL_KEYS = "state/journal-blob/"
+JOURNAL_BATCHES, JOURNAL_BYTES = 500, 4 << 20  # Past either, a checkpoint replaces the batches.
+
+
+def _whole(blob):
+    return ((blob, None),), 1
 
 
 class Disks:
@@ -24,80 +31,96 @@ class Disks:
         if len(zones) > 2:  # With one zone gone already, a second is more than is tolerated.
             self._tolerated += [{m.id for m in machines if m.zone == zone} for zone in zones]
 
-    def needed(self):
-        """Return each kept capture and each blob of the newest snapshots, with its number of stripes."""
-        client, blobs = self.load.client, {}
+    def _call(self, route):
         address = self.load.wire.pick({machine.address for machine in self.machines})  # Others may be paused.
+        return self.load.wire.call(route, address)
+
+    def journal(self):
+        """Return the size of each blob that a restore would read."""
+        values = (value for key, value in self._call("backup").items() if key.startswith(JOURNAL_KEYS))
+        return {blob: size for blob, _, _, size in map(msgspec.msgpack.decode, map(base64.b64decode, values))}
+
+    def needed(self):
+        """Return the kept captures, the newest snapshots and the journal.
+
+        Each item has its shards' names and checksums, and how many of them give its bytes.
+        """
+        client, items = self.load.client, set(map(_whole, self.journal()))
         with as_failure():
-            for day in self.load.wire.call("get-status", address)["days"]:
+            for day in self._call("get-status")["days"]:
                 for receipt in client.receipts(day["day"]):
-                    if receipt.stored:
-                        blobs[receipt.stored.whole.blob] = len(receipt.stored.stripe_holders)
+                    for stripe in receipt.stored.stripes if receipt.stored else ():
+                        shards = {(stripe.shard(index), sum) for index, sum in enumerate(stripe.checksums)}
+                        items.add((tuple(sorted(shards)), len(stripe.sizes)))
                 if day["included"]:
                     manifest = client.manifest(day["day"], so_far=True)
-                    blobs[manifest.coverage.ref.blob] = 0
+                    items.add(_whole(client.call(FindManifest(day["day"], so_far=True)).ref.blob))
+                    items.update(_whole(run.part.ref.blob) for run in manifest.lists)
                     for period in manifest.periods.values():
-                        blobs[period.page.ref.blob] = 0
-                        for _, _, (blob, *_), _ in msgspec.msgpack.decode(client.part(period.page))["tiles"]:
-                            blobs[blob] = 0
-        return blobs
+                        items.add(_whole(period.page.ref.blob))
+                        for _, _, base, _, additions in msgspec.msgpack.decode(client.part(period.page))[
+                            "tiles"
+                        ]:
+                            items.update(_whole(ref[0]) for ref in (base, *additions))
+        return items
 
     def survey(self):
-        """Return the machines that hold a sound copy of each blob, and the damaged files."""
-        holders, damaged = defaultdict(set), []
+        """Return, for each blob, the checksum of each machine's sound copy. Also return the damaged files."""
+        holders, damaged = defaultdict(dict), []
         for machine in self.machines:
             for name in machine.blobs():
                 with contextlib.suppress(FileNotFoundError):
-                    if self._is_sound(machine.disk / "blobs" / name):
-                        holders[name].add(machine.id)
+                    if checksum := self._checksum(machine.disk / "blobs" / name):
+                        holders[name][machine.id] = checksum
                     else:
                         damaged.append(f"{name} on {machine.id}")
         return holders, damaged
 
-    def _is_sound(self, path):
+    def _checksum(self, path):
         status = path.stat()
-        key = status.st_ino, status.st_ctime_ns
-        if self._sound.get(path) != key:
+        key = path, status.st_ino, status.st_ctime_ns
+        if key not in self._sound:
             data = path.read_bytes()
             if xxhash.xxh3_128_digest(data[:-TRAILER]) + b"hsblob01" != data[-TRAILER:]:
-                return False
-            self._sound[path] = key
-        return True
+                return None
+            self._sound[key] = data[-TRAILER:-8]
+        return self._sound[key]
+
+    def weakness(self, needed, holders):
+        """Name something that the loss of two machines or one zone would destroy."""
+        for shards, enough in sorted(needed):
+            places = [{n for n, got in holders[name].items() if want in (None, got)} for name, want in shards]
+            for lost in self._tolerated:
+                if sum(bool(nodes - lost) for nodes in places) < enough:
+                    return f"{shards[0][0]} is on {places}: losing {lost} would lose it"
+        self.checked += len(needed)
+        return ""
 
     def shortfall(self):
-        """Name something that the loss of two machines or one zone would destroy, or any damage."""
+        """Name a weakness, or any damage."""
         try:
             before = self.needed()
             holders, damaged = self.survey()
             # What was needed both before and after the survey can't have been deleted during it.
-            needed = before.items() & self.needed().items()
+            needed = before & self.needed()
         except Failed as error:
             return f"the blobs can't be listed: {error}"
-        for blob, count in sorted(needed):
-            stripes = [holders[f"{blob}-stripe{index}"] for index in range(count)]
-            for lost in self._tolerated:
-                if not holders[blob] - lost and (not count or sum(not s - lost for s in stripes) > 1):
-                    return (
-                        f"{blob} is on {holders[blob]}, its stripes on {stripes}: losing {lost} would lose it"
-                    )
-        self.checked += len(needed)
-        return f"damage is still in place: {damaged[:3]}" if damaged else ""
+        return self.weakness(needed, holders) or (
+            f"damage is still in place: {damaged[:3]}" if damaged else ""
+        )
 
     def leftovers(self):
-        """Each deleted day keeps one small marker, as safe as any blob, and nothing else may remain."""
-        (holders, left), days = self.survey(), set(self.load.deleted)
-        for name, nodes in holders.items():
-            if (
-                name.endswith(".deleted")
-                and name[:10] in days
-                and all(nodes - lost for lost in self._tolerated)
-            ):
-                days.remove(name[:10])
-            else:
-                left.append(f"{name} on {nodes}")
-        room = MARKER_BYTES * len(self.load.deleted)
-        left += [f"over {room} bytes on {m.id}" for m in self.machines if m.bytes_used("blobs") > room]
+        """With every day deleted, only the journal may remain: bounded, and as safe as any blob."""
+        try:
+            (holders, left), journal = self.survey(), self.journal()
+        except Failed as error:
+            return f"the journal can't be listed: {error}"
+        left += [f"{name} on {set(nodes)}" for name, nodes in holders.items() if name not in journal]
         left += [str(path) for machine in self.machines for path in machine.disk.glob("drafts/*")]
         if left:
             return f"{len(left)} files outlive every day, such as {left[:5]}"
-        return f"the deletion of {sorted(days)} has left no marker" if days else ""
+        checkpoints = [size for name, size in journal.items() if name.endswith(".checkpoint")]
+        room = sum(checkpoints) + max([JOURNAL_BYTES, *checkpoints])
+        if len(checkpoints) != 1 or len(journal) > JOURNAL_BATCHES or sum(journal.values()) > room:
+            return f"the journal has {len(journal)} blobs, {sum(journal.values())} bytes, {checkpoints=}"
+        return self.weakness(set(map(_whole, journal)), holders)

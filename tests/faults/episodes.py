@@ -6,7 +6,6 @@ them. Faults that harm no disk may hit any number of machines, and then service 
 
 import random
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from tests.faults.disks import Disks
@@ -135,10 +134,11 @@ class Episodes:
         self.overlap([self.a_zone()])
 
     def quorum(self):
-        """Two of the three control nodes are away."""
+        """Most of the control nodes are away."""
         kinds = [kind for kind in ("kill", "pause", "partition") if kind in self.kinds]
         ends = [
-            self.inject(self.rng.choice(kinds), [m], "publication") for m in self.rng.sample(self.controls, 2)
+            self.inject(self.rng.choice(kinds), [m], "publication")
+            for m in self.rng.sample(self.controls, len(self.controls) // 2 + 1)
         ]
         time.sleep(self.rng.choice((1, 5, 12)))
         for end in ends:
@@ -197,6 +197,14 @@ class Episodes:
         """A drained machine is switched off and wiped. Nothing may be short of a copy without it."""
         machine = self.rng.choice(self.workers)
         self.record.note("fault", fault="drain")
+        rest, needed = Disks([other for other in self.machines if other is not machine], self.load), []
+
+        def unlisted():
+            try:
+                needed.append(rest.needed())
+            except Failed as error:
+                return f"the blobs can't be listed: {error}"
+            return ""
 
         def undrained():
             with suppress(Failed):
@@ -204,10 +212,12 @@ class Episodes:
                     return ""
             return f"node {machine.id} is still draining"
 
-        if text := wait_until_clear(undrained):
+        if text := wait_until_clear(unlisted) or wait_until_clear(undrained):
             raise Unrecovered(text)
-        problem = Disks([other for other in self.machines if other is not machine], self.load).shortfall()
-        self.load.expect("drain", "losing" not in problem, problem)
+        unlisted()  # If this fails, what was needed before the drain is judged.
+        before, (holders, _) = needed[-1], rest.survey()
+        problem = wait_until_clear(unlisted, LONG_S) or rest.weakness(before & needed[-1], holders)
+        self.load.expect("drain", not problem, problem)
         self.inject("empty_disk", [machine])()
 
     def beyond(self):
@@ -223,52 +233,13 @@ class Episodes:
                 return ""
             with suppress(Failed):
                 waiting = load.reader.status(days[-1])["waiting_for"]
-                if any(tap.name in waiting for tap in load.taps):
+                if any(tap.name in waiting for tap in (*load.taps, *load.relays)):
                     return ""
             return f"{days[-1]} is neither rebuilt nor naming the captures that it waits for"
 
         problem = wait_until_clear(unnamed, 60)
         load.expect("P5", not problem, problem)
-        taps = {tap.name: tap for tap in load.taps}
-        with ThreadPoolExecutor(8) as pool:
-            list(pool.map(lambda capture: taps[capture.tap].insist(capture), list(load.offered.values())))
-
-    def catalog(self):
-        """All three copies of the catalog are lost, and the operator restores it from an old backup."""
-        load, backup = self.load, self.load.scratch / "backup"
-        load.insist(lambda: load.wire.command("cluster", "backup", backup))
-        time.sleep(5)
-        self.record.note("beyond")
-        self.record.note("era-ends")
-        for day in sorted(load.calendar.open | load.acknowledged):
-            load.insist(lambda day=day: load.reader.receipts(day))
-        self.inject("lose_catalog", self.controls, self.rng.choice(STEPS))()
-
-        def unhalted():
-            with suppress(Failed):
-                if load.wire.call("get-status")["halted"]:
-                    return ""
-            return "the catalog went backwards, and the cluster hasn't halted"
-
-        def unrestored():
-            try:
-                load.wire.command("cluster", "restore", backup)
-            except Failed as error:
-                return str(error)
-            return ""
-
-        if text := wait_until_clear(unhalted):
-            raise Unrecovered(text)
-        victim = self.coordinator() if self.rng.random() < 0.7 else self.rng.choice(self.workers)
-        with ThreadPoolExecutor(1) as pool:
-            restoring = pool.submit(wait_until_clear, unrestored)
-            if self.rng.random() < 0.6:
-                self.faults.wait_for("merge", victim)  # A halted cluster writes only the restore's own blobs.
-                time.sleep(self.rng.uniform(0, 0.5))
-                self.inject("kill", [victim], recovering=True)()
-            if text := restoring.result():
-                raise Unrecovered(text)
-        self.record.note("era-begins")
+        load.send_all_again()
 
     def recover(self):
         start_s, owed = self.record.now(), {}

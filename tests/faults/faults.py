@@ -30,12 +30,12 @@ class Faults:
         before, give_up_s = machine.blobs(), time.monotonic() + MOMENT_S
         while time.monotonic() < give_up_s:
             now = machine.blobs()
-            new = [name.rpartition(".")[2] for name in now - before]
+            new = {name.partition("/")[0] for name in now - before}
             if {
                 "any": True,
                 "upload": any(machine.disk.glob("drafts/*")),
-                "commit": any(part.startswith(("capture", "leaves", "noted")) for part in new),
-                "merge": any(not part.startswith(("capture", "leaves", "noted")) for part in new),
+                "commit": new & {"captures", "journal"},
+                "merge": new - {"captures", "journal"},
                 "deletion": before - now,
             }[step]:
                 return True

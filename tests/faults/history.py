@@ -15,7 +15,18 @@ from pathlib import Path
 
 import zstandard
 
-TIMELESS = ("stream", "send", "sign-off", "listed", "fault", "beyond", "calm", "expect", "finished")
+TIMELESS = (
+    "stream",
+    "send",
+    "sign-off",
+    "listed",
+    "fault",
+    "beyond",
+    "calm",
+    "expect",
+    "finished",
+    "era-begins",
+)
 
 
 class Failed(Exception):
@@ -71,30 +82,32 @@ class History:
     def __init__(self, folder: Path):
         self.folder = folder
         self.extra = {}
-        self.restored = False
+        self.restored, self.begin_s = False, 0
         self._found = {}
         with (folder / "history.jsonl").open() as file:
             self.events = [json.loads(line) for line in file]
 
     def eras(self):
-        """Split the record where a lost catalog was restored, since that numbers the receipts anew.
+        """Split the record where a restore was overridden, since only that may number the receipts anew.
 
-        Reads that overlap a restore belong to no era. What was sent or published binds every later one.
+        Reads that overlap it belong to no era. What was sent or published binds every later one.
         """
         begins = [0, *(event["start"] for event in self.of("era-begins"))]
         ends = [*(event["start"] for event in self.of("era-ends")), math.inf]
-        losses = [event["start"] for event in self.of("fault") if event["fault"] == "lose_catalog"]
-        for begin, end, loss in zip(begins, ends, [*losses, math.inf], strict=False):
+        for begin, end in zip(begins, ends, strict=False):
             era = copy.copy(self)
-            era.restored, era._found = begin > 0, {}
+            era.restored, era.begin_s, era._found = begin > 0, begin, {}
             era.events = [
                 event
                 for event in self.events
-                if event["kind"] in TIMELESS
+                if event["kind"] in (*TIMELESS, "era-ends")
                 or (event["kind"] == "publish" and event["end"] < end)
-                or (event["start"] >= begin and event["end"] < (loss if event["kind"] == "receipts" else end))
+                or (event["start"] >= begin and event["end"] < end)
             ]
             yield era, end == math.inf
+
+    def era_of(self, event):
+        return sum(other["start"] < event["end"] for other in self.of("era-ends"))
 
     def of(self, *kinds):
         if kinds not in self._found:

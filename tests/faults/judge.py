@@ -28,6 +28,7 @@ def judge(history):
     for era, is_last in history.eras():
         checker = Judge(era)
         checker.receipts()
+        checker.credits()
         checker.manifests()
         checker.cells()
         checker.summaries()
@@ -36,9 +37,11 @@ def judge(history):
         checker.windows()
         checker.captures()
         checker.deletions()
+        checker.doubts()
         checker.errors()
         checker.expectations()
         if is_last:
+            checker.identities()
             checker.acknowledgements()
             checker.refusals()
             checker.completeness()
@@ -83,20 +86,21 @@ class Judge:
         return [event for event in events if event["end"] < self.deleted.get(event["day"], math.inf)]
 
     def listing(self, event):
-        return [line.split(" ", 2) for line in self.history.body(event["reply"]).splitlines()]
+        return [line.split(" ", 3) for line in self.history.body(event["reply"]).splitlines()]
 
     def _number_receipts(self):
-        orders, claims = defaultdict(list), defaultdict(list)
+        orders = defaultdict(list)
         for event in self.live("receipts"):
-            seen, known = [row[0] for row in self.listing(event)], orders[event["day"]]
+            seen, known = [(row[0], row[2]) for row in self.listing(event)], orders[event["day"]]
             if seen[: len(known)] != known[: len(seen)]:
                 self.report("P4", event, "the day's receipts were renumbered")
-            if self.history.restored:
-                claims[event["day"]] += [row[2] for row in self.listing(event)[len(known) :]]
             known += seen[len(known) :]
         names = {day for file in self.files.values() for day in file.days}
         names |= {event["day"] for event in self.history.events if "day" in event}
-        return {name: model.Day(name, orders[name], self.files, claims[name]) for name in names}
+        return {
+            name: model.Day(name, *([row[at] for row in orders[name]] for at in (0, 1)), self.files)
+            for name in names
+        }
 
     def _find_floors(self):
         for event in self.live("manifest"):
@@ -122,68 +126,82 @@ class Judge:
             return range(known, known + 1)
         return range(0 if event.get("version") else self.floor(event), len(day.order) + 1)
 
+    def identities(self):
+        """Files have the same id exactly if they have the same packets."""
+        pairs = {(s["id"], s["key"]) for event in self.history.of("stream") for s in event["segments"]}
+        if not len(pairs) == len(dict(pairs)) == len({key for _, key in pairs}):
+            self.report("identity", {"start": 0}, "receipt ids and contents don't pair off")
+
     def acknowledgements(self):
         for event in self.history.answered("send"):
             if event["spoiled"]:
                 self.report("refusal", event, f"a {event['spoiled']} upload was acknowledged")
-        first, added = {}, Counter()
+        first, added, written = {}, Counter(), defaultdict(dict)
+        for file in self.files.values():
+            written[file.family] |= file.sizes
         for event in sorted(self.acks, key=lambda event: event["end"]):
             file, ack = self.files[event["id"]], event["reply"]
             packets = file.last["packets"]
             want = {"packets": packets, "windows": -(-packets // WINDOW), "cut_short": file.last["cut_short"]}
             if wrong := {key: ack[key] for key in want if ack[key] != want[key]}:
                 self.report("ack", event, f"says {wrong}, not {want}")
-            named = self.files.get(ack["receipt"])
-            if not named or named.stream != file.stream or named.length < file.length:
+            if ack["receipt"] != event["id"]:
                 self.report("identity", event, f"got the receipt {ack['receipt']} of another capture")
-            earlier = first.setdefault(event["id"], event)
+            era = self.history.era_of(event)
+            earlier = first.setdefault((era, event["id"]), event)
             if earlier["end"] < event["start"] and (not ack["duplicate"] or ack.get("new_packets")):
                 self.report("identity", event, f"a re-send was taken for new: {ack}")
-            added[file.stream] += ack.get("new_packets", 0)
-            if added[file.stream] > file.segments[-1]["packets"]:
+            added[era, file.family] += ack.get("new_packets", 0)
+            if added[era, file.family] > sum(written[file.family].values()):
                 self.report("P2", event, "its stream's new packets exceed what the tap wrote")
             for day in file.days:
-                if self.days[day].needs(file) is None:
+                if event["id"] not in self.days[day].order:
                     self.report("P1", event, f"acknowledged, but {day} has no receipt for it")
 
     def expired(self):
-        """Return when each capture was first seen to be no longer kept."""
+        """Return when each day was first seen to keep a capture no longer."""
         seen = {}
         for event in self.live("receipts"):
-            for receipt, state, _ in self.listing(event):
+            for receipt, state, *_ in self.listing(event):
                 if state == "expired":
-                    seen.setdefault(receipt, event["end"])
+                    seen.setdefault((event["day"], receipt), event["end"])
         return seen
 
     def refusals(self):
-        """A sound file is refused only if it may be the start of a capture that has expired."""
-        gone = [self.files[receipt] for receipt in self.expired() if receipt in self.files]
+        """A sound file is refused only if it starts like a capture that has expired."""
+        gone = [self.files[receipt] for _, receipt in self.expired() if receipt in self.files]
         for event in self.history.of("send"):
             if event.get("status") == 422 and not event["spoiled"]:
                 file = self.files[event["id"]]
-                again = any(
-                    ack["id"] == event["id"] and ack["reply"]["receipt"] == ack["id"] for ack in self.acks
-                )
+                again = any(ack["id"] == event["id"] for ack in self.acks)
                 if again or not any(other.family == file.family and other != file for other in gone):
                     self.report("refusal", event, f"a sound file was refused: {event['error']}")
+
+    def credits(self):
+        """A receipt names a tap that had begun to send the file before anyone was acknowledged for it."""
+        sends, checked = defaultdict(list), set()
+        for event in self.history.of("send"):
+            sends[event["id"]].append(event)
+        for event in self.live("receipts"):
+            for receipt, _, tap, _ in self.listing(event):
+                if (receipt, tap) not in checked:
+                    checked.add((receipt, tap))
+                    acks = (e["end"] for e in sends[receipt] if "reply" in e and not self.history.restored)
+                    by_s = min([event["end"], *acks])
+                    if not any(e["tap"] == tap and e["start"] < by_s for e in sends[receipt]):
+                        self.report("credit", event, f"receipt {receipt} is credited to {tap}")
 
     def receipts(self):
         offered = {}
         for event in self.history.of("send"):
             if not event["spoiled"]:
                 offered[event["id"]] = min(event["start"], offered.get(event["id"], math.inf))
-        for day in self.days.values():
-            gaps = [r for r in day.order if r in self.files and day.needs(self.files[r]) is None]
-            if day.doubled or gaps:
-                self.report(
-                    "P2", {"start": 0, "day": day.name}, f"added twice: {day.doubled}; in part: {gaps}"
-                )
         checked = set()
         for event in self.live("receipts"):
             day, rows = self.days[event["day"]], self.listing(event)
             if len({row[0] for row in rows}) < len(rows):
                 self.report("P2", event, "one capture has two receipts")
-            for index, (receipt, _, claim) in enumerate(rows):
+            for index, (receipt, _, _, claim) in enumerate(rows):
                 if (day.name, index, receipt, claim) in checked:
                     continue
                 checked.add((day.name, index, receipt, claim))
@@ -306,6 +324,39 @@ class Judge:
             if self.versions.get((day.name, status["version"]), status["published"]) != status["published"]:
                 self.report("P4", event, f"version {status['version']} doesn't cover {status['published']}")
             self.backed(event, status["included"], snapshots)
+        self.monotony()
+
+    def monotony(self):
+        """What a day was told or seen to have is never taken back, not even by a restore."""
+        told = defaultdict(list)
+        for event in self.live("day", "publish", "rebuild"):
+            if event["start"] >= self.history.begin_s:
+                told[event["day"]].append(event)
+        for name, events in told.items():
+            signed = [
+                e for e in self.live("sign-off") if e["day"] == name and e["start"] >= self.history.begin_s
+            ]
+            ended, most = sorted(events, key=lambda event: -event["end"]), Counter()
+            for event in sorted(events, key=lambda event: event["start"]):
+                status = event["reply"]
+                while ended[-1]["end"] < event["start"]:
+                    before = ended.pop()["reply"]
+                    most |= Counter({key: before[key] for key in ("receipts", "published", "version")})
+                if fallen := {key: status[key] for key in most if status[key] < most[key]}:
+                    self.report("P3", event, f"went back from {dict(most)} to {fallen}")
+                owed = {e["tap"] for e in signed if e["end"] < event["start"]}
+                if owed - set(status["signed_off"]):
+                    self.report("sign-off", event, f"forgot {sorted(owed - set(status['signed_off']))}")
+
+    def doubts(self):
+        """Only an overridden restore puts days in doubt, and then readers are told of each earlier one."""
+        doubted = {day for event in self.history.of("era-begins") for day in event["days"]}
+        for event in self.live("day", "manifest"):
+            said = event["reply"]["doubtful"]
+            if said and not self.history.restored:
+                self.report("P5", event, "is called doubtful, though no restore was overridden")
+            if not said and self.history.restored and event["day"] in doubted:
+                self.report("P5", event, "isn't called doubtful after an overridden restore")
 
     def backed(self, event, included, snapshots):
         """What progress calls included must be in every snapshot that is opened afterwards."""
@@ -332,19 +383,18 @@ class Judge:
             self.backed(event, included, snapshots)
 
     def captures(self):
-        """A capture comes back as it was sent, and expires only once all its days include it."""
+        """A capture comes back as it was sent, and a day lets it go only once it has published it."""
         for event in self.history.answered("capture"):
             if event["reply"] not in {e["sha1"] for e in self.history.of("send") if e["id"] == event["id"]}:
                 self.report("P1", event, "the stored capture is not what was sent")
         manifests = [e for e in self.history.of("manifest") if not e["so_far"] and not e["version"]]
-        for receipt, when in self.expired().items():
-            for name in self.files[receipt].days if receipt in self.files else ():
-                later = (e for e in manifests if e["day"] == name and e["start"] > when)
-                event = next((e for e in later if "reply" in e or e["status"] == 404), None)
-                if event and event["end"] < self.deleted.get(name, math.inf):
-                    cutoff = event["reply"]["cutoff"] if "reply" in event else 0
-                    if cutoff < (self.days[name].needs(self.files[receipt]) or 0):
-                        self.report("P1", event, f"capture {receipt} expired before its publication")
+        for (name, receipt), when in self.expired().items():
+            later = (e for e in manifests if e["day"] == name and e["start"] > when)
+            event = next((e for e in later if "reply" in e or e["status"] == 404), None)
+            if event and event["end"] < self.deleted.get(name, math.inf):
+                cutoff = event["reply"]["cutoff"] if "reply" in event else 0
+                if receipt not in self.days[name].order[:cutoff]:
+                    self.report("P1", event, f"capture {receipt} expired before its publication")
 
     def deletions(self):
         for event in self.history.answered("delete"):

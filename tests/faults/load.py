@@ -4,6 +4,7 @@ import random
 import threading
 import time
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, date, datetime, timedelta
@@ -11,6 +12,7 @@ from datetime import UTC, date, datetime, timedelta
 from hypersum.client.cluster import Cluster
 from tests.faults.history import Failed
 from tests.faults.readers import Reader
+from tests.faults.relays import Bulk, Relay
 from tests.faults.taps import Calendar, Tap
 from tests.faults.wire import Wire
 
@@ -29,6 +31,8 @@ class Shape:
     spread: int = 5000  # About how many distinct cells of each kind a day has.
     deletes: bool = True
     large_files: bool = True
+    relay_s: float = 6  # Between the steps of each of three relays.
+    bulk_s: float = 15  # Between files of whole stripes.
 
 
 class GaveUp(Exception):
@@ -56,6 +60,7 @@ class Load:
         self.calendar = Calendar(self._first_day())
         self.first = self.calendar.day()
         self.taps = [Tap(f"tap{number:02}", self) for number in range(shape.taps)]
+        self.relays = [Relay(f"relay{number}", self) for number in range(3)]
         self.reader = Reader("operator", self)
 
     def _first_day(self):
@@ -70,13 +75,17 @@ class Load:
 
     def insist(self, attempt):
         """Repeat an attempt until it works. There is a deadline only before and after the faults."""
-        while True:
+        cause = None
+        while not cause or time.monotonic() <= self._deadline:
             try:
-                return attempt()
+                result = attempt()
             except Failed as error:
-                if time.monotonic() > self._deadline:
-                    raise GaveUp(str(error)) from error
+                cause = error
                 time.sleep(random.uniform(0.2, 1))
+            else:
+                if not cause or time.monotonic() <= self._deadline:
+                    return result
+        raise GaveUp(str(cause)) from cause
 
     def expect(self, promise, met, text):
         self.record.note("expect", promise=promise, met=bool(met), text=text)
@@ -92,6 +101,10 @@ class Load:
         shape = self.shape
         for tap in self.taps:
             self._repeat(tap.step, shape.taps / shape.files_per_s)
+        for relay in self.relays:
+            self._repeat(relay.step, shape.relay_s)
+        if shape.large_files:
+            self._repeat(Bulk("relay0", self).step, shape.bulk_s)
         for number in range(shape.readers):
             self._repeat(Reader(number, self).step, shape.readers / shape.reads_per_s)
         self._repeat(self._publish_something, 1.5)
@@ -183,6 +196,11 @@ class Load:
         with suppress(Failed):
             self.reader.manifest(day)
 
+    def send_all_again(self):
+        taps = {tap.name: tap for tap in (*self.taps, *self.relays)}
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda capture: taps[capture.tap].insist(capture), list(self.offered.values())))
+
     def stop(self):
         """Let every client finish what it began."""
         self._stopping.set()
@@ -220,12 +238,17 @@ class Load:
                 return f"its publication is overdue: {day}"
         away = [m["id"] for m in status["roster"]["members"] if m["state"] != "in"] + status["roster"]["down"]
         short = [u for u in status["usage"] if u["missing_copies"] or u["lost"] or not u["audited"]]
+        if alarms := [day for day in status["days"] if day["alarm"]]:
+            return f"a count didn't add up: {alarms}"
         return status["halted"] or (f"nodes away: {away}" if away else f"{short}"[:1500] if short else "")
 
 
 def wait_until_clear(problem, limit_s=SETTLE_S):
-    """Return nothing as soon as `problem` does, or else what it last said."""
+    """Return nothing if `problem` does so within the limit, or else what was wrong."""
     give_up_s = time.monotonic() + limit_s
     while (text := problem()) and time.monotonic() < give_up_s:
         time.sleep(0.3)
-    return text
+    late_s = time.monotonic() - give_up_s
+    return text or (
+        f"it was seen to be clear only {late_s:.1f} s after its {limit_s} s" if late_s > 0 else text
+    )

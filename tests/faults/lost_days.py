@@ -14,6 +14,7 @@ from tests.faults import captures
 from tests.faults.episodes import Episodes, Unrecovered
 from tests.faults.history import Failed
 from tests.faults.load import wait_until_clear
+from tests.faults.taps import named
 
 FIRST_DAY = date(2001, 1, 1)
 SENT_FIRST = 4  # Two more files come during the ambush.
@@ -39,7 +40,7 @@ class _Day:
         for number in range(SENT_FIRST + 2):
             runs = self.load.taps[0].runs(name)
             runs.append((*runs[0][:2], (f"172.16.0.{number}", captures.SERVER), 1))  # Only this file has it.
-            (file,), (truth,) = captures.write_stream(self.rng, "unlisted", [runs])
+            (file,), (truth,) = named(*captures.write_stream(self.rng, "unlisted", [runs]))
             self.files.append(file)
             cells.append(list(truth["cells"].values()))
         self.lost = self.rng.randrange(SENT_FIRST)
@@ -69,14 +70,17 @@ class _Day:
             self.send(number, self.holder.address if number == self.lost else None)
         time.sleep(self.rng.choice((0, 5)))  # So that a snapshot may include it.
         receipts = self.load.insist(lambda: self.wire.call("list-receipts", day=self.name))
-        blob = next(r for r in receipts if r["name"] == str(self.lost))["stored"]["whole"][0]
-        doomed = blob[len("YYYY-MM-DD/") : blob.index(".")], ".tile"
+        ((blob, *_),) = next(r for r in receipts if r["name"] == str(self.lost))["stored"]["stripes"]
+        holders = [
+            machine for machine in (self.holder, *self.episodes.machines[::-1]) if blob in machine.blobs()
+        ]
+        self.holder, upload = holders[0], blob[: blob.index(".")]
         self.bring_back = self.episodes.inject("kill", [self.holder])
 
         def unreported():
             for machine in set(self.episodes.machines) - {self.holder}:
                 for name in machine.blobs():
-                    if name.startswith(self.name) and any(part in name for part in doomed):
+                    if name.startswith(upload) or (name.startswith(self.name) and ".tile" in name):
                         (machine.disk / "blobs" / name).unlink(missing_ok=True)
             with suppress(Failed):
                 if self.files[self.lost].id in str(self.wire.call("get-status")["usage"]):
@@ -113,7 +117,7 @@ class _Day:
 
     def ambush(self, kind, coordinator, calling):
         (way,) = self.rng.choices(list(AMBUSHES), list(AMBUSHES.values()))
-        step = self.rng.choice(("", ".archive", ".tile", ".manifest")) if kind == "salvage" else ""
+        step = self.rng.choice(("", ".receipts", ".tile", ".manifest")) if kind == "salvage" else ""
 
         def written():
             folders = (machine.disk / "blobs" / self.name for machine in self.episodes.machines)

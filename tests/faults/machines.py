@@ -115,7 +115,7 @@ class Machine:
         self.process = None
 
     def blobs(self):
-        """Return the names of the files under blobs/, as `<day>/<name>`."""
+        """Return the names of the files under blobs/, as `<folder>/<name>`."""
         root = self.disk / "blobs"
         return {f"{Path(folder).name}/{name}" for folder, _, names in os.walk(root) for name in names}
 
@@ -153,7 +153,7 @@ class Machine:
 
 
 class Machines:
-    def __init__(self, folder, count, settings, isolated, images=False):
+    def __init__(self, folder, count, controls, settings, isolated, images=False):
         self.folder, self.isolated = folder, isolated
         home = folder / "cluster"
         self.client_file = home / "client.toml"
@@ -171,6 +171,8 @@ class Machines:
                 home,
                 "--nodes",
                 count,
+                "--control-nodes",
+                controls,
                 "--catalog",
                 "etcd",
                 "--detach",

@@ -1,11 +1,10 @@
 """What every answer should be, worked out from the packets that the taps wrote.
 
-The only thing taken from the cluster is the order in which it numbered each day's receipts. What
-a receipt adds is decided here: the segments of its stream that no earlier receipt has added.
+The only things taken from the cluster are the order in which it numbered each day's receipts, and their
+taps. What a receipt adds is decided here: those of its segments that no earlier receipt has added.
 """
 
 import ipaddress
-import re
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from functools import cache
@@ -17,9 +16,7 @@ UNADDRESSED = "unaddressed,"
 class File:
     """A capture: the first `length` segments of a stream."""
 
-    stream: int
-    family: int  # Streams of one family start with the same packet.
-    tap: str
+    family: str  # Streams of one family start with the same packet.
     segments: list
     length: int
 
@@ -28,14 +25,20 @@ class File:
         return self.segments[self.length - 1]
 
     @property
+    def sizes(self):
+        """The packets of each of its segments, by key."""
+        ends = [0, *(segment["packets"] for segment in self.segments)]
+        return {self.segments[at]["key"]: ends[at + 1] - ends[at] for at in range(self.length)}
+
+    @property
     def days(self):
         return sorted({hour[:10] for segment in self.segments[: self.length] for hour in segment["cells"]})
 
 
 def files_of(history):
     return {
-        segment["id"]: File(number, event["family"], event["tap"], event["segments"], length)
-        for number, event in enumerate(history.of("stream"))
+        segment["id"]: File(event["family"], event["segments"], length)
+        for event in history.of("stream")
         for length, segment in enumerate(event["segments"], 1)
     }
 
@@ -53,49 +56,27 @@ def selects(cell, src, dst):
 
 
 class Day:
-    def __init__(self, name, order, files, claims=None):
-        """`claims` are the receipts' own hours, which count only after a restore: see `_first_added`."""
-        self.name, self.order, self.files = name, order, files
+    def __init__(self, name, order, taps, files):
+        self.name, self.order, self._taps = name, order, taps
         self.added = []  # For each receipt: hour -> cells.
         self.windows = []  # For each receipt: hour -> indexes.
-        self._number = {}  # (stream, segment) -> the receipt that adds it.
-        self.doubled = []  # Receipts that add what another has added.
-        reached = Counter()
+        self._number = {}  # A segment's key -> the receipt that adds it.
         for number, receipt in enumerate(order, 1):
             cells, windows = defaultdict(Counter), defaultdict(set)
-            if file := files.get(receipt):
-                first = self._first_added(file, claims[number - 1]) if claims else reached[file.stream]
-                for index in range(first, file.length):
-                    if (file.stream, index) in self._number and self._hours(file.segments[index]):
-                        self.doubled.append(receipt)
-                    self._number.setdefault((file.stream, index), number)
-                    segment = file.segments[index]
+            for segment in file.segments[: file.length] if (file := files.get(receipt)) else ():
+                if self._number.setdefault(segment["key"], number) == number:
                     for hour in self._hours(segment):
                         cells[int(hour[11:])].update(segment["cells"][hour])
                         windows[int(hour[11:])].update(segment["windows"][hour])
-                reached[file.stream] = max(reached[file.stream], file.length)
             self.added.append(cells)
             self.windows.append(windows)
-
-    def _first_added(self, file, claim):
-        """A restore may number a file before its shorter self, which then adds the packets they share.
-
-        So a receipt adds as many of its last segments as it claims, and each must be added just once.
-        """
-        left, first = sum(map(int, re.findall(r"[0-9]+:([0-9]+):", claim))), file.length
-        while first and left > 0:
-            first -= 1
-            segment = file.segments[first]
-            left -= sum(sum(segment["cells"][hour].values()) for hour in self._hours(segment))
-        return first
 
     def _hours(self, segment):
         return [hour for hour in segment["cells"] if hour.startswith(self.name)]
 
     def needs(self, file):
         """Return the least cutoff that holds all of the file's packets of this day, or None."""
-        wanted = [index for index in range(file.length) if self._hours(file.segments[index])]
-        numbers = [self._number.get((file.stream, index)) for index in wanted]
+        numbers = [self._number.get(s["key"]) for s in file.segments[: file.length] if self._hours(s)]
         return None if None in numbers else max(numbers, default=0)
 
     def packets(self, cutoff):
@@ -125,9 +106,9 @@ class Day:
 
     def taps(self, cutoff):
         packets = defaultdict(lambda: [0] * 24)
-        for receipt, hours in zip(self.order[:cutoff], self.added, strict=False):
+        for tap, hours in zip(self._taps[:cutoff], self.added, strict=False):
             for hour, cells in hours.items():
-                packets[self.files[receipt].tap][hour] += cells.total()
+                packets[tap][hour] += cells.total()
         return dict(packets)
 
 

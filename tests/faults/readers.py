@@ -4,7 +4,6 @@ import hashlib
 import json
 import random
 import time
-from datetime import date
 
 import msgspec
 
@@ -85,6 +84,7 @@ class Reader:
                 "periods": {n: [p.packets, p.cells, p.unaddressed] for n, p in manifest.periods.items()},
                 "taps": {tap: hours.packets for tap, hours in manifest.taps.items()},
                 "unsigned_taps": manifest.unsigned_taps,
+                "doubtful": manifest.doubtful,
             }
         return opened
 
@@ -156,17 +156,17 @@ class Reader:
             event["reply"] = self.record.keep(json.dumps(rows))
 
     def receipts(self, day):
-        """Record a line a receipt: its id, whether it is kept, and each hour's packets and windows."""
-        number = (date.fromisoformat(day) - date(1970, 1, 1)).days
+        """Record a line a receipt: its id, whether it is kept, its tap, and what it claims of each hour."""
         with self.record.request("receipts", day=day) as event, as_failure():
             receipts, lines = self.load.client.receipts(day), []
             for receipt in receipts:
-                claims = [
+                claims = " ".join(
                     f"{hour.epoch_hour % 24}:{hour.packets}:{sorted(spread(hour.windows))}"
-                    for hour in sorted(receipt.census.hours, key=lambda hour: hour.epoch_hour)
-                    if hour.epoch_hour // 24 == number
-                ]
-                lines.append(f"{receipt.id} {'kept' if receipt.stored else 'expired'} {' '.join(claims)}\n")
+                    for hour in receipt.hours
+                )
+                lines.append(
+                    f"{receipt.id} {'kept' if receipt.stored else 'expired'} {receipt.tap} {claims}\n"
+                )
             event["reply"] = self.record.keep("".join(lines))
         return receipts
 
@@ -176,6 +176,8 @@ class Reader:
             with self.record.request("capture", id=receipt.id) as event:
                 data = self.wire.request("POST", "/v1/captures", msgspec.json.encode(receipt.stored))
                 event["reply"] = hashlib.sha1(data).hexdigest()
+            with self.record.request("capture", id=receipt.id) as event, as_failure():
+                event["reply"] = hashlib.sha1(self.load.client.capture(receipt).read()).hexdigest()
 
     def everything(self, day):
         """Read all of a publication: the day and each hour, in both orientations."""

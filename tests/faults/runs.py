@@ -14,7 +14,8 @@ from tests.faults.judge import judge
 from tests.faults.load import GaveUp, Load, Shape, wait_until_clear
 from tests.faults.lost_days import LostDays
 from tests.faults.machines import Machines
-from tests.faults.scenarios import Blackouts, Flaky, Growth
+from tests.faults.restores import Restores
+from tests.faults.scenarios import Blackouts, FiveControls, Flaky, Growth
 
 # Small and short, so that a minute sees splits, deep trees, expiry, repair and scrubbing.
 SETTINGS = {
@@ -65,7 +66,8 @@ def local(folder, seed, script, *, shape, nodes=9, isolated=False, settings=None
     """Start a cluster, play `script(episodes)` on it under load, then judge it."""
     settings = SETTINGS | (settings or {})
     folder.mkdir(parents=True, exist_ok=True)
-    machines, violations = Machines(folder, nodes, settings, isolated, images=kind is Blackouts), ["unjudged"]
+    controls, violations = 5 if kind is FiveControls else 3, ["unjudged"]
+    machines = Machines(folder, nodes, controls, settings, isolated, images=kind is Blackouts)
     try:
         with recording(folder) as record:
             record.note("fault", fault="start")
@@ -173,7 +175,47 @@ def catalog(folder, seed, count, isolated):
             time.sleep(20)
             episodes.play(episodes.catalog)
 
-    return local(folder, seed, script, shape=Shape(deletes=False, files_per_s=3, day_s=15), isolated=isolated)
+    shape = Shape(deletes=False, files_per_s=3, day_s=15)
+    return local(folder, seed, script, shape=shape, isolated=isolated, kind=Restores)
+
+
+def restores(folder, seed, count, isolated):
+    """`count` times, the loss of the catalog and of two disks, while days are deleted."""
+
+    def script(episodes):
+        for _ in range(count):
+            time.sleep(10)
+            episodes.play(episodes.catalog_and_disks)
+
+    return local(folder, seed, script, shape=Shape(files_per_s=3, day_s=8), isolated=isolated, kind=Restores)
+
+
+def emptied(folder, seed, count, isolated):
+    """`count` times, the loss of all three control machines' disks."""
+
+    def script(episodes):
+        for _ in range(count):
+            time.sleep(10)
+            episodes.play(episodes.emptied)
+
+    shape, settings = Shape(deletes=False, files_per_s=3, day_s=20), {"keep_captures_s": 86400}
+    return local(folder, seed, script, shape=shape, isolated=isolated, settings=settings, kind=Restores)
+
+
+def five(folder, seed, count, isolated):
+    """At least `count` faults on a cluster with five control nodes, which mostly loses two of them."""
+    return mixed(folder, seed, count, isolated, kind=FiveControls)
+
+
+def upkeep(folder, seed, count, isolated):
+    """`count` times each, the episodes that `mixed` seldom draws: a drain, full disks and a long outage."""
+
+    def script(episodes):
+        for episode in (episodes.drain, episodes.crowded, episodes.long) * count:
+            time.sleep(10)
+            episodes.play(episode)
+
+    return local(folder, seed, script, shape=Shape(), isolated=isolated)
 
 
 def rounds(folder, seed, count, isolated):

@@ -73,6 +73,18 @@ class Flaky(Episodes):
         self.serve_through(self.rng.choice(self.KINDS), self.rng.choice((self.pair, self.a_zone))())()
 
 
+class FiveControls(Episodes):
+    """Five control nodes tolerate the loss of any two machines."""
+
+    def pair(self):
+        first = self.control()
+        return [first, self.rng.choice([machine for machine in self.controls if machine is not first])]
+
+    def draw(self):
+        shapes = {self.two: 8, self.zone: 2, self.long: 2, self.everything: 1, self.quorum: 1}
+        self.play(self.rng.choices(list(shapes), list(shapes.values()))[0])
+
+
 class Growth(Episodes):
     """The usual episodes, and between them new nodes that join while a fault is in force."""
 

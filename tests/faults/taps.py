@@ -1,16 +1,19 @@
 """The senders: new files, re-sends, growing files, late files, bad files and sign-offs."""
 
 import hashlib
+import io
 import json
 import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from datetime import date, timedelta
 
 import msgspec
 
+from hypersum.capture.pieces import count_piece
 from tests.faults import captures
 from tests.faults.history import Failed
 from tests.faults.wire import as_failure
@@ -18,6 +21,18 @@ from tests.faults.wire import as_failure
 HOURS = (0, 9, 10, 23)  # Few, so that each has several tiles.
 STRAY_DAYS = 7000  # How far back a wrong clock is.
 UPLOAD_S = 40
+SHARED_START = 100
+
+
+def named(files, truth):
+    """Give each file the receipt id that it must get, in whatever form and pieces it is sent.
+
+    That id is all that the product's code supplies. The judge checks that ids and packets pair off.
+    """
+    for index, file in enumerate(files):
+        census = count_piece(io.BytesIO(file.data), None, last=True, on_leaf=id, sample_stride=2**20)
+        files[index], truth[index]["id"] = replace(file, id=census.identity.hex()), census.identity.hex()
+    return files, truth
 
 
 class Calendar:
@@ -57,6 +72,8 @@ class Calendar:
 
 
 class Tap:
+    WAYS = (30, 9, 1)  # The weights of a plain PUT, the Python client and the command.
+
     def __init__(self, name, load):
         self.name, self.load, self.record = name, load, load.record
         self.rng = random.Random(f"{load.seed} {name}")
@@ -70,8 +87,7 @@ class Tap:
         steps = {
             self.new: 45,
             self.resend: 15,
-            # A restore may credit such a file to either tap, and runs with restores delete no days.
-            self.relayed: 2 * self.load.shape.deletes,
+            self.relayed: 2,
             self.grow: 12,
             self.late: 6,
             self.midnight: 5,
@@ -102,9 +118,9 @@ class Tap:
         count = runs or self.rng.randint(20, 300)
         return captures.draw_runs(self.rng, first, 1800, runs=count, repeat=repeat, spread=self.load.spread)
 
-    def write(self, *segments, family=None):
-        files, truth = captures.write_stream(self.rng, self.name, segments)
-        self.record.note("stream", tap=self.name, family=family or files[0].id, segments=truth)
+    def write(self, *segments, family=None, **style):
+        files, truth = named(*captures.write_stream(self.rng, self.name, segments, **style))
+        self.record.note("stream", tap=self.name, family=family or files[-1].id, segments=truth)
         return files
 
     def new(self, offset=0, **shape):
@@ -150,13 +166,19 @@ class Tap:
             list(pool.map(self.deliver, files))
 
     def twins(self):
-        """Two captures that only start alike."""
+        """Two captures that start alike. A beginning of 100 packets or more is added once."""
         day = self.load.calendar.day()
         start, *ends = (self.runs(day, start_s=9 * 3600) for _ in range(3))
-        (first,) = self.write(start + ends[0])
-        (second,) = self.write(start + ends[1], family=first.id)
+        first, second = self.branches(start, ends)
         self.deliver(first)
         self.deliver(second)
+
+    def branches(self, start, ends, **style):
+        shared, files = sum(run[3] for run in start) >= SHARED_START, []
+        for end in ends:
+            segments = (start, end) if shared else (start + end,)
+            files.append(self.write(*segments, family=files and files[0].id, cuts=False, **style)[-1])
+        return files
 
     def spoiled(self):
         self.abandon(self.rng.choice(("corrupt", "cut")))
@@ -187,12 +209,15 @@ class Tap:
 
         self.load.insist(attempt)
 
-    def attempt(self, capture, spoiled=None):
+    def encode(self, capture):
         forms = list(captures.WRAPPERS) if len(capture.data) < 1 << 20 else ["", ".gz", ".zst", ".lz4"]
-        form = "" if spoiled else self.rng.choice(forms)
-        data = captures.spoil(capture) if spoiled == "corrupt" else captures.WRAPPERS[form](capture.data)
+        return (form := self.rng.choice(forms)), captures.WRAPPERS[form](capture.data)
+
+    def attempt(self, capture, spoiled=None):
+        form, data = ("", capture.data) if spoiled else self.encode(capture)
+        data = captures.spoil(capture) if spoiled == "corrupt" else data
         name = f"{self.rng.choice(('trace', 'trace', capture.id[:6]))}.pcap{form}"
-        way = self.put if spoiled else self.rng.choices((self.put, self.client, self.command), (30, 9, 1))[0]
+        way = self.put if spoiled else self.rng.choices((self.put, self.client, self.command), self.WAYS)[0]
         with self.sending(capture, name, data, way.__name__, spoiled) as event:
             event["reply"] = self.put(name, data, cut=True) if spoiled == "cut" else way(name, data)
 
@@ -201,6 +226,7 @@ class Tap:
         if not spoiled and not self.load.shape.deletes:
             self.load.offered[capture.id] = capture
         fields = {"id": capture.id, "tap": self.name, "name": name, "spoiled": spoiled, "way": way}
+        fields["bytes"] = len(data)
         with self.record.request("send", sha1=hashlib.sha1(data).hexdigest(), **fields) as event:
             yield event
         self.load.acknowledged.update(capture.days)

@@ -1,0 +1,120 @@
+"""Episodes in which the whole catalog is lost, and the operator restores it."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+from tests.faults.episodes import STEPS, Episodes, Unrecovered
+from tests.faults.faults import MOMENT_S
+from tests.faults.history import Failed
+from tests.faults.load import wait_until_clear
+
+
+class Restores(Episodes):
+    def back_up(self):
+        self.backup = self.load.scratch / "backup"
+        self.load.insist(lambda: self.load.wire.command("cluster", "backup", self.backup))
+        time.sleep(5)
+
+    def list_receipts(self):
+        for day in sorted((self.load.calendar.open | self.load.acknowledged) - self.load.deleted):
+            self.load.insist(lambda day=day: self.load.reader.receipts(day))
+
+    def await_halt(self):
+        def unhalted():
+            with suppress(Failed):
+                if self.load.wire.call("get-status")["halted"]:
+                    return ""
+            return "the catalog went backwards, and the cluster hasn't halted"
+
+        if text := wait_until_clear(unhalted):
+            raise Unrecovered(text)
+
+    def unrestored(self, *words):
+        try:
+            with self.record.request("restore", words=list(map(str, words))) as event:
+                event["reply"] = self.load.wire.command("cluster", "restore", *words)
+        except Failed as error:
+            return str(error)
+        return ""
+
+    def restore(self, *words):
+        """A machine may be killed meanwhile."""
+        victim = self.coordinator() if self.rng.random() < 0.7 else self.rng.choice(self.workers)
+        term = self.load.insist(lambda: self.load.wire.call("get-status"))["term"]
+
+        def unchanged():
+            with suppress(Failed):
+                return self.load.wire.call("get-status")["term"] == term
+
+        with ThreadPoolExecutor(1) as pool:
+            restoring = pool.submit(wait_until_clear, lambda: self.unrestored(*words))
+            if self.rng.random() < 0.6:
+                give_up_s = time.monotonic() + MOMENT_S
+                while unchanged() and time.monotonic() < give_up_s:  # A new term writes the new catalog.
+                    time.sleep(0.005)
+                time.sleep(self.rng.uniform(0, 0.5) ** 3)
+                self.inject("kill", [victim], recovering=True)()
+            if text := restoring.result():
+                raise Unrecovered(text)
+
+    def catalog(self):
+        """Every copy of the catalog is lost or old, and so is the backup. Nothing may go back."""
+        self.back_up()
+        self.list_receipts()
+        self.inject("lose_catalog", self.controls, self.rng.choice(STEPS))()
+        self.await_halt()
+        self.restore(self.backup)
+
+    def catalog_and_disks(self):
+        """The same with two bad disks, and maybe with no backup."""
+        self.back_up()
+        ends = [self.inject("lose_catalog", self.controls, self.rng.choice(STEPS))]
+        ends += [
+            self.inject(self.rng.choice(("old_disk", "empty_disk")), [m])
+            for m in self.rng.sample(self.workers, 2)
+        ]
+        for end in ends:
+            end()
+        self.await_halt()
+        self.restore(*[self.backup] * self.rng.randrange(2))
+
+    def emptied(self):
+        """All three control machines get new disks. A restore must refuse, or have everything.
+
+        After a refusal the old disks are found again, or the operator overrides it and all is sent again.
+        """
+        self.back_up()
+        self.list_receipts()
+        self.inject("kill", self.controls, self.rng.choice(STEPS))
+        lost_s = self.record.now()
+        for machine in self.controls:
+            machine.save_disk()
+        self.inject("empty_disk", self.controls)()
+        self.await_halt()
+        said = []
+
+        def unanswered():
+            said.append(self.unrestored(self.backup))
+            return "" if "--without" in said[-1] else said[-1]
+
+        if text := wait_until_clear(unanswered):
+            raise Unrecovered(text)
+        if not said[-1]:
+            return
+        self.load.expect("P5", self.load.acknowledged_s < lost_s, "a halted cluster took an upload")
+        if self.rng.random() < 0.5:
+            self.inject("old_disk", self.controls)()
+            self.restore(self.backup)  # It changes nothing unless the cluster is halted.
+        else:
+            self.override()
+
+    def override(self):
+        load, days = self.load, sorted(self.load.acknowledged)
+        self.record.note("beyond")
+        self.record.note("era-ends")
+        self.restore(self.backup, "--without", len(self.controls))
+        load.send_all_again()
+        for day in days:
+            load.insist(lambda day=day: load.publish(day))
+        self.record.note("era-begins", days=days)
