@@ -1,4 +1,4 @@
-"""CPU time and peak memory of `count_capture` on very large and on hostile inputs.
+"""CPU time and peak memory of `count_piece` on very large and on hostile inputs.
 
     python bench/capture_limits.py
 
@@ -22,7 +22,7 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 import numpy as np
 import zstandard
 
-from hypersum.capture.count import count_capture
+from hypersum.capture.pieces import count_piece
 from hypersum.errors import Refused
 from hypersum.matrix.cells import reuse_memory
 from tests.capture import forms
@@ -111,7 +111,7 @@ def run(name):
     reuse_memory()
     stream, start = Generated(CASES[name]()), time.process_time()
     try:
-        census = count_capture(stream, on_leaf=id, sample_stride=4096)
+        census = count_piece(stream, None, last=True, on_leaf=id, sample_stride=4096)
         outcome = f"{sum(hour.packets for hour in census.hours):,} packets"
     except Refused:
         outcome = "refused"

@@ -1,4 +1,4 @@
-"""Time `count_capture` for each format, link type, address family and compression.
+"""Time `count_piece` for each format, link type, address family and compression.
 
     python bench/formats.py [--packets 2e6] [--runs 3] [--threads 8] [--only WORD]
 
@@ -25,7 +25,7 @@ import numpy as np
 
 from bench.plain_captures import PACKETS, draw_pairs
 from hypersum.capture.compression import Content
-from hypersum.capture.count import count_capture
+from hypersum.capture.pieces import count_piece
 from hypersum.matrix.add import sum_tiles
 from hypersum.matrix.cells import reuse_memory
 from hypersum.matrix.keys import FIRST, LAST, Section
@@ -113,7 +113,7 @@ def check(leaves, keys):
 
 def count(path, threads):
     with path.open("rb") as file:
-        count_capture(file, on_leaf=(leaves := []).append, sample_stride=4096, threads=threads)
+        count_piece(file, None, last=True, on_leaf=(leaves := []).append, sample_stride=4096, threads=threads)
     return leaves
 
 
@@ -142,7 +142,7 @@ def measure(path, threads):
 def tiny_file_us():
     data, start = forms.pcap(forms.traffic(10, hours=1)[0]), time.process_time()
     for _ in range(10_000):
-        count_capture(io.BytesIO(data), on_leaf=id, sample_stride=4096)
+        count_piece(io.BytesIO(data), None, last=True, on_leaf=id, sample_stride=4096)
     return (time.process_time() - start) * 100
 
 

@@ -6,8 +6,7 @@ from collections import Counter
 from dataclasses import dataclass
 from itertools import pairwise
 
-from hypersum.capture.census import Census, PieceCensus
-from hypersum.capture.count import count_capture
+from hypersum.capture.census import PieceCensus
 from hypersum.capture.pieces import count_piece
 from hypersum.errors import Refused
 from hypersum.matrix.cells import fingerprint
@@ -17,7 +16,7 @@ from hypersum.matrix.tile import decode
 
 @dataclass
 class Counted:
-    census: Census
+    census: PieceCensus
     leaves: list
     cells: Counter  # (epoch hour, source, destination), or (epoch hour, "unaddressed", reason)
 
@@ -47,12 +46,11 @@ def pairs(cells):
 
 def count(capture, **options):
     stream = io.BytesIO(capture) if isinstance(capture, bytes) else capture
-    leaves, starts = [], []
-    census = count_capture(stream, on_leaf=leaves.append, on_start=starts.append, sample_stride=16, **options)
+    leaves = []
+    census = count_piece(stream, None, last=True, on_leaf=leaves.append, sample_stride=16, **options)
     assert stream.read(1) == b""
-    assert starts == ([census.first_hour] if census.packets else [])
     cells = checked_cells(census, leaves)
-    assert census.packets == census.skipped + cells.total()
+    assert census.end == min(options.get("skip", 0), census.end) + cells.total()
     return Counted(census, leaves, cells)
 
 

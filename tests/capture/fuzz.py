@@ -25,9 +25,8 @@ import numpy as np
 
 import hypersum
 from hypersum.capture import parallel
-from hypersum.capture.count import count_capture
-from hypersum.capture.evidence import PcapngWriter, copy_packets
-from hypersum.capture.pieces import NoHandOver
+from hypersum.capture.evidence import PcapngWriter, copy_piece
+from hypersum.capture.pieces import NoHandOver, count_piece
 from hypersum.capture.records import DETAIL
 from hypersum.errors import Refused
 from hypersum.native import _loops
@@ -133,7 +132,9 @@ def walk_exactly(rng, files):
 
 def outcome(stream, threads=1):
     try:
-        return count_capture(stream, on_leaf=lambda leaf: None, sample_stride=8, threads=threads)
+        return count_piece(
+            stream, None, last=True, on_leaf=lambda leaf: None, sample_stride=8, threads=threads
+        )
     except Refused as error:
         assert str(error).startswith("offset ")
         return None
@@ -157,9 +158,17 @@ def read_whole(rng, files):
             assert outcome(file.raw, threads=3) == census, data.hex()
     if census is None:
         return "refused"
-    assert sum(hour.packets for hour in census.hours) == census.packets
+    assert sum(hour.packets for hour in census.hours) == census.end
     writer = PcapngWriter(copy := io.BytesIO())
-    copy_packets(io.BytesIO(data), writer, lambda _, keys, hours: hours >= 0, census)
+    copy_piece(
+        io.BytesIO(data),
+        None,
+        last=True,
+        skip=0,
+        end=census.end,
+        writer=writer,
+        wanted=lambda _, keys, hours: hours >= 0,
+    )
     again = outcome(io.BytesIO(copy.getvalue()))
     assert [(hour.epoch_hour, hour.packets, hour.fingerprint) for hour in again.hours] == [
         (hour.epoch_hour, hour.packets, hour.fingerprint) for hour in census.hours

@@ -16,7 +16,9 @@ from hypothesis import strategies as st
 from xxhash import xxh3_128_digest
 
 from hypersum.capture import compression, parallel
-from hypersum.capture.count import count_capture, digest_prefix
+from hypersum.capture.old_digest import digest_all, digest_prefix
+from hypersum.capture.pieces import count_piece
+from hypersum.capture.records import Records
 from hypersum.errors import Refused
 from hypersum.native import _loops
 from tests.capture import forms
@@ -39,7 +41,9 @@ def small_pieces(monkeypatch):
 
 
 def census_of(data, threads=1):
-    return count_capture(io.BytesIO(data), on_leaf=lambda leaf: None, sample_stride=9, threads=threads)
+    return count_piece(
+        io.BytesIO(data), None, last=True, on_leaf=lambda leaf: None, sample_stride=9, threads=threads
+    )
 
 
 @each_codec
@@ -48,7 +52,7 @@ def test_members_of_any_size_give_the_plain_census(compress, size, small_pieces)
     data = DATA[:900] if size == 3 else DATA
     packed = compress(b"") + members(compress, data, size) + compress(b"") + bytes(8)
     expected = count(data)
-    assert expected.census.digest == xxh3_128_digest(data)
+    assert digest_all(io.BytesIO(packed))[:2] == (xxh3_128_digest(data), len(data))
     assert count(packed) == expected
     assert count(packed, threads=3) == expected
     assert count(Trickle(packed, cycle([1]))) == expected
@@ -76,10 +80,11 @@ def test_a_stream_cut_anywhere_is_a_prefix_of_the_whole(compress):
     for size in range(1, len(packed)):
         census = census_of(packed[:size])
         assert census.cut_short
-        assert census.size >= (400 if size >= len(first) else 0)
-        assert census.digest == digest_prefix(io.BytesIO(packed), census.size)
-        assert census.hours == census_of(data[: census.size]).hours
-        assert census.head == (whole.head if census.packets else b"")
+        digest, decoded, _ = digest_all(io.BytesIO(packed[:size]))
+        assert decoded >= (400 if size >= len(first) else 0)
+        assert digest == digest_prefix(io.BytesIO(packed), decoded)
+        assert census.hours == census_of(data[:decoded]).hours
+        assert census.head == (whole.head if census.end else b"")
     assert digest_prefix(io.BytesIO(packed), len(data) + 1) is None
 
 
@@ -95,7 +100,7 @@ def test_all_that_a_killed_compressor_flushed_is_counted(name):
         writer.compress(part) + writer.flush(flush) for part in (data[:500_000], data[500_000:])
     )
     census = census_of(packed)
-    assert (census.packets, census.size, census.cut_short) == (15_000, len(data), True)
+    assert (census.end, digest_all(io.BytesIO(packed))[1], census.cut_short) == (15_000, len(data), True)
 
 
 @each_codec
@@ -138,7 +143,7 @@ def test_a_cut_gives_the_same_census_on_threads(compress, small_pieces):
     packed = members(compress, DATA, 700)[:-200]
     counted = count(packed, threads=3)
     assert counted == count(packed)
-    assert counted.census.cut_short and counted.cells == Counter(KEYS[: counted.census.packets])
+    assert counted.census.cut_short and counted.cells == Counter(KEYS[: counted.census.end])
 
 
 @each_codec
@@ -154,8 +159,10 @@ def test_threads_decode_pieces_that_expand_a_lot(compress, monkeypatch):
 def test_a_file_that_shrinks_under_its_readers_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(parallel, "FILE_CHUNK_BYTES", 500)
     (path := tmp_path / "a.pcap").write_bytes(DATA)
+    feed = Records.feed
+    monkeypatch.setattr(Records, "feed", lambda *arguments: (path.write_bytes(b""), feed(*arguments)))
     with path.open("rb") as file, pytest.raises(Refused, match="shrank"):
-        count_capture(file, on_leaf=id, on_start=lambda _: path.write_bytes(b""), sample_stride=9, threads=2)
+        count_piece(file, None, last=True, on_leaf=id, sample_stride=9, threads=2)
 
 
 @given(st.lists(st.integers(0, 2)), st.lists(st.integers(0, 2), min_size=1, max_size=3), st.integers(0, 9))

@@ -14,7 +14,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hypersum.capture import cutting, leaves, parallel, piles
-from hypersum.capture.count import count_capture
+from hypersum.capture.cursor import read_packets
+from hypersum.capture.pieces import count_piece
 from hypersum.capture.threads import in_order, relay
 from hypersum.errors import Refused
 from tests.capture import forms
@@ -57,8 +58,7 @@ def test_any_windows_skip_and_threads_give_each_packet_once(plan, last_s, size, 
 
     census = result.census
     assert result.cells == Counter((second // 3600, *key) for _, second, key in counted)
-    assert (census.packets, census.skipped) == (len(plan), min(skip, len(plan)))
-    assert census.first_hour == seconds[0] // 3600
+    assert (census.first, census.end) == (0, len(plan))
     for hour in census.hours:
         within = [
             (index // size, second) for index, second, _ in counted if second // 3600 == hour.epoch_hour
@@ -83,7 +83,6 @@ def test_a_large_file_across_midnight_is_the_same_on_threads(form, tmp_path):
         counted = count(file, threads=4)
     assert counted == count(data)
     assert counted.cells == bulk_cells(seconds, sources)
-    assert counted.census.windows == 17
     assert [hour.windows for hour in counted.census.hours] == [((0, 10),), ((9, 17),)]
 
 
@@ -115,7 +114,7 @@ def test_a_growing_file_and_its_rest_add_up_to_the_finished_file():
     packets, keys = forms.traffic(100)
     data = forms.pcap(packets)
     short = count(data[:3001])
-    rest = count(COMPRESSORS["xz"](data), skip=short.census.packets)
+    rest = count(COMPRESSORS["xz"](data), skip=short.census.end)
     assert short.cells + rest.cells == Counter(keys)
     assert short.census.head == rest.census.head != count(forms.pcap(packets[1:])).census.head
 
@@ -155,10 +154,10 @@ def test_limits_on_hours_and_days(step_s, limit):
         count(bulk([*seconds, NOON - step_s], [*sources, 0]))
 
 
-def test_the_start_is_announced_before_the_second_packet_is_read():
-    stream, offsets = Trickle(forms.pcap([(NOON, FRAME)] * 9), iter(lambda: 10, 0)), []
-    count_capture(stream, on_leaf=id, on_start=lambda _: offsets.append(stream.file.tell()), sample_stride=1)
-    assert offsets == [80]
+def test_the_first_packet_is_read_without_the_second():
+    stream = Trickle(forms.pcap([(NOON, FRAME)] * 9), iter(lambda: 10, 0))
+    [first] = read_packets(stream, None, last=True, skip=0, end=1)
+    assert (first.details["second"].tolist(), stream.file.tell()) == ([NOON], 80)
 
 
 @pytest.mark.parametrize("threads", [1, 3])
@@ -173,10 +172,9 @@ def test_errors_of_the_stream_and_callbacks_pass_through_and_leave_no_thread(com
     for stream, options in [
         (Trickle(data, (99 if reads < 9 else fail() for reads in forever())), {"on_leaf": id}),
         (io.BytesIO(data), {"on_leaf": fail}),
-        (io.BytesIO(data), {"on_leaf": id, "on_start": fail}),
     ]:
         with pytest.raises(ConnectionResetError) as caught:
-            count_capture(stream, sample_stride=1, threads=threads, **options)
+            count_piece(stream, None, last=True, sample_stride=1, threads=threads, **options)
         assert caught.value is error
     assert set(threading.enumerate()) <= before
 

@@ -8,7 +8,7 @@ from collections import Counter
 
 import pytest
 
-from hypersum.capture.evidence import PcapngWriter, copy_packets
+from hypersum.capture.evidence import PcapngWriter, copy_piece
 from hypersum.matrix.keys import Section
 from tests.capture import forms
 from tests.capture.counting import count
@@ -27,7 +27,8 @@ def everything(section, keys, hours):
 def evidence(*captures):
     writer = PcapngWriter(out := io.BytesIO())
     for data in captures:
-        copy_packets(io.BytesIO(data), writer, everything, count(data).census, "tap7/ü\udcff.pcap")
+        options = {"writer": writer, "wanted": everything, "comment": "tap7/ü\udcff.pcap"}
+        copy_piece(io.BytesIO(data), None, last=True, skip=0, end=count(data).census.end, **options)
     return out.getvalue()
 
 
@@ -38,13 +39,13 @@ def tshark(data, *fields):
 
 
 @pytest.mark.parametrize("name", FORMATS)
-def test_only_wanted_packets_that_the_census_counted(name):
+def test_only_wanted_packets_in_the_range(name):
     def wanted(section, keys, hours):
         return (hours == HOUR) & (section == Section.SRC4) & (keys[:, 0] >> 32 == 0x0A000001)
 
-    census = count(FORMATS[name](PACKETS[:250]), skip=40).census
     grown = io.BytesIO(forms.members(forms.COMPRESSORS["gzip"], FORMATS[name](PACKETS), 999))
-    copied = copy_packets(grown, PcapngWriter(out := io.BytesIO()), wanted, census)
+    writer = PcapngWriter(out := io.BytesIO())
+    copied = copy_piece(grown, None, last=True, skip=40, end=250, writer=writer, wanted=wanted)
     expected = Counter(key for key in KEYS[40:250] if key[:2] == (HOUR, "10.0.0.1"))
     assert count(out.getvalue()).cells == expected
     assert copied == expected.total() > 10

@@ -6,7 +6,7 @@ from itertools import cycle
 
 import pytest
 
-from hypersum.capture.count import NotACapture
+from hypersum.capture.pieces import NotACapture
 from hypersum.errors import Refused
 from tests.capture import forms
 from tests.capture.counting import Trickle, count
@@ -24,7 +24,7 @@ def test_every_format_in_reads_of_any_size(name):
     data = FORMATS[name](PACKETS)
     counted = count(data)
     assert counted.cells == Counter(KEYS)
-    assert (counted.census.size, counted.census.cut_short) == (len(data), False)
+    assert not counted.census.cut_short
     for sizes in [1], [3, 200, 17]:
         assert count(Trickle(data, cycle(sizes))) == counted
 
@@ -36,7 +36,7 @@ def test_every_link_has_a_key_only_with_both_addresses(name, pair):
     frame = wrap(ip(*pair))
     assert count(pcap([(NOON, frame)], link)).cells == {(HOUR, *pair): 1}
     cut = count(forms.pcapng([(NOON, frame[:size]) for size in range(len(frame))], link)).census
-    assert sum(cut.unaddressed.values()) == cut.packets == len(frame)
+    assert sum(cut.unaddressed.values()) == cut.end == len(frame)
     assert cut.unaddressed.keys() <= {"truncated", "mpls-payload"}
 
 
@@ -112,7 +112,7 @@ def test_erf_record_types_and_extension_headers():
 @pytest.mark.parametrize("data", [b"", pcap([]), NG.section(), START])
 def test_empty_and_header_only_files_are_zero_packets(data):
     census = count(data).census
-    assert (census.packets, census.cut_short, census.first_hour, census.hours) == (0, False, None, ())
+    assert (census.end, census.cut_short, census.head, census.hours) == (0, False, b"", ())
 
 
 @pytest.mark.parametrize("name", ["pcap", "pcap-modified-big-endian", "pcapng", "pcapng-big-endian", "erf"])
@@ -125,7 +125,6 @@ def test_a_file_cut_anywhere_counts_its_whole_records(name):
         packets = sum(end <= size for end in ends[1:])
         assert counted.cells == Counter(KEYS[:packets])
         assert counted.census.cut_short == (size not in ends and (size, name[:6]) != (28, "pcapng"))
-        assert counted.census.size == size
         assert counted.census.head == (whole.head if packets else b"")
 
 
@@ -134,7 +133,7 @@ def test_a_cut_is_not_mistaken_for_damage():
     older = pcap([(NOON - 10**6, FRAME)] * 3) + forms.pcapng(PACKETS[:2])
     data = pcap([(NOON, FRAME), (NOON, FRAME + older)], snap_length=64)
     for size in range(75, len(data)):
-        assert count(data[:size]).census.packets == 1
+        assert count(data[:size]).census.end == 1
 
 
 def test_a_record_may_hold_a_little_more_than_its_wire_length():

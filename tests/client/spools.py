@@ -6,7 +6,7 @@ import io
 import os
 from pathlib import Path
 
-from hypersum.capture.count import count_capture
+from hypersum.capture.pieces import count_piece
 from hypersum.client import tapfiles
 from hypersum.errors import Unavailable
 from hypersum.periods import day_of
@@ -25,10 +25,12 @@ class NotingCluster:
     def upload(self, tap, name, body, **_):
         if not self.up:
             raise Unavailable("down")
-        census = count_capture(io.BytesIO(b"".join(body.chunks())), on_leaf=id, sample_stride=1)
-        self.sent.append((name, census.packets))
+        census = count_piece(
+            io.BytesIO(b"".join(body.chunks())), None, last=True, on_leaf=id, sample_stride=1
+        )
+        self.sent.append((name, census.end))
         days = tuple({day_of(hour.epoch_hour) for hour in census.hours})
-        return Ack(name, "", census.packets, census.packets, 1, False, census.cut_short, {}, days)
+        return Ack(name, "", census.end, census.end, 1, False, census.cut_short, {}, days)
 
     def call(self, sign_off, **_):
         self.signed.append((sign_off.tap, sign_off.day))

@@ -40,25 +40,6 @@ class PieceCensus(Struct, frozen=True, gc=False):
     rule: int = COUNTING_RULE
 
 
-class Census(Struct, frozen=True, gc=False):
-    """`digest` to `first_hour` describe the whole file; the rest leaves out skipped packets."""
-
-    digest: bytes  # XXH3-128 of all the decompressed bytes.
-    size: int  # How many of them there are.
-    head: bytes  # Digest of the first packet's record, which a file shares with its longer self.
-    packets: int
-    cut_short: bool
-    first_hour: int | None  # The epoch hour of the first packet in the file, if it has one.
-    skipped: int  # Leading packets that a shorter version of the file has already added.
-    hours: tuple[HourCount, ...]
-    unaddressed: dict[str, int]  # Packets by reason.
-    rule: int = 1
-
-    @property
-    def windows(self) -> int:
-        return -(-self.packets // WINDOW_PACKETS)
-
-
 class Leaf(Struct, frozen=True):
     """The sum of up to 64 windows for one hour, in both orientations, in the tile format."""
 

@@ -1,7 +1,7 @@
 """Cut a capture into windows and hours, give every packet a time, and enforce the limits on time."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import replace
 
 from hypersum.capture.carry import Carry
@@ -18,18 +18,10 @@ MAX_UNTIMED = 1_000_000  # Packets before the first timestamp. They wait in memo
 class Cutter:
     """Goes on from `start`. Windows are numbered, and `skip` is counted, from the capture's beginning."""
 
-    def __init__(
-        self,
-        start: Carry,
-        skip: int,
-        *,
-        keep_keys: bool,
-        on_start: Callable[[int], None] = lambda epoch_hour: None,
-    ) -> None:
+    def __init__(self, start: Carry, skip: int, *, keep_keys: bool) -> None:
         """Without `keep_keys`, a window's keys last only until the next are asked for."""
         self._keep_keys = keep_keys
         self.records = Records(start.bookmark)
-        self._on_start = on_start
         self._skip = skip
         self._window = Window(start.position)
         self._waiting: list[HourKeys] = []
@@ -57,7 +49,6 @@ class Cutter:
             records.fill(window, min([end, *marks]) - first)
             if marks and window.packets == marks[0]:
                 self.identities[marks.pop(0)] = window.position.identity
-                self._find_start()
             if window.packets == end or records.ended:
                 yield from self.end_window()
 
@@ -90,7 +81,6 @@ class Cutter:
         seconds = self._window.seconds
         if len(timed := seconds[seconds != UNTIMED]):
             self.first_s = int(timed[0])
-            self._on_start(self.first_s // 3600)
         elif self.records.ended:
             raise self.records.refusal("no packet has a timestamp from 1970 to 9999, so none has an hour")
         elif self._window.packets >= MAX_UNTIMED:

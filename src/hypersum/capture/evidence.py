@@ -11,7 +11,6 @@ from typing import BinaryIO
 import numpy as np
 import numpy.typing as npt
 
-from hypersum.capture.census import Census
 from hypersum.capture.compression import Chunk, Stream
 from hypersum.capture.cursor import read_packets
 from hypersum.capture.records import USUAL_SNAP_LENGTH
@@ -50,25 +49,6 @@ class PcapngWriter:
     def _block(self, kind: int, body: bytes) -> None:
         size = struct.pack("<I", len(body) + 12)
         self._file.write(struct.pack("<I", kind) + size + body + size)
-
-
-def copy_packets(
-    stream: Stream, writer: PcapngWriter, wanted: Wanted, census: Census, comment: str = ""
-) -> int:
-    """Copy the wanted packets that `census` counted, in the file's order, and return how many.
-
-    That leaves out those it skipped, and any that the file has gained since.
-    """
-    return copy_piece(
-        stream,
-        None,
-        last=True,
-        skip=census.skipped,
-        end=census.packets,
-        writer=writer,
-        wanted=wanted,
-        comment=comment,
-    )
 
 
 def copy_piece(

@@ -73,21 +73,7 @@ def count_piece(
     the cause, or `NoHandOver` if the file has to be counted as one piece.
     """
     start = open_carry(carry)
-    cutter = Cutter(start, skip, keep_keys=threads > 1)
-    return count_with(cutter, stream, start, last, on_leaf, on_carry, sample_stride, threads)
-
-
-def count_with(
-    cutter: Cutter,
-    stream: Stream,
-    start: Carry,
-    last: bool,
-    on_leaf: Callable[[Leaf], None],
-    on_carry: Callable[[bytes], None],
-    sample_stride: int,
-    threads: int,
-) -> PieceCensus:
-    tally = Tally()
+    cutter, tally = Cutter(start, skip, keep_keys=threads > 1), Tally()
 
     def cut(chunk: Chunk) -> list[HourKeys] | None:
         return None if cutter.records.ended else list(cutter.cut(chunk))

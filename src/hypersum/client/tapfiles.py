@@ -74,23 +74,14 @@ def day_at(time_s: float) -> str:
     return day_of(int(time_s // 3600))
 
 
-class _Started(Exception):
-    pass
-
-
 @lru_cache(maxsize=1024)
 def first_day(path: Path, stamp: Stamp) -> str | None:
     """Return the day of a file's first packet, or None if none can be read. `stamp` keys the cache."""
-    from hypersum.capture.count import count_capture
+    from hypersum.capture.cursor import read_packets
 
-    def stop(epoch_hour: int) -> None:
-        raise _Started(epoch_hour)
-
-    try:
-        with suppress(HypersumError, OSError), path.open("rb") as file:
-            count_capture(file, on_leaf=lambda _: None, on_start=stop, sample_stride=1)
-    except _Started as started:
-        return day_of(started.args[0])
+    with suppress(HypersumError, OSError), path.open("rb") as file:
+        for packets in read_packets(file, None, last=True, skip=0, end=1):
+            return day_at(int(packets.details["second"][0]))
     return None
 
 
