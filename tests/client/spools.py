@@ -26,7 +26,7 @@ class NotingCluster:
         if not self.up:
             raise Unavailable("down")
         census = count_piece(
-            io.BytesIO(b"".join(body.chunks())), None, last=True, on_leaf=id, sample_stride=1
+            io.BytesIO(body.read(0, body.size)), None, last=True, on_leaf=id, sample_stride=1
         )
         self.sent.append((name, census.end))
         days = tuple({day_of(hour.epoch_hour) for hour in census.hours})
