@@ -139,14 +139,22 @@ def test_small_blocks_windows_and_pieces(kind, level, window_log, flush_every, s
 
 
 def test_blocks_that_keep_repeating_their_tables():
-    data = traffic("flood", 200_000)
-    packed = zstd(data, 16, flush_every=2000, checksum=False, source_size=len(data))
+    data = traffic("flood", 400_000)
+    packed = zstd(data, 16, flush_every=2000, checksum=False, window_log=14, source_size=len(data))
     with patch.object(handover_blocks, "with_tables", wraps=handover_blocks.with_tables) as spelled:
         content, _, carries = decode(packed, every(300, packed))
     modes = [block[at] for (block, at, _), _ in spelled.call_args_list]
     assert sum(len(handover_blocks.defined_tables(mode)) < 3 for mode in modes) > 50
     assert content == data
-    assert max(len(Content(io.BytesIO(), carry=carry).source.peek(0)) for carry in carries) < 2000
+    assert max(map(len, carries)) < 20_000
+
+
+def test_a_match_from_before_the_frames_start_is_refused():
+    start = handover_blocks.frame_header(1 << 20) + b"".join(handover_blocks.raw(bytes(range(200))))
+    end = handover_blocks.head(handover_blocks.RAW, 0, last=1)
+    for distance, expected in (200, (bytes(range(200)) * 2, False)), (201, "the compressed data is damaged"):
+        packed = start + handover_blocks.match(distance + handover_blocks.OLDEST_OFFSET, 200) + end
+        assert outcome(packed, [len(start)]) == outcome(packed) == expected
 
 
 @pytest.mark.parametrize("period", [1, 2, 3, 8, 254, 255, 256, 257, 511, 513, 770, 1023, 1025, 1282, 2047])

@@ -3,6 +3,9 @@
 By RFC 8878, a block takes from earlier ones only the window, three repeat offsets, a Huffman table and
 three sequence tables. All of these are carried. Made-up blocks read the window and the offsets out of
 one decoder, and set them in the next. The tables are copied from the blocks that last defined them.
+
+A frame that is cut within its first window is carried as its own blocks, and decoded again. That is
+smaller, and leaves no made-up content where a damaged block could take it for the frame's.
 """
 
 import random
@@ -38,6 +41,7 @@ class _State(msgspec.Struct, array_like=True):
     stated_size: int | None
     checksum: Xxh64 | None
     size: int = 0
+    given: int = 0  # Content that earlier pieces have yielded, and that is decoded again.
     ended: bool = False  # Only the checksum is left.
     window: bytes = b""  # Compressed.
     offsets: list[int] = []  # Oldest first.
@@ -206,6 +210,8 @@ class _SpanningFrame:
         self._decoder = _Decoder(buffers)
         self._literals: Chunk | None = None  # The last block to define a Huffman table.
         self._sections: dict[int, Chunk] = {}  # For each sequence table, the last section to define it.
+        self._start = None if state.offsets or source.last else source.offset  # Of the frame's first block.
+        self._first_runs: list[Chunk] = []
 
     def content(self) -> Iterator[Chunk]:
         source, state = self._source, self._state
@@ -216,7 +222,8 @@ class _SpanningFrame:
                 state.size += len(chunk)
                 if state.checksum:
                     state.checksum.update(chunk)
-                yield chunk
+                if (new := state.size - state.given) > 0:
+                    yield chunk[-new:]
             state.ended = self._blocks.ended
         missing = 0 if state.stated_size is None else state.stated_size - state.size
         if missing < 0 or (missing and state.ended):
@@ -248,6 +255,8 @@ class _SpanningFrame:
         """Runs of blocks. The first block with sequences gets the tables that this decoder hasn't seen."""
         lacks_tables = any(self._state.tables)
         for run in self._blocks.runs():
+            if self._is_in_first_window():
+                self._first_runs.append(run)
             starts = self._blocks.starts
             spans = [
                 (start, end)
@@ -267,6 +276,11 @@ class _SpanningFrame:
             if run:
                 yield run
 
+    def _is_in_first_window(self) -> bool:
+        if self._start is None:
+            return False
+        return max(self._state.size, self._source.offset - self._start) <= self._state.window_bytes
+
     def _note_tables(self, newest_first: Iterable[Chunk]) -> None:
         literals: Chunk | None = None
         sections: dict[int, Chunk] = {}
@@ -281,6 +295,9 @@ class _SpanningFrame:
         state = self._state
         if state.ended:
             return _State(state.window_bytes, state.stated_size, state.checksum, state.size, ended=True)
+        if self._is_in_first_window():
+            self._source.unread(b"".join(self._first_runs))
+            return _State(state.window_bytes, state.stated_size, state.checksum and Xxh64(), given=state.size)
         if self._literals:
             state.literals = bytes(self._literals[HEAD_BYTES : blocks.literals_end(self._literals)])
         for index, section in self._sections.items():
