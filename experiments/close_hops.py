@@ -25,6 +25,7 @@ from bench import queries_day as day
 from bench.queries import ask_hypersum, source_of
 from hypersum.client import progress
 from hypersum.deploy import local
+from hypersum.deploy.local_processes import stop
 
 FILE_CELLS = 900_000
 PIECES = 16
@@ -119,7 +120,7 @@ def main() -> None:
                 spans = spans_of(options.folder, start_s, end_s)
             report(spans, start_s, options.nodes)
     finally:
-        local.down(cluster.directory)
+        stop([node.pid for node in cluster.nodes])
 
 
 if __name__ == "__main__":

@@ -38,7 +38,7 @@ def _bands_after(new_cells, made=(9, 11, 10), down=()):
     )
     samples = tuple(b"\x01\x00" + at.to_bytes(2) for at in range(new_cells // Shape().sample_stride))
     leaves = [LeafEntry(0, Ref("day/leaf", ("0",), 0, 1), new_cells, samples)]
-    old = {WHOLE_DAY: Page(merge([]), tiles)}
+    old = {WHOLE_DAY: Page(merge([]), tiles, (FIRST, cuts[made[0]], cuts[made[0] + made[1]]))}
     return plan_bands(day="day", round_id="1", old=old, leaves=leaves, workers=workers, shape=Shape())
 
 

@@ -6,6 +6,7 @@ from collections import Counter
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from hypersum.matrix.cells import count_keys, sample_keys
 from hypersum.matrix.keys import Section
@@ -51,6 +52,7 @@ class Day:
         )
         results = await asyncio.gather(*(drive(band, self._dispatch, frozenset) for band in bands))
         self.pages = join_pages(part for result in results for part in result.pages.items())
+        self.pages[WHOLE_DAY] = replace(self.pages[WHOLE_DAY], bands=tuple(band.lo for band in bands))
         self.truth.update(keys)
         return sum(
             len(self.world.blobs[blob]) for blob in self.world.blobs.keys() - before if ".tile" in blob

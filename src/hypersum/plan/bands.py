@@ -4,9 +4,8 @@ A band needs nothing from any other, so its lead plans and drives the rest alone
 """
 
 from bisect import bisect_left
-from collections import Counter
 from collections.abc import Mapping, Sequence
-from itertools import accumulate, pairwise
+from itertools import pairwise
 from math import isqrt
 from types import MappingProxyType
 from typing import TypeVar
@@ -23,7 +22,7 @@ T = TypeVar("T")
 MAX_SAMPLES = 50_000  # Hundreds for each band. Sorting all of a full day's would take seconds.
 TEAM = 32
 NO_HOMES: Mapping[str, str] = MappingProxyType({})
-# Moving a band's edge rewrites the hours' tiles that lie across it, and gives its lead more peers.
+# Moving a band's edge rewrites the hours' tiles that lie across it, and wastes the slices that were pushed.
 MAX_KEPT_SHARE = 1.5
 
 
@@ -38,6 +37,15 @@ class Shape(Struct, frozen=True):
         """About 32 samples then decide each cut, which keeps the busiest task under twice the mean."""
         return max(1, self.tile_cells // 64)
 
+    @property
+    def least_task_weight(self) -> int:
+        return max(1, self.tile_cells // 8)
+
+    @property
+    def most_task_weight(self) -> int:
+        """It leaves a tile room to grow."""
+        return max(1, self.tile_cells * 6 // 10)
+
 
 class Worker(Struct, frozen=True, array_like=True):
     id: str
@@ -45,7 +53,6 @@ class Worker(Struct, frozen=True, array_like=True):
 
 
 Team = Sequence[Worker]
-Share = tuple[bytes, bytes, Team]  # A band's keys, and who adds them.
 
 
 class Band(Struct, frozen=True):
@@ -59,7 +66,8 @@ class Band(Struct, frozen=True):
     shape: Shape
     task_weight: int = field(name="task_cells")
     alone: bool  # No other band reads these leaves.
-    origins: bytes = b""  # For each leaf, how far round the cluster it lies, in 256ths.
+    seats: tuple[str, ...]  # The whole team, with those who take no work.
+    origins: bytes  # For each leaf, how far round the cluster it lies, in 256ths.
     guests: tuple[Worker, ...] = ()  # Outside the team. They only add to old tiles that they hold.
     homes: dict[str, str] = {}  # The node of each holder of an old tile, where their names differ.
     merge: bool = False  # Nobody waits for this round, so it may merge old additions.
@@ -73,6 +81,21 @@ def teams_of(nodes: Sequence[T], size: int = TEAM) -> list[Sequence[T]]:
     """Cut into even runs. The square root keeps both the coordinator's and each lead's peers few."""
     count = -(-len(nodes) // max(size, isqrt(len(nodes))))
     return [nodes[len(nodes) * at // count : len(nodes) * (at + 1) // count] for at in range(count)]
+
+
+def shares_of(starts: Sequence[bytes], teams: Sequence[T]) -> list[tuple[bytes, bytes, T]]:
+    """Return each band's keys, and the team that adds them."""
+    bounds = pairwise([*starts, LAST])
+    return [(lo, hi, teams[at * len(teams) // len(starts)]) for at, (lo, hi) in enumerate(bounds)]
+
+
+def origin_of(position: int, workers: int) -> int:
+    return 256 * position // workers
+
+
+def seat_of(origin: int, team: Sequence[T]) -> T:
+    """Return the member of a team who gathers the leaves from that far round the cluster."""
+    return team[origin * len(team) // 256]
 
 
 def plan_bands(
@@ -106,12 +129,12 @@ def plan_bands(
 
     teams = [team for team in teams_of(workers, shape.fan_in) if any(worker.cores for worker in team)]
     count = max(1, min(len(teams), total // (4 * shape.tile_cells)))
-    shares = _as_before(tiles[WHOLE_DAY], teams, marks, count, homes) or _afresh(
-        tiles[WHOLE_DAY], teams, marks, count
-    )
-    # Tasks are small enough to keep every core busy, and leave their tiles room to grow.
+    starts = old[WHOLE_DAY].bands if WHOLE_DAY in old else ()
+    if len(starts) > len(teams) or not _are_even(starts, marks, count):
+        starts = _afresh(tiles[WHOLE_DAY], marks, count)
+    # Tasks are small enough to keep every core busy.
     fair_share = total // (2 * sum(worker.cores for worker in workers))
-    task_weight = max(1, shape.tile_cells // 8, min(fair_share, shape.tile_cells * 6 // 10))
+    task_weight = max(shape.least_task_weight, min(fair_share, shape.most_task_weight))
 
     position = {worker.id: index for index, worker in enumerate(workers)}
 
@@ -119,7 +142,7 @@ def plan_bands(
         return position.get(nodes_of(leaf.ref, homes)[0], 0)
 
     leaves = sorted(leaves, key=lambda leaf: (leaf.epoch_hour, origin(leaf)))
-    origins = bytes(256 * origin(leaf) // len(workers) for leaf in leaves)
+    origins = bytes(origin_of(origin(leaf), len(workers)) for leaf in leaves)
 
     def band(lo: bytes, hi: bytes, team: Team) -> Band:
         own = {period: tuple(overlapping(run, lo, hi)) for period, run in tiles.items()}
@@ -136,50 +159,31 @@ def plan_bands(
             team=tuple(worker for worker in team if worker.cores),
             shape=shape,
             task_weight=task_weight,
-            alone=len(shares) == 1,
+            alone=len(starts) == 1,
+            seats=tuple(worker.id for worker in team),
             origins=origins,
             guests=tuple(worker for worker in guests if worker.cores),
             homes={holder: homes[holder] for holder in holders if holder in homes},
             merge=merge,
         )
 
-    return [band(*share) for share in shares]
+    return [band(*share) for share in shares_of(starts, teams)]
 
 
-def _afresh(
-    tiles: Sequence[TileEntry], teams: Sequence[Team], marks: Sequence[Mark], count: int
-) -> list[Share]:
+def _afresh(tiles: Sequence[TileEntry], marks: Sequence[Mark], count: int) -> tuple[bytes, ...]:
     def at_an_edge(cut: bytes) -> bytes:
-        """A tile that lies across a cut is written again, which only a swamped one is worth."""
+        """A tile that lies across a cut is written again, which is only worth it if it gains much."""
         for tile in overlapping(tiles, cut, cut):
             if weight(marks_within(marks, tile.lo, tile.hi)) <= 2 * tile_weight(tile):
                 return tile.lo
         return cut
 
-    cuts = sorted({LAST, *(at_an_edge(lo) for lo, _, _ in split(FIRST, LAST, marks, count))})
-    return [(lo, hi, teams[at * len(teams) // (len(cuts) - 1)]) for at, (lo, hi) in enumerate(pairwise(cuts))]
+    return tuple(sorted({at_an_edge(lo) for lo, _, _ in split(FIRST, LAST, marks, count)}))
 
 
-def _as_before(
-    tiles: Sequence[TileEntry],
-    teams: Sequence[Team],
-    marks: Sequence[Mark],
-    count: int,
-    homes: Mapping[str, str],
-) -> list[Share]:
-    """Leave each team the run of the day's tiles that it made, or return nothing if that is too uneven."""
-    team_of = {worker.id: at for at, team in enumerate(teams) for worker in team}
-    # Counting them, rather than following their makers, lets a stray tile shift the cuts by just one.
-    made, maker = Counter[int](), 0
-    for tile in tiles:
-        made[maker := team_of.get(nodes_of(tile.ref, homes)[0], maker)] += 1
-    owners = sorted(made.items())
-    edges = pairwise(accumulate((number for _, number in owners), initial=0))
-    shares = [
-        (tiles[a].lo, tiles[b - 1].hi, teams[at]) for (at, _), (a, b) in zip(owners, edges, strict=True)
-    ]
-    most = MAX_KEPT_SHARE * weight(marks) / count
-    return shares if all(weight(marks_within(marks, lo, hi)) <= most for lo, hi, _ in shares) else []
+def _are_even(starts: Sequence[bytes], marks: Sequence[Mark], count: int) -> bool:
+    weights = [weight(marks_within(marks, lo, hi)) for lo, hi in pairwise([*starts, LAST])]
+    return bool(starts) and max(weights) <= MAX_KEPT_SHARE * weight(marks) / count
 
 
 def _sampled_within(leaf: LeafEntry, lo: bytes, hi: bytes) -> LeafEntry:

@@ -38,11 +38,6 @@ def tile_weight(tile: TileEntry) -> int:
     return max(tile.cells, min(tile.ref.size // WORD_BYTES, tile.cells * Section.SRC6.words))
 
 
-def is_swamped(tile: TileEntry, new_weight: int, target: int) -> bool:
-    """Whether so much is new that the tile is better written again, perhaps by several tasks."""
-    return new_weight > min(tile_weight(tile), (1 + SLACK) * target)
-
-
 def marks_within(marks: Sequence[Mark], lo: bytes, hi: bytes) -> Sequence[Mark]:
     return marks[bisect_left(marks, (lo, 0)) : bisect_left(marks, (hi, 0))]
 

@@ -32,6 +32,7 @@ class Page(Struct, frozen=True):
 
     summary: Summary
     tiles: tuple[TileEntry, ...]
+    bands: tuple[bytes, ...] = ()  # Of a whole day: where each band of its last round began.
 
 
 class Part(Struct, frozen=True, array_like=True):

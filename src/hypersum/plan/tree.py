@@ -5,34 +5,20 @@ tasks are bounded in cells at every level and no worker holds the top of the tre
 """
 
 from bisect import bisect_left
-from collections import Counter
-from collections.abc import Generator, Iterator, Mapping, Sequence
+from collections.abc import Generator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import count, groupby
-from typing import NamedTuple
 
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan.bands import Band, nodes_of
-from hypersum.plan.cuts import (
-    READ_SHARE,
-    SLACK,
-    WORD_BYTES,
-    Mark,
-    Stretch,
-    is_swamped,
-    marks_within,
-    overlapping,
-    recut,
-    tile_weight,
-    weight,
-)
+from hypersum.plan.bands import Band, seat_of
+from hypersum.plan.cuts import Mark, Stretch, overlapping, recut
 from hypersum.plan.manifest import TileEntry
-from hypersum.plan.merging import paced_merges
 from hypersum.plan.task import Coverage, Input, Order, Result
+from hypersum.plan.tiling import Cut, Tiling
 
-MAX_RUNS_APPENDED = 4  # More are added up first, or each period's tasks would all fetch from each of them.
-FULL_SHARE = 0.8  # Of a tile's cells. A background round splits a fuller tile, so that a close needn't.
-MIN_LEAVES_EACH = 4  # With fewer for each worker, the first level would hardly shrink anything.
+MIN_LEAVES_EACH = 2  # With fewer for each worker, the first level would hardly shrink anything.
+# With more tasks than this for each core, each fetching from every run, a level that adds the runs up pays.
+MAX_LAST_TASKS = 4
 
 
 @dataclass(frozen=True, eq=False)
@@ -78,16 +64,6 @@ class _Run:
     tasks: Sequence[Task] = ()
 
 
-class _Cut(NamedTuple):
-    """A task to be, without its new inputs."""
-
-    stretch: Stretch
-    near: tuple[str, ...] = ()
-    old: tuple[TileEntry, ...] = ()
-    kept: tuple[int, ...] = ()
-    most_cells: int = 0
-
-
 def levels(band: Band, results: Mapping[int, Result]) -> Generator[list[Task], None, None]:
     """Yield each level's tasks. The caller fills in their `results` before asking for the next."""
     tree = _Tree(band, results)
@@ -109,11 +85,8 @@ def levels(band: Band, results: Mapping[int, Result]) -> Generator[list[Task], N
         if shared or len(runs) > band.shape.fan_in:
             hours[hour] = tree.gather_leaves(runs)
     yield from tree.flush()
-    most = dict.fromkeys(hours, band.shape.fan_in)
-    if len(band.team) > MAX_RUNS_APPENDED:
-        most |= {hour: min(most[hour], MAX_RUNS_APPENDED) for hour in hours if band.old[hour]}
-    while any(len(runs) > most[hour] for hour, runs in hours.items()):
-        hours = {hour: tree.gather(runs) if len(runs) > most[hour] else runs for hour, runs in hours.items()}
+    while many := [hour for hour, runs in hours.items() if tree.is_too_many(runs, hour)]:
+        hours |= {hour: tree.gather(hours[hour]) for hour in many}
         yield from tree.flush()
 
     day: list[_Run] = []
@@ -139,43 +112,57 @@ class _Tree:
         self.ids, self.level = count(), 1
         self.planned: list[Task] = []
         self.team = [worker.id for worker in band.team]
-        self.workers = {*self.team, *(worker.id for worker in band.guests)}
+        self.growing = {WHOLE_DAY, max(leaf.epoch_hour for leaf in band.leaves) % 24}
 
     def flush(self) -> Generator[list[Task], None, None]:
         if self.planned:
             tasks, self.planned, self.level = self.planned, [], self.level + 1
             yield tasks
 
+    def is_too_many(self, runs: list[_Run], hour: int) -> bool:
+        """Whether an hour's runs are better added up before they go into its tiles and the day's."""
+        if len(runs) > self.band.shape.fan_in:
+            return True
+        if len(runs) <= MAX_LAST_TASKS or len(self.team) == 1 or not self.band.old[hour]:
+            return False
+        tasks = sum(len(self._cuts(runs, period)) for period in (hour, WHOLE_DAY))
+        return tasks > MAX_LAST_TASKS * sum(worker.cores for worker in self.band.team)
+
     def gather_leaves(self, runs: list[_Run]) -> list[_Run]:
         """Of many leaves, worker i of every team adds those that lie on team i. Then it has few peers."""
-        team, origins = self.team, self.band.origins
-        if len(runs) < MIN_LEAVES_EACH * len(team) or not origins:
+        seats, origins = self.band.seats, self.band.origins
+        if len(runs) < MIN_LEAVES_EACH * len(seats):
             return self.gather(runs)
-        places = groupby(runs, lambda run: origins[run.covers[0] - 1] * len(team) // 256)
-        return [total for at, own in places for total in self.gather(list(own), team[at : at + 1])]
+        places = groupby(runs, lambda run: seat_of(origins[run.covers[0] - 1], seats))
+        return [total for seat, own in places for total in self.gather(list(own), seat)]
 
-    def gather(self, runs: list[_Run], team: Sequence[str] = ()) -> list[_Run]:
+    def gather(self, runs: list[_Run], worker: str = "") -> list[_Run]:
         """Add the runs in groups of like size. Group i of n goes to the i-th n-th of the team, so
         that a worker reads from one stretch of the cluster and not from all of it."""
-        groups, team = -(-len(runs) // self.band.shape.fan_in), team or self.team
-        return [
-            self.add(
-                runs[len(runs) * index // groups : len(runs) * (index + 1) // groups],
-                period=None,
-                near=team[len(team) * index // groups : -(-len(team) * (index + 1) // groups)],
-            )
-            for index in range(groups)
-        ]
+        band, totals = self.band, []
+        groups, team = -(-len(runs) // band.shape.fan_in), [worker] if worker else self.team
+        # Where a node's tasks would only queue for its one core, they are cut no smaller than they must be.
+        alone = worker and all(member.cores == 1 for member in band.team)
+        target = band.shape.most_task_weight if alone else band.task_weight
+        for index in range(groups):
+            own = runs[len(runs) * index // groups : len(runs) * (index + 1) // groups]
+            near = tuple(team[len(team) * index // groups : -(-len(team) * (index + 1) // groups)])
+            stretches = recut(band.lo, band.hi, (), self._marks(own), target)
+            totals.append(self._plan(own, None, [Cut(stretch, near) for stretch in stretches]))
+        return totals
 
-    def add(self, runs: list[_Run], *, period: int | None, near: Sequence[str] = ()) -> _Run:
-        band = self.band
+    def add(self, runs: list[_Run], *, period: int) -> _Run:
+        return self._plan(runs, period, self._cuts(runs, period))
+
+    def _cuts(self, runs: list[_Run], period: int) -> list[Cut]:
+        return Tiling(self.band, period, self._marks(runs), growing=period in self.growing).cuts()
+
+    def _marks(self, runs: list[_Run]) -> list[Mark]:
         marks = [mark for run in runs for mark in run.leaf_marks]
         marks += [mark for run in runs for task in run.tasks for mark in self.results[task.id].marks]
-        marks.sort()
-        if period is None:
-            cuts = [_Cut(part, tuple(near)) for part in recut(band.lo, band.hi, (), marks, band.task_weight)]
-        else:
-            cuts = self._placed(list(self._cuts(band.old[period], marks)))
+        return sorted(marks)
+
+    def _plan(self, runs: list[_Run], period: int | None, cuts: Sequence[Cut]) -> _Run:
         tasks = [
             Task(
                 id=next(self.ids),
@@ -193,84 +180,6 @@ class _Tree:
         ]
         self.planned += tasks
         return _Run((runs[0].covers[0], runs[-1].covers[1]), tasks=tasks)
-
-    def _cuts(self, old: Sequence[TileEntry], marks: Sequence[Mark]) -> Iterator[_Cut]:
-        """Cut the band into runs of tiles that are kept, and stretches that are written."""
-        band = self.band
-        new = [weight(marks_within(marks, tile.lo, tile.hi)) for tile in old]
-        kept = self._layers_kept(old, new)
-        nears = [self._holders(tile) if layers else None for tile, layers in zip(old, kept, strict=True)]
-        if not old:
-            yield from (_Cut(part) for part in recut(band.lo, band.hi, old, marks, band.task_weight))
-        for near, group in groupby(range(len(old)), nears.__getitem__):
-            run = list(group)
-            if near is None:
-                yield from self._written(old[run[0] : run[-1] + 1], marks)
-                continue
-            start, cost = run[0], 0
-            for at in run:
-                merged = sum(ref.size for ref in old[at].refs[kept[at] :]) // WORD_BYTES
-                cost += new[at] + merged + tile_weight(old[at]) // READ_SHARE
-                if at == run[-1] or cost >= band.task_weight:
-                    stretch = Stretch(old[start].lo, old[at].hi, cost)
-                    yield _Cut(stretch, near, tuple(old[start : at + 1]), tuple(kept[start : at + 1]))
-                    start, cost = at + 1, 0
-
-    def _layers_kept(self, old: Sequence[TileEntry], new: Sequence[int]) -> list[int]:
-        band = self.band
-        kept = [len(tile.refs) for tile in old]
-        if band.merge:
-            most = FULL_SHARE * band.shape.tile_cells
-            full = [tile_weight(tile) > max(most, (1 + SLACK) * band.task_weight) for tile in old]
-            kept = paced_merges(old, [cells * WORD_BYTES for cells in new], full)
-        return [
-            0 if self._must_move(tile, cells) else layers
-            for tile, cells, layers in zip(old, new, kept, strict=True)
-        ]
-
-    def _written(self, old: Sequence[TileEntry], marks: Sequence[Mark]) -> Iterator[_Cut]:
-        band, target = self.band, self.band.task_weight
-
-        def has_outgrown(tile: TileEntry) -> bool:
-            new = weight(marks_within(marks, tile.lo, tile.hi))
-            return tile_weight(tile) > (1 + SLACK) * target and not self._must_move(tile, new)
-
-        for outgrown, group in groupby(old, has_outgrown):
-            run = list(group)
-            if outgrown:
-                # The old cells aren't sampled, so only the task can cut them evenly.
-                for tile in run:
-                    stretch = Stretch(tile.lo, tile.hi, tile_weight(tile))
-                    share = int((1 + SLACK / 2) * tile.cells) // -(-stretch.weight // target) + 1
-                    yield _Cut(stretch, self._holders(tile), (tile,), (), min(share, band.shape.tile_cells))
-                continue
-            for stretch in recut(max(band.lo, run[0].lo), min(band.hi, run[-1].hi), run, marks, target):
-                tiles = tuple(overlapping(run, stretch.lo, stretch.hi))
-                yield _Cut(stretch, self._holders(max(tiles, key=tile_weight)), tiles)
-
-    def _must_move(self, tile: TileEntry, new_weight: int) -> bool:
-        """Whether its cuts can't stay."""
-        band = self.band
-        return tile.lo < band.lo or band.hi < tile.hi or is_swamped(tile, new_weight, band.task_weight)
-
-    def _placed(self, cuts: list[_Cut]) -> list[_Cut]:
-        """Give each worker neighbouring tiles to write, so that later rounds add to them all in one task."""
-        sizes = [sum(map(tile_weight, cut.old)) if cut.kept else cut.stretch.weight for cut in cuts]
-        if (total := sum(sizes)) < 2 * len(self.team) * self.band.task_weight:
-            return cuts
-        placed, passed = [], 0
-        for cut, size in zip(cuts, sizes, strict=True):
-            worker = self.team[(passed + size // 2) * len(self.team) // (total + 1)]
-            placed.append(cut if cut.kept else cut._replace(near=(worker,)))
-            passed += size
-        return placed
-
-    def _holders(self, tile: TileEntry) -> tuple[str, ...]:
-        """Return the workers that hold the most of it."""
-        held = Counter[str]()
-        for ref in tile.refs:
-            held.update({node: ref.size for node in nodes_of(ref, self.band.homes) if node in self.workers})
-        return tuple(node for node, size in held.items() if size == max(held.values()))
 
 
 def _feeding(run: _Run, stretch: Stretch) -> Sequence[Task]:

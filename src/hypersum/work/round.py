@@ -9,6 +9,7 @@ import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
+from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records, snapshot
 from hypersum.plan.bands import NO_HOMES, Band, Shape, Worker, plan_bands
 from hypersum.plan.day import Snapshot
@@ -155,7 +156,7 @@ class Round:
             )
         )
         planned_s = self.note("planned")
-        runs = list(map(run, bands))
+        runs, starts = list(map(run, bands)), tuple(band.lo for band in bands)
         del bands  # Each then goes as it ends. Freeing a full day's at once takes most of a second.
         self.bands = await all_of(runs)
         for band in self.bands:
@@ -163,7 +164,10 @@ class Round:
                 ended_s = round(planned_s + level.ended_s, 3)
                 self._timeline[f"level {number}"] = max(self._timeline.get(f"level {number}", 0), ended_s)
         self.note("added")
-        return snapshot.join_pages(part for band in self.bands for part in band.pages.items())
+        pages = snapshot.join_pages(part for band in self.bands for part in band.pages.items())
+        return {
+            n: Page(page.summary, page.tiles, starts if n == WHOLE_DAY else ()) for n, page in pages.items()
+        }
 
     async def write(
         self,
