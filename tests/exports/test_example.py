@@ -1,9 +1,10 @@
+import json
 import subprocess
 import sys
 from pathlib import Path
 
 from tests.analysis.stores import publish
-from tests.exports.samples import DAY
+from tests.exports.samples import DAY, hypersum
 
 
 def test_the_morning_hunt_finds_the_planted_story(tmp_path):
@@ -21,3 +22,14 @@ def test_the_morning_hunt_finds_the_planted_story(tmp_path):
     assert f"2 answered: {victims}" in output
     assert f"share: [('{controller}', 2)]" in output
     assert output.split()[-3:] == [victims[1], controller, "40"]
+
+
+def test_the_distributions_of_a_generated_day_are_drawn(tmp_path):
+    hypersum("generate", tmp_path / "taps", "--packets", "2e5", "--taps", 1, "--day", DAY, check=True)
+    hypersum("build", tmp_path / "taps", "--out", tmp_path / "store", check=True)
+    script = Path(__file__).parents[2] / "examples" / "distributions.py"
+    command = [sys.executable, script, tmp_path / "store", DAY, tmp_path / "day.png"]
+    lines = subprocess.check_output(command, text=True).splitlines()
+    stats = json.loads(hypersum("stats", DAY, "--store", tmp_path / "store", "--json").stdout)
+    assert [line.split()[-1] for line in lines] == [f"{stats[name]:,}" for name in stats if "max" in name]
+    assert (tmp_path / "day.png").read_bytes().startswith(b"\x89PNG")

@@ -15,7 +15,8 @@ from hypersum.analysis.lists import entries
 from hypersum.analysis.notation import V4, V6, Range
 
 Words = NDArray[np.uint64]
-Ends = tuple[Words, Words]  # The first and the last addresses of ranges of one family.
+# The first and the last addresses of ranges of one family. IPv4 may be uint32, which halves a long list.
+Ends = tuple[NDArray[Any], NDArray[Any]]
 
 
 class Addresses(Struct, frozen=True, array_like=True, dict=True):
@@ -53,6 +54,11 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
             for at in range(0, len(joined), 2 * size):
                 yield joined[at : at + size], joined[at + size : at + 2 * size]
 
+    def family(self, width: int) -> "Addresses":
+        if not self.count(V6 if width == V4 else V4):
+            return self
+        return Addresses(v4=self.v4) if width == V4 else Addresses(v6=self.v6)
+
     def ends(self, width: int) -> Ends:
         return _ends(self.v4 if width == V4 else self.v6, width)
 
@@ -63,7 +69,7 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
         gaps = []
         for width in (V4, V6):
             firsts, lasts = self.ends(width)
-            least, most = words_of(bytes(width), width), words_of(b"\xff" * width, width)
+            least, most = _ends(bytes(width) + b"\xff" * width, width)
             starts, ends = np.vstack([least, _step(lasts, 1)]), np.vstack([_step(firsts, -1), most])
             start = int(np.array_equal(firsts[:1], least))
             end = len(starts) - np.array_equal(lasts[-1:], most)
@@ -77,7 +83,7 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
         """Keep the ranges that touch this one."""
         width = len(first)
         firsts, lasts = self._bounds[width]
-        low, high = comparable(words_of(first + last, width))
+        low, high = comparable(words_of(first + last, width)).astype(firsts.dtype)
         start, end = lasts.searchsorted(low), firsts.searchsorted(high, "right")
         kept = (self.v4 if width == V4 else self.v6)[2 * width * start : 2 * width * end]
         return Addresses(v4=kept) if width == V4 else Addresses(v6=kept)
@@ -101,7 +107,7 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
             return np.zeros(len(values), bool)
         if len(firsts) == 1:
             return np.asarray((values >= firsts[0]) & (values <= lasts[0]))
-        after = np.searchsorted(firsts, values, "right")
+        after = np.searchsorted(firsts, values.astype(firsts.dtype), "right")
         return np.asarray((after > 0) & (values <= lasts[after - 1]))
 
     @cached_property
@@ -143,7 +149,8 @@ def _stored(joined: bytes | bytearray, width: int) -> NDArray[Any]:
 
 def _ends(joined: bytes | bytearray, width: int) -> Ends:
     stored = _stored(joined, width)
-    return stored[::2].astype(np.uint64), stored[1::2].astype(np.uint64)
+    native = stored.dtype.newbyteorder("=")
+    return stored[::2].astype(native), stored[1::2].astype(native)
 
 
 def _bytes(firsts: Words, lasts: Words) -> bytes:
@@ -169,8 +176,8 @@ def _sorted(addresses: Words) -> Words:
 
 def _step(addresses: Words, by: int) -> Words:
     """Add 1 or -1. The result means nothing for the last address, or for the first."""
-    stepped = addresses.copy()
-    stepped[:, -1] += np.uint64(by % 2**64)
+    stepped, step = addresses.copy(), np.array(by).astype(addresses.dtype)
+    stepped[:, -1] += step
     if addresses.shape[1] == 2:
-        stepped[(stepped if by > 0 else addresses)[:, 1] == 0, 0] += np.uint64(by % 2**64)
+        stepped[(stepped if by > 0 else addresses)[:, 1] == 0, 0] += step
     return stepped

@@ -77,7 +77,8 @@ class _Prefixes:
         named = [at for at in table.others if _NAME.search("".join(table.header[at : at + 1]))]
         names: dict[tuple[int, int], dict[int, str]] = {}
         for (first, last), cells in table:
-            name = " ".join(cells[at] for at in named[:1] or table.others if at < len(cells) and cells[at])
+            words = (cells[at].strip() for at in named[:1] or table.others if at < len(cells))
+            name = " ".join(filter(None, words))
             for address, bits in prefixes(first, last) if name else ():
                 known = names.setdefault((len(address), bits), {})
                 number = int.from_bytes(address) >> 8 * len(address) - bits

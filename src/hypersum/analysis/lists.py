@@ -145,11 +145,31 @@ def _text_rows(text: str) -> Iterator[Row]:
     head = [line for line in head if any(map(is_like_address, _words(line)))]
     marks = (re.search(r"(?<=.)[\t;|,]", re.sub(r'"[^"]*"', '""', line.rstrip())) for line in head)
     ((separator, _),) = Counter(mark[0] for mark in marks if mark).most_common(1) or [(" ", 0)]
+    width, place = 0, 0  # Of the last row that had one address, and text in every other cell.
     for number, line in _lines(text):
         if _BARE(line):
             yield number, [line]
-        elif any(cells := _cells(number, line, separator)) and cells[0] != "unaddressed":  # As we export.
+            continue
+        cells = _split(line, separator)
+        # A feed's rows are alike, and looking at each of their cells would take five times as long.
+        if len(cells) == width and _BARE(cells[place]) and line[0] not in "#/; \tu":
             yield number, cells
+            continue
+        split, cells = len(cells), _cells(number, line, separator)
+        if any(cells) and cells[0] != "unaddressed":  # As we export.
+            places = [at for at, cell in enumerate(cells) if is_like_address(cell)]
+            width, place = (
+                (split, places[0]) if len(places) == 1 and all(cells) and len(cells) == split else (0, 0)
+            )
+            yield number, cells
+
+
+def _split(line: str, separator: str) -> list[str]:
+    if separator == " ":
+        return [line]
+    if '"' in line and len(line) < csv.field_size_limit():
+        return next(csv.reader([line], delimiter=separator, skipinitialspace=True))
+    return line.split(separator)
 
 
 def _lines(text: str) -> Iterator[tuple[int, str]]:
@@ -166,12 +186,8 @@ def _cells(number: int, line: str, separator: str) -> list[str]:
             raise Unreadable("the semicolon may start a remark or a cell: write # or drop it", number)
         if separator != ";" or (line.startswith("; ") and ";" not in line[1:]):
             return []
-    cells = [line]
-    if separator != " ":
-        quoted = csv.reader([line], delimiter=separator, skipinitialspace=True)
-        cells = next(quoted) if '"' in line and len(line) < csv.field_size_limit() else line.split(separator)
     found: list[str] = []
-    for cell in cells:
+    for cell in _split(line, separator):
         if not cell or _BARE(cell):
             found.append(cell)
             continue

@@ -19,7 +19,17 @@ import numpy as np
 from msgspec import Meta, Struct
 
 from hypersum.analysis.hunt.signals import Survey
-from hypersum.analysis.reductions import Bin, Compare, Piece, Reduction, Summarize, Tabulate, Take, Tally
+from hypersum.analysis.reductions import (
+    Bin,
+    Compare,
+    Locate,
+    Piece,
+    Reduction,
+    Summarize,
+    Tabulate,
+    Take,
+    Tally,
+)
 from hypersum.analysis.rows import filtered, rolled_up
 from hypersum.analysis.selection import Count, Filter, Rollup
 from hypersum.errors import Corrupt, HypersumError
@@ -60,7 +70,7 @@ class Scan(Struct, frozen=True, tag=True):
     section: Section
     spans: Annotated[tuple[Span, ...], Meta(min_length=1, max_length=MAX_SLICES)]
     layers: Annotated[tuple[tuple[Ref, ...], ...], Meta(min_length=1, max_length=MAX_SLICES)]
-    reduction: Take | Summarize | Tally | Tabulate | Bin | Compare | Survey
+    reduction: Take | Summarize | Tally | Tabulate | Locate | Bin | Compare | Survey
     filter: Filter = Filter()
     rollup: Rollup = Rollup()
     min_packets: Count = 1

@@ -3,7 +3,7 @@
 import tempfile
 import threading
 from collections.abc import Iterable, Iterator
-from itertools import groupby, pairwise
+from itertools import chain, groupby, pairwise
 from typing import Self
 
 from hypersum.analysis.export.workers import on_all_cores
@@ -16,6 +16,7 @@ HELD_BYTES = 8 << 20  # Less than this never reaches the disk.
 RUN_WORDS = 1 << 22  # A sorted run is 4 million IPv4 cells, 64 MB. A full day makes 500 runs.
 RANGE_WORDS = 1 << 19  # Of the keys that are merged at once, give or take one sample's stride from each run.
 SAMPLE_STRIDE = 1 << 11
+MAX_STREAMS = 4
 
 
 class Spill:
@@ -49,14 +50,22 @@ class Spill:
         self._file.truncate(0)
 
 
-def summed(parts: Iterable[Cells]) -> Iterator[Cells]:
-    """Add up matrices whose keys interleave, and yield the sum in key order."""
+def summed(*streams: Iterable[Cells]) -> Iterator[Cells]:
+    """Add up matrices whose keys interleave, and yield the sum in key order. A few streams run at once."""
     runs: list[Ref] = []
     samples: list[bytes] = []
+    threads = max(min(len(streams), MAX_STREAMS), 1)
     with Spill() as spill:
-        for run in _runs(parts):
-            samples += sample_keys([run], SAMPLE_STRIDE, offset=0)
-            runs.append(spill.put(encode([run])))
+
+        def drain(parts: Iterable[Cells]) -> None:
+            for run in _runs(parts, RUN_WORDS // threads):
+                samples.extend(sample_keys([run], SAMPLE_STRIDE, offset=0))
+                runs.append(spill.put(encode([run])))
+
+        if threads == 1:  # On this thread, where Ctrl-C can stop it.
+            drain(chain(*streams))
+        else:
+            list(on_all_cores(drain, streams, most=threads))
 
         def merge(bounds: tuple[bytes, bytes]) -> list[Cells]:
             found = [cells for run in runs for cells in decode(spill.slice(run, *bounds), *bounds) if cells]
@@ -67,12 +76,12 @@ def summed(parts: Iterable[Cells]) -> Iterator[Cells]:
             yield from merged
 
 
-def _runs(parts: Iterable[Cells]) -> Iterator[Cells]:
+def _runs(parts: Iterable[Cells], run_words: int) -> Iterator[Cells]:
     for _, group in groupby(filter(len, parts), lambda cells: cells.section):
         held, words = list[Cells](), 0
         for cells in group:
             held.append(cells)
-            if (words := words + cells.keys.size) >= RUN_WORDS:
+            if (words := words + cells.keys.size) >= run_words:
                 yield add(held)
                 held, words = [], 0
         if held:

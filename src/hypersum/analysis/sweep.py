@@ -76,8 +76,12 @@ class Job(NamedTuple):
 
     @property
     def model(self) -> Scan:
-        by = self.selection
-        return Scan(self.section, (), (), self.reduction, by.filter, by.rollup, by.min_packets)  # type: ignore[arg-type]
+        by, width = self.selection, self.section.address_size
+        # A long list goes with every scan, so the other family's part stays here.
+        sets = Filter(*(keys and keys.family(width) for keys in msgspec.structs.astuple(by.filter)))
+        if self.section is Section.UNADDRESSED:
+            sets = Filter() if by.filter.keeps_unaddressed else Filter(Addresses())
+        return Scan(self.section, (), (), self.reduction, sets, by.rollup, by.min_packets)  # type: ignore[arg-type]
 
 
 def sweep(source: Source, job: Job) -> Iterator[Any]:
@@ -206,6 +210,9 @@ def _gather(
         return None
     end = "src" if section.by_destination else "dst"
     columns: Addresses | None = getattr(by, end)
+    wanted = columns or by.either
+    if wanted is not None and wanted.count(section.address_size) > MAX_RANGES:
+        return None
     if columns is not None:
         passes = [(section.transposed, by)]
     elif by.either is not None:

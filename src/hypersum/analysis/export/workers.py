@@ -15,9 +15,9 @@ R = TypeVar("R")
 MAX_THREADS = 8  # Each holds one batch and its text, about 50 MB.
 
 
-def on_all_cores(function: Callable[[T], R], items: Iterable[T]) -> Iterator[R]:
+def on_all_cores(function: Callable[[T], R], items: Iterable[T], most: int = MAX_THREADS) -> Iterator[R]:
     """Like `map`, in order."""
-    count = min(len(os.sched_getaffinity(0)), MAX_THREADS)
+    count = min(len(os.sched_getaffinity(0)), most)
     with ThreadPoolExecutor(count) as pool:
         yield from threads.in_order(pool, count + 2, function, items)
 

@@ -201,7 +201,10 @@ class _Search:
             return []
         rows = _whole(parts)
         rows = rows[never_twice(rows)]
-        rows = rows[largest(rows.degree[:, 0], MAX_CANDIDATES)]
+        self._note_excess(len(rows), MAX_CANDIDATES)
+        # Those that did the same on the day before go first, or one flood's sources would crowd them out.
+        both = rows.degree[:, :2].min(axis=1)
+        rows = rows[largest(both << np.uint64(32) | rows.degree[:, 0], MAX_CANDIDATES)]
         days = history.look_up(
             section, rows.addresses, Lengths(), [history.view, *history.earlier, history.all]
         )

@@ -4,17 +4,18 @@ Each day's own matrix says who was there, so only an entry's first and last days
 """
 
 import heapq
+import threading
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain
+from itertools import chain, product, starmap
 from typing import Literal
 
 import numpy as np
 from msgspec import Struct
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from hypersum.analysis.addresses import Addresses, Ends, Words, comparable, packed
 from hypersum.analysis.notation import V4, V6, range_text
-from hypersum.analysis.reductions import Take, Tally
+from hypersum.analysis.reductions import Locate, Take
 from hypersum.analysis.rows import Indexes, column_of, join, row_of, rows_of, run_starts
 from hypersum.analysis.selection import hour_text
 from hypersum.analysis.spill import summed
@@ -26,6 +27,7 @@ from hypersum.periods import HOURS
 End = Literal["src", "dst"]
 
 _BATCH = 1 << 13
+_NEVER = np.iinfo(np.int16).max
 
 
 class Sighting(Struct, frozen=True, gc=False):
@@ -54,16 +56,24 @@ class _Search:
 
     def __init__(self, view: View, firsts: Words, lasts: Words, ends: Sequence[End]) -> None:
         order = np.lexsort([*lasts.T[::-1], *firsts.T[::-1]])
-        order = order[run_starts(join(firsts[order], lasts[order]))]
+        order = order[run_starts(np.hstack([firsts[order], lasts[order]]))]
         self._view, self._firsts, self._lasts = view, firsts[order], lasts[order]
         self._ends, self._is_ipv6 = ends, firsts.shape[1] == 2
         self._bounds = comparable(self._firsts), comparable(self._lasts)
         self._layers = [(layer, self._bounds[0][layer]) for layer in _disjoint_layers(*self._bounds)]
         self._packets, self._peers = np.zeros((2, len(order)), np.uint64)
-        self._first, self._last = (np.full(len(order), -1, np.int16) for _ in range(2))
+        self._first, self._last = np.full(len(order), _NEVER, np.int16), np.full(len(order), -1, np.int16)
+        self._lock = threading.Lock()
 
     def read_days(self) -> None:
-        for cells in summed(self._by_entry()):
+        """Count packets and peers, and leave the number of a day in place of each time."""
+        everyone, days = Addresses.covering([(self._firsts, self._lasts)]), self._view.split("day").values()
+        jobs = [
+            (number, *self._narrowed(day, end, everyone))
+            for number, day in enumerate(days)
+            for end in self._ends
+        ]
+        for cells in summed(*starmap(self._by_entry, jobs)):
             rows = rows_of(cells)
             at = rows.addresses[:, -1]
             self._packets[at] += rows.packets
@@ -71,37 +81,34 @@ class _Search:
 
     def read_hours(self) -> None:
         first_day, last_day = self._first.copy(), self._last.copy()
-        self._first[first_day >= 0] = np.iinfo(np.int16).max
-        for number, day in enumerate(self._view.selection.days):
+        self._first[:], self._last[:] = _NEVER, -1
+        times = np.array(self._view.selection.hours)
+
+        def locate(job: tuple[tuple[int, View], End]) -> None:
+            (number, day), end = job
             if not (due := (first_day == number) | (last_day == number)).any():
-                continue
-            wanted = Addresses.covering([(self._firsts[due], self._lasts[due])])
-            hours = self._view.where(days=(day,)).split("hour")
-            pages_of(list(hours.values()))
-            jobs = [(hour or 0, view, end) for (_, hour), view in hours.items() for end in self._ends]
+                return
+            view, section = self._narrowed(
+                day, end, Addresses.covering([(self._firsts[due], self._lasts[due])])
+            )
+            for spans in view.reduce(section, Locate(), list(day.split("hour").values())):
+                for found, at in self._holders(spans.addresses):
+                    self._note(
+                        at, *(number * len(HOURS) + times[end[found]] for end in (spans.first, spans.last))
+                    )
 
-            def present(job: tuple[int, View, End], wanted: Addresses = wanted) -> NDArray[np.uint8]:
-                view, section = self._narrowed(job[1], job[2], wanted)
-                found = np.zeros(len(self._firsts), bool)
-                for rows in view.reduce(section, Tally()):
-                    for _, at in self._holders(rows.addresses):
-                        found[at] = True
-                return np.packbits(found)
-
-            for (hour, _, _), found in zip(jobs, each(present, jobs, workers=16), strict=True):
-                at, time = np.flatnonzero(np.unpackbits(found)), number * len(HOURS) + hour
-                self._first[at] = np.minimum(self._first[at], time)
-                self._last[at] = np.maximum(self._last[at], time)
+        each(locate, list(product(enumerate(self._view.split("day").values()), self._ends)))
 
     def sightings(self, unseen: bool) -> Iterator[list[Sighting]]:
         names: list[str | None] = [
             hour_text(day, hour) for day in self._view.selection.days for hour in HOURS
         ]
         names.append(None)  # For -1.
+        self._first[self._last < 0] = -1
         size = V6 if self._is_ipv6 else V4
         for start in range(0, len(self._firsts), _BATCH):
             at = np.arange(start, min(start + _BATCH, len(self._firsts)))
-            at = at if unseen else at[self._first[at] >= 0]
+            at = at if unseen else at[self._last[at] >= 0]
             firsts, lasts = packed(self._firsts[at]), packed(self._lasts[at])
             columns = (
                 column[at].tolist() for column in (self._first, self._last, self._packets, self._peers)
@@ -113,22 +120,24 @@ class _Search:
                 for n, a, b, packets, peers in zip(range(0, len(firsts), size), *columns, strict=True)
             ]
 
-    def _by_entry(self) -> Iterator[Cells]:
-        """Yield every cell with its entry's number as the row, and note each entry's first and last day."""
-        everyone = Addresses.covering([(self._firsts, self._lasts)])
-        for number, day in enumerate(self._view.split("day").values()):
-            for end in self._ends:
-                view, section = self._narrowed(day, end, everyone)
-                for cells in chain.from_iterable(piece.cells() for piece in view.reduce(section, Take())):
-                    for found, at in self._holders(row_of(cells.keys)):
-                        self._first[at[self._first[at] < 0]] = self._last[at] = number
-                        peers, counts = column_of(cells.keys[found]), cells.counts[found]
-                        if end != self._ends[0]:  # A packet within an entry was counted at its source.
-                            inside = self._holds(at, comparable(peers))
-                            np.subtract.at(self._packets, at[inside], counts[inside])
-                        rows = np.zeros_like(peers)
-                        rows[:, -1] = at
-                        yield count_keys(addressed_sections(False)[self._is_ipv6], join(rows, peers), counts)
+    def _by_entry(self, day_number: int, view: View, section: Section) -> Iterator[Cells]:
+        """Yield every cell with its entry's number as the row."""
+        for cells in chain.from_iterable(piece.cells() for piece in view.reduce(section, Take())):
+            for found, at in self._holders(row_of(cells.keys)):
+                self._note(at, day_number, day_number)
+                peers, counts = column_of(cells.keys[found]), cells.counts[found]
+                if section.by_destination and "src" in self._ends:
+                    inside = self._holds(at, comparable(peers))
+                    with self._lock:  # A packet within an entry is counted at its source too.
+                        np.subtract.at(self._packets, at[inside], counts[inside])
+                rows = np.zeros_like(peers)
+                rows[:, -1] = at
+                yield count_keys(addressed_sections(False)[self._is_ipv6], join(rows, peers), counts)
+
+    def _note(self, at: Indexes, first: ArrayLike, last: ArrayLike) -> None:
+        with self._lock:
+            np.minimum.at(self._first, at, np.asarray(first, np.int16))
+            np.maximum.at(self._last, at, np.asarray(last, np.int16))
 
     def _narrowed(self, view: View, end: End, wanted: Addresses) -> tuple[View, Section]:
         narrowed = view.where(filter=view.selection.filter.within(**{end: wanted}))
@@ -136,7 +145,7 @@ class _Search:
 
     def _holders(self, addresses: Words) -> Iterator[tuple[Indexes, Indexes]]:
         """For each layer: which of these addresses it holds, and in which entries."""
-        values = comparable(addresses)
+        values = comparable(addresses).astype(self._bounds[0].dtype)
         for layer, firsts in self._layers:
             at = layer[firsts.searchsorted(values, "right") - 1]
             if len(found := np.flatnonzero(self._holds(at, values))):
