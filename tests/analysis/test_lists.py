@@ -56,6 +56,7 @@ def read(tmp_path, data, column=""):
         ("2001[:]db8[:][:]7\n10(.)1(.)2(.)3", "2001:db8::7 10.1.2.3"),
         ("10.1.2.3:443\n[2001:db8::7]:53\nfe80::1%eth0", "10.1.2.3 2001:db8::7 fe80::1"),
         ("10.1.2.3 web server\n10.1.2.4 mail\n", "10.1.2.3-10.1.2.4"),
+        ('ip,note\n10.1.2.3,"two\nlines"\n10.1.2.4,x # a, "b\n10.1.2.5,y\n', "10.1.2.3-10.1.2.5"),
         (FEED, "203.0.113.9 203.0.113.12"),
         ('{"cidr":"10.1.0.0/16","sblid":"S1"}\n{"type":"metadata","records":1}\n', "10.1.0.0/16"),
         (
@@ -103,6 +104,7 @@ def test_a_column_is_chosen_by_heading_or_number(tmp_path):
         ("10.1.0.0 16\n", "may be prefix lengths"),
         ("10.0.0.1\n;10.0.0.2\n", "line 2: the semicolon"),
         ("10.0.0.1 ; 10.0.0.2\n", "line 1: the semicolon"),
+        ('ip,note\n10.1.2.3,"open\n10.1.2.4,x\n', "line 2: a quoted cell is not closed"),
         (FLOWS, "columns src, dst all hold addresses"),
         ('{"cidr":"10.1.0.0/16"}\n{"cidr":', "line 2: the JSON is damaged"),
         ('{"error": "slow down"}', "holds no address"),

@@ -1,8 +1,9 @@
-"""Repeated options, labels, `seen`, series of `stats`, and the files that commands write, as users type them."""
+"""Repeated options, labels, `seen`, series of `stats`, and the files that commands write."""
 
 import os
 import struct
 import time
+from pathlib import Path
 
 import pytest
 from mmdb_writer import MMDBWriter
@@ -136,7 +137,7 @@ def test_a_day_that_has_not_ended_says_so(tmp_path):
     store = publish(tmp_path, {(day, 0): {(A, B): 1}})
     for line in "days", f"stats {day}", f"manifest {day}":
         assert "before the day had ended" in run(store, line).stderr
-    with pytest.raises(NotFound, match="has not ended.*--so-far"):
+    with pytest.raises(NotFound, match=r"has not ended.*--so-far"):
         run(publish(tmp_path / "other", {(DAY, 0): {(A, B): 1}}), "stats today")
 
 
@@ -169,7 +170,10 @@ def test_the_rest_of_an_export_is_as_private_and_as_old_as_its_file(store, tmp_p
     before, sync = [out.read_bytes(), rest.read_bytes()], os.fsync
 
     def full_for_the_matrix(descriptor):
-        if ".rest.csv" not in (name := os.readlink(f"/proc/self/fd/{descriptor}")) and "x.mtx" in name:
+        if (
+            ".rest.csv" not in (name := Path(f"/proc/self/fd/{descriptor}").resolve().name)
+            and "x.mtx" in name
+        ):
             raise OSError(28, "No space left on device")
         sync(descriptor)
 

@@ -77,8 +77,10 @@ class Table:
             self._columns, self.others = _address_columns(self.sample, named=bool(self.header))
             if column is not None:
                 self._columns = [_named(column, self.header)]
-            elif not self._columns:  # Its first word is then refused.
-                self._columns, self.others = [0], []
+            elif self.sample and not self._columns:  # It may be a heading, or a failed download.
+                raise Unreadable(
+                    f"{self.sample[0][1][0][:80]!r} is not an address, and no line before it has one"
+                )
             self._all_cells = column is None and not self.others
             self._as_ranges = self._has_ranges()
             self._length_at = None if column else _length_column(self.header, self.sample, *self._layout)
@@ -125,15 +127,16 @@ class Table:
 
 
 def read_text(path: Path) -> str:
-    from charset_normalizer import from_bytes
+    from ftfy import guess_bytes
 
     with path.open("rb") as file:
         data = b"".join(islice(iter(lambda: file.read(1 << 20), b""), (MAX_LIST_BYTES >> 20) + 1))
     if len(data) > MAX_LIST_BYTES:
         raise HypersumError(f"{path}: a list is limited to {MAX_LIST_BYTES >> 20} MiB: use prefixes")
-    # Columns of numbers look like noise to the library, so it must not reject any text for that.
-    encodings = ["utf_8", "utf_16", "cp1252", "latin_1"]
-    text = str(from_bytes(data, cp_isolation=encodings, threshold=99, preemptive_behaviour=False).best())
+    try:
+        text = guess_bytes(data)[0].removeprefix("\N{BYTE ORDER MARK}")
+    except UnicodeDecodeError as error:
+        raise HypersumError(f"{path}: {error}: save it as UTF-8") from None
     if "\0" in text:
         raise HypersumError(f"{path}: this is not text: unpack it, or save it as UTF-8")
     return text
@@ -146,16 +149,17 @@ def _text_rows(text: str) -> Iterator[Row]:
     marks = (re.search(r"(?<=.)[\t;|,]", re.sub(r'"[^"]*"', '""', line.rstrip())) for line in head)
     ((separator, _),) = Counter(mark[0] for mark in marks if mark).most_common(1) or [(" ", 0)]
     width, place = 0, 0  # Of the last row that had one address, and text in every other cell.
-    for number, line in _lines(text):
+    lines = _lines(text)
+    for number, line in lines:
         if _BARE(line):
             yield number, [line]
             continue
-        cells = _split(line, separator)
+        cells = _split(number, line, separator, lines)
         # A feed's rows are alike, and looking at each of their cells would take five times as long.
         if len(cells) == width and _BARE(cells[place]) and line[0] not in "#/; \tu":
             yield number, cells
             continue
-        split, cells = len(cells), _cells(number, line, separator)
+        split, cells = len(cells), _cells(number, line, separator, cells)
         if any(cells) and cells[0] != "unaddressed":  # As we export.
             places = [at for at, cell in enumerate(cells) if is_like_address(cell)]
             width, place = (
@@ -164,12 +168,16 @@ def _text_rows(text: str) -> Iterator[Row]:
             yield number, cells
 
 
-def _split(line: str, separator: str) -> list[str]:
-    if separator == " ":
-        return [line]
-    if '"' in line and len(line) < csv.field_size_limit():
-        return next(csv.reader([line], delimiter=separator, skipinitialspace=True))
-    return line.split(separator)
+def _split(number: int, line: str, separator: str, later: Iterator[tuple[int, str]]) -> list[str]:
+    if separator == " " or '"' not in line or line.lstrip().startswith(("#", "//", "; ")):
+        return [line] if separator == " " else line.split(separator)
+    # A quoted cell may go on in the next lines, but a remark's stray quote must not swallow them.
+    runs_on = line.count('"') % 2 == 1 and not _REMARK.search(line[: line.rindex('"')])
+    parts = chain([line], (f" {more}" for _, more in later) if runs_on else ())
+    try:
+        return next(csv.reader(parts, delimiter=separator, skipinitialspace=True, strict=runs_on))
+    except csv.Error as error:
+        raise Unreadable(f"a quoted cell is not closed properly ({error})", number) from None
 
 
 def _lines(text: str) -> Iterator[tuple[int, str]]:
@@ -177,7 +185,7 @@ def _lines(text: str) -> Iterator[tuple[int, str]]:
     return enumerate(chain.from_iterable(batch.removesuffix("\n").split("\n") for batch in batches), 1)
 
 
-def _cells(number: int, line: str, separator: str) -> list[str]:
+def _cells(number: int, line: str, separator: str, cells: list[str]) -> list[str]:
     if line.lstrip().startswith(("#", "//")):
         return []
     if line.startswith(";"):
@@ -187,7 +195,7 @@ def _cells(number: int, line: str, separator: str) -> list[str]:
         if separator != ";" or (line.startswith("; ") and ";" not in line[1:]):
             return []
     found: list[str] = []
-    for cell in _split(line, separator):
+    for cell in cells:
         if not cell or _BARE(cell):
             found.append(cell)
             continue
