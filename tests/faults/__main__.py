@@ -4,6 +4,7 @@ import argparse
 import os
 import subprocess
 import sys
+import warnings
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from tests.faults import runs
 from tests.faults.history import History
 from tests.faults.judge import judge
 from tests.faults.load import Shape
+from tests.faults.readers import CAVEAT
 from tests.faults.report import summary
 
 SCENARIOS = {
@@ -94,6 +96,7 @@ def verdict(folders):
 
 def main():
     options = parse()
+    warnings.filterwarnings("ignore", CAVEAT)
     if options.mode == "one":
         if os.getppid() != 1:
             sys.exit("`one` changes mounts and the firewall, so only `local` may start it, in namespaces")

@@ -3,6 +3,8 @@
 Each takes a history, changes what some client was told, and returns the promise that it breaks.
 """
 
+from collections import Counter
+
 from tests.faults import model
 from tests.faults.judge import Judge
 
@@ -86,4 +88,30 @@ def incomplete_publication(history):
     raise LookupError("the history has no export to falsify")
 
 
-PLANTS = (double_count, moved_packet, lost_capture, mixed_read, false_progress, incomplete_publication)
+def shared_start_counted_twice(history):
+    """A receipt of a fork, or of a grown file, adds the packets that an earlier one has added."""
+    files = model.files_of(history)
+    for event, day in _whole_reads(history):
+        for receipt, added in zip(day.order[: event["cutoff"]], day.added, strict=False):
+            alone = model.Day(day.name, [receipt], [""], files).matrix(1)
+            if shared := alone - sum(added.values(), Counter()):
+                _answer(history, event, day.matrix(event["cutoff"]) + shared)
+                return "P2"
+    raise LookupError("the history has no files that start alike")
+
+
+def version_goes_back(history):
+    """Progress names an earlier version than a finished `publish` did."""
+    checker = Judge(history)
+    for done in checker.live("publish"):
+        for event in checker.live("day"):
+            if event["day"] == done["day"] and event["start"] > done["end"]:
+                event["reply"]["version"] = done["reply"]["version"] - 1
+                return "P3"
+    raise LookupError("the history has no progress report after a publication")
+
+
+PLANTS = (
+    *(double_count, moved_packet, shared_start_counted_twice, lost_capture),
+    *(mixed_read, version_goes_back, false_progress, incomplete_publication),
+)

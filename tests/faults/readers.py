@@ -14,6 +14,7 @@ from tests.faults.judge import spread
 from tests.faults.taps import HOURS
 from tests.faults.wire import as_failure
 
+CAVEAT = ".* may be incomplete"  # The library warns of it. The judge reads it in the manifest.
 RANKINGS = ("fan-out", "fan-in", "src-packets", "dst-packets", "links")
 EVERYTHING = {"hour": None, "src": None, "dst": None}
 # A selection by destination alone reads the other orientation's tiles.
@@ -110,6 +111,7 @@ class Reader:
         ):
             part = (opened if hour is None else opened.hour(hour))[src or slice(None), dst or slice(None)]
             lines = [f"{row},{column},{count}\n" for row, column, count in part]
+            lines += [f"unaddressed,{reason},{count}\n" for reason, count in part.unaddressed.items()]
             event["reply"] = self.record.keep("src,dst,packets\n" + "".join(lines))
 
     def export(self, day, **chosen):

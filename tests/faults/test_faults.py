@@ -11,8 +11,9 @@ import pytest
 from tests.faults import runs, service
 from tests.faults.history import History, Recorder
 from tests.faults.judge import judge
-from tests.faults.load import Shape
+from tests.faults.load import Shape, wait_until_clear
 from tests.faults.plants import PLANTS
+from tests.faults.readers import CAVEAT
 
 
 def script(episodes):
@@ -46,6 +47,7 @@ def script(episodes):
     episodes.play(all_die_and_two_disks_are_bad)
 
 
+@pytest.mark.filterwarnings(f"ignore:{CAVEAT}")
 def test_faults_break_no_promise_and_planted_errors_are_caught(tmp_path):
     if not (shutil.which("etcd") or shutil.which("etcd", path=Path(sys.executable).parent)):
         pytest.skip("needs etcd")
@@ -76,3 +78,8 @@ def test_a_load_with_a_long_gap_in_service_fails(tmp_path, moments_s, violations
     record.note("send", end=50, reply={"duplicate": True})
     record.note("cells", end=50, error="no answer")
     assert len(list(service.stoppages(History(tmp_path)))) == violations
+
+
+def test_a_recovery_that_is_seen_only_after_its_limit_fails():
+    assert wait_until_clear(lambda: time.sleep(0.05), limit_s=0.01)
+    assert not wait_until_clear(lambda: "", limit_s=60)
