@@ -35,6 +35,8 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [found-by-reading](found-by-reading.md) | What reading found that the fault runs didn't |
 | [generator](generator.md) | A generator that is fast, calibrated, and checkable at 60 billion packets |
 | [graphblas-and-d4m](graphblas-and-d4m.md) | What we take from GraphBLAS and D4M |
+| [guessed-framing](guessed-framing.md) | Confirming an IP header where the framing is a guess |
+| [hand-over](hand-over.md) | Handing a decoder over from piece to piece, and rapidgzip |
 | [hash-or-range](hash-or-range.md) | Range cuts against hashing the pair |
 | [hunt](hunt.md) | What `hunt` looks at, and when it speaks |
 | [merge-growth](merge-growth.md) | Merge growth: narrowing ranges against one tree |
