@@ -59,8 +59,11 @@ class Audit:
         """Whether it is coded over enough machines and zones, or each data shard has enough copies."""
         layout = self._layout
         members = [[layout.members[n] for n in nodes if n not in self._failing] for nodes in places]
-        if len(members) > 1 and all(members) and layout.is_safe([some[0] for some in members], striped=True):
-            return True
+        if len(members) > 1 and all(members):
+            # While shards are moving, it may be their new places that are apart, or their old ones.
+            picks = ([some[end] for some in members] for end in (0, -1))
+            if any(layout.is_safe(pick, striped=True) for pick in picks):
+                return True
         return all(map(layout.is_safe, members[: len(stripe.sizes)]))
 
     def add(self, kept: Kept) -> int:

@@ -3,7 +3,7 @@
 import asyncio
 import random
 import shutil
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, suppress
@@ -139,10 +139,10 @@ class Storage:
         order = sorted(members.keys() & nodes, key=lambda n: (n in self.follower.down, random.random()))
         await first_answer((partial(fetch_from, members[node]) for node in order), None)
 
-    def _slots(self, group: str) -> dict[str, Member]:
+    def _slots(self, folder: str, group: str) -> dict[str, Member]:
         """Return a group's slots that are up, best first: here, and then in turn from each other zone.
 
-        Each node starts at its own place, so that they share the copies evenly.
+        Each node starts at its own place, so that they share the copies evenly, and each folder too.
         """
         follower, me = self.follower, self.follower.me
         zones = defaultdict[str, list[tuple[str, Member]]](list)
@@ -150,8 +150,11 @@ class Storage:
             zones[pair[1].zone].append(pair)
         turn, ranks = sum(member.id < me.id for _, member in zones[me.zone]), {}
         for zone, pairs in zones.items():
-            start, place = turn % max(1, len(pairs)), 0
-            for slot, member in pairs[start:] + pairs[:start]:
+            own = [pair for pair in pairs if pair[1].id == me.id]
+            others = deque(pair for pair in pairs if pair not in own)
+            others.rotate(-turn - xxh3_64_intdigest(f"{folder} {zone}".encode()) % max(1, len(others)))
+            place = 0
+            for slot, member in *own, *others:
                 if member.id not in follower.down:
                     hindered = member.id in follower.full, member.id in follower.quiet
                     ranks[slot, member] = *hindered, place, zone < me.zone, zone
@@ -172,7 +175,7 @@ class Storage:
         def others() -> Iterator[str]:
             yield from nsmallest(8 * GROUP_TRIES, layout.groups.keys() - own, key=order)
 
-        for slots in map(self._slots, chain(sorted(own, key=order), others())):
+        for slots in map(partial(self._slots, folder), chain(sorted(own, key=order), others())):
             if layout.choose([s for s, member in slots.items() if member.id not in hindered], layout.copies):
                 yield slots
             else:

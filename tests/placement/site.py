@@ -1,0 +1,279 @@
+"""Real nodes with real folders, on a simulated network and clock, so that days of upkeep take seconds."""
+
+import asyncio
+import errno
+import io
+import logging
+import random
+import shutil
+from collections import Counter
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import patch
+
+from hypersum import periods
+from hypersum.client import health
+from hypersum.errors import Unavailable
+from hypersum.node.captures import Captures
+from hypersum.node.storage import receive
+from hypersum.plan import records
+from hypersum.protocol import api, uploads
+from hypersum.protocol.config import ClusterConfig, Control, Settings
+from hypersum.protocol.messages import ReserveFrom
+from hypersum.server import node
+from hypersum.store.blobs import Blobs
+from tests.faults.captures import FILE_HEADER, record
+from tests.simulation import loop
+from tests.simulation.network import CATALOG, Host, MemoryCatalog, MemoryPeers, Network, Records
+
+CAPACITY = 2**30
+STRIPED = 900  # Packets in a file that is large enough for a stripe.
+PIECE_BYTES = 2**17  # So that small files have stripes too.
+
+
+def day_after(days):
+    return periods.day_of((periods.start_s(loop.DAY) // 3600) + 24 * days)
+
+
+def capture(day, stream, packets=20):
+    rng, second = random.Random(f"{day} {stream}"), periods.start_s(day) + 600
+    pairs = ((f"10.0.{rng.randrange(9)}.{rng.randrange(9)}", "10.1.0.1") for _ in range(packets))
+    return FILE_HEADER + b"".join(record(second, stream * 1000 + n % 1000, p) for n, p in enumerate(pairs))
+
+
+@dataclass(eq=False)
+class Machine:
+    id: str
+    address: str
+    zone: str
+    folder: Path
+    control: bool = False
+    capacity: int = CAPACITY
+    foreign_bytes: int = 0  # What other programs have put on its disk.
+    read_only: bool = False
+    settings: Settings | None = None
+    host: "Program | None" = None
+
+    @property
+    def running(self):
+        return self.host is not None and not self.host.process.dead
+
+    def blobs(self):
+        root = self.folder / "blobs"
+        return {f"{path.parent.name}/{path.name}": path for path in root.glob("*/*")}
+
+    def used_bytes(self):
+        return sum(path.stat().st_size for path in self.blobs().values())
+
+
+class _Disk(Blobs):
+    machine: Machine
+
+    def _require_writable(self):
+        if self.machine.read_only:
+            raise OSError(errno.EROFS, "Read-only file system")
+
+    def draft(self, cached_bytes=0):
+        self._require_writable()
+        return super().draft(cached_bytes)
+
+    def _remove(self, name, destination):
+        self._require_writable()
+        super()._remove(name, destination)
+
+
+class _Peers(MemoryPeers):
+    disk, quiet = "", frozenset()
+
+    def exchange(self, line, method, route, body=None):
+        return super().exchange(line, f"{method} {line.disk}", route, body)
+
+
+@asynccontextmanager
+async def _read_ahead(captures, stored, offset, size):
+    """A simulated thread can't wait for the next shard."""
+    parts = []
+    for stripe, index, start, length in stored.spans(offset, size):
+        async with captures.open_shard(stripe, index) as payload:
+            parts.append(payload.at(start, length))
+    yield io.BufferedReader(io.BytesIO(b"".join(parts)))
+
+
+class Program(Host):
+    """One run of a node."""
+
+    def __init__(self, config, machine):
+        me = api.Member(machine.id, machine.address, machine.zone, 1, machine.control)
+        process, disk = loop.Process(machine.id), type("Disk", (_Disk,), {"machine": machine})
+        self.node = process.context.run(node.Node, config, None, machine.folder, me, blobs=disk)
+        super().__init__(process, self.node.handlers)
+        self.duties = list(map(process.spawn, self.node.duties()))
+
+    async def serve(self, method, route, body):
+        (method, label), own = method.split(" "), self.node
+        if label not in ("", own.follower.me.disk):
+            raise Unavailable("another disk answers here")
+        if method == "POST":
+            return await super().serve(method, route, body)
+        kind, _, name = route.removeprefix("/peer/").partition("/")
+        if method == "GET":
+            with own.blobs.open(name) as payload:
+                return payload.read() + payload.recorded_trailer()
+
+        async def chunks():
+            yield body
+
+        if kind == "shards":
+            return records.encode((200, await own.ingest.shards.keep(uploads.PutShard.parse(name), chunks())))
+        with own.blobs.draft() as draft:
+            await receive(draft, chunks())
+            own.storage.require_room_for(name, draft.size)
+            draft.commit(name)
+        return records.encode((200, None))
+
+
+class Site:
+    def __init__(self, folder, settings):
+        self.folder, self.settings = folder, settings
+        self.network, self.stored = Network(), Records(loop.Process(CATALOG))
+        self.machines, self.controls, self.sent = [], (), Counter()
+        self._by_folder = {}
+        idle = SimpleNamespace(waiting=False, count=0, run=lambda: asyncio.sleep(10**9))
+        parts = {
+            "Identity": lambda *given: SimpleNamespace(
+                peer_context=None, expires_s=4e9, host=given[-1], renew_if_due=lambda: None
+            ),
+            "EtcdMember": lambda *_: idle,
+            "Peers": lambda address, _secret, _context, handlers: _Peers(self.network, address, handlers),
+            "open_catalog": lambda _c, _f, own: MemoryCatalog(self.network, f"{own.host}:1", self.stored),
+            "_time_a_probe": lambda: 0.0,
+        }
+        stack = asyncio.get_running_loop().patches
+        stack.enter_context(patch.multiple(node, **parts))
+        stack.enter_context(patch.multiple("os", fsync=lambda _: None, fdatasync=lambda _: None))
+        stack.enter_context(patch.object(Captures, "open", _read_ahead))
+        stack.enter_context(patch("fcntl.flock", lambda *_: None))
+        stack.enter_context(patch("shutil.disk_usage", self._disk_usage))
+        stack.enter_context(patch("hypersum.client.progress.PIECE_BYTES", PIECE_BYTES))
+
+    def _disk_usage(self, folder):
+        machine = self._by_folder[folder]
+        used = machine.foreign_bytes + (machine.host.node.blobs.used_bytes if machine.host else 0)
+        return machine.capacity, used, machine.capacity - used
+
+    def machine(self, zone, *, copy_of=None, **details):
+        name = str(len(self.machines))
+        details = {"id": name, "address": f"n{name}:1"} | details
+        self.machines.append(machine := Machine(zone=zone, folder=self.folder / name, **details))
+        shutil.copytree(copy_of.folder, machine.folder) if copy_of else machine.folder.mkdir()
+        self._by_folder[machine.folder] = machine
+        return machine
+
+    async def found(self, zones, **details):
+        """Start a machine in each of the zones. The first three are control nodes."""
+        machines = [self.machine(zone, control=n < 3, **details) for n, zone in enumerate(zones)]
+        self.controls = tuple(Control(m.id, m.address) for m in machines if m.control)
+        await self.start(*machines)
+        return machines
+
+    async def add(self, zones, **details):
+        await self.start(*(machines := [self.machine(zone, **details) for zone in zones]))
+        return machines
+
+    def boot(self, machine):
+        settings = machine.settings or self.settings
+        config = ClusterConfig("simulated", "secret", "token", self.controls, "sqlite", settings=settings)
+        machine.host = self.network.hosts[machine.address] = Program(config, machine)
+
+    async def start(self, *machines):
+        for machine in machines:
+            self.boot(machine)
+        async with asyncio.timeout(60):
+            while not all(m.host.node.follower.heartbeat for m in machines):
+                await asyncio.sleep(0.5)
+        await asyncio.sleep(2)
+
+    def stop(self, *machines):
+        for machine in machines:
+            machine.host.kill(silent=False)
+
+    def destroy(self, *machines):
+        self.stop(*machines)
+        for machine in machines:
+            shutil.rmtree(machine.folder / "blobs")
+
+    @property
+    def running(self):
+        return [machine for machine in self.machines if machine.running]
+
+    async def on(self, machine, work):
+        task = machine.host.process.spawn(work)
+        if not (await asyncio.wait([task], timeout=30))[0]:
+            task.cancel()
+            raise Unavailable("no answer")
+        return task.result()
+
+    async def ask(self, call, patience_s=90):
+        async with asyncio.timeout(patience_s):
+            while True:
+                with suppress(Unavailable):
+                    machine = random.choice(self.running)
+                    return await self.on(machine, machine.host.node.follower.ask(call, patience_s=2))
+                await asyncio.sleep(0.5)
+
+    async def coordinator(self):
+        name = (await self.ask(api.GetStatus())).coordinator
+        return next(machine for machine in self.running if machine.id == name)
+
+    async def send(self, data):
+        async with asyncio.timeout(120):
+            while True:
+                address, chunks = await self.ask(ReserveFrom(())), [data]
+                machine = next((m for m in self.running if m.address == address), self.running[0])
+
+                async def read(chunks=chunks):
+                    return chunks.pop() if chunks else b""
+
+                try:
+                    upload = machine.host.node.ingest.upload("tap", "file", read, size=len(data))
+                    return await self.on(machine, upload)
+                except (Unavailable, OSError) as error:
+                    logging.warning("an upload failed: %s", error)
+                await asyncio.sleep(1)
+
+    async def publish(self, day, kind=api.Publish):
+        goal = await self.ask(kind(day))
+        async with asyncio.timeout(120):
+            while not goal.is_reached(status := await self.ask(api.GetDay(day, goal))):
+                pass
+        assert status.packets == self.sent[day]
+
+    async def fill(self, days, sizes=(STRIPED, 20)):
+        """Send each day a file of each size, and publish it."""
+        for day in map(day_after, days):
+            for packets in sizes:
+                await self.send(capture(day, self.sent[day] % 997, packets))
+                self.sent[day] += packets
+            await self.publish(day)
+
+    async def drain(self, machine, patience_s=300):
+        async with asyncio.timeout(patience_s):
+            while not await self.ask(api.Drain(machine.id)):
+                await asyncio.sleep(1)
+
+    async def health(self):
+        """Return each reason's message by its kind."""
+        return {reason.kind: reason.message for reason in health.judge(await self.ask(api.GetStatus()), [], 0)}
+
+
+def run(scenario, folder, seed=0, **settings):
+    async def main():
+        site = Site(folder, Settings(**{"give_up_node_s": 20, "audit_every_s": 5, **settings}))
+        await scenario(site)
+        for machine in site.running:
+            assert not [duty.result() for duty in machine.host.duties if duty.done()]
+
+    with patch.object(loop, "END_S", 10**5):
+        loop.simulate(main(), seed)

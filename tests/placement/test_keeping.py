@@ -1,0 +1,269 @@
+"""No one machine's clock, settings or disk decides what is deleted."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum import periods
+from hypersum.protocol import api
+from hypersum.store.blobs import Blobs
+from hypersum.work.round import read_contents
+from tests.faults.captures import record
+from tests.placement.disks import at_risk, kept_captures, promised, spread, until, until_exact, until_safe
+from tests.placement.site import STRIPED, capture, day_after, run
+
+NINE = "abc" * 3
+DAY_S = 86400
+
+
+async def no_captures_are_left(site, patience_s):
+    async def wrong():
+        return kept_captures(site)
+
+    await until(wrong, patience_s)
+
+
+@pytest.mark.parametrize("skews_s", [(0, 8 * DAY_S), (0, 365 * DAY_S), (-8 * DAY_S, 0)])
+def test_the_coordinators_clock_deletes_nothing_and_ends_no_day(tmp_path, skews_s):
+    async def scenario(site):
+        await site.found(NINE)
+        process = (await site.coordinator()).host.process
+        process.skew_s = skews_s[0]
+        await site.fill([-1])
+        await site.send(capture(day_after(0), 0))
+        await asyncio.sleep(15)
+        before, alarms = kept_captures(site), await site.health()
+        process.skew_s = skews_s[1]
+        await asyncio.sleep(60)
+        assert f"differs from the others on {process.name} (" in (alarms | await site.health())["wrong-clock"]
+        assert len(before) == 8 and kept_captures(site) == before
+        assert (await site.ask(api.GetDay(day_after(0)))).version == 0
+        for machine in site.running:  # When most clocks say that the time has come, it has.
+            machine.host.process.skew_s = 8 * DAY_S
+        await asyncio.sleep(30)
+        assert len(kept_captures(site)) == 1
+        assert (await site.ask(api.GetDay(day_after(0)))).version == 1
+
+    run(scenario, tmp_path)
+
+
+def test_settings_change_only_when_most_control_nodes_have_them(tmp_path):
+    async def scenario(site):
+        control = (await site.found(NINE))[:3]
+        await site.fill([-1])
+        first, before = await site.coordinator(), kept_captures(site)
+        odd, other = (machine for machine in control if machine is not first)
+        odd.settings = replace(site.settings, keep_captures_s=1)
+        site.stop(odd, other, first)
+        await site.start(odd)
+        await site.start(other, first)
+        await asyncio.sleep(60)
+        assert await site.coordinator() is odd
+        assert kept_captures(site) == before
+        assert (await site.health())["settings"].startswith(f"cluster.toml on {odd.id} has other")
+        site.stop(other)
+        other.settings = odd.settings
+        await site.start(other)
+        await no_captures_are_left(site, 60)
+
+    run(scenario, tmp_path)
+
+
+def test_deleting_a_stray_day_leaves_the_real_day_its_capture(tmp_path):
+    async def scenario(site):
+        await site.found(NINE)
+        data, day = capture(day_after(-1), 0, STRIPED), day_after(-1)
+        await site.send(data[:24] + record(0, 0, ("10.0.0.1", "10.0.0.2")) + data[24:])
+        site.sent.update({day: STRIPED, "1970-01-01": 1})
+        for name in site.sent:
+            await site.publish(name)
+        await site.ask(api.Delete("1970-01-01"))
+        await asyncio.sleep(60)
+        assert not any(name.startswith("1970") for machine in site.running for name in machine.blobs())
+        await site.publish(day, api.Rebuild)
+        await until_exact(site)
+        await site.ask(api.Delete(day))
+        await no_captures_are_left(site, 60)
+
+    run(scenario, tmp_path)
+
+
+def test_full_disks_cost_no_capture_while_others_have_room(tmp_path):
+    async def scenario(site):
+        machines = await site.found(NINE)
+        await site.fill(range(-4, 0))
+        before = kept_captures(site)
+        for machine in machines[3:]:
+            machine.foreign_bytes = int(0.9 * machine.capacity)
+        await asyncio.sleep(90)
+        assert kept_captures(site) == before
+        await site.fill([0])
+        await until_safe(site)
+        assert (await site.health()).keys() <= {"full-disk", "moving"}
+
+    run(scenario, tmp_path)
+
+
+def test_new_nodes_take_a_drain_and_even_out_old_disks_that_are_nearly_full(tmp_path):
+    async def scenario(site):
+        old = await site.found(NINE)
+        await site.fill(range(-40, 0))
+        await asyncio.sleep(15)
+        before, capacity = kept_captures(site), int(max(m.used_bytes() for m in old) / 0.91)
+        new = await site.add("abcabc", capacity=capacity)
+        for machine in old:
+            machine.capacity = capacity
+        await site.drain(old[8])
+        site.destroy(old[8])
+
+        async def uneven():
+            assert max(machine.used_bytes() for machine in site.running) < 0.97 * capacity
+            return [round(m.used_bytes() / capacity, 2) for m in site.running] * (spread(new) > 0.1)
+
+        await until(uneven, 120)
+        await until_exact(site)
+        site.destroy(old[7])
+        await until_exact(site)
+        assert kept_captures(site) == before
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("zones", [("a" * 9, "a" * 6), (NINE, "abcabc"), ("aaa", "aaa")])
+def test_added_nodes_even_the_disks_out_with_no_moment_of_less_redundancy(tmp_path, zones):
+    async def scenario(site):
+        await site.found(zones[0])
+        await site.fill(range(-60, 0))
+        things, told = [t for t in await promised(site) if "journal" not in t[0][0]], set()
+        await site.add(zones[1])
+
+        async def uneven():
+            assert at_risk(things, site.running) == []
+            told.update(reasons := await site.health())
+            return reasons or (spread(site.running) > 0.1 and [m.used_bytes() for m in site.running])
+
+        await until(uneven, 400)
+        assert told == {"moving"}
+
+    run(scenario, tmp_path, repair_bytes_per_s=40_000)
+
+
+def test_tiles_go_round_full_control_disks_and_keep_within_quotas(tmp_path):
+    async def scenario(site):
+        control = (await site.found(NINE))[:3]
+        for machine in control:
+            machine.capacity, machine.foreign_bytes = 10**6, 900_000
+        await asyncio.sleep(2)
+        await site.fill(range(-30, 0))
+        await until_safe(site)
+        assert all(machine.used_bytes() < 100_000 - 37_500 for machine in control)
+
+    run(scenario, tmp_path)
+
+
+def test_a_tile_that_rots_on_a_read_only_disk_raises_an_alarm_and_is_copied(tmp_path):
+    async def scenario(site):
+        machine = (await site.found(NINE))[4]
+        await site.fill(range(-6, 0))
+        machine.read_only = True
+        path = next(path for name, path in machine.blobs().items() if name[0] == "2")
+        path.write_bytes(bytes(path.stat().st_size))
+        await until_safe(site, machines=[other for other in site.running if other is not machine])
+        await asyncio.sleep(30)
+        assert (await site.health()).keys() == {"failing-disk", "damage"}
+        await site.fill([0])
+        await site.drain(machine)
+
+    run(scenario, tmp_path)
+
+
+def test_a_surplus_copy_stays_until_those_that_replace_it_are_read(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaaa")
+        await site.fill([-1], sizes=[20])
+        (name,) = kept_captures(site)
+        holders = [machine for machine in machines if name in machine.blobs()]
+        for machine in holders[:2]:
+            path = machine.blobs()[name]
+            path.write_bytes(bytes(path.stat().st_size))
+        await site.drain(holders[2])
+        site.destroy(holders[2])
+        assert at_risk([((name,), 1)], site.running) == []
+
+    run(scenario, tmp_path, scrub_bytes_per_s=1)
+
+
+def test_replaced_versions_go_before_captures_when_disks_fill(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-1], sizes=[STRIPED])
+        for _ in range(13):
+            await site.fill([-1], sizes=[5])
+        await asyncio.sleep(15)
+        before, used = kept_captures(site), max(machine.used_bytes() for machine in machines)
+        for machine in machines:
+            machine.capacity = int(used / 0.83)
+        await asyncio.sleep(60)
+        with pytest.raises(Exception, match="version 1 has expired"):
+            await site.ask(api.FindManifest(day_after(-1), version=1))
+        assert len(before) == 14 and kept_captures(site) == before
+        await site.fill([0], sizes=[5])
+
+    run(scenario, tmp_path)
+
+
+def test_the_oldest_captures_go_early_when_nothing_else_makes_room(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        for day in -3, -2, -1:
+            newest = kept_captures(site)
+            await site.fill([day], sizes=[STRIPED])
+        await asyncio.sleep(15)
+        before = kept_captures(site)
+        for machine in machines:
+            machine.capacity = int(machine.used_bytes() / 0.83)
+        await asyncio.sleep(90)
+        assert len(kept_captures(site)) == 2 and before - newest <= kept_captures(site)
+        assert "full-disk" not in await site.health()
+
+    run(scenario, tmp_path)
+
+
+def test_drains_and_expiry_go_on_while_a_node_keeps_rebooting(tmp_path):
+    async def scenario(site):
+        machines = await site.found(NINE)
+        days = [periods.start_s(day_after(-number)) for number in range(1, 301)]
+        data = b"".join(record(second, 0, ("10.0.0.1", "10.0.0.2")) for second in sorted(days))
+        await site.send(capture(day_after(0), 0, 0) + data)
+        site.sent.update(day_after(-number) for number in range(1, 301))
+        await asyncio.gather(*map(site.publish, site.sent))
+
+        async def reboot():
+            while True:
+                site.stop(machines[4])
+                await asyncio.sleep(5)
+                site.boot(machines[4])
+                await asyncio.sleep(15)
+
+        await asyncio.sleep(15)
+        rebooting = asyncio.ensure_future(reboot())
+        with patch("hypersum.control.reading.read_contents", wraps=read_contents) as reads:
+            await site.drain(machines[8], patience_s=60)
+            await no_captures_are_left(site, 150)
+        assert reads.call_count == 0
+        rebooting.cancel()
+
+    run(scenario, tmp_path, keep_captures_s=100, give_up_node_s=300)
+
+
+def test_an_idle_scrub_reads_few_tiny_blobs_a_second(tmp_path):
+    async def scenario(site):
+        await site.found("a")
+        await site.fill(range(-20, 0), sizes=[1])
+        with patch.object(Blobs, "is_sound", autospec=True, return_value=True) as reads:
+            await asyncio.sleep(60)
+        assert 60 < reads.call_count <= 60 * 2e6 / 2**17
+
+    run(scenario, tmp_path)

@@ -1,0 +1,183 @@
+"""Machines are replaced, moved, cloned and switched off, and the disks must still tolerate the same losses."""
+
+import asyncio
+
+import pytest
+
+from hypersum.errors import HypersumError
+from hypersum.protocol import api
+from tests.placement.disks import at_risk, copy_counts, promised, until, until_exact, until_safe
+from tests.placement.site import day_after, run
+
+NINE = "abc" * 3
+
+
+async def filled(site, zones=NINE, days=3):
+    machines = await site.found(zones)
+    await site.fill(range(-days, 0))
+    return machines
+
+
+async def count_up(site):
+    roster = (await site.ask(api.GetStatus())).roster
+    return len(roster.members) - len(roster.down), len(roster.members)
+
+
+@pytest.mark.parametrize("zones", ["a" * 9, NINE])
+def test_a_machine_that_takes_a_dead_ones_address_counts_once(tmp_path, zones):
+    async def scenario(site):
+        dead = (await filled(site, zones))[5]
+        site.destroy(dead)
+        await site.add(dead.zone, address=dead.address)
+        await site.fill([0])
+        await until_exact(site)
+        assert await count_up(site) == (9, 9)
+        assert await site.health() == {}
+
+    run(scenario, tmp_path, give_up_node_s=300)
+
+
+def test_copies_follow_a_change_of_zone(tmp_path):
+    async def scenario(site):
+        machines = await filled(site, "abc" * 4, days=6)
+        for machine in machines[4], machines[5], machines[7]:
+            site.stop(machine)
+            machine.zone = "a"
+            await site.start(machine)
+        await until_exact(site)
+        site.destroy(*(machine for machine in machines[1:] if machine.zone == "a"))
+        await site.publish(day_after(-1), api.Rebuild)
+
+    run(scenario, tmp_path)
+
+
+def test_a_dead_node_is_given_up_on_after_two_whole_turnovers(tmp_path):
+    async def scenario(site):
+        workers = (await filled(site))[3:]
+        for _ in range(2):
+            old, workers = workers, await site.add("abcabc")
+            for machine in old:
+                await site.drain(machine)
+                site.destroy(machine)
+                assert at_risk(await promised(site), site.running) == []
+        site.destroy(workers[0])
+        await until_exact(site)
+        assert await count_up(site) == (8, 9)
+
+    run(scenario, tmp_path)
+
+
+def test_copies_that_were_made_for_an_absent_node_go_when_it_is_back(tmp_path):
+    async def scenario(site):
+        for machine in await filled(site):
+            site.stop(machine)
+            await asyncio.sleep(25)
+            await until_safe(site)
+            await site.start(machine)
+        await until_exact(site)
+
+    run(scenario, tmp_path)
+
+
+def test_an_older_version_outlasts_three_disks_being_replaced(tmp_path):
+    async def scenario(site):
+        machines = await filled(site, "aaaa", days=1)
+        await site.fill([-1], sizes=[30])
+        things = await promised(site)
+        for machine in machines[1:]:
+            site.destroy(machine)
+            await site.start(machine)
+            await until_safe(site)
+        assert at_risk([thing for thing in things if "journal" not in thing[0][0]], site.running) == []
+        assert await site.ask(api.FindManifest(day_after(-1), version=1))
+
+    run(scenario, tmp_path)
+
+
+def test_a_disk_that_is_started_under_another_id_and_address_keeps_its_slots(tmp_path):
+    async def scenario(site):
+        machine = (await filled(site))[6]
+        before = {name: path.stat().st_ino for name, path in machine.blobs().items() if ".stripe" in name}
+        site.stop(machine)
+        machine.id, machine.address = "moved", "moved:1"
+        await site.start(machine)
+        await until_exact(site)
+        assert await count_up(site) == (9, 9)
+        assert before and before.items() <= {n: p.stat().st_ino for n, p in machine.blobs().items()}.items()
+
+    run(scenario, tmp_path, give_up_node_s=300)
+
+
+def test_a_cloned_disk_says_why_it_is_refused_and_never_takes_over(tmp_path):
+    async def scenario(site):
+        original = (await filled(site))[4]
+        site.boot(clone := site.machine(original.zone, copy_of=original, id=original.id))
+        await asyncio.sleep(10)
+        (failure,) = [duty.exception() for duty in clone.host.duties if duty.done()]
+        assert "is a copy of the disk of node 4" in str(failure)
+        site.stop(clone, original)
+        with pytest.raises(HypersumError, match="is a copy of the disk of node 4"):
+            site.boot(clone)
+        clone.id = "other"
+        await site.start(original)
+        await site.start(clone)
+        await until_exact(site)
+        assert await count_up(site) == (10, 10)
+
+    run(scenario, tmp_path)
+
+
+def test_a_cluster_of_one_grows_to_three_copies_and_then_to_zones(tmp_path):
+    async def scenario(site):
+        await filled(site, "a")
+        assert await copy_counts(site) == ({1}, set())
+        await site.add("a")
+        await until_safe(site, spare=1)
+        for zones in "a", "aa", "b", "bcc":
+            await site.add(zones)
+            await until_exact(site, counts=({3}, set()))
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("zones", ["aaaaaa", "abcabc"])
+def test_stripes_get_whole_copies_while_too_few_machines_are_left(tmp_path, zones):
+    async def scenario(site):
+        machines = await filled(site, zones)
+        assert await copy_counts(site) == ({3}, {1})
+        site.destroy(machines[5])
+        await until_safe(site)
+        await site.add(zones[5])
+        await until_exact(site)
+
+    run(scenario, tmp_path)
+
+
+def test_health_says_that_nothing_is_copied_until_a_node_is_given_up_on(tmp_path):
+    async def scenario(site):
+        site.destroy((await filled(site))[4])
+        await asyncio.sleep(20)
+        message = (await site.health())["missing-copies"]
+        assert "they are made again in 5 minutes" in message and "being made" not in message
+
+        async def wrong():
+            return (await site.health()).keys() - {"lost-node"}
+
+        await until(wrong, 330)
+        assert at_risk(await promised(site), site.running) == []
+
+    run(scenario, tmp_path, give_up_node_s=300)
+
+
+def test_control_nodes_of_a_large_cluster_give_up_their_data(tmp_path):
+    async def scenario(site):
+        control = (await filled(site))[:3]
+        await site.add("abc" * 8)
+
+        async def wrong():
+            return [name for machine in control for name in machine.blobs() if "-stripe" in name or "2027" in name]
+
+        await until(wrong, 90)
+        await until_exact(site)
+
+    run(scenario, tmp_path)
