@@ -11,7 +11,7 @@ from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
 from hypersum.plan.manifest import Page
 from hypersum.protocol import api
-from hypersum.protocol.messages import GetBulletin
+from hypersum.protocol.messages import GetView
 from tests.matrix.oracle import summed
 from tests.ops.days import Day, connect
 from tests.simulation.captures import SCANNER_ROW, file_of, truth
@@ -48,7 +48,7 @@ def test_a_tiny_cluster_publishes_and_says_how_few_copies_it_keeps(start_cluster
             client.publish(DAY)
             day.check(client)
         assert client.call(api.GetStatus()).copies == nodes
-        assert {len(receipt.stored.whole.holders) for receipt in client.receipts(DAY)} == {nodes}
+        assert {len(r.segment.stored.stripes[0].holders) for r in client.receipts(DAY)} == {nodes}
 
 
 def test_a_node_of_a_newer_protocol_is_told_what_to_do(start_cluster, monkeypatch):
@@ -59,7 +59,7 @@ def test_a_node_of_a_newer_protocol_is_told_what_to_do(start_cluster, monkeypatc
         context = ssl.create_default_context(cafile=cluster.directory / cluster.config.ca_certificate)
         peers = transport.Peers("", cluster.config.secret, context, {})
         async with peers._session:
-            await peers.call(cluster.nodes[0].address, GetBulletin())
+            await peers.call(cluster.nodes[0].address, GetView())
 
     with pytest.raises(Unavailable, match=r"speaks protocol \d+, not \d+: upgrade the older one"):
         asyncio.run(call())

@@ -1,6 +1,7 @@
-"""What is really on the disks. It takes the names of blobs from the records, and nothing else from the cluster."""
+"""What is really on the disks. Only the names of blobs are taken from the cluster's records."""
 
 import asyncio
+import re
 from collections import defaultdict
 from itertools import combinations
 
@@ -33,7 +34,9 @@ async def promised(site):
                 things |= {((ref.blob,), 1) for ref in (root.ref, *refs)}
             for receipt in (await coordinator.index.ledger(day.day)).receipts[day.expired :]:
                 for stripe in receipt.segment.stored.stripes:
-                    things.add((tuple({stripe.shard(i) for i in range(len(stripe.holders))}), len(stripe.sizes)))
+                    things.add(
+                        (tuple({stripe.shard(i) for i in range(len(stripe.holders))}), len(stripe.sizes))
+                    )
         return sorted(things)
 
     return await site.on(machine, read())
@@ -56,7 +59,9 @@ async def copy_counts(site):
     """Return the numbers of copies that blobs have, and those that shards have."""
     things = await promised(site)
     copies = sound_copies(site.running)
-    return tuple({len(copies[b]) for blobs, n in things if (n > 1) == coded for b in blobs} for coded in (0, 1))
+    return tuple(
+        {len(copies[b]) for blobs, n in things if (n > 1) == coded for b in blobs} for coded in (0, 1)
+    )
 
 
 async def until(condition, patience_s):
@@ -75,17 +80,21 @@ async def until_safe(site, patience_s=90, machines=None, spare=2):
 
 
 async def until_exact(site, patience_s=120, counts=({3}, {1})):
-    """Wait until all is safe, and there is no copy too many."""
+    """Wait until all is safe, and there is no copy too many. Without `counts`, shards may have copies."""
 
     async def wrong():
         found = await copy_counts(site)
-        return at_risk(await promised(site), site.running) or (found != counts and [found])
+        return at_risk(await promised(site), site.running) or (
+            (found != counts if counts else max(found[0]) > 3) and [found]
+        )
 
     await until(wrong, patience_s)
 
 
 def kept_captures(site):
-    return {name for machine in site.running for name in machine.blobs() if ".stripe" in name}
+    return {
+        name for machine in site.running for name in machine.blobs() if re.search(r"\.(stripe|piece)-", name)
+    }
 
 
 def spread(machines):

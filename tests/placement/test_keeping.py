@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from hypersum import periods
 from hypersum.protocol import api
-from hypersum.store.blobs import Blobs
+from hypersum.store.blobs import Blobs, owner_of
 from hypersum.work.round import read_contents
 from tests.faults.captures import record
 from tests.placement.disks import at_risk, kept_captures, promised, spread, until, until_exact, until_safe
@@ -165,8 +165,9 @@ def test_tiles_go_round_full_control_disks_and_keep_within_quotas(tmp_path):
 
 def test_a_tile_that_rots_on_a_read_only_disk_raises_an_alarm_and_is_copied(tmp_path):
     async def scenario(site):
-        machine = (await site.found(NINE))[4]
+        workers = (await site.found(NINE))[3:]
         await site.fill(range(-6, 0))
+        machine = max(workers, key=lambda worker: sum(name[0] == "2" for name in worker.blobs()))
         machine.read_only = True
         path = next(path for name, path in machine.blobs().items() if name[0] == "2")
         path.write_bytes(bytes(path.stat().st_size))
@@ -208,8 +209,24 @@ def test_replaced_versions_go_before_captures_when_disks_fill(tmp_path):
         await asyncio.sleep(60)
         with pytest.raises(Exception, match="version 1 has expired"):
             await site.ask(api.FindManifest(day_after(-1), version=1))
-        assert len(before) == 14 and kept_captures(site) == before
+        assert len(set(map(owner_of, before))) == 14 and kept_captures(site) == before
         await site.fill([0], sizes=[5])
+
+    run(scenario, tmp_path)
+
+
+def test_a_lost_capture_is_no_loss_if_a_longer_one_holds_its_packets(tmp_path):
+    async def scenario(site):
+        await site.found("aaa")
+        names = []
+        for packets in 200, 400:
+            await site.send(capture(day_after(-1), 0, packets))
+            names += kept_captures(site).difference(names)
+        for name, expected in zip(names, [set(), {"lost-data", "missing-copies"}], strict=True):
+            for machine in site.running:
+                machine.blobs()[name].unlink()
+            await asyncio.sleep(30)
+            assert (await site.health()).keys() == expected
 
     run(scenario, tmp_path)
 
@@ -217,15 +234,16 @@ def test_replaced_versions_go_before_captures_when_disks_fill(tmp_path):
 def test_the_oldest_captures_go_early_when_nothing_else_makes_room(tmp_path):
     async def scenario(site):
         machines = await site.found("aaa")
+        by_day = []
         for day in -3, -2, -1:
-            newest = kept_captures(site)
             await site.fill([day], sizes=[STRIPED])
+            by_day.append(kept_captures(site))
         await asyncio.sleep(15)
         before = kept_captures(site)
         for machine in machines:
             machine.capacity = int(machine.used_bytes() / 0.83)
         await asyncio.sleep(90)
-        assert len(kept_captures(site)) == 2 and before - newest <= kept_captures(site)
+        assert len(before) == 12 and kept_captures(site) == before - by_day[0]
         assert "full-disk" not in await site.health()
 
     run(scenario, tmp_path)

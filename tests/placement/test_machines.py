@@ -1,12 +1,23 @@
-"""Machines are replaced, moved, cloned and switched off, and the disks must still tolerate the same losses."""
+"""Machines are replaced, moved, cloned and switched off, and the same losses are still tolerated."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
-from hypersum.errors import HypersumError
+from hypersum.control.rounds import Rounds
+from hypersum.errors import Denied, HypersumError, Unavailable
 from hypersum.protocol import api
-from tests.placement.disks import at_risk, copy_counts, promised, until, until_exact, until_safe
+from tests.placement.disks import (
+    at_risk,
+    copy_counts,
+    kept_captures,
+    promised,
+    until,
+    until_exact,
+    until_safe,
+)
 from tests.placement.site import day_after, run
 
 NINE = "abc" * 3
@@ -169,13 +180,79 @@ def test_health_says_that_nothing_is_copied_until_a_node_is_given_up_on(tmp_path
     run(scenario, tmp_path, give_up_node_s=300)
 
 
+def test_a_node_takes_over_an_id_only_once_its_holder_is_silent(tmp_path):
+    async def scenario(site):
+        holder = (await filled(site, "abca"))[3]
+        site.boot(twin := site.machine("a", id=holder.id))
+        await asyncio.sleep(10)
+        (failure,) = [duty.exception() for duty in twin.host.duties if duty.done()]
+        assert str(failure) == "the node at n3:1 has the id 3: stop it, or give another --id"
+        site.stop(twin, holder)
+        await site.start(twin)
+        await until_exact(site, counts=({3}, set()))
+        assert await count_up(site) == (4, 4)
+
+    run(scenario, tmp_path)
+
+
+def test_a_drain_waits_for_a_node_that_falls_silent_with_the_last_copy(tmp_path):
+    async def scenario(site):
+        workers = (await site.found("a" * 9))[3:]
+        await site.fill([0], sizes=[20] * 12)
+        holders = {name: [m for m in workers if name in m.blobs()] for name in sorted(kept_captures(site))}
+        name, (*dead, last) = max(holders.items(), key=lambda pair: len(pair[1]))
+        assert len(dead) == 2
+        site.destroy(*dead)
+        await site.ask(api.Drain(last.id))
+        site.network.cut |= {(m.address, last.address) for m in site.machines}
+        asyncio.get_running_loop().call_later(15, site.network.cut.clear)
+        await site.drain(last)
+        assert not site.network.cut
+        assert sum(name in machine.blobs() for machine in site.running if machine is not last) == 3
+
+    run(scenario, tmp_path)
+
+
+def test_health_names_a_node_that_is_switched_off_before_its_drain_has_ended(tmp_path):
+    async def scenario(site):
+        leaving = (await filled(site, "abcab"))[4]
+        things = [thing for thing in await promised(site) if "journal" not in thing[0][0]]
+        with patch.object(Rounds, "closing", True):  # A close holds up the audit that would miss the copies.
+            await asyncio.sleep(1)
+            assert not await site.ask(api.Drain(leaving.id))
+            site.stop(leaving)
+            await asyncio.sleep(15)
+            assert at_risk(things, site.running)
+            assert await site.health() == {
+                "lost-node": "no heartbeat from 4: start again, or `cluster drain` for good"
+            }
+        await site.drain(leaving, patience_s=60)
+        assert not at_risk(things, site.running) and not await site.health()
+
+    run(scenario, tmp_path, give_up_node_s=300)
+
+
+def test_a_tap_whose_token_went_with_the_catalog_is_told_to_wait(tmp_path):
+    async def scenario(site):
+        follower = (await site.found("abca"))[3].host.node.follower
+        with pytest.raises(Denied):
+            follower.token("unknown", "tap")
+        follower.heartbeat = replace(follower.heartbeat, halted=True)
+        with pytest.raises(Unavailable, match="restore"):
+            follower.token("unknown", "tap")
+
+    run(scenario, tmp_path)
+
+
 def test_control_nodes_of_a_large_cluster_give_up_their_data(tmp_path):
     async def scenario(site):
         control = (await filled(site))[:3]
         await site.add("abc" * 8)
 
         async def wrong():
-            return [name for machine in control for name in machine.blobs() if "-stripe" in name or "2027" in name]
+            return [
+                name for machine in control for name in machine.blobs() if ".stripe" in name or name[0] == "2"
+            ]
 
         await until(wrong, 90)
         await until_exact(site)

@@ -11,6 +11,7 @@ from hypersum.control.holdings import Kept
 from hypersum.plan.receipt import Stripe
 from hypersum.protocol.placement import Homes, Layout
 from hypersum.protocol.repairs import Stock, Want
+from hypersum.protocol.stripes import shard_size
 
 
 @dataclass
@@ -19,7 +20,7 @@ class Trouble:
 
     missing: Counter[str] = field(default_factory=Counter)  # Copies that redundancy lacks, by day.
     weak: set[str] = field(default_factory=set)  # Days whose newest matrix is short of full redundancy.
-    lost: list[Kept] = field(default_factory=list)
+    lost: dict[Kept, int] = field(default_factory=dict)  # With the copies that each lacks.
     waiting: int = 0  # Missing copies that belong on silent nodes.
     repairs: Counter[str] = field(default_factory=Counter)  # The other missing copies, by node.
     inflow: Counter[str] = field(default_factory=Counter)  # Bytes to be copied, by node.
@@ -31,10 +32,6 @@ class Trouble:
 
 def homes_of(stripe: Stripe, layout: Layout) -> Homes:
     return layout.shard_homes(stripe) if len(stripe.sizes) > 1 else (layout.copy_homes(stripe.holders),)
-
-
-def shard_size(stripe: Stripe, index: int) -> int:
-    return stripe.sizes[index] if index < len(stripe.sizes) else max(stripe.sizes)
 
 
 class Audit:
@@ -100,14 +97,14 @@ class Audit:
         trouble.absent += len(absent)
         trouble.surplus.update(node for _, node in surplus)
         if not safe:
-            trouble.missing.update(dict.fromkeys(kept.days, len(absent)))
+            trouble.missing.update(dict.fromkeys(() if lost else kept.days, len(absent)))
             trouble.weak.update(kept.days if kept.kind == "matrix" else ())
         if lost:
-            trouble.lost.append(kept)
+            trouble.lost[kept] = len(absent)
             return
 
         def order(index: int, node: str, *, urgent: bool) -> None:
-            size, parent = shard_size(stripe, index), None if have[index] or len(blobs) == 1 else stripe
+            size, parent = shard_size(stripe.sizes, index), None if have[index] or len(blobs) == 1 else stripe
             self.wants[node].append(Want(blobs[index], size, tuple(have[index]), urgent, parent, index))
             trouble.orders += 1
             trouble.busy.add(node)
@@ -115,7 +112,7 @@ class Audit:
         for index, node in absent:
             if node in self._stocks and readable and node not in self._failing:
                 order(index, node, urgent=not safe)
-                trouble.inflow[node] += shard_size(stripe, index)
+                trouble.inflow[node] += shard_size(stripe.sizes, index)
                 trouble.repairs[node] += not safe
             else:
                 trouble.waiting += not safe

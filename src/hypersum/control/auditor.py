@@ -147,9 +147,9 @@ class Auditor:
         self._note_strays(audit.strays)
         for group in groups if not self._reader.unread and not state.halted else ():
             trouble = audit.troubles.get(group.id) or Trouble()
-            # One that didn't answer is looked at when it is back, or in the sections' turn.
-            leaving = tuple(node for node in group.leaving if trouble.surplus[node])
-            done = group.id in settled and state.groups[group.id] is group and not trouble.absent
-            if done and leaving != group.leaving:
+            # One that can't say or delete what it has is needed only while some copy isn't in its place.
+            needed = {n for n in group.leaving if trouble.absent and (n not in stocks or n in failing)}
+            leaving = tuple(node for node in group.leaving if trouble.surplus[node] or node in needed)
+            if group.id in settled and state.groups[group.id] is group and leaving != group.leaving:
                 state.put_group(replace(group, leaving=leaving))
         return dict(audit.troubles)

@@ -12,13 +12,14 @@ from math import inf
 from time import monotonic
 
 from hypersum.control import balance
-from hypersum.control.audit import homes_of, shard_size
+from hypersum.control.audit import homes_of
 from hypersum.control.balance import Space
 from hypersum.control.holdings import Holdings
 from hypersum.control.redundancy import Redundancy
 from hypersum.control.state import State
 from hypersum.protocol.api import Group
 from hypersum.protocol.placement import Homes, Layout
+from hypersum.protocol.stripes import shard_size
 from hypersum.store.pacing import paced
 
 log = logging.getLogger(__name__)
@@ -70,7 +71,7 @@ class Balancer:
                     homes = known[key] = homes_of(stripe, layout)
                 for index, nodes in enumerate(homes):
                     for node in nodes:
-                        sizes[kept.group][node] += shard_size(stripe, index)
+                        sizes[kept.group][node] += shard_size(stripe.sizes, index)
         return sizes
 
     def _apply(self, layout: Layout, groups: Sequence[Group], purpose: str) -> None:

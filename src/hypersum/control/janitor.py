@@ -9,6 +9,7 @@ import logging
 import time
 from collections import Counter, deque
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from math import inf
 from time import monotonic
@@ -20,7 +21,7 @@ from hypersum.control.balancer import Balancer
 from hypersum.control.draining import Draining
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.holdings import Holdings
-from hypersum.control.reading import Reader
+from hypersum.control.reading import UNREADABLE, Reader
 from hypersum.control.redundancy import Redundancy
 from hypersum.control.rounds import Rounds
 from hypersum.control.state import State
@@ -128,6 +129,9 @@ class Janitor:
             extra = await self._routine_sections() if routine else set()
             self._sections_due = sorted({*self._sections_due, *redundancy.owed_sections, *extra, *urgent})
         await self._audit(due, watermark)
+        for name in [name for name in redundancy.damaged_days() if name not in self._reader.unread]:
+            with suppress(*UNREADABLE):  # Its receipts tell which lost captures it needs.
+                await self._index.ledger(name)
         self._let_go()
         if routine:
             rest_s = REST_FACTOR * (time.process_time() - started_s) if len(state.members) > 32 else 0
@@ -248,7 +252,9 @@ class Janitor:
             day = index.day(name)
             idle = state.now_s() - day.last_received_s > state.settings.keep_snapshots_s
             needed = (
-                self._rounds.is_running(name) or self.redundancy.lost(name) or day.published < day.receipts
+                self._rounds.is_running(name)
+                or name in self.redundancy.damaged_days()
+                or day.published < day.receipts
             )
             if idle and not needed and self._reader.has_read(day):
                 index.evict(name)

@@ -5,7 +5,7 @@ So the work follows what has changed, and not the number of days that are kept.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -34,13 +34,13 @@ class _Totals:
 
     def __init__(self, troubles: Iterable[Trouble], sizes: Mapping[str, Mapping[str, int]]) -> None:
         self.missing, self.capture_bytes = Counter[str](), Counter[str]()
-        self.weak, self.lost = set[str](), defaultdict[str, list[Kept]](list)
+        self.weak, self.lost = set[str](), defaultdict[str, dict[Kept, int]](dict)
         for trouble in troubles:
             self.missing.update(trouble.missing)
             self.weak |= trouble.weak
-            for kept in trouble.lost:
+            for kept, copies in trouble.lost.items():
                 for day in kept.days:
-                    self.lost[day].append(kept)
+                    self.lost[day][kept] = copies
         for section, by_day in sizes.items():
             self.capture_bytes.update({day: size for day, size in by_day.items() if day != section})
 
@@ -97,19 +97,30 @@ class Redundancy:
         sound = day.day not in self._reader.unread_matrices and day.day not in self._totals.weak
         return sound and self.is_audited(day)
 
-    def lost(self, day: str) -> list[Kept]:
-        return self._totals.lost.get(day, [])
+    def damaged_days(self) -> Collection[str]:
+        return self._totals.lost.keys()
+
+    def lost(self, day: str) -> dict[Kept, int]:
+        """Return the copies that each lacks. A capture whose packets all lie in sound ones is no loss."""
+        lost = self._totals.lost.get(day, {})
+        if (ids := {kept.receipt for kept in lost} - {""}) and (ledger := self._index.loaded(day)):
+            receipts = ledger.receipts
+            gone = [index for index, receipt in enumerate(receipts) if receipt.id in ids]
+            expired = range(self._index.day(day).expired)
+            firsts = ledger.share_out(0, len(receipts), {*gone, *expired}, adds_last=False)
+            ids = {receipts[index].id for index in gone if firsts[index] < receipts[index].segment.end}
+        return {kept: copies for kept, copies in lost.items() if not kept.receipt or kept.receipt in ids}
 
     def usage(self, day: Day) -> api.DayUsage:
-        name, totals = day.day, self._totals
-        lost = {f"{k.origin} (receipt {k.receipt})" if k.receipt else k.stripe.blob for k in self.lost(name)}
+        name, totals, gone = day.day, self._totals, self.lost(day.day)
+        lost = {f"{k.origin} (receipt {k.receipt})" if k.receipt else k.stripe.blob for k in gone}
         capture_bytes, matrix_bytes = totals.capture_bytes[name], self._sizes.get(name, {}).get(name, 0)
         seen = bool(capture_bytes or matrix_bytes or lost or not day.receipts)
         return api.DayUsage(
             day=name,
             capture_bytes=capture_bytes,
             matrix_bytes=matrix_bytes,
-            missing_copies=totals.missing[name],
+            missing_copies=totals.missing[name] + sum(gone.values()),
             lost=tuple(sorted(lost)[:NAMED_LOSSES]),
             audited=seen and self.is_current and name not in self._reader.unread,
         )

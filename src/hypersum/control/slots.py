@@ -1,5 +1,6 @@
 """Where an upload's stripes go: to the nodes that will have least to do when they arrive."""
 
+import random
 from collections import Counter, deque
 from collections.abc import Collection, Iterator, Sequence
 from itertools import count
@@ -30,6 +31,7 @@ class _Choice(NamedTuple):
     avoided: int
     copied: bool
     work: float
+    draw: float  # Idle groups must all get their share, or a few slots grow too large to even out.
     chosen: list[str]
     usable: list[str]
 
@@ -66,7 +68,8 @@ class Slots:
     def _prepare(self) -> int:
         state, step = self._state, int(monotonic() / STEP_S)
         if (layout := state.layout) is not self._layout:
-            self._layout, self._turns = layout, deque(map(layout.slots, layout.groups))
+            groups = random.sample(list(layout.groups), len(layout.groups))  # Neighbours share their nodes.
+            self._layout, self._turns = layout, deque(map(layout.slots, groups))
         if monotonic() - self._timed_s > STEP_S:
             self._stalling, self._timed_s = slower_than(STALLING, state.reports), monotonic()
             self._work = {due: work for due, work in self._work.items() if due >= step - 1}
@@ -101,7 +104,7 @@ class Slots:
         for turn in range(len(self._turns)):
             self._turns.rotate(-1)
             ranks = {
-                slot: (member.id in avoid, self._load(member, step))
+                slot: (member.id in avoid, self._load(member, step), random.random())
                 for slot, member in self._turns[-1].items()
                 if self._is_usable(member)
             }
@@ -109,7 +112,9 @@ class Slots:
             for shards, striped in shapes:
                 if chosen := layout.choose(usable, shards, striped=striped):
                     avoided, work = (sum(ranks[slot][at] for slot in chosen) for at in (0, 1))
-                    choices.append(_Choice(int(avoided), not striped, work / shards, chosen, usable))
+                    choices.append(
+                        _Choice(int(avoided), not striped, work / shards, random.random(), chosen, usable)
+                    )
                     if not avoided:
                         break
             if turn + 1 >= CHOICES and choices and (not min(choices).avoided or turn > 8 * CHOICES):

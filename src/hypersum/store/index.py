@@ -60,6 +60,9 @@ class DayIndex:
     def is_loaded(self, day: str) -> bool:
         return day in self._ledgers
 
+    def loaded(self, day: str) -> Ledger | None:
+        return self._ledgers.get(day)
+
     def evict(self, day: str) -> None:
         self._ledgers.pop(day, None)
 
