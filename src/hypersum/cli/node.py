@@ -16,8 +16,10 @@ def node(
     node_id: Annotated[str | None, typer.Option("--id", help="Its name. The default is its address.")] = None,
     zone: Annotated[str, typer.Option(help="Machines of one zone may all fail together.")] = "default",
     cores: Annotated[int | None, typer.Option(min=1, help="The default is all. Each needs 1 GiB.")] = None,
+    # The systemd unit gives one, and an operator's OPTIONS may give another.
     listen: Annotated[
-        str | None, typer.Option(help="The host to listen on, if not that of --address.")
+        list[str] | None,
+        typer.Option(help="The host to listen on, if not that of --address. The last counts."),
     ] = None,
 ) -> None:
     """Run one node in the foreground."""
@@ -37,7 +39,8 @@ def node(
     from hypersum.server.routes import Routes
 
     cluster = load(config, ClusterConfig)
-    host, cores = (listen or host_of(address)).strip("[]"), cores or len(os.sched_getaffinity(0))
+    host = (listen[-1] if listen else host_of(address)).strip("[]")
+    cores = cores or len(os.sched_getaffinity(0))
     me = member_at(cluster, address, listen=host, node_id=node_id, zone=zone, cores=cores)
 
     os.umask(0o077)  # Captures are private, and the machine's other users have no token.
