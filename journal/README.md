@@ -31,6 +31,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [host-and-hunt-speed](host-and-hunt-speed.md) | `host` in 200 ms, and a first `hunt` in 5 s |
 | [export-speed](export-speed.md) | Exports at 20 million cells a second |
 | [fault-checks](fault-checks.md) | Checking the promises while nodes fail |
+| [fault-runs](fault-runs.md) | Every run of the fault checks, failed ones included |
 | [finding-copies](finding-copies.md) | Finding copies after nodes have gone |
 | [found-by-reading](found-by-reading.md) | What reading found that the fault runs didn't |
 | [generator](generator.md) | A generator that is fast, calibrated, and checkable at 60 billion packets |

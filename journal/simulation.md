@@ -14,7 +14,7 @@ needs thousands of tries, and must replay when it comes. `python -m tests.simula
 I expected the cheap tier to earn its keep, since it runs ten times as many schedules. The bugs were all between the parts that it leaves out.
 
 The seam is `Peers.exchange`, so encoding, silence limits and second attempts are the real ones. HTTP routes, TLS, etcd, the client, full disks
-and a node's several processes are not simulated. `tests/faults` runs those on real processes. [fault-checks.md](fault-checks.md) has the tiers for losses, restores and drains.
+and a node's several processes are not simulated. `tests/faults` runs those on real processes. [fault-runs.md](fault-runs.md) has the tiers for losses, restores and drains.
 
 The judge sees every write, deletion and commit. It compares each snapshot with a dictionary, cell for cell, at the moment that its pointer is
 swapped. Nine planted bugs (`--plant`) are each caught.

@@ -1,0 +1,317 @@
+# The runs of the fault checks
+
+Every run in order, with those that failed or were void. [fault-checks.md](fault-checks.md) has the method, and the bugs under the numbers used here.
+
+## The first runs
+
+| Run | Faults | Outcome |
+| --- | --- | --- |
+| First, 4 clusters | 49 | All four stuck: bug 1 |
+| 4 clusters | 243 | Bug 5 |
+| 5 clusters | 501 | Bug 7 |
+| 9 clusters | 1,109 | 51 cases of bug 9, and nothing else |
+| Every worker's disk wiped, then re-sending | 10 | Passed |
+| Whole catalog lost, then restored | 42 | Bugs 2, 8, 9, 10 and 11. Then the seed that had found 8 and 10 passed |
+| One day, over 300 versions | none | Bugs 3, 4 and 6. Then blobs stayed between 7 and 12 MB over 328 versions |
+
+No run gave a wrong cell, a mixed read or a false progress report. The 1,109 faults came with 50,203 acknowledged uploads, 23,396 reads
+checked cell for cell and 3,042 versions. They were 225 kills, 213 pauses, 234 partitions (93 one-way), 100 empty, 56 old, 39 full, 44 slow,
+19 failing and 57 bit-flipped disks, 64 kills inside a system call, 43 wrong clocks and 15 orderly stops. 499 hit a control node, 349 came
+during a recovery, 75 took a zone, 25 took every node, and 23 lasted over 40 s. Full redundancy was back, and confirmed on the disks,
+after a median of 7.4 s and at worst 51 s, on an overloaded machine. In the one run where it was followed, etcd's files levelled off at 16 MB for three members after about six minutes.
+
+## The long run, and those after it
+
+| Commit | Run | Faults | Outcome |
+| --- | --- | --- | --- |
+| e185cab | 8 clusters, seeds 1 to 8 | 1,009 | Passed, with one hang of the harness |
+| e185cab | `beyond`, seeds 1 and 2 | 8 | Passed |
+| e185cab | `catalog`, seed 2 | 6 | Passed |
+| e185cab | `rounds`, 328 versions | none | Passed |
+| adb8a67 | `catalog`, seed 2, started twice in one folder by mistake | - | Both void. One emptied the other's folder, and seven of its own nodes then refused the other's disks |
+| b6128e9 | `catalog`, seed 2 | 6 | **Failed**: bug 13 |
+| c18500f | `catalog`, seed 2 | 6 | Passed |
+| c18500f | 6 clusters, seeds 1 to 6, `--count 25` | 156 | Passed |
+
+The 1,009 faults came with 40,610 acknowledged uploads, 21,592 reads checked cell for cell and 2,476 versions. 453 hit a control node,
+317 came during a recovery, 66 took a zone and 25 took every node. The 401 recoveries took a median of 5.4 s and at worst 35.8 s.
+
+In seed 8, `strace` hung while detaching from the node that it had just killed: it waited for the main thread without reaping the others.
+That node stayed dead for ten minutes under load, until `strace` was killed by hand. The same run then went on, and was judged whole.
+`strace` now gets ten seconds to detach, and is then killed. Four `power` clusters, which kill nodes under it on purpose, needed that 12 times.
+
+Comparing the manual with the code found bug 12. adb8a67 fixes it, and changes only how a restore takes tokens. The `catalog` run on it met bug 13,
+which c18500f fixes. That bug depends on timing, so the evidence is a direct test that fails without the fix, more than the run that then passed.
+Only a shorter mixed run was repeated after these two fixes.
+
+## Power loss
+
+A kill keeps the page cache, so none of those runs tested fsync. In `power`, each disk is an ext4 image in memory. A power loss kills the node,
+shuts its file system down without flushing the log (`EXT4_IOC_SHUTDOWN`), and mounts it again. `commit=3600` and `noauto_da_alloc` stop ext4 from
+saving data unasked. Before a run, each image must keep a synced file and lose an unsynced one. Power fails at each step of the work,
+just after a client hears an acknowledgement or a publication, while fsyncs are delayed, and during recovery.
+
+Three missing fsyncs were planted, each in a copy of the source, and run with seed 1. The unchanged source passes that seed.
+
+| Not synced | Caught after | How |
+| --- | --- | --- |
+| Captures, stripes and leaves | 1 power loss | Publication waits for ever and names acknowledged captures |
+| Tiles, manifests and archives | 3 power losses | A published day isn't found |
+| etcd (`--unsafe-no-fsync`) | 1 power loss | The cluster halts, since the catalog has gone backwards |
+
+Each makes the `if synced:` in `Draft.commit` depend on the blob's name, or adds the flag in `etcd/process.py`. A missing fsync of a
+folder would probably pass, since ext4 commits every rename with any fsync. No write is torn or reordered.
+
+## Past 32 nodes
+
+`growth` starts with 29 nodes. Up to five join at a time, each time while a fault is in force, until there are 44. Between joins, and
+after them, it draws the usual episodes. A zone that is given up on takes the cluster below 32 again, so control nodes take up bulk work and drop it.
+
+## Runs of those two, and of the others again
+
+Several ran at once on ten cores, of a machine that had other work.
+
+| Commit | Run | Faults | Recovery: median, worst | Outcome |
+| --- | --- | --- | --- | --- |
+| 655a462 | `power`, seed 1 | 25 | 8.7 s, 16.2 s | Passed |
+| ae2e40f | `power`, seeds 2 to 4 | 183 | 9.6 s, 32.4 s | Passed |
+| ae2e40f | `growth`, seed 1 | 52 | 10.7 s, 22.6 s | Passed |
+| c3b4518 | `growth`, seed 2 | 60 | 8.5 s, 33.8 s | Passed |
+| 2655bdc | `power`, seed 5 | 37 | 6.8 s, 14.0 s | Passed |
+| 2655bdc | `mixed`, seeds 1 and 2 | 68 | 4.3 s, 12.3 s | Passed |
+| 2655bdc | `beyond`, seed 1 | 4 | 5.0 s, 9.3 s | Passed |
+| 2655bdc | `catalog`, seed 2 | 6 | 4.4 s, 6.3 s | Passed |
+| 150afa1 | `power`, seed 6 | 21 | 5.6 s, 12.2 s | Passed |
+| 150afa1 | `growth`, seed 4, to 41 nodes | 24 | 2.5 s, 9.7 s | Passed |
+| 5e2f6a3 | `power`, seeds 1 to 3 | 38 | 6.2 s, 9.3 s | Passed |
+
+The 304 faults of `power` included 218 power losses, 127 of them on every node, in which 5,218 files vanished or shrank. They came with
+17,997 acknowledged uploads, 9,565 reads checked cell for cell and 1,149 versions. The 136 faults of `growth` came with 42 joins,
+6,493 uploads, 3,335 reads and 394 versions.
+
+## Someone else's faults
+
+`clients` can't know when a fault is in force, so it lets any request fail. A cluster that served nobody until the faults ended would have passed.
+Its report now counts new captures, versions and reads in each ten seconds, and a gap of over 60 s in any of them fails the run.
+
+It was tried twice for five minutes, on 24 nodes with a network namespace each, under kills, pauses, partitions and full and emptied disks.
+A zone was away for 65 s in each run, and in the second the cluster grew to 38. The longest gaps were 16 s for captures, 23 s for versions and 16 s for reads.
+The second passed. The first had seven violations, all import errors in the clients, because the installed build was replaced under it.
+Separate machines could not be had until [0.3.0](#after-the-last-fixes-of-030).
+
+## The check of 0.2.0
+
+Every run used an export of b2aa40a with its own native module, and the nodes' memory maps showed that they had loaded it.
+Up to 15 clusters shared the 32 cores with the simulation, at a load average of over 130.
+
+| Run | Faults | Uploads, reads of cells, versions | Recovery: median, worst | Outcome |
+| --- | --- | --- | --- | --- |
+| `mixed`, seeds 1 to 8 | 1,009 | 49,805, 21,764, 2,978 | 8.3 s, 109.5 s | Passed |
+| `power`, seeds 1 to 3 | 187 | 10,507, 5,222, 644 | 8.6 s, 19.6 s | Passed |
+| `growth`, seed 1 | 52 | 2,238, 1,278, 160 | 5.6 s, 9.1 s | Passed |
+| `catalog`, seed 2 | 6 | 643, 725, 50 | 4.7 s, 7.1 s | Passed |
+| `beyond`, seeds 1 and 2 | 8 | 2,529, 1,037, 124 | 7.8 s, 12.6 s | Passed |
+| `rounds`, seed 1 | none | 1,200, 399, 332 | | Passed |
+| `mixed` beside 0.1.0, seeds 1 and 2, `--count 40` | 82 | 2,689, 1,837, 178 | 4.4 s, 13.7 s | Passed |
+| Simulated `rounds`, seeds 0 to 4,999 | | | | Passed |
+| Simulated `nodes`, seeds 0 to 5,999 | | | | **Failed** at seed 1878: bug 16 |
+
+The slowest recovery came at the height of that load, after a kill and a pause. Its cluster went on publishing throughout. The history doesn't say
+what was still owed, so overload is only the likely cause. With 15 clusters running, the long run injected about half as many faults a minute as it did alone.
+
+In `rounds`, blobs less the allowance for receipts took 7.2 MB in the middle third and 7.4 MB in the last. etcd's files were still growing when it ended,
+at 25 MB for three members. So a longer run was watched for eight minutes and 879 versions, and stopped unjudged: they took 35 MB after four minutes and 41 MB after eight.
+
+For the run beside 0.1.0, a copy of `Machine.start` set `PYTHONPATH`. Every node began on e8bedb1, and every second one moved to b2aa40a at its first
+restart. The clients were b2aa40a's.
+
+Seed 1878 is one of 1,232 schedules that lose more than is tolerated. An upload stored its copies, and then waited 13 s to commit. Meanwhile every disk
+was emptied, and the tap's re-send made sound copies and was acknowledged. A second later the first upload committed, and the receipt named its
+copies again. No answer was wrong, and one more re-send heals the day. 0.1.0 has the same code.
+
+### After the fix of bug 16
+
+b432c89 refuses an upload whose id is older than that of the copies which it would replace. Ids are only as fine as a pulse, so two uploads that begin within half a second
+still race, and a direct test shows it. Refusing ties as well would close that, but would turn away ordinary quick duplicates. We left it, since the first upload
+would have to lose every copy, and one more re-send heals it.
+
+On that source, `mixed` (1,009 faults), `power` (31), `beyond` (8) and `catalog` (6) passed, as did simulated `nodes` seeds 0 to 899 and 1878. The other runs above were not repeated.
+A first start of `mixed` and `beyond` ended with its parent process after 46 s, with no failure and no verdict, and was started again unchanged.
+
+That argument was wrong. No order of beginnings is enough: the upload that began later can lose its copies and commit last, and
+`test_racing_uploads.py` failed that way with a gap of three seconds. Since 59dafc5 an upload must see its own copies after the commit of those that it replaces.
+
+## The check of 0.3.0
+
+Over 1,000 faults had passed on 0.2.0, and so did 103 more on new seeds. But every run had kept the operator's commands apart from each other and from growing files.
+No day was ever sent to after its deletion, runs with restores deleted nothing, and `salvage` and `--give-up` met no fault. Three new tiers of the simulation mix them:
+
+    python -m tests.simulation losses 0 500     # salvage, give-up and delete, with an ambush at each call or write
+    python -m tests.simulation restores 0 500   # the catalog lost or rolled back, with deletions before and faults during the restore
+    python -m tests.simulation drains 0 500     # the same, while up to three nodes are drained
+
+Their first seeds found bugs 17, 18 and 21 to 25, and later ones 26 and 31, of which several gave a wrong matrix or lost an acknowledged capture. Bug 17 needed no fault at all.
+The same commands on real processes (`--scenario losses`) found nothing: it runs about three days a minute, and its files don't grow. New mixes paid, and new seeds of old mixes didn't.
+
+On separate machines a send hung for ten minutes (bug 32). A local power loss had been a kill, which closes connections. It now destroys them behind the firewall with `ss -K`,
+so the other ends hear nothing. The first such run hung in the same way.
+
+`flaky` adds machines that stand still again and again for 0.7 to 3 s, that lose 3 to 30% of their packets, or that have one of their processes paused or killed.
+Nodes now have one, two or four cores. Before, that depended on the machine.
+
+In seeds 101 to 106 of `mixed`, every recovery of over 30 s came while a node ran under libfaketime. That makes Python's threads spin for the interpreter's lock: four
+busy threads took 3.0 s instead of 0.37 s. So a wrong clock here is also a very slow node, until its next restart. It stays so, as the harder test. It may explain the 109.5 s above.
+
+| Commit | Run | Faults | Uploads, reads of cells, versions | Recovery: median, worst | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| 49f7950 | `mixed`, seeds 101 and 102 | 103 | 3,673, 2,473, 235 | 4.5 s, 10.8 s | Passed |
+| about a3da44b | `losses`, seeds 1 to 3, 36 days | 64 | 3,157, 3,459, 313 | 2.3 s or less, 8.2 s | Passed |
+| 5763c66 | `mixed`, seeds 103 and 104 | 141 | 5,338, 2,651, 346 | 6.4 s, 49.0 s | Passed |
+| 5763c66 | `flaky`, seeds 1 and 2 | 54 | 3,292, 1,687, 217 | 5.7 s, 22.0 s | Passed |
+| 64ecadc | `flaky`, seeds 3 and 4 | 75 | 4,383, 2,341, 265 | 4.2 s, 15.9 s | Passed |
+| 64ecadc | `power`, seed 11, closing connections | 27 | 946, 695, 60 | 5.4 s, 8.9 s | Passed |
+| 64ecadc | `power`, seed 12, half open | 26 | 1,111, 331, 91 | 4.8 s, 12.2 s | **Failed**: bug 32 |
+| 84ef3b9 | `power`, seed 12, half open | 26 | 1,285, 716, 93 | 11.9 s, 19.1 s | Passed |
+| 84ef3b9 | `mixed`, seeds 105 and 106 | 122 | 5,065, 2,481, 308 | 6.9 s, 81.3 s | Passed |
+| 84ef3b9 | `beyond`, seed 11 | 3 | 668, 350, 40 | 3.1 s, 6.1 s | Passed |
+| a8a0172 | `catalog`, seed 11 | 8 | 651, 679, 59 | 8.3 s, 10.3 s | Passed |
+| a8a0172 | `growth`, seed 11 | 21 | 1,380, 762, 69 | 7.6 s, 30.9 s | Passed |
+| a8a0172 | `losses`, seed 4, 12 days | 18 | 1,468, 1,388, 127 | 2.4 s, 12.0 s | Passed |
+| 8fef9bc | `mixed` beside 49f7950 (0.2.0), seeds 107 and 108, then a rolling upgrade | 90 | 4,412, 2,180, 265 | 8.2 s, 44.2 s | Passed |
+| 8fef9bc | `flaky`, seed 5 | 25 | 2,506, 918, 159 | 11.5 s, 118.4 s | Passed |
+| f6c0934 | `catalog`, seed 12 | 7 | 951, 627, 79 | 32.2 s, 33.8 s | Passed |
+| f6c0934 | `power`, seed 13 | 25 | 2,385, 816, 140 | 30.3 s, 66.2 s | Passed |
+| f6c0934 | `mixed`, seeds 109 and 110 | 120 | 9,230, 3,191, 543 | 7.3 s, 184.2 s | Passed |
+
+The last four shared eight cores with other runs, at a load average of over 100, and recoveries took up to 184 s. `power` and `mixed` were moved to eight other cores part way. After two more recoveries each, none took over 21 s.
+
+| Commit | Simulated | Schedules | Outcome |
+| --- | --- | --- | --- |
+| 49f7950 to 5763c66 | `nodes`, seeds 6,000 to 9,499 | 3,500 | Passed |
+| 8fef9bc | `losses`, 1,000 to 1,499; `restores`, 1,300 to 1,899 | 1,100 | Passed |
+| 8fef9bc | `drains`, 500 to 899 | 400 | Seed 878 failed, as its operator drained one node at a time. It passes with the reviewed correction |
+| bac04a7 | `losses`, 1,500 to 1,699; `restores`, 1,900 to 2,099; `drains`, 900 to 1,099 | 600 | Passed |
+
+## After the last fixes of 0.3.0
+
+Everything was run once more on an unchanged export of ca5684f, from seed 1. No run was repeated, and none broke a promise.
+
+| Run | Faults | Uploads, reads of cells, versions | Recovery: median, worst |
+| --- | --- | --- | --- |
+| `mixed`, seeds 1 to 8 | 1,009 | 41,721, 19,516, 2,678 | 7.2 s, 30.4 s |
+| `power` | 31 | 1,562, 844, 109 | 8.7 s, 12.2 s |
+| `flaky` | 36 | 1,635, 963, 97 | 2.9 s, 10.0 s |
+| `growth`, to 44 nodes | 52 | 2,261, 1,311, 166 | 5.5 s, 10.3 s |
+| `catalog` | 8 | 616, 700, 52 | 4.6 s, 5.4 s |
+| `beyond` | 4 | 1,045, 595, 54 | 4.7 s, 7.9 s |
+| `losses`, 14 days | 23 | 1,201, 1,182, 102 | 2.3 s, 9.8 s |
+| `rounds` | none | 1,012, 362, 326 | |
+
+Seeds 0 to 499 of each of the five simulated tiers passed too. Earlier runs had used those seeds, and some had led to fixes, so they mostly show that nothing came back.
+`mixed` took 19 minutes on 28 cores, at a load average of 60 to 90. No node's log has a traceback.
+
+`clients` also ran at ca5684f against 24 separate one-core virtual machines in three zones, from a 25th. Three plans of five minutes each struck one cluster in turn.
+A power loss there leaves connections open and drops unsynced writes. The histories were then judged again on another machine, with the same reports.
+
+| Faults | Uploads, reads of cells, versions | Longest gap in captures, versions, reads | Outcome |
+| --- | --- | --- | --- |
+| Power loss on nodes, on a zone and three times on all. Each control node cut off, a zone paused for 65 s, the coordinator killed, and full and emptied disks | 1,566, 917, 90 | 6.6 s, 17.5 s, 8.1 s | Passed |
+| Slow and lossy links, old disks, flipped bits, power loss on all, and two control nodes away | 1,675, 1,017, 79 | 13.0 s, 23.0 s, 10.6 s | Passed |
+| Growth to 38 nodes during faults. Wrong clocks, one-way partitions, a zone cut off for 66 s, slow, full and emptied disks, and power loss on all | 1,567, 897, 116 | 8.1 s, 23.2 s, 9.4 s | Passed |
+
+The first plan had failed at a718060, with bug 32. The second had also passed at 845ca91. At ca5684f no node logged a traceback or exited unasked.
+The two gaps of 23 s are the wait for a run's first version. These histories don't record the faults, and nobody read the disks, so redundancy at the end is the cluster's own account.
+
+`promises.md` was compared with the design, the manual and the changelog. It has all five promises, but lacks these:
+
+| Promise | Checked by |
+| --- | --- |
+| A drain waits for a node that falls silent with the last copy; a running node's id and a far-off sign-off are refused | `cluster/test_mistakes.py` |
+| A node that can't start fails its unit, and a mistaken address is refused | `ops/test_starting.py` |
+| A backup replaces no file but a backup | `ops/test_maintenance.py` |
+| Background rounds wait for uploads that are under way, but not for ever | `simulation/test_slow_machines.py` |
+| Nodes work beside those of 0.2.0 | `cluster/test_upgrading.py` imitates two differences. The last real mix was at 8fef9bc |
+| `send --watch` outlasts a lost catalog | `cluster/test_mistakes.py`, for the node's answer only. The whole was tried once by hand, and worked |
+| A worker that can't join logs why | No test. It was tried once by hand, and worked |
+| Idle connections keep no large buffers, and `cluster drain` reports its progress | No test |
+
+## The check of 0.4.0
+
+A first review found two bugs that lost data. A scenario with full disks lost a published tile whose copies were still [owed](tile-copies.md), and that feature was taken out.
+The simulation could not have shown it, since its disks never fill. And more seeds of a test that passed at its one seed showed a restore dropping a capture across midnight, which a7c2975 fixes.
+
+A second review, of cdc7be4, drew short sequences of sends of a growing file across midnight, deletions, backups and several restores. No tier of the simulation restores twice.
+In 800 sequences no deleted capture came back. In 7, a restore admitted a version of the file that had been refused, because a re-send had since filled the deleted day. Its packets counted once.
+The same sequences on 0.3.0 found bug 33, and a direct test then showed it in both. The long runs were stopped for it, unjudged.
+Further sequences, in which some uploads fail before their archive, found bug 34. bff15e4 and a14e7dd fix the two.
+
+A third review, of a14e7dd, found bugs 35 and 36 by reading, and direct tests showed both there and in 0.3.0. The long runs were stopped again, unjudged.
+It also drew 1,740 sequences in which restores fail part way and are run again, with 2,835 restores that ended and 2,444 that failed. Four sequences went wrong.
+One was bug 36. In one, a second loss of the catalog came before a restored day was published again, and that day's version 1 was given out twice.
+In two, each failed restore took longer than the last, until the schedule ran out of time. Sixty more sequences were cut off unjudged.
+
+An old disk can bring back an early copy that was refused and deleted, and a restore then gives it a receipt that adds no packet. The simulation's judge objects,
+since the catalog names a blob that was once deleted. No count changes and nothing acknowledged is lost, and 0.3.0 does the same.
+
+b880ea0 fixes 35 and 36, with the third review's two tests unchanged. On a14e7dd, 30 of their 65 cases fail. It also reads each note once: a14e7dd's sixth failed restore in a row
+admitted five captures 258 times, and b880ea0's tenth admitted them 5 times.
+
+A fourth review compared new files, re-sends and another tap's re-sends in 79 simulated clusters of one to seven nodes, with up to two killed or paused. In each, all were acknowledged or none.
+It found that the archive for bug 35 could be put off for ever, which is bugs 37 and 38. a1c4fd2 fixes both, and the same tap's re-sends now wait for such an archive too.
+The test of a new coordinator had passed without its fix, since the janitor wrote the archive first. It now fails without it.
+Drawn sequences with re-sends from another tap and failed restores all passed: 5,006 on b880ea0, with 7,595 restores that ended, and 927 on a1c4fd2.
+
+### The long runs
+
+Each ran once, from seed 1, on an export whose native module the nodes' memory maps showed.
+
+| Commit | Run | Faults | Uploads, reads of cells, versions | Recovery: median, worst | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| b880ea0 | `mixed`, seeds 1 to 8 | 1,009 | 71,534, 22,433, 5,081 | 13.5 s, 232.0 s | **Failed** one check in seed 1, below. The other seeds passed |
+| b880ea0 | `power` | 31 | 3,540, 1,004, 310 | 15.3 s, 141.4 s | Passed |
+| b880ea0 | `flaky` | 36 | 2,325, 1,028, 182 | 10.3 s, 21.7 s | Passed |
+| b880ea0 | `growth`, to 44 nodes | 52 | 5,158, 1,273, 403 | 16.3 s, 113.0 s | Passed |
+| b880ea0 | `catalog` | 8 | 685, 611, 51 | 4.7 s, 7.4 s | Passed |
+| b880ea0 | `beyond` | 4 | 1,122, 391, 39 | 4.9 s, 7.6 s | Passed |
+| b880ea0 | `losses`, 14 days | 23 | 3,382, 1,635, 372 | 9.1 s, 106.3 s | Passed |
+| b880ea0 | `rounds` | none | 1,264, 380, 338 | | Passed |
+| b880ea0 | `mixed` beside 0.3.0, seeds 1 and 2, then a rolling upgrade | 88 | 6,865, 2,427, 448 | 15.0 s, 65.2 s | Passed |
+| b880ea0 | Seeds 0 to 499 of each of the five simulated tiers | | | | Passed |
+| a1c4fd2 | `mixed`, seeds 1 to 3, `--count 12` | 42 | 1,089, 1,077, 63 | 4.0 s, 8.3 s | Passed |
+
+Thirteen clusters, the simulation and the drawn sequences shared 30 cores, at a load average of up to 290. Recoveries grew with that load and shrank after it, and they include the checker's own reading of the disks.
+The one of 232 s passed because the limit of 180 s is looked at only after a probe that fails. In `rounds`, blobs less the allowance for receipts took 7.4 MB in the middle third and 6.4 MB in the last, and etcd took 26 MB.
+
+The failure came at the height of that load, with two nodes paused. The check that the rest become redundant without them ran out of its 40 s, and its last probe had timed out asking one of the paused two for the list of days.
+The coordinator had logged its repairs within 15 s of the pause, and the disks were at full redundancy after it. So that redundancy is unconfirmed, and nothing shows that it was lacking.
+No check of an answer failed.
+
+Two nodes logged "Session is closed" with a traceback as they were ending. One client got it, as a 503.
+
+### The changed probe
+
+6867d2f has the probe ask only the nodes whose disks it surveys. A separate review accepted the change. The address that timed out was that of paused node 2, and every node
+gives the coordinator's list of days, so the same blobs are demanded. The limits, timing, workload and seeds are unchanged.
+The history explains only the last probe. That ended 12 s past the limit, so it had probably read the disks and failed in its second listing. What any earlier probes said isn't recorded.
+
+The review also found an older hole, which is still open: the check of a drain passes if its one probe can't list the blobs. One of the ten at b880ea0 passed so.
+
+### The runs at 6867d2f
+
+The same commands ran once more, on an export whose native module the nodes' memory maps showed. They shared 30 cores at a load average of up to about 185.
+
+| Run | Faults | Uploads, reads of cells, versions | Recovery: median, worst | Outcome |
+| --- | --- | --- | --- | --- |
+| `power` | 31 | 3,290, 1,024, 256 | 20.5 s, 78.1 s | Passed |
+| `flaky` | 36 | 3,183, 1,070, 251 | 18.6 s, 49.6 s | Passed |
+| `growth`, to 44 nodes | 52 | 7,411, 1,698, 541 | 41.7 s, 102.6 s | Passed |
+| `losses`, 14 days | 23 | 3,238, 1,691, 354 | 13.3 s, 63.7 s | Passed |
+| `rounds` | none | 1,954, 436, 360 | | Passed |
+| Seeds 0 to 499 of each of the five simulated tiers | | | | Passed |
+| `mixed`, seeds 1 to 8 | 1,009 | 78,596, 23,582, 5,421 | 19.3 s, 195.1 s | Passed |
+| `catalog` | 8 | 609, 671, 53 | 2.5 s, 2.6 s | Passed |
+| `beyond` | 4 | 957, 405, 45 | 4.1 s, 7.1 s | Passed |
+
+The recovery of 195 s passed as that of 232 s did. Recoveries were several times as long as 0.3.0's, at twice the load. The two runs that came after the load had fallen were no slower, but we haven't compared the rest on an idle machine.
+`clients` passed on 24 separate machines at cdc7be4 and at b880ea0, under one plan of faults.
+In `rounds`, blobs less the allowance for receipts took 5.2 MB in the middle third and 5.9 MB in the last, and etcd took 22 MB.
