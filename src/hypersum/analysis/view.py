@@ -91,6 +91,16 @@ class View:
         return {(day, hour): self.where(days=(day,), hours=(hour,)) for day in days for hour in hours}
 
     def caveats(self) -> list[str]:
+        """Say all that a reader should know before trusting the matrices."""
+        older = (
+            f"{day} was counted by rule {' and '.join(map(str, manifest.rules))}, "
+            f"and this release counts by {COUNTING_RULE}"
+            for day, manifest in self.manifests.items()
+            if min(manifest.rules, default=COUNTING_RULE) < COUNTING_RULE
+        )
+        return [*self.shortfalls(), *older]
+
+    def shortfalls(self) -> list[str]:
         """Say why the matrices may hold less than the whole of their days."""
         notes = []
         for day, manifest in self.manifests.items():
@@ -105,9 +115,6 @@ class View:
                 notes.append(f"{day} is incomplete: it leaves out {len(manifest.left_out):,} lost files")
             if manifest.doubtful:
                 notes.append(f"{day} may be incomplete: the catalog was restored without some nodes' disks")
-            if min(manifest.rules, default=COUNTING_RULE) < COUNTING_RULE:
-                rules = " and ".join(map(str, manifest.rules))
-                notes.append(f"{day} was counted by rule {rules}, and this release counts by {COUNTING_RULE}")
             if manifest.unsigned_taps:
                 notes.append(f"{day} may be incomplete: no sign-off from {', '.join(manifest.unsigned_taps)}")
         return notes

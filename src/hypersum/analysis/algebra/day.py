@@ -86,6 +86,6 @@ class Store:
         days = ",".join(each.day if isinstance(each, DayInfo) else str(each) for each in many)
         selection = Selection.parse(days, version=version and index(version), so_far=bool(so_far))
         view = View.open(self._source, selection)
-        for caveat in () if so_far else view.caveats():
+        for caveat in () if so_far else view.shortfalls():
             warnings.warn(caveat, stacklevel=2)
         return Day(view, self._max_cells)
