@@ -6,6 +6,7 @@ committed, and none about data before that is on the nodes too.
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from time import monotonic
 from typing import Any, TypeVar
 
 from hypersum.control.admin import Admin
@@ -23,7 +24,7 @@ from hypersum.node.storage import Storage
 from hypersum.plan import records
 from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
-from hypersum.protocol.messages import Admit, Admitted, Join, Place, Release, ReserveFrom
+from hypersum.protocol.messages import Admit, Admitted, AllJoined, Join, Place, Release, ReserveFrom
 from hypersum.protocol.uploads import Lease
 from hypersum.store.blobs import JOURNAL
 from hypersum.store.commits import Commits
@@ -34,10 +35,12 @@ from hypersum.work.pieces import Pieces
 T = TypeVar("T")
 Handler = Callable[[Any], Awaitable[Any]]
 
+UNPROVEN = "state/unproven"  # Put with a catalog's first head.
+FOUNDING_S = 8.0  # Running workers miss their heartbeats and ask to join within half of this.
 RESTORE_WAIT_S = 3.0
 
 # These must work while the catalog is halted, or before the first heartbeat has shown that it isn't.
-ALWAYS = (Join, api.GetStatus, api.Backup, api.Restore)
+ALWAYS = (Join, AllJoined, api.GetStatus, api.Backup, api.Restore)
 ADVISORY = (ReserveFrom, Place, Release)  # Their answers rest on nothing in the catalog.
 CALLS: tuple[type[api.Call[Any]], ...] = (
     *ALWAYS,
@@ -63,10 +66,12 @@ class Coordinator:
         self._days = days = Days(state, index, self.rounds, doubt)
         losses = Losses(index, self.rounds, self.janitor.redundancy)
         self._migration = Migration(state, self.heartbeats, index, journal, pieces)
+        self._serving, self._all_joined = asyncio.Event(), False
         self._restoring: asyncio.Task[None] | None = None
         self.restored: asyncio.Future[Restored] = asyncio.get_running_loop().create_future()
         self._handlers: dict[type[api.Call[Any]], Handler] = {
             Join: self.heartbeats.join,
+            AllJoined: self._on_all_joined,
             Admit: self._admit,
             ReserveFrom: self._reserve,
             Place: self._place,
@@ -112,6 +117,9 @@ class Coordinator:
         async with asyncio.TaskGroup() as group:
             group.create_task(self.heartbeats.run())
             await self.heartbeats.reach(1)
+            if await self.state.commits.catalog.read(UNPROVEN):
+                await self._hear_from_nodes()
+            self._serving.set()
             if self.state.halted == RESTORING:
                 self._days.doubt = await finish_restore(
                     self.state, self.index, self._pieces, self._days.doubt
@@ -129,6 +137,17 @@ class Coordinator:
                 if self._restoring:
                     self._restoring.cancel()
 
+    async def _hear_from_nodes(self) -> None:
+        """A new catalog may be one that was emptied, and knows no node that could tell it so."""
+        give_up_s = monotonic() + FOUNDING_S
+        while not (self.state.halted or self._all_joined or monotonic() > give_up_s):
+            await asyncio.sleep(0.02)
+        await self.heartbeats.fresh()
+        self.state.commits.stage({}, [UNPROVEN])
+
+    async def _on_all_joined(self, _: AllJoined) -> None:
+        self._all_joined = True
+
     async def _save_to_journal(self, part: str, data: bytes) -> Ref:
         if self.state.halted not in ("", MIGRATING):  # A history that is known to be false leaves no trace.
             raise Busy(self.state.halted)
@@ -137,7 +156,7 @@ class Coordinator:
 
     async def answer(self, call: api.Call[T]) -> T:
         if not isinstance(call, ALWAYS):
-            await self.heartbeats.reach(1)
+            await self._serving.wait()
             if self.state.halted and not self._is_import(call):
                 raise Busy(self.state.halted)
         try:
@@ -210,7 +229,7 @@ class Coordinator:
 
     async def _restore(self, call: api.Restore) -> list[api.DayStatus]:
         """The work outlasts the calls that ask for it, and the next term gives the answer."""
-        await self.heartbeats.reach(1)
+        await self._serving.wait()
         if not self.state.halted:
             await self.journal.secure()
             return list(map(self._days.status, self._days.present()))

@@ -28,6 +28,8 @@ from hypersum.deploy.local_processes import (
 from hypersum.deploy.setup import CLIENT_FILE, CONFIG_FILE
 from hypersum.errors import HypersumError, from_status
 from hypersum.etcd import process as etcd_process
+from hypersum.node.transport import peer_route
+from hypersum.plan import records
 from hypersum.protocol import api
 from hypersum.protocol.config import (
     DEFAULT_CONTROL,
@@ -38,6 +40,7 @@ from hypersum.protocol.config import (
     load,
     save_secret,
 )
+from hypersum.protocol.messages import AllJoined
 from hypersum.protocol.tls import Identity
 from hypersum.store import durable
 
@@ -234,6 +237,8 @@ def _wait_until_up(directory: Path, config: ClusterConfig, nodes: Sequence[Local
                 heard = {member.id for member in status.roster.members} & status.reports.keys()
                 missing = [node for node in nodes if node.id not in heard or node.id in status.roster.down]
                 if not missing:
+                    [address] = (node.address for node in nodes if node.id == status.coordinator)
+                    _post(config, context, address, peer_route(AllJoined), records.encode(AllJoined()))
                     return status
                 cause = "isn't in the roster"
             except (HypersumError, OSError, http.client.HTTPException) as error:
@@ -260,13 +265,16 @@ def _listens(address: str) -> bool:
 
 
 def _get_status(config: ClusterConfig, context: ssl.SSLContext) -> api.ClusterStatus:
-    connection = http.client.HTTPSConnection(
-        config.control[0].address, context=context, timeout=2 * api.CALL_S
-    )
+    body = _post(config, context, config.control[0].address, api.GetStatus.route(), b"{}")
+    return msgspec.json.decode(body, type=api.ClusterStatus)
+
+
+def _post(config: ClusterConfig, context: ssl.SSLContext, address: str, route: str, request: bytes) -> bytes:
+    connection = http.client.HTTPSConnection(address, context=context, timeout=2 * api.CALL_S)
     with contextlib.closing(connection):
-        connection.request("POST", api.GetStatus.route(), b"{}", {"Authorization": f"Bearer {config.secret}"})
+        connection.request("POST", route, request, {"Authorization": f"Bearer {config.secret}"})
         response = connection.getresponse()
         body = response.read()
     if response.status != 200:
         raise from_status(response.status, body.decode(errors="replace"))
-    return msgspec.json.decode(body, type=api.ClusterStatus)
+    return body

@@ -7,6 +7,7 @@ import random
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from heapq import nsmallest
 from pathlib import Path
 from time import monotonic
 from typing import TypeVar
@@ -30,6 +31,7 @@ log = logging.getLogger(__name__)
 
 ECHO_S = 1.0  # How long a relay waits for each node.
 REJOIN_S = 3.0
+PROMPT_NODES = 8
 WARN_S = 10.0
 TRUST_VIEW_S = 60.0  # A node cut off for longer may have missed a revocation.
 SAVE_WITNESS_S = 5.0
@@ -208,11 +210,23 @@ class Follower:
         known = len(self.view.members) if self.view else self.disk.in_service
         return max([known, *self._crowds.values()])
 
+    def _crowd(self) -> int:
+        """A few workers never hold back, so that a catalog which has been emptied soon hears of its past."""
+        workers = (m.id for m in self.view.members if m.state == "in" and not m.control) if self.view else ()
+        size = self._cluster_size()
+        return (
+            min(size, PROMPT_NODES)
+            if size > PROMPT_NODES and self.me.id in nsmallest(PROMPT_NODES, workers)
+            else size
+        )
+
     def _is_adrift(self) -> bool:
         # A change of coordinator mustn't bring a large cluster's every node to the control nodes.
-        patience_s = REJOIN_S + self._stagger * self._cluster_size() / ASKS_A_SECOND
         # Nor must a first heartbeat that is late because many are joining.
-        return self._joined_s is None or monotonic() > max(self._heard_s, self._joined_s) + patience_s
+        if self._joined_s is None:
+            return True
+        late_s = monotonic() - max(self._heard_s, self._joined_s) - REJOIN_S
+        return late_s > 0 and late_s > self._stagger * self._crowd() / ASKS_A_SECOND
 
     async def _join(self, address: str) -> None:
         """Ask one control node until it agrees, or there is no more need."""
@@ -231,7 +245,7 @@ class Follower:
                 log.warning("can't join the cluster: %s", refusal.reason)
                 self._warn_s = monotonic() + WARN_S
             self._crowds[address] = refusal.crowd or self._crowds.get(address, 0)
-            await asyncio.sleep(pause_s(self._cluster_size()))
+            await asyncio.sleep(pause_s(self._crowd()))
 
     async def _give_way(self, rival: api.Member, reason: str) -> None:
         """Stop this node. A copy of a disk stays stopped, or it would take over when its rival reboots."""

@@ -181,3 +181,7 @@ class CopyOldBlob(Call[Ref], frozen=True):
 
 class DropOldBlobs(Call[None], frozen=True):
     blobs: tuple[str, ...]
+
+
+class AllJoined(Call[None], frozen=True):
+    """Say that the cluster has no node but those in its roster, so a new catalog need wait for none."""
