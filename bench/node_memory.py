@@ -128,11 +128,16 @@ class Reader:
         self._writer.transport.abort()
 
 
+def with_cores(command, cores):
+    at = command.index("--cores") + 1
+    return [*command[:at], str(cores), *command[at + 1 :]]
+
+
 @contextmanager
 def fresh_node(cluster: local.LocalCluster, cores: list[int]) -> Iterator[int]:
     [node] = cluster.nodes
     pinned = "/usr/bin/env", "taskset", "-c", ",".join(map(str, cores))
-    pid = spawn([*pinned, *node.command, "--cores", str(len(cores))], node.log)
+    pid = spawn([*pinned, *with_cores(node.command, len(cores))], node.log)
     try:
         with Cluster(cluster.client_file) as client:
             client.call(api.ListDays())

@@ -20,7 +20,14 @@ def day(days=count()):  # noqa: B008
     return day_of(24 * (int(time.time()) // 86400 + 2 + 3 * next(days)))
 
 
+@pytest.fixture
+def past_day(days=count()):  # noqa: B008
+    """The same, for a test that signs its day off."""
+    return day_of(24 * (18000 + 3 * next(days)))
+
+
 @pytest.fixture(autouse=True)
 def _own_state(tmp_path_factory, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.mktemp("cache")))
     monkeypatch.delenv("HYPERSUM_STORE", raising=False)

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from hypersum.client.cluster import Cluster
+from hypersum.periods import parse_day
 from hypersum.protocol import api
 from tests.client.commands import Traffic, cells_of, run, wait_for, write
 
@@ -15,8 +16,8 @@ TAPS, FILES = 3, 40
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
-def test_send_publish_and_read_without_the_coordinator_and_a_worker(start_cluster, day, tmp_path, fault):
-    cluster, expected = start_cluster(7), Counter()
+def test_send_publish_and_read_without_the_coordinator_and_a_worker(start_cluster, tmp_path, fault):
+    cluster, day, expected = start_cluster(7), parse_day("today"), Counter()
     client, store = Cluster(cluster.client_file), cluster.client_file
     for index in range(TAPS * FILES):
         expected += (traffic := Traffic(day, 100, seed=index)).cells()

@@ -2,6 +2,7 @@
 
 import random
 import socket
+from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
@@ -11,7 +12,7 @@ from hypersum.client.transport import Unreachable, Untrusted
 from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Unavailable
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Part
-from hypersum.plan.receipt import Receipt, Ref, Stored
+from hypersum.plan.receipt import Receipt, Ref, Segment, Stored, Stripe
 from hypersum.protocol import api
 from hypersum.protocol.tls_issue import Authority
 from tests.client.fakes import Request, answer, fail, in_turn
@@ -121,22 +122,23 @@ def test_a_blob_that_no_holder_has_is_reported_without_waiting(fakes, second, ki
     assert [node.asked.count("blobs") for node in nodes] == [2, 2]
 
 
-def test_a_read_follows_a_copy_to_the_heir_of_its_holder(fakes):
-    holder, heir = fakes.node(blobs=fail(404)), fakes.node(blobs=answer(DATA))
-    rosters = [
-        api.Roster(
-            (api.Member("a", holder.address, "z", 1, *fate), api.Member("b", heir.address, "z", 1)),
-            frozenset(),
-        )
-        for fate in [(), (False, "out", ("b",))]
-    ]
-    holder.routes["get-roster"] = in_turn(*map(answer, rosters))
-    assert fakes.client(holder).slice(Ref("2027-01-04/a.b", ("a",), 0, 9), b"", b"\xff") == DATA
+def test_a_read_follows_a_slot_to_its_new_node(fakes):
+    old, new = fakes.node(blobs=fail(404)), fakes.node(blobs=answer(DATA))
+    members = api.Member("a", old.address, "z", 1), api.Member("b", new.address, "z", 1)
+    rosters = [api.Roster(members, frozenset(), groups=(api.Group("g", (node,)),)) for node in "ab"]
+    old.routes["get-roster"] = in_turn(*map(answer, rosters))
+    assert fakes.client(old).slice(Ref("2027-01-04/a.b", ("@g.0",), 0, 9), b"", b"\xff") == DATA
 
 
-def test_a_capture_download_resumes_after_a_cut(fakes):
-    node = fakes.node(captures=in_turn(lambda request: request.reply(DATA, cut_at=1_234_567), answer(DATA)))
-    receipt = Receipt("tap", "name", 0, None, (), Stored(held_by(node), b""))
+def test_a_capture_download_resumes_where_it_was_cut(fakes):
+    def rest(request):
+        offset = int(parse_qs(urlsplit(request.path).query)["offset"][0])
+        assert offset > 0
+        request.reply(DATA[offset:])
+
+    node = fakes.node(captures=in_turn(lambda request: request.reply(DATA, cut_at=1_234_567), rest))
+    stored = Stored((Stripe("captures/a.b", (node.address,), (len(DATA),), (b"",)),))
+    receipt = Receipt(Segment("a", "tap", "name", 0, (), stored), 0, 0, (), ())
     assert fakes.client(node).capture(receipt).read() == DATA
 
 

@@ -13,6 +13,7 @@ from hypersum.client.bodies import Body
 from hypersum.client.cluster import Cluster
 from hypersum.client.exchange import Exchange
 from hypersum.errors import NotFound, Unavailable
+from hypersum.periods import parse_day
 from hypersum.protocol import api
 from tests.client.commands import COMMAND, Traffic, cells_of, json_lines, run, wait_for, write
 
@@ -37,15 +38,15 @@ def test_send_prints_a_line_for_each_file_and_a_resend_gets_the_first_receipt(cl
     assert cells_of(os.environ["HYPERSUM_STORE"], day) == Traffic(day).cells(299)
 
 
-def test_only_acknowledged_closed_files_go_and_only_faultless_taps_sign_off(client, day, tmp_path):
+def test_only_acknowledged_closed_files_go_and_only_faultless_taps_sign_off(client, past_day, tmp_path):
     for seed, name in enumerate(["east/a.pcap", "north/open.pcap", "west/a.pcap"]):
-        write(tmp_path / name, Traffic(day, seed=seed).pcap())
-    write(tmp_path / "west/bad.pcap", Traffic(day, seed=9).corrupt())
+        write(tmp_path / name, Traffic(past_day, seed=seed).pcap())
+    write(tmp_path / "west/bad.pcap", Traffic(past_day, seed=9).corrupt())
     with (tmp_path / "north/open.pcap").open("ab"):
-        done = run("send", tmp_path, "--remove-sent", "--done", day, code=1)
+        done = run("send", tmp_path, "--remove-sent", "--done", past_day, code=1)
     assert sorted(path.name for path in tmp_path.rglob("*.pcap")) == ["bad.pcap", "open.pcap"]
     assert f"{tmp_path}/west/bad.pcap: offset" in done.err
-    assert client.call(api.GetDay(day)).signed_off == ("east",)
+    assert client.call(api.GetDay(past_day)).signed_off == ("east",)
 
 
 def test_done_can_be_given_for_several_days(client):
@@ -70,8 +71,8 @@ def test_a_lost_acknowledgement_counts_once(client, day, monkeypatch):
 
 
 @pytest.mark.parametrize("chunked", [False, True])
-def test_an_upload_cut_in_transit_counts_nothing(client, day, chunked):
-    traffic = Traffic(day, 20_000)
+def test_an_upload_cut_in_transit_counts_nothing(client, past_day, chunked):
+    traffic = Traffic(past_day, 20_000)
 
     def cut_between_records():
         yield traffic.pcap(15_000)
@@ -79,8 +80,8 @@ def test_an_upload_cut_in_transit_counts_nothing(client, day, chunked):
 
     with pytest.raises(InterruptedError):
         client.upload("cut", "a", Body(cut_between_records, None if chunked else len(traffic.pcap())))
-    client.call(api.SignOff("cut", day))  # It waits for the tap's uploads to end.
-    assert client.receipts(day) == []
+    client.call(api.SignOff("cut", past_day))  # It waits for the tap's uploads to end.
+    assert client.receipts(past_day) == []
 
 
 @pytest.mark.skipif(not shutil.which("curl"), reason="curl is not installed")
@@ -124,9 +125,9 @@ def test_the_progress_bar_goes_to_a_terminal_and_json_to_the_pipe(client, day, t
     assert b" kB" in screen and b"[red]a.pcap" in screen
 
 
-def test_a_day_is_published_when_every_listed_tap_has_signed_off(start_cluster, day, tmp_path, monkeypatch):
+def test_a_day_is_published_when_every_listed_tap_has_signed_off(start_cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("HYPERSUM_STORE", str(store := start_cluster(1).client_file))
-    client = Cluster(store)
+    client, day = Cluster(store), parse_day("today")
     run("tap", "add", "east", "quiet", "dead")
     run("send", write(tmp_path / "east/a.pcap", Traffic(day).pcap()), "--done", day)
     run("send", "--tap", "quiet", "--done", day)
@@ -158,19 +159,19 @@ def test_a_capture_is_remembered_after_it_has_expired(start_cluster, tmp_path):
         client.capture(client.receipts(day)[0])
     again = client.upload("east", "renamed", traffic.pcap(200))
     assert (again.receipt, again.duplicate) == (first.receipt, True)
-    shorter = run("send", write(tmp_path / "east/short.pcap", traffic.pcap(100)), "--store", store, code=1)
+    shorter = run("send", write(tmp_path / "east/short.pcap", traffic.pcap(150)), "--store", store, code=1)
     assert "no longer kept" in shorter.err
     assert client.upload("east", "longer", traffic.pcap()).new_packets == 100
     client.publish(day)
     assert cells_of(store, day) == traffic.cells()
 
 
-def test_ctrl_c_ends_a_send_that_is_waiting_for_its_pipe(client, day):
+def test_ctrl_c_ends_a_send_that_is_waiting_for_its_pipe(client, past_day):
     words = [*COMMAND, "send", "-", "--tap", "piped"]
     with subprocess.Popen(words, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as sender:
-        sender.stdin.write(Traffic(day, 20_000).pcap())
+        sender.stdin.write(Traffic(past_day, 20_000).pcap())
         sender.stdin.flush()
         sender.send_signal(signal.SIGINT)
         assert (sender.wait(30), sender.stderr.read().strip()) == (130, b"")
-    client.call(api.SignOff("piped", day))
-    assert client.receipts(day) == []
+    client.call(api.SignOff("piped", past_day))
+    assert client.receipts(past_day) == []

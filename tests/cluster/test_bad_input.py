@@ -7,11 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.deploy import local
-from hypersum.errors import Corrupt, HypersumError, NotFound
-from hypersum.node.captures import _join_stripes
+from hypersum.errors import HypersumError, NotFound
+from hypersum.plan.receipt import Stored
 from hypersum.protocol.config import Settings
-from hypersum.protocol.stripes import UNIT_BYTES
-from hypersum.store.blobs import Blobs
 from tests.client.commands import Traffic, run, write
 from tests.ops.days import connect
 
@@ -29,18 +27,19 @@ def test_names_are_only_text_and_captures_are_private(cluster):
 def test_a_slice_outside_any_file_is_not_found(cluster, offset):
     with connect(cluster) as client:
         client.upload("tap", "00.pcap", Traffic("2027-01-03").pcap())
-        [pack] = client.receipts("2027-01-03")[0].packs
+        pack = client.receipts("2027-01-03")[0].stored.stripes[0].ref(0)
         with pytest.raises(NotFound, match="no such stretch"):
             client.slice(replace(pack, offset=offset), b"", b"\xff")
 
 
-def test_a_capture_is_not_padded_out_to_a_claimed_size(tmp_path):
-    (blobs := Blobs(tmp_path)).prepare()
-    with blobs.draft() as parity, blobs.draft() as whole:
-        parity.write(b"short")
-        with pytest.raises(Corrupt):
-            _join_stripes([None, parity], 100 * UNIT_BYTES, whole)
-        assert whole.size == 0
+@pytest.mark.parametrize("sizes", [(2**40,), (2**40,) * 4, (1, 2)])
+def test_a_capture_is_not_padded_out_to_a_claimed_size(cluster, sizes):
+    with connect(cluster) as client:
+        client.upload("tap", "00.pcap", Traffic("2027-01-02").pcap())
+        [receipt] = client.receipts("2027-01-02")
+        stored = Stored((replace(receipt.stored.stripes[0], sizes=sizes),))
+        with pytest.raises(HypersumError):
+            client.capture(replace(receipt, segment=replace(receipt.segment, stored=stored))).read(2**20)
 
 
 @pytest.mark.parametrize("name", ["repair_bytes_per_s", "scrub_bytes_per_s"])

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from bench.node_memory import with_cores
 from hypersum.client import progress
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
@@ -26,7 +27,7 @@ DAY = "2027-01-04"
 def start(cluster):
     """Return the node, started with CORES whatever the machine has."""
     [node] = cluster.nodes
-    node = replace(node, pid=spawn([*node.command, "--cores", str(CORES)], node.log))
+    node = replace(node, pid=spawn(with_cores(node.command, CORES), node.log))
     with connect(cluster) as client:
         wait_for(lambda: client.call(api.GetStatus(), patience_s=60).reports, "it is back")
     return node
@@ -70,7 +71,7 @@ def test_what_the_lanes_did_adds_up_to_one_node(alone):
         [counted] = re.findall(rb"\nhypersum_acknowledged_packets_total (.*)", client.metrics(node.address))
         assert float(counted) == packets
         blobs = Blobs(Path(node.dir))
-        wait_for(lambda: report_of(client).used_bytes == sum(blobs.inventory(DAY).values()), "sizes agree")
+        wait_for(lambda: report_of(client).used_bytes == sum(blobs.survey(None).values()), "sizes agree")
     assert find_nodes(cluster.directory / "cluster.toml") == {node.pid: Path(node.dir)}
 
 

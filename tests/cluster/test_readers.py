@@ -99,7 +99,7 @@ def test_without_room_only_a_stalled_reader_gives_up_its_place(monkeypatch, tmp_
         monkeypatch.setattr(replies, name, limit)
     monkeypatch.setattr(replies, "monotonic", lambda: clock.now_s)
     follower = SimpleNamespace(me=SimpleNamespace(id="0"))
-    storage = SimpleNamespace(blobs=Blobs(tmp_path), follower=follower, room=lambda: (0, full))
+    storage = SimpleNamespace(blobs=Blobs(tmp_path), follower=follower, room=lambda: (0, -1 if full else 1))
 
     async def scenario():
         app, sender = web.Application(), replies.Replies(storage, 1)

@@ -98,7 +98,7 @@ class World:
                 places := [self.place(pieces, job.avoid) for pieces in job.runs]
             ):
                 yield 0.5
-            self.upload += job.afresh
+            self.upload += bool(job.nonce)
             return Lease(
                 str(self.upload),
                 tuple(places),

@@ -4,6 +4,7 @@ A tap drives it with threads. A node that is given a whole file drives it on its
 whatever `jobs` returns, cancels what it no longer returns, and reports each outcome.
 """
 
+import os
 from collections import Counter
 from collections.abc import Iterator
 from math import inf
@@ -23,7 +24,7 @@ STREAMS = 3  # Shards on their way at once. Fewer leave a link idle, and more ho
 AHEAD_PIECES = STREAMS + 1  # Stored, and not yet counted. A few end at about the same time.
 OPEN_RUNS = 6  # How far sending may run ahead of counting.
 RUNS_AT_ONCE = 4  # In one call for places. A tap's usual file then needs no coordinator until its end.
-RENEW_S = uploads.LEASE_S / 10
+RENEW_S = uploads.LEASE_S / 4
 IDLE_RENEW_S = 1.5  # While no node is at work on an upload, only this shows that it is under way.
 SILENCE_S, MAX_SILENCE_S = 1.25, 15.0  # A node that is at work says so twice a second.
 PROOF_S = 1.0  # A reply this soon after a failure shows that the link was up.
@@ -70,6 +71,7 @@ class Spreading:
         """`size` is None while it is unknown. The first `arrived` bytes can be read already."""
         self.progress = progress or Progress()
         self.ack: Ack | None = None
+        self.resumable = False  # Its driver has saved the progress.
         self.setbacks = 0  # Failures since a shard was last stored.
         self._tap, self._name, self._size, self._arrived, self._parent = tap, name, size, arrived, parent
         self._opening: OpenUpload | None = None
@@ -136,8 +138,16 @@ class Spreading:
         if not (needs_places or self._doubted or now_s - self._renewed_s > wait_s):
             return None
         avoid = frozenset(node for node, failures in self._failures.items() if failures > 1)
-        ticket, afresh, doubted = progress.ticket, not progress.upload, frozenset(self._doubted)
-        return OpenUpload(self._tap, unplaced[:RUNS_AT_ONCE], ticket, afresh, doubted, avoid, progress.day)
+        return OpenUpload(
+            self._tap,
+            unplaced[:RUNS_AT_ONCE],
+            progress.ticket,
+            nonce=b"" if progress.upload else os.urandom(16),
+            resumable=self.resumable,
+            doubted=frozenset(self._doubted),
+            avoid=avoid,
+            day=progress.day,
+        )
 
     def _puts(self, run: Run) -> Iterator[Put]:
         for index, shard in enumerate(run.pieces if run.delegated else run.shards):

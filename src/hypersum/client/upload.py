@@ -105,6 +105,7 @@ class Upload:
                 self.on_sent(told := sent)
             if bookmark:
                 bookmark.save_if_due(spreading.progress)
+                spreading.resumable = bookmark.exists
         return spreading.ack
 
     def _cancel(self, jobs: set[Job]) -> None:

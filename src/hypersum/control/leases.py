@@ -1,4 +1,4 @@
-"""The uploads that may still end. An id has a lease until its upload ends, or isn't heard of for minutes.
+"""The uploads that may still end. An id has a lease until its upload ends, or isn't heard of for a while.
 
 Leases are in the catalog, so that a new coordinator spares their blobs too. It gives each a full term.
 """
@@ -11,7 +11,8 @@ from time import monotonic
 
 from hypersum.plan import records
 from hypersum.protocol.api import Upload
-from hypersum.protocol.uploads import LEASE_S
+from hypersum.protocol.uploads import LEASE_S, RESUMABLE_LEASE_S, OpenUpload
+from hypersum.store.blobs import new_owner
 from hypersum.store.commits import Commits
 
 LEASES = "lease/"
@@ -25,30 +26,40 @@ class _Lease:
     expires_s: float
     asked_s: float = -inf
     day: str = ""  # Of its first packet, once that is known.
+    term_s: float = 0  # As the catalog has it.
+    nonce: bytes = b""
 
 
 class Leases:
     def __init__(self, commits: Commits, entries: Mapping[str, bytes]) -> None:
-        self._commits = commits
-        self._leases = {
-            key.removeprefix(LEASES).removesuffix("/"): _Lease(
-                records.decode(tap, str), monotonic() + LEASE_S
-            )
-            for key, tap in entries.items()
-            if key.startswith(LEASES)
-        }
+        self._commits, self._leases = commits, dict[str, _Lease]()
+        self._by_nonce: dict[tuple[str, bytes], str] = {}
         self._ended: deque[str] = deque(maxlen=ENDED_KEPT)  # A renewal may come after the end.
+        for key in (key for key in entries if key.startswith(LEASES)):
+            tap, term_s = records.decode(entries[key], tuple[str, float])
+            self._leases[key[len(LEASES) : -1]] = _Lease(tap, monotonic() + term_s, term_s=term_s)
 
-    def renew(self, upload: str, tap: str, day: str) -> None:
+    def begin(self, request: OpenUpload) -> str:
+        """Return a new id, unless the request is a repeat: its twin's lease would hold up a sign-off."""
+        upload = self._by_nonce.get((request.tap, request.nonce)) or new_owner(self._commits.head.commit)
+        if request.nonce:
+            self._by_nonce[request.tap, request.nonce] = upload
+        self._leases.setdefault(upload, _Lease(request.tap, 0, nonce=request.nonce))
+        return upload
+
+    def renew(self, upload: str, request: OpenUpload) -> None:
         """No reply waits for the commit. An upload whose lease was lost with it starts again."""
-        if upload not in self._leases:
-            if upload in self._ended:
-                return
-            self._commits.stage({f"{LEASES}{upload}/": tap})
-        self._leases[upload] = _Lease(tap, monotonic() + LEASE_S, monotonic(), day)
+        if upload not in self._leases and upload in self._ended:
+            return
+        lease = self._leases.setdefault(upload, _Lease(request.tap, 0))
+        if lease.term_s != (term_s := RESUMABLE_LEASE_S if request.resumable else LEASE_S):
+            self._commits.stage({f"{LEASES}{upload}/": (request.tap, term_s)})
+        lease.term_s, lease.day, lease.asked_s = term_s, request.day or "", monotonic()
+        lease.expires_s = lease.asked_s + term_s
 
     def end(self, upload: str) -> None:
-        if self._leases.pop(upload, None):
+        if lease := self._leases.pop(upload, None):
+            self._by_nonce.pop((lease.tap, lease.nonce), None)
             self._ended.append(upload)
             self._commits.stage({}, [f"{LEASES}{upload}/"])
 

@@ -16,7 +16,6 @@ from hypersum.protocol.messages import Place
 from hypersum.protocol.placement import COPIES, Layout, group_of
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
 from hypersum.protocol.uploads import Lease, Placement, Target
-from hypersum.store.blobs import new_owner
 
 STEP_S = 0.6  # About how long a tap takes to send four pieces.
 CHOICES = 4  # Groups to compare. Looking at all would cost nodes times stripes.
@@ -50,10 +49,10 @@ class Slots:
         placements = tuple(
             tuple(self._place(pieces, due, request.avoid)) for pieces, due in zip(request.runs, count(step))
         )
-        if not upload or request.afresh or state.watermark.is_aborted(upload):
+        if not upload or request.nonce or state.watermark.is_aborted(upload):
             state.leases.end(upload)
-            upload = new_owner(state.commits.head.commit)
-        state.leases.renew(upload, request.tap, request.day or "")
+            upload = state.leases.begin(request)
+        state.leases.renew(upload, request)
         return Lease(upload, placements, frozenset(state.down if request.doubted else ()))
 
     def reserve(self, avoid: Collection[str]) -> str:

@@ -19,11 +19,11 @@ class Captures:
     def __init__(self, storage: Storage) -> None:
         self._storage, self._blobs, self._follower = storage, storage.blobs, storage.follower
 
-    def open_local(self, blob: str, checksum: bytes) -> Payload:
+    def open_local(self, blob: str, checksum: bytes, size: int) -> Payload:
         """This blocks."""
         self._blobs.verify(blob)
         payload = self._blobs.open(blob)
-        if payload.recorded_trailer() != trailer(checksum):
+        if (payload.recorded_trailer(), payload.size) != (trailer(checksum), size):
             payload.close()
             raise Corrupt(f"{blob} is not the blob that its record names")
         return payload
@@ -42,7 +42,7 @@ class Captures:
         """Return a shard as some node has it. NotFound means that all who might have been asked."""
         ref, checksum = stripe.ref(index), stripe.checksums[index if len(stripe.sizes) > 1 else 0]
         with suppress(NotFound, Corrupt):
-            return stack.enter_context(await asyncio.to_thread(self.open_local, ref.blob, checksum))
+            return stack.enter_context(await asyncio.to_thread(self.open_local, ref.blob, checksum, ref.size))
         failure: HypersumError = NotFound(f"no node has {ref.blob}")
         me, down = self._follower.me.id, self._follower.down
         for source in (m for m in self._follower.layout.candidates(ref, down) if m.id != me):

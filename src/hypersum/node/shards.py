@@ -136,7 +136,9 @@ class Shards:
                 made.set_result(carry)
 
         async def count() -> tuple[bytes | None, Piece]:
-            with await asyncio.to_thread(self._captures.open_local, kept.blob, kept.checksum) as payload:
+            with await asyncio.to_thread(
+                self._captures.open_local, kept.blob, kept.checksum, kept.size
+            ) as payload:
                 carry = (
                     await self.carries.wait_for(upload, call.index)
                     if call.index

@@ -16,7 +16,8 @@ from hypersum.protocol.stripes import DATA_SHARDS
 
 MAX_SHARD_BYTES = 2**26
 MAX_PLACED = 16  # Stripes in one call.
-LEASE_S = 300.0  # An upload that isn't heard of for this long is given up.
+# An upload that isn't heard of for this long is given up. Until then its blobs stay, and a drain waits.
+LEASE_S, RESUMABLE_LEASE_S = 30.0, 120.0
 PAD = b"\xc1"  # The one byte that starts no MessagePack value. A node sends it while it works on a reply.
 
 Index = Annotated[int, Meta(ge=0, lt=2**20)]
@@ -68,7 +69,9 @@ class OpenUpload(Call[Lease], frozen=True):
     tap: Name
     runs: Annotated[tuple[Annotated[int, Meta(ge=1, le=DATA_SHARDS)], ...], Meta(max_length=MAX_PLACED)]
     ticket: bytes = b""
-    afresh: bool = False  # Give that upload up, and begin another.
+    # If given, that upload is given up and another begins. A repeated call gets the same one.
+    nonce: Annotated[bytes, Meta(max_length=16)] = b""
+    resumable: bool = False  # Its sender could go on after a restart.
     doubted: frozenset[str] = frozenset()  # Nodes that have just failed.
     avoid: frozenset[str] = frozenset()  # Those that keep failing.
     day: Day | None = None  # Of the first packet. An upload holds up the sign-off of no earlier day.
