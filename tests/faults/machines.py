@@ -127,6 +127,11 @@ class Machine:
                     total += Path(folder, name).stat().st_size
         return total
 
+    def traceback(self):
+        """Return the end of the first that it has logged."""
+        lines = self.log.read_text(errors="replace").splitlines()
+        return next((line[-600:] for line in lines if "Traceback" in line), "")
+
     def wipe(self):
         run("find", self.disk, "-mindepth", "1", "-delete")
 

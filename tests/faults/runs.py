@@ -91,6 +91,9 @@ def local(folder, seed, script, *, shape, nodes=9, isolated=False, settings=None
                 load.delete(day)
             problem = wait_until_clear(episodes.disks.leftovers)
             load.expect("deletion", not problem, problem)
+            for machine in machines.all:
+                problem = machine.traceback()
+                load.expect("errors", not problem, f"node {machine.id} logged {problem}")
             record.note("catalog", keys=len(load.wire.call("backup")))
         violations = judge(History(folder))
     finally:
