@@ -1,99 +1,109 @@
-"""What each machine does in a run. All of them work it out alone, from the same arguments."""
+"""Which machine is what, and which files each sends. Every machine works it out alone."""
 
-import random
-from functools import cache
-from itertools import chain, repeat
+from itertools import islice, product
 from pathlib import Path
+from typing import NamedTuple
 
-import msgspec
 from msgspec import Struct
 
 from hypersum.generate.records import Compression
 from hypersum.generate.traffic import File, Traffic, late_files, plan_files
 
-LAST_MINUTES = 5
-SPARE_FROM = 500
+MIXES = ("equal", "power", "mixed")
+POWER = 0.8  # Of 40 taps whose largest file has 34 million packets, the mean then has 5.2 million.
+ROTATION_MINUTES = (60, 1, 5, 15, 5, 1, 30)
+COMPRESSIONS = (Compression.GZIP, Compression.ZSTD, Compression.NONE)
+ZONES = 3
 
 
-@cache
-def _turns(machines: int) -> list[int]:
-    """Taps lie anywhere. Neighbours would all be in the same few placement groups."""
-    return random.Random(machines).sample(range(machines), machines)
+class Capture(NamedTuple):
+    file: File
+    compression: Compression = Compression.ZSTD
 
 
 class Job(Struct, frozen=True):
+    """Machines are numbered: the nodes, control nodes first, then taps, then analysts, then the client."""
+
     traffic: Traffic  # The backlog. Every close adds its own last files.
-    backlog_files: int
-    machines: int
-    senders: int
-    closes: int
-    gzip_closes: int  # They follow the others. Their last files are an hour long.
-    last_packets: int
-    controls: int  # The first machines run the control nodes.
-    stream: bool  # The backlog is generated as it is sent.
+    node_count: int
+    controls: int
+    analyst_count: int
+    backlog_from: str  # "taps" or "nodes"
+    largest: int  # Packets in the largest last file of the mix "power".
+    largest_mixed: int
 
     @property
-    def judge(self) -> int:
-        """The machine that publishes and reads the answers."""
-        return self.machines - 1
-
-    def receipts(self, closes: int) -> int:
-        """Return how many the day has after so many closes."""
-        return self.backlog_files + closes * self.senders
+    def nodes(self) -> range:
+        return range(self.node_count)
 
     @property
-    def spared(self) -> int:
-        """In a large cluster the control machines send nothing, as their nodes take no bulk work."""
-        return self.controls * (self.machines >= SPARE_FROM)
+    def taps(self) -> range:
+        return range(self.node_count, self.node_count + self.traffic.taps)
 
-    def backlog(self, machine: int) -> list[File]:
-        if machine < self.spared:
+    @property
+    def analysts(self) -> range:
+        return range(self.taps.stop, self.taps.stop + self.analyst_count)
+
+    @property
+    def client(self) -> int:
+        return self.analysts.stop
+
+    @property
+    def backlog_senders(self) -> range:
+        return self.taps if self.backlog_from == "taps" else self.nodes[self.controls :] or self.nodes
+
+    def backlog(self, machine: int) -> list[Capture]:
+        if machine not in (senders := self.backlog_senders):
             return []
-        return plan_files(self.traffic, machine - self.spared, self.machines - self.spared)
+        return [Capture(file) for file in plan_files(self.traffic, senders.index(machine), len(senders))]
 
-    def sender(self, close: int, place: int) -> int:
-        """Machines take turns, so that none has many last files to make."""
-        turns = _turns(self.machines - self.spared)
-        return self.spared + turns[(close * self.senders + place) % len(turns)]
+    def _shape(self, mix: str, tap: int) -> tuple[int, int, Compression]:
+        """Return a last file's packets, minutes and compression."""
+        if mix == "equal":
+            return self.traffic.file_packets, 5, Compression.ZSTD
+        if mix == "power":
+            return int(self.largest / (tap + 1) ** POWER), 5, Compression.ZSTD
+        rank = len(self.taps) - 1 - tap  # So that another tap has the largest file to generate.
+        minutes = ROTATION_MINUTES[rank % len(ROTATION_MINUTES)]
+        packets = int(self.largest_mixed / (rank + 1) ** POWER * minutes / 60)
+        return packets, minutes, COMPRESSIONS[rank % len(COMPRESSIONS)]
 
-    def last_files(self, machine: int) -> dict[int, File]:
-        """Return the machine's last files, by close."""
-        shapes = chain(
-            repeat((self.last_packets, LAST_MINUTES), self.closes * self.senders),
-            repeat((self.last_packets * 60 // LAST_MINUTES, 60), self.gzip_closes * self.senders),
-        )
-        places = ((divmod(n, self.senders), file) for n, file in enumerate(late_files(self.traffic, shapes)))
-        return {close: file for (close, place), file in places if self.sender(close, place) == machine}
-
-    def compression(self, close: int) -> Compression:
-        return Compression.ZSTD if close < self.closes else Compression.GZIP
-
-    def holder(self, close: int) -> int | None:
-        """Return a sender whose node is no control node, and so can fail along with the coordinator."""
-        senders = (self.sender(close, place) for place in range(self.senders))
-        return next((machine for machine in senders if machine >= self.controls), None)
+    def last_file(self, machine: int, mix: str, number: int) -> Capture:
+        """Return a tap's file for the close with that number among those of its mix."""
+        tap, taps = self.taps.index(machine), len(self.taps)
+        places = product(range(number + 1), MIXES, range(taps))
+        files = late_files(self.traffic, (self._shape(mix, tap)[:2] for _, mix, tap in places))
+        place = (number * len(MIXES) + MIXES.index(mix)) * taps + tap
+        return Capture(next(islice(files, place, None)), self._shape(mix, tap)[2])
 
 
 class Machine(Struct, frozen=True):
-    """What `prepare` was told, kept for the later steps."""
-
     job: Job
     index: int
-    folder: str
-    client_file: str
-    reports: str  # A folder.
+    hosts: str  # A machine's host, with {} for its number.
+    port: int  # The nodes'. The next two are etcd's, then come the meeting's and the floor's.
+    folder: Path
+    data: Path  # Its node's.
+    config: Path  # What `hypersum cluster init` wrote.
+
+    def host(self, index: int) -> str:
+        return self.hosts.format(index)
+
+    def address(self, index: int) -> str:
+        return f"{self.host(index)}:{self.port}"
 
     @property
-    def captures(self) -> Path:
-        return Path(self.folder) / "captures"
+    def client_file(self) -> Path:
+        return self.config / "client.toml"
 
     @property
-    def last_captures(self) -> Path:
-        return Path(self.folder) / "last"
+    def is_node(self) -> bool:
+        return self.index in self.job.nodes
 
-    def save(self) -> None:
-        Path(self.folder, "machine.json").write_bytes(msgspec.json.encode(self))
+    @property
+    def is_tap(self) -> bool:
+        return self.index in self.job.taps
 
-    @classmethod
-    def load(cls, folder: Path) -> "Machine":
-        return msgspec.json.decode((folder / "machine.json").read_bytes(), type=cls)
+    @property
+    def is_client(self) -> bool:
+        return self.index == self.job.client

@@ -1,199 +1,164 @@
-"""Combines the machines' reports: checks each answer against the truth, and prints the times."""
+"""Checks each of a run's answers against the truth, and works out its figures."""
 
-import statistics
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
+from statistics import median
 from typing import Any, TypeVar
 
-import msgspec
-
-from bench.day import faults, reports
-from bench.day.reports import BACKLOG, Failed, Faulted, Load, Prepared, Published, Queried, Sent, Verified
-from hypersum.cli.common import print_table
-from hypersum.errors import HypersumError, InvariantError
+from bench.day import reports, steps
+from bench.day.reports import Began, Published, Sent, Used
+from hypersum.errors import InvariantError
 from hypersum.generate import check
 from hypersum.generate.truth import Truth
 
 T = TypeVar("T")
 Row = dict[str, Any]
-NAMED_FAILURES = 4
+FLOOR_FACTOR, ALLOWANCE_S = 1.3, 1.5  # The target for a close.
 
 
-class Run:
-    """`problems` gathers every reason why the run's figures don't count."""
-
-    def __init__(self, folder: Path) -> None:
-        self._reports = reports.read(folder)
-        self.prepared = list({found.machine: found for found in self.all(Prepared)}.values())
-        if not self.prepared or len(self.prepared) != self.prepared[0].job.machines:
-            raise HypersumError(f"{folder}: only {len(self.prepared)} of the machines have reports there")
-        self.job = self.prepared[0].job
-        self.published = sorted(self.all(Published), key=lambda found: found.answered_s)
-        self.problems = [f"machine {f.machine}, {f.step}: {f.error}" for f in self.all(Failed)]
-        self._parts: dict[int, Truth] = {}
-        for prepared in self.prepared:
-            for close, truth in prepared.truths.items():
-                self._parts.setdefault(close, Truth(self.job.traffic)).add(truth)
+class Step:
+    def __init__(self, began: Began) -> None:
+        self.job, self.text, self.at_s = began.job, began.step, began.at_s
+        self.name, self.mix, self.condition = steps.parse(began.step)
+        self.reports: list[reports.Report] = []
 
     def all(self, kind: type[T]) -> list[T]:
-        return [found for found in self._reports if isinstance(found, kind)]
+        return [found for found in self.reports if isinstance(found, kind)]
 
-    def sent(self, close: int) -> list[Sent]:
-        return [found for found in self.all(Sent) if found.close == close]
+    def used(self, machines: Iterable[int]) -> list[Used]:
+        return [used for used in self.all(Used) if used.machine in machines]
 
-    def truth(self, at_s: float = float("inf")) -> Truth:
-        """Return the truth about everything that had been offered by then."""
-        truth = Truth(self.job.traffic)
-        for close in {BACKLOG} | {found.close for found in self.all(Sent) if found.first_byte_s < at_s}:
-            truth.add(self._parts[close])
-        return truth
 
-    def expect(self, what: str, got: object, right: object) -> bool:
+def read_steps(path: Path) -> list[Step]:
+    """Return the steps that ended."""
+    found: list[Step] = []
+    for report in reports.read(path):
+        if isinstance(report, Began):
+            found.append(Step(report))
+        else:
+            found[-1].reports.append(report)
+    return [step for step in found if step.all(reports.Ended)]
+
+
+def _costs(step: Step, packets: int) -> Row:
+    """Return what a packet cost: nanoseconds of the process and of the whole machine, and bytes."""
+    sent, taps, nodes = step.all(Sent), step.used(step.job.taps), step.used(step.job.nodes)
+    return {
+        "send_ns": sum(found.cpu_s for found in sent) / packets * 1e9,
+        "tap_ns": sum(used.cpu_s for used in taps) / packets * 1e9,
+        "node_ns": sum(used.node_cpu_s for used in nodes) / packets * 1e9,
+        "node_machine_ns": sum(used.cpu_s for used in nodes) / packets * 1e9,
+        "file_B": sum(found.size for found in sent) / packets,
+        "tap_sent_B": sum(used.sent_bytes for used in taps) / packets,
+        "node_sent_B": sum(used.sent_bytes for used in nodes) / packets,
+        "written_B": sum(used.written_bytes for used in nodes) / packets,
+        "send_MiB": max((found.memory_bytes >> 20 for found in sent), default=0),
+    }
+
+
+class Judge:
+    """`problems` gathers every reason why the run's figures don't count."""
+
+    def __init__(self, run: list[Step]) -> None:
+        self.problems: list[str] = []
+        self._truth = Truth(run[0].job.traffic)
+        self._sent_bytes = 0
+        self._answers: dict[int, tuple[int, int]] = {}  # By version.
+        self._floors: dict[str, float] = {}
+        for step in run:
+            if len(times := [found.seconds for found in step.all(reports.Probed)]) == len(step.job.taps):
+                self._floors[step.mix] = min(max(times), self._floors.get(step.mix, max(times)))
+        self.rows = [self._row(step) for step in run]
+
+    def _expect(self, step: Step, what: str, got: object, right: object) -> None:
         if got != right:
-            self.problems.append(f"{what}: got {got}, expected {right}")
-        return got == right
+            self.problems.append(f"{step.text}, {what}: got {got}, expected {right}")
 
-
-def _timed(run: Run, what: str, published: Published, sent: Sequence[Sent], end_s: float) -> Row:
-    start_s = min((found.first_byte_s for found in sent), default=published.started_s)
-    last_byte_s = max((found.last_byte_s for found in sent), default=None)
-    acknowledged_s = max((found.acknowledged_s for found in sent), default=None)
-    right = check.expected(run.truth(published.requested_s), samples=1)
-    return {
-        "what": what,
-        "seconds": end_s - start_s,
-        "after_last_byte": last_byte_s and end_s - last_byte_s,
-        "start_spread": max((found.first_byte_s for found in sent), default=start_s) - start_s,
-        "acknowledged": acknowledged_s and acknowledged_s - start_s,
-        "published": published.published_s - start_s,
-        "version": published.version,
-        "right": run.expect(f"version {published.version}", published.answers, right),
-        "timeline": published.timeline,
-    }
-
-
-def _close(run: Run, published: Published) -> Row:
-    number, sent = published.close, run.sent(published.close)
-    kind = "close after backlog" if published.step == "offer" else "close"
-    kind += ", gzip hours" * (number >= run.job.closes) + f", {published.fault}" * (published.fault != "none")
-    run.expect(f"senders in close {number}", len(sent), run.job.senders)
-    failed = [found for found in run.all(Faulted) if found.close == number]
-    if published.fault in faults.OF_COORDINATOR:
-        run.expect(f"coordinators failed in close {number}", sum(f.why == "coordinator" for f in failed), 1)
-    if published.fault != "none":
-        chosen = len(faults.bystanders(run.job, number, published.fault))
-        run.expect(f"others failed in close {number}", sum(f.why == "bystander" for f in failed), chosen)
-        if any(found.restored_s < published.answered_s for found in failed):
-            run.problems.append(f"close {number} ended only after a failed node had come back")
-    row = _timed(run, kind, published, sent, published.answered_s)
-    return row | {"close": number, "failed": [f"{found.why} {found.node}" for found in failed]}
-
-
-def _times(run: Run) -> list[Row]:
-    rows = []
-    for published in run.published:
-        if published.step == "offer":
-            sent = run.sent(BACKLOG) + (run.sent(0) if published.close == 0 else [])
-            row = _timed(run, "day offered", published, sent, published.published_s)
-            rows.append(row | {"start_spread": None, "bytes": sum(found.size for found in sent)})
-        if published.step == "rebuild":
-            rows.append(_timed(run, "rebuild", published, [], published.published_s))
-        if published.close != BACKLOG:
-            rows.append(_close(run, published))
-    return rows
-
-
-def _readers(run: Run) -> Row:
-    """Every reader of a version must get the same answers, and a later version never fewer packets."""
-    readers = run.all(Queried)
-    latencies = sorted(latency for reader in readers for latency in reader.latencies_ms)
-    if not readers:
-        return {}
-    answers = {found.version: reports.in_brief(found.answers) for found in run.published}
-    for reader in readers:
-        run.problems += [f"a reader failed: {error}" for error in sorted(set(reader.errors))]
-        for version, seen in reader.seen.items():
-            run.expect(f"a reader of version {version}", seen, {answers.setdefault(version, min(seen))})
-    totals = [answers[version][0] for version in sorted(answers)]
-    run.expect("totals by version", totals, sorted(totals))
-    shares = {"median_ms": 0.5, "p99_ms": 0.99, "worst_ms": 1}
-    spread = {name: latencies[int(at * (len(latencies) - 1))] for name, at in shares.items() if latencies}
-    return {"readers": len(readers), "sets_of_answers": len(latencies), **spread}
-
-
-def _verified(run: Run, version: int) -> Row:
-    shares = list({found.machine: found for found in run.all(Verified) if found.version == version}.values())
-    truth = run.truth(next((found.requested_s for found in run.published if found.version >= version), 1e99))
-    run.expect("machines that verified", len(shares), run.job.machines)
-    run.expect("sampled rows and columns", [s.answers for s in shares if s.answers], [check.expected(truth)])
-    try:
-        cells = check.compare_sums(truth, (sums for share in shares for sums in share.sums))
-    except InvariantError as error:
-        run.problems.append(str(error))
-        return {}
-    run.expect("cells in the manifest", shares[0].manifest_cells, cells)
-    slowest_s = max(share.seconds for share in shares)
-    found = {"version": version, "packets": sum(truth.packets), "cells": cells, "seconds": slowest_s}
-    return found | {"fan_out": truth.fan_out, "fan_in": truth.fan_in}
-
-
-def results(folder: Path) -> Row:
-    run = Run(folder)
-    times = _times(run)
-    kinds = {row["what"]: [other for other in times if other["what"] == row["what"]] for row in times}
-    return {
-        "job": msgspec.to_builtins(run.job),
-        "generating": {
-            "slowest_s": max(found.seconds for found in run.prepared),
-            "cpu_s": sum(found.cpu_s for found in run.prepared),
-            "packets": sum(sum(truth.packets) for found in run.prepared for truth in found.truths.values()),
-        },
-        "times": times,
-        "summary": [
-            {
-                "what": what,
-                "runs": len(rows),
-                "median_s": statistics.median(row["seconds"] for row in rows),
-                "worst_s": max(row["seconds"] for row in rows),
-                "worst_after_last_byte_s": max(row["after_last_byte"] or 0 for row in rows) or None,
-            }
-            for what, rows in kinds.items()
-        ],
-        "readers": _readers(run),
-        "verified": [_verified(run, version) for version in sorted({v.version for v in run.all(Verified)})],
-        "load": [msgspec.to_builtins(load) for load in sorted(run.all(Load), key=lambda load: load.at_s)],
-        "problems": run.problems,
-    }
-
-
-def _line(values: Row) -> str:
-    shown = {name: round(value, 2) if isinstance(value, float) else value for name, value in values.items()}
-    return ", ".join(
-        f"{name} {value:,}" if type(value) is int else f"{name} {value}" for name, value in shown.items()
-    )
-
-
-def show(found: Row) -> None:
-    for rows in found["times"], found["summary"]:
-        if rows:
-            columns = [name for name in rows[0] if name not in ("timeline", "failed", "close", "bytes")]
-            print_table(columns, [[row[name] for name in columns] for row in rows])
-            print()
-    for row in found["times"]:
-        print(
-            f"{row['what']}, version {row['version']}: {_line(row['timeline'])}",
-            *row.get("failed", ())[:NAMED_FAILURES],
-            sep="; ",
-        )
-    for verified in found["verified"]:
-        print(f"verified: {_line(verified)}")
-    for name in "generating", "readers", "moved_gb", "every_cell", "build":
-        if found.get(name):
-            print(f"{name}: {_line(found[name])}")
-    if found["load"]:
-        most = {
-            name: max(load[name] for load in found["load"]) for name in found["load"][0] if name[:4] == "most"
+    def _row(self, step: Step) -> Row:
+        self.problems += [f"{step.text}, machine {f.machine}: {f.error}" for f in step.all(reports.Failed)]
+        nodes, before = step.used(step.job.nodes), sum(self._truth.packets)
+        for offered in step.all(reports.Offered):
+            self._truth.add(offered.truth)
+        row: Row = {
+            "step": step.text,
+            "at_s": step.at_s,
+            "seconds": step.all(reports.Ended)[0].at_s - step.at_s,
         }
-        print(f"nodes: {_line(most)}")
-    print(*(f"PROBLEM: {problem}" for problem in found["problems"][:50]), sep="\n")
-    print("FAILED" if found["problems"] else "Every answer is right.")
+        row["busy"] = sum(used.cpu_s for used in nodes) / len(nodes) / max(row["seconds"], 0.1)
+        row["node_MiB"] = max(used.memory_bytes for used in nodes) >> 20
+        row["warnings"] = dict(sum((Counter(used.warnings) for used in nodes), Counter()).most_common(5))
+        if times := [found.seconds for found in step.all(reports.Probed)]:
+            row |= {"seconds": max(times), "median_s": median(times)}
+        if step.all(Sent) and (packets := sum(self._truth.packets) - before):
+            row |= self._sent(step, packets)
+        if step.name in ("close", "publish", "rebuild"):
+            self._expect(step, "publications", len(step.all(Published)), 1)
+        for published in step.all(Published):
+            row |= self._published(step, published)
+        if step.name == "close":
+            row |= self._close(step)
+        return row | (self._verified(step) if step.name == "verify" else {})
+
+    def _sent(self, step: Step, packets: int) -> Row:
+        sent = sorted(step.all(Sent), key=lambda found: found.acknowledged_s)
+        times = [found.acknowledged_s - step.at_s for found in sent]
+        self._sent_bytes += sum(found.size for found in sent)
+        row = {"packets": packets, "median_s": median(times), "acknowledged_s": times[-1]}
+        if step.name == "backlog":
+            row |= {"seconds": times[-1], "Mpps_a_node": packets / times[-1] / len(step.job.nodes) / 1e6}
+        slowest = f"machine {sent[-1].machine}, {sent[-1].file}, {sent[-1].size / 1e6:.0f} MB"
+        return row | {"slowest": slowest, "slowest_file": sent[-1].file, "costs": _costs(step, packets)}
+
+    def _published(self, step: Step, published: Published) -> Row:
+        self._expect(step, "answers", published.answers, check.expected(self._truth, samples=1))
+        self._answers[published.version] = reports.in_brief(published.answers)
+        return {
+            "seconds": published.answered_s - step.at_s,
+            "requested_s": published.requested_s - step.at_s,
+            "round_s": published.published_s - published.requested_s,
+            "read_s": published.answered_s - published.published_s,
+            "timeline": published.timeline,
+        }
+
+    def _close(self, step: Step) -> Row:
+        self._expect(step, "senders", len(step.all(Sent)), len(step.job.taps))
+        failed = sorted(found.machine for found in step.all(reports.Faulted))
+        self._expect(step, "failed machines", len(failed), len(steps.failing(step.job, step.condition, 0, 0)))
+        row: Row = {"failed": failed[:12]} if failed else {}
+        if floor_s := self._floors.get(step.mix):
+            row |= {"floor_s": floor_s, "target_s": FLOOR_FACTOR * floor_s + ALLOWANCE_S}
+        return row | ({"readers": self._readers(step)} if step.condition == "readers" else {})
+
+    def _readers(self, step: Step) -> Row:
+        """Every reader of a version must get the same answers, and a later version never fewer packets."""
+        readers = step.all(reports.Queried)
+        for reader in readers:
+            self.problems += [f"{step.text}, a reader: {error}" for error in sorted(set(reader.errors))]
+            for version, seen in reader.seen.items():
+                self._expect(step, f"version {version}", seen, {self._answers.setdefault(version, min(seen))})
+        totals = [self._answers[version][0] for version in sorted(self._answers)]
+        self._expect(step, "totals by version", totals, sorted(totals))
+        times = [latency for reader in readers for latency in reader.latencies_ms] or [0]
+        return {
+            "readers": len(readers),
+            "sets": len(times),
+            "median_ms": median(times),
+            "worst_ms": max(times),
+        }
+
+    def _verified(self, step: Step) -> Row:
+        shares, truth = step.all(reports.Verified), self._truth
+        self._expect(step, "machines", len(shares), step.job.client + 1)
+        self._expect(
+            step, "rows and columns", [s.answers for s in shares if s.answers], [check.expected(truth)]
+        )
+        try:
+            cells = check.compare_sums(truth, (sums for share in shares for sums in share.sums))
+        except InvariantError as error:
+            self.problems.append(str(error))
+            return {}
+        self._expect(step, "cells in the manifest", {share.manifest_cells for share in shares}, {cells})
+        stored = sum((Counter(share.stored_bytes) for share in shares), Counter())
+        disk = {name: size / self._sent_bytes for name, size in stored.items()}
+        return {"verified": {"packets": sum(truth.packets), "cells": cells}, "disk_over_sent": disk}

@@ -1,4 +1,4 @@
-"""What machines write down, one JSON line at a time. Times are seconds since 1970."""
+"""What machines report. The client's file has a JSON list of reports a line. Times are seconds since 1970."""
 
 import zlib
 from pathlib import Path
@@ -6,36 +6,43 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from bench.day.job import Job, Machine
+from bench.day.job import Job
 from hypersum.generate.check import Answers, Sums
 from hypersum.generate.truth import Truth
 
-BACKLOG = -1  # In place of a close's number.
 
+class Began(Struct, tag=True):
+    """The reports that follow are of this step."""
 
-class Prepared(Struct, tag=True):
     job: Job
-    machine: int
-    seconds: float
-    cpu_s: float
-    truths: dict[int, Truth]  # By close.
+    step: str
+    at_s: float
 
 
 class Sent(Struct, tag=True):
-    close: int
-    first_byte_s: float
-    last_byte_s: float
-    acknowledged_s: float
+    machine: int
+    tap: str
+    file: str  # The last that was acknowledged.
     files: int
     size: int
-    duplicates: int
+    acknowledged_s: float
+    ended_s: float  # The command has signed off, and ended.
+    cpu_s: float
+    memory_bytes: int
+
+
+class Offered(Struct, tag=True):
+    truth: Truth
+
+
+class Probed(Struct, tag=True):
+    """One tap's time in one try of the floor."""
+
+    machine: int
+    seconds: float
 
 
 class Published(Struct, tag=True):
-    step: str  # offer, close or rebuild
-    close: int
-    fault: str
-    started_s: float
     requested_s: float
     published_s: float
     answered_s: float
@@ -45,11 +52,7 @@ class Published(Struct, tag=True):
 
 
 class Faulted(Struct, tag=True):
-    close: int
-    node: str
-    why: str
-    failed_s: float
-    restored_s: float
+    machine: int
 
 
 class Queried(Struct, tag=True):
@@ -58,37 +61,36 @@ class Queried(Struct, tag=True):
     seen: dict[int, set[tuple[int, int]]]  # The different answers that each version gave, `in_brief`.
 
 
-class Load(Struct, tag=True):
-    """Nodes' own figures since they last started."""
+class Used(Struct, tag=True):
+    """What a machine used in a step, by the kernel's counters."""
 
-    at_s: float
-    step: str
-    nodes: int
-    median_memory_bytes: int
-    most_memory_bytes_a_core: int
-    median_cpu_s: float
-    most_cpu_s: float
-    most_used_bytes: int
-    used_bytes: int
-    each: list[tuple[int, int]] = []  # Peak MiB and CPU seconds, in order of id. Only `verify` lists them.
+    machine: int
+    cpu_s: float  # With the kernel and any tunnel.
+    sent_bytes: int
+    node_cpu_s: float
+    written_bytes: int  # By its node, as are the rest.
+    memory_bytes: int  # The peak since it started.
+    warnings: dict[str, int]
+    log: list[str]  # Only in a close.
 
 
 class Verified(Struct, tag=True):
-    machine: int
-    version: int
     manifest_cells: int
-    seconds: float
     sums: list[Sums]
-    answers: Answers | None  # From the judge, with every sampled row and column.
+    answers: Answers | None  # From the client, with every sampled row and column.
+    stored_bytes: dict[str, int]  # By the node's folder.
 
 
 class Failed(Struct, tag=True):
     machine: int
-    step: str
     error: str
 
 
-Report = Prepared | Sent | Published | Faulted | Queried | Load | Verified | Failed
+class Ended(Struct, tag=True):
+    at_s: float
+
+
+Report = Began | Sent | Offered | Probed | Published | Faulted | Queried | Used | Verified | Failed | Ended
 
 
 def in_brief(answers: Answers) -> tuple[int, int]:
@@ -96,14 +98,11 @@ def in_brief(answers: Answers) -> tuple[int, int]:
     return answers.packets, zlib.crc32(msgspec.json.encode(answers))
 
 
-def write(machine: Machine, report: Report) -> None:
-    with Path(machine.reports, f"machine-{machine.index}.jsonl").open("ab", buffering=0) as output:
-        output.write(msgspec.json.encode(report) + b"\n")
+def append(path: Path, lines: list[bytes]) -> None:
+    with path.open("ab") as output:
+        output.writelines(line for line in lines if line != b"[]\n")
 
 
-def read(folder: Path) -> list[Report]:
-    """Return the reports of every machine under the folder."""
-    decoder = msgspec.json.Decoder(Report)
-    return [
-        found for path in folder.rglob("machine-*.jsonl") for found in decoder.decode_lines(path.read_bytes())
-    ]
+def read(path: Path) -> list[Report]:
+    lines = msgspec.json.Decoder(list[Report]).decode_lines(path.read_bytes())
+    return [report for line in lines for report in line]

@@ -1,209 +1,305 @@
-"""One machine's part in each step. Machines meet only through the cluster and the clock."""
+"""One machine's part in each step of a run. All machines go through the same steps together."""
 
+import json
 import os
-import statistics
+import random
+import subprocess
+import sys
+import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from functools import partial
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
-from bench.day import reports
-from bench.day.job import Machine
-from bench.day.reports import BACKLOG
+from bench.day import files, floor, reports
+from bench.day.job import MIXES, ZONES, Capture, Job, Machine
+from bench.day.meeting import Go, Meeting
+from bench.day.node import Meter, OwnNode
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
 from hypersum.client.cluster import Cluster
-from hypersum.errors import HypersumError, Unavailable
+from hypersum.errors import HypersumError
 from hypersum.generate import check
-from hypersum.generate.flows import Network
-from hypersum.generate.folder import path_of, write_files
-from hypersum.generate.records import Compression, stream
-from hypersum.generate.traffic import File
-from hypersum.generate.truth import truth_of
 from hypersum.protocol import api
 
-JUDGE_POLL_S = 0.05
-SENDER_POLL_S = 0.25  # Forty ask, all on the same tick, so that they start together.
+STEPS = (
+    "start",
+    "restart",
+    "stop",
+    "floor",
+    "backlog",
+    "close",
+    "publish",
+    "rebuild",
+    "verify",
+    "wait",
+    "until",
+)
+CONDITIONS = ("", "kill", "pause", "zone", "slow", "readers")
+FLOOR_TRIES = 3
+FAULT_AFTER_S = 1.5  # Into a close, when its uploads are under way.
+AHEAD_S = {"slow": 10.0, "readers": 3.0}  # These begin before the close.
+SLOW_MACHINES = 3
+READERS = 30
+READER_PAUSE_S = 0.25
+READER_ERRORS = 5  # One is enough to fail the run.
+
+
+def parse(step: str) -> tuple[str, str, str]:
+    name, first, second, *_ = *step.split(":"), "", ""
+    if name not in STEPS or (name in ("floor", "close") and (first not in MIXES or second not in CONDITIONS)):
+        raise HypersumError(f"{step!r} is not a step: bench/README.md lists them")
+    return name, first, second
 
 
 def sleep_until(at_s: float) -> None:
     time.sleep(max(0, at_s - time.time()))
 
 
-@contextmanager
-def recording_failure(machine: Machine, step: str) -> Iterator[None]:
-    """Let later closes go ahead after one has failed. The judge then fails the run."""
-    try:
-        yield
-    except (HypersumError, OSError) as error:
-        reports.write(machine, reports.Failed(machine.index, step, str(error)))
-        print(f"FAILED {step}: {error}", flush=True)
+def failing(job: Job, condition: str, coordinator: int, close: int) -> Sequence[int]:
+    """Return the machines that fail in a close. Any node holds pieces, so the holder is drawn too."""
+    if condition == "zone":
+        return job.nodes[coordinator % ZONES :: ZONES]
+    workers, share = job.nodes[job.controls :], round(len(job.nodes) / 100)
+    count = max(share, SLOW_MACHINES) if condition == "slow" else share + 1
+    drawn = random.Random(f"{job.traffic.seed} {close}").sample(workers, min(count, len(workers)))
+    return {"kill": [coordinator, *drawn], "pause": [coordinator, *drawn], "slow": drawn}.get(condition, [])
 
 
-def together(machine: Machine, step: str, roles: Sequence[Callable[[], None]]) -> None:
-    def play(role: Callable[[], None]) -> None:
-        with recording_failure(machine, step):
-            role()
-
-    with ThreadPoolExecutor(len(roles) + 1) as pool:
-        list(pool.map(play, roles))
-
-
-def prepare(machine: Machine, jobs: int) -> None:
-    job, started_s = machine.job, time.time()
-    backlog = job.backlog(machine.index)
-    if job.stream:
-        truths = {BACKLOG: truth_of(Network(job.traffic), backlog)}
-    else:
-        truths = {BACKLOG: write_files(job.traffic, backlog, machine.captures, jobs=jobs)}
-    for close, file in job.last_files(machine.index).items():
-        folder, compression = machine.last_captures, job.compression(close)
-        truths[close] = write_files(job.traffic, [file], folder, compression=compression, jobs=1)
-    os.sync()  # Otherwise the nodes' first fsyncs would wait for these files.
-    machine.save()
-    seconds, cpu_s = time.time() - started_s, sum(os.times()[:4])
-    reports.write(machine, reports.Prepared(job, machine.index, seconds, cpu_s, truths))
-
-
-def send(
-    machine: Machine,
-    cluster: Cluster,
-    close: int,
-    files: Sequence[tuple[float, File]],
-    timeout_s: float,
-    jobs: int = 1,
-) -> None:
-    """Upload each file, no earlier than its time."""
-    job, sent_s = machine.job, [0.0]
-    network = Network(job.traffic)
-
-    def upload(due: tuple[float, File]) -> tuple[float, int, bool]:
-        (at_s, file), size = due, 0
-        if close == BACKLOG:
-            path = path_of(machine.captures, file, Compression.ZSTD)
-        else:
-            path = path_of(machine.last_captures, file, job.compression(close))
-
-        def on_sent(total: int) -> None:
-            nonlocal size
-            size, sent_s[0] = total, time.time()
-
-        body = partial(stream, network, file) if job.stream and close == BACKLOG else path
-        sleep_until(at_s)
-        started_s = time.time()
-        ack = cluster.upload(file.tap, path.name, body, timeout_s=timeout_s, on_sent=on_sent)
-        if ack.packets != file.packets:
-            raise HypersumError(f"{path}: {ack.packets} packets were acknowledged, of {file.packets}")
-        return started_s, size, ack.duplicate
-
-    with cluster, ThreadPoolExecutor(jobs) as pool:
-        starts, sizes, duplicates = zip(*pool.map(upload, files), strict=True)
-    report = reports.Sent(close, min(starts), sent_s[0], time.time(), len(files), sum(sizes), sum(duplicates))
-    reports.write(machine, report)
-
-
-def _await_receipts(cluster: Cluster, day: str, receipts: int, timeout_s: float, poll_s: float) -> None:
-    give_up_s = time.time() + timeout_s
-    while (held := cluster.call(api.GetDay(day), patience_s=timeout_s).receipts) < receipts:
-        if time.time() > give_up_s:
-            raise Unavailable(f"{day} has {held} of {receipts} receipts after {timeout_s:g} s")
-        time.sleep(poll_s - time.time() % poll_s)
-
-
-def ask(machine: Machine, cluster: Cluster, samples: int | None = 1) -> tuple[View, check.Answers]:
-    traffic = machine.job.traffic
-    view = View.open(cluster, Selection((traffic.day,)))
-    return view, check.ask(view, traffic, samples)
-
-
-def publish(
-    machine: Machine,
-    step: str,
-    at_s: float,
-    receipts: int,
-    timeout_s: float,
-    close: int = BACKLOG,
-    fault: str = "none",
-) -> None:
-    """Wait for the day's receipts, publish it, and read the answers with a new client."""
-    day = machine.job.traffic.day
-    sleep_until(at_s)
-    started_s = time.time()
-    with Cluster(machine.client_file) as cluster:
-        _await_receipts(cluster, day, receipts, timeout_s, JUDGE_POLL_S)
-        requested_s = time.time()
-        (cluster.rebuild if step == "rebuild" else cluster.publish)(day, timeout_s)
-        published_s = time.time()
-        with Cluster(machine.client_file) as reader:
-            view, answers = ask(machine, reader)
-            times = started_s, requested_s, published_s, time.time()
-        manifest = view.manifests[day]
-        report = reports.Published(step, close, fault, *times, manifest.version, answers, manifest.timeline)
-        reports.write(machine, report)
-        print(f"{step} {times[-1] - started_s:.1f}s", flush=True)
-        _record_load(machine, cluster, step)
-
-
-def _record_load(machine: Machine, cluster: Cluster, step: str) -> None:
-    status = cluster.call(api.GetStatus())
-    nodes, cores = status.reports, {member.id: member.cores for member in status.roster.members}
-    each = [(node.memory_bytes >> 20, round(node.cpu_s)) for _, node in sorted(nodes.items())]
-    load = reports.Load(
-        at_s=time.time(),
-        step=step,
-        nodes=len(nodes),
-        median_memory_bytes=statistics.median_low(node.memory_bytes for node in nodes.values()),
-        most_memory_bytes_a_core=max(node.memory_bytes // cores.get(name, 1) for name, node in nodes.items()),
-        median_cpu_s=statistics.median(node.cpu_s for node in nodes.values()),
-        most_cpu_s=max(node.cpu_s for node in nodes.values()),
-        most_used_bytes=max(node.used_bytes for node in nodes.values()),
-        used_bytes=sum(node.used_bytes for node in nodes.values()),
-        each=each if step == "verify" else [],
-    )
-    reports.write(machine, load)
-
-
-def offer(
-    machine: Machine, at_s: float, *, spread_s: float, jobs: int, then_close: bool, timeout_s: float
-) -> None:
-    """Send the backlog. With `then_close`, close 0 starts the moment that all of it is acknowledged."""
-    job = machine.job
-    due = [(at_s + spread_s * f.stretches[-1].end_us / 86_400e6, f) for f in job.backlog(machine.index)]
-    last = job.last_files(machine.index).get(0) if then_close else None
-    patience_s = timeout_s + spread_s
-
-    def send_backlog() -> None:
-        if due:
-            send(machine, Cluster(machine.client_file), BACKLOG, due, timeout_s, jobs)
-        if last:
-            cluster = Cluster(machine.client_file)
-            _await_receipts(cluster, job.traffic.day, job.backlog_files, patience_s, SENDER_POLL_S)
-            send(machine, cluster, 0, [(0, last)], timeout_s)
-
-    roles = [send_backlog]
-    if machine.index == job.judge:
-        receipts, close = (job.receipts(1), 0) if then_close else (job.backlog_files, BACKLOG)
-        roles.append(partial(publish, machine, "offer", at_s, receipts, patience_s, close))
-    together(machine, "offer", roles)
-
-
-def rebuild(machine: Machine, timeout_s: float) -> None:
-    if machine.index == machine.job.judge:
-        publish(machine, "rebuild", time.time(), 0, timeout_s)
-
-
-def verify(machine: Machine) -> None:
-    """Read this machine's share of the newest version's tiles."""
-    job, started_s = machine.job, time.time()
-    with Cluster(machine.client_file) as cluster:
-        view = View.open(cluster, Selection((job.traffic.day,)))
-        manifest = view.manifests[job.traffic.day]
-        sums = check.sum_tiles(cluster, manifest, machine.index, job.machines)
-        answers = check.ask(view, job.traffic) if machine.index == job.judge else None
-        cells, seconds = view.totals().cells, time.time() - started_s
-        reports.write(
-            machine, reports.Verified(machine.index, manifest.version, cells, seconds, sums, answers)
+class Run:
+    def __init__(self, machine: Machine, node: OwnNode, report_file: Path, timeout_s: float) -> None:
+        self._machine, self._job, self._node, self._timeout_s = machine, machine.job, node, timeout_s
+        self._report_file, self._day = report_file, machine.job.traffic.day
+        self._reports: list[reports.Report] = []
+        self._closes_file = machine.folder / "closes.json"  # How many of each mix the cluster has had.
+        self._closes = Counter(
+            json.loads(self._closes_file.read_text()) if self._closes_file.exists() else {}
         )
-        if answers:
-            _record_load(machine, cluster, "verify")
+        self._own = self._job.backlog(machine.index)
+
+    def run(self, steps: Sequence[str]) -> None:
+        self._generate([parse(step) for step in steps])
+        self._meeting = Meeting(self._machine, self._report_file)
+        for self._step in steps:
+            name, *arguments = parse(self._step)
+            getattr(self, f"_{name}")(*filter(None, arguments))
+            self._closes_file.write_text(json.dumps(self._closes))
+
+    def _generate(self, steps: Sequence[tuple[str, str, str]]) -> None:
+        closes = self._closes.copy()
+        for name, mix, _ in steps:
+            if name == "start":
+                closes.clear()
+            wanted = self._own if name == "backlog" else []
+            if name in ("floor", "close") and self._machine.is_tap:
+                wanted = [self._job.last_file(self._machine.index, mix, closes[mix] * (name == "close"))]
+            closes[mix] += name == "close"
+            for capture in wanted:
+                files.generate(self._machine, capture)
+        os.sync()  # Otherwise the nodes' first fsyncs would wait for these files.
+
+    @contextmanager
+    def _recording_failure(self) -> Iterator[None]:
+        """Let later steps go ahead after one has failed. The judge then fails the run."""
+        try:
+            yield
+        except (HypersumError, OSError) as error:
+            self._reports.append(reports.Failed(self._machine.index, str(error)))
+
+    @contextmanager
+    def _together(self, ahead_s: float = 0, *, finds_coordinator: bool = False) -> Iterator[Go]:
+        """Wait for all machines, and afterwards hand in this one's reports."""
+        machine, coordinator = self._machine, -1
+        self._meeting.gather()
+        if machine.is_client and finds_coordinator:
+            with self._cluster() as cluster:
+                address = cluster.call(api.GetStatus()).coordinator
+            coordinator = [machine.address(index) for index in self._job.nodes].index(address)
+        go = self._meeting.release(ahead_s + 0.1 + len(self._job.nodes) / 2000, coordinator)
+        if machine.is_client:
+            self._meeting.note(reports.Began(self._job, self._step, go.at_s))
+        meter = Meter(machine, self._node)
+        yield go
+        self._meeting.gather(self._reports)
+        self._reports = [reports.Ended(time.time())] * machine.is_client
+        self._meeting.release()
+        self._meeting.gather([meter.read(with_log=self._step.startswith("close")), *self._reports])
+        self._reports = []
+
+    def _cluster(self) -> Cluster:
+        return Cluster(self._machine.client_file)
+
+    def _stop(self) -> None:
+        self._node.kill()
+
+    def _start(self) -> None:
+        self._node.kill()
+        self._node.wipe()
+        self._closes.clear()
+        self._report_file.unlink(missing_ok=True)
+        self._restart()
+        if self._machine.is_client:
+            with self._cluster() as cluster:
+                for tap in self._job.taps:
+                    cluster.call(api.SetTap(self._job.last_file(tap, "equal", 0).file.tap, listed=True))
+
+    def _restart(self) -> None:
+        self._node.kill()
+        with self._together():
+            if self._machine.is_node:
+                self._node.start()
+            self._await_nodes()
+
+    def _await_nodes(self) -> None:
+        if not self._machine.is_client:
+            return
+        give_up_s = time.time() + self._timeout_s
+        with self._cluster() as cluster:
+            while time.time() < give_up_s:
+                roster = cluster.call(api.GetStatus(), patience_s=self._timeout_s).roster
+                if len(roster.members) == len(self._job.nodes) and not roster.down and not roster.quiet:
+                    return
+                time.sleep(0.5)
+        raise HypersumError(f"the nodes are not all up after {self._timeout_s:g} s")
+
+    def _wait(self, seconds: str) -> None:
+        self._until(str(time.time() + float(seconds)))
+
+    def _until(self, at_s: str) -> None:
+        with self._together():
+            if self._machine.is_client:
+                sleep_until(float(at_s))
+
+    def _floor(self, mix: str) -> None:
+        machine, job = self._machine, self._job
+        port = machine.port + floor.PORT_OFFSET
+        with ExitStack() as stack:
+            if machine.is_node:
+                stack.enter_context(floor.receiving((machine.host(machine.index), port), machine.folder))
+            if machine.is_tap:
+                files.cache(path := files.path(machine, job.last_file(machine.index, mix, 0)))
+            for attempt in range(FLOOR_TRIES):
+                with self._together() as go, self._recording_failure():
+                    if machine.is_tap:
+                        first = (job.taps.index(machine.index) + attempt) * floor.SPREAD
+                        hosts = (machine.host((first + n) % len(job.nodes)) for n in range(floor.SPREAD))
+                        sleep_until(go.at_s)
+                        floor.send(path, [(host, port) for host in hosts])
+                        self._reports.append(reports.Probed(machine.index, time.time() - go.at_s))
+
+    def _send(self, captures: Sequence[Capture], at_s: float, *options: str) -> None:
+        """Run the real command, start-up included."""
+        machine, paths = self._machine, [files.path(self._machine, capture) for capture in captures]
+        command = [sys.executable, "-m", "hypersum", "send", "--store", machine.client_file, "--json"]
+        command += ["--timeout", str(self._timeout_s), *options, *paths]
+        sleep_until(at_s)
+        with self._recording_failure(), subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+            acks = [(time.time(), json.loads(line)) for line in process.stdout or ()]
+            _, status, usage = os.wait4(process.pid, 0)
+            got = status, sum(ack["packets"] for _, ack in acks)
+            if got != (0, sum(capture.file.packets for capture in captures)):
+                raise HypersumError(f"`send` ended with status {got[0]}, and {got[1]} packets acknowledged")
+            (acknowledged_s, last), size = acks[-1], sum(path.stat().st_size for path in paths)
+            what = captures[-1].file.tap, Path(last["file"]).name, len(acks), size
+            used = usage.ru_utime + usage.ru_stime, usage.ru_maxrss * 1024
+            self._reports.append(reports.Sent(machine.index, *what, acknowledged_s, time.time(), *used))
+
+    def _backlog(self) -> None:
+        offered = [reports.Offered(files.truth(self._machine, self._own))] if self._own else []
+        with self._together() as go:
+            if self._own:
+                self._send(self._own, go.at_s)
+            self._reports += offered
+
+    def _close(self, mix: str, condition: str = "") -> None:
+        machine, job = self._machine, self._job
+        if machine.is_tap:
+            capture = job.last_file(machine.index, mix, self._closes[mix])
+            files.cache(files.path(machine, capture))
+        self._closes[mix] += 1
+        is_fault = condition not in ("", "readers")
+        with (
+            self._together(AHEAD_S.get(condition, 0), finds_coordinator=is_fault) as go,
+            ExitStack() as stack,
+        ):
+            if machine.index in failing(job, condition, go.coordinator, self._closes.total()):
+                sleep_until(0 if condition == "slow" else go.at_s + FAULT_AFTER_S)
+                stack.enter_context(self._node.failed(condition))
+                self._reports.append(reports.Faulted(machine.index))
+            hosts = job.analysts or job.nodes[::-1]
+            for reader in range(READERS * (condition == "readers")):
+                if hosts[reader % len(hosts)] == machine.index:
+                    stack.enter_context(self._reading())
+            if machine.is_tap:
+                self._send([capture], go.at_s, "--done", self._day)
+            self._publish_after(job.taps, go.at_s)
+            self._meeting.release()  # Failed nodes stay away until the answers are in.
+            if machine.is_tap:
+                self._reports.append(reports.Offered(files.truth(machine, [capture])))
+        if is_fault:
+            self._await_nodes()
+
+    def _ask(self, cluster: Cluster, samples: int | None = 1) -> tuple[View, check.Answers]:
+        view = View.open(cluster, Selection((self._day,)))
+        return view, check.ask(view, self._job.traffic, samples)
+
+    def _publish_after(self, senders: range, at_s: float, *, rebuild: bool = False) -> None:
+        """Have the day published once the senders have ended, and read the answers with a new client."""
+        if not self._machine.is_client:
+            return self._meeting.gather(among=senders)
+        with self._cluster() as cluster, self._recording_failure():
+            sleep_until(at_s)
+            self._meeting.gather(among=senders)
+            requested_s = time.time()
+            (cluster.rebuild if rebuild else cluster.publish)(self._day, self._timeout_s)
+            published_s = time.time()
+            with self._cluster() as reader:
+                view, answers = self._ask(reader)
+                times = requested_s, published_s, time.time()
+            manifest = view.manifests[self._day]
+            self._reports.append(reports.Published(*times, manifest.version, answers, manifest.timeline))
+
+    def _publish(self) -> None:
+        with self._together() as go:
+            self._publish_after(range(0), go.at_s)
+
+    def _rebuild(self) -> None:
+        with self._together() as go:
+            self._publish_after(range(0), go.at_s, rebuild=True)
+
+    @contextmanager
+    def _reading(self) -> Iterator[None]:
+        report, stop = reports.Queried([], [], {}), threading.Event()
+
+        def read() -> None:
+            with self._cluster() as cluster:
+                while not stop.wait(READER_PAUSE_S):
+                    started_s = time.time()
+                    try:
+                        view, answers = self._ask(cluster)
+                    except HypersumError as error:
+                        report.errors = [*report.errors, str(error)][:READER_ERRORS]
+                        continue
+                    report.latencies_ms.append(round((time.time() - started_s) * 1000))
+                    version = view.manifests[self._day].version
+                    report.seen.setdefault(version, set()).add(reports.in_brief(answers))
+
+        (thread := threading.Thread(target=read)).start()
+        try:
+            yield
+        finally:
+            stop.set()
+            thread.join()
+            self._reports.append(report)
+
+    def _verify(self) -> None:
+        """Read this machine's share of the newest version's tiles."""
+        machine = self._machine
+        with self._together(), self._recording_failure(), self._cluster() as cluster:
+            view = View.open(cluster, Selection((self._day,)))
+            sums = check.sum_tiles(cluster, view.manifests[self._day], machine.index, self._job.client + 1)
+            answers = check.ask(view, self._job.traffic) if machine.is_client else None
+            self._reports.append(
+                reports.Verified(view.totals().cells, sums, answers, self._node.stored_bytes())
+            )
