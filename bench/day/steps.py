@@ -18,10 +18,9 @@ from bench.day.meeting import Go, Meeting
 from bench.day.node import Meter, OwnNode
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
-from hypersum.client.cluster import Cluster
+from hypersum.client.cluster import Cluster, api  # Release 0.4.0 has `api` elsewhere, and is driven too.
 from hypersum.errors import HypersumError
 from hypersum.generate import check
-from hypersum.protocol import api
 
 STEPS = (
     "start",
