@@ -12,6 +12,7 @@ import logging
 import os
 import resource
 import sys
+import traceback
 from collections import Counter
 
 from tests.simulation import losses, restores, rounds, whole_nodes
@@ -63,9 +64,10 @@ def main():
     for seed in range(args.first, args.end or args.first + 1):
         try:
             judge = simulate(TIERS[args.tier](), seed)
-        except Exception as error:
-            error.add_note(f"at seed {seed}")
-            raise
+        except Exception:
+            print(f"seed {seed} breaks the simulation: {traceback.format_exc()}", flush=True)
+            tally["failed"] += 1
+            continue
         gc.collect()
         tally += judge.tally + Counter(schedules=1)
         traces.append(judge.trace.hexdigest())
@@ -75,7 +77,7 @@ def main():
             log.errors.clear()
             if args.plant:
                 break
-    print(json.dumps({"tally": dict(sorted(tally.items())), "last trace": traces[-1]}))
+    print(json.dumps({"tally": dict(sorted(tally.items())), "last trace": "".join(traces[-1:])}))
     sys.exit(bool(tally["failed"]))
 
 

@@ -1,40 +1,65 @@
 """Tiny captures whose cells are known without the product's help.
 
 Files of one stream are prefixes of each other, as when a file is sent while it is still growing.
+A fork begins like another stream, as a copy does whose end a power cut has spoiled.
 """
 
 import random
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from functools import cached_property
 from ipaddress import ip_address
+from typing import NamedTuple
 
 import xxhash
 
 from hypersum import periods
-from tests.faults.captures import FILE_HEADER, SCANNER, SERVER, UNADDRESSED, record
+from tests.faults.captures import FILE_HEADER, SCANNER, SERVER, UNADDRESSED, WRAPPERS, as_pcapng, record
 from tests.simulation.loop import DAY
 
+SHARED_START = 100
+FORMS = (
+    *[bytes] * 3,
+    *map(WRAPPERS.get, (".gz", ".zst", ".xz")),
+    as_pcapng,
+    lambda data: WRAPPERS[".zst"](as_pcapng(data)),
+)
 SCANNER_ROW = b"\x01" + ip_address(SCANNER).packed
 ARP_KEY = bytes([0, 0, 0, 0, 1, 0, 0, 8, 6])
 _HOSTS = ["0.0.0.0", "255.255.255.255", *(f"10.0.0.{n}" for n in range(3))]
 _HOSTS6 = ["::", "2001:db8::1", "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff"]
 
 
+class Packet(NamedTuple):
+    day: str
+    hour: int
+    keys: tuple  # In both orientations.
+    record: bytes
+
+
 @dataclass(frozen=True, eq=False)
 class File:
     tap: str
-    stream: int
-    data: bytes
-    packets: tuple  # Each one's day, hour, and keys in both orientations.
+    packets: tuple
+    tail: bytes = b""  # A part of the next record.
+
+    @cached_property
+    def records(self):
+        return b"".join(packet.record for packet in self.packets)
 
     @property
-    def digest(self):
-        return xxhash.xxh3_128_digest(self.data)
+    def data(self):
+        return FILE_HEADER + self.records + self.tail
 
-    @property
+    @cached_property
+    def name(self):
+        """It is sent under this name, by which the judge knows what a receipt holds."""
+        return f"{len(self.packets)}-{xxhash.xxh32_hexdigest(self.records)}"
+
+    @cached_property
     def days(self):
-        return sorted({day for day, _, _ in self.packets})
+        return sorted({packet.day for packet in self.packets})
 
 
 def _pair(rng):
@@ -48,22 +73,26 @@ def _pair(rng):
     return rng.choices(pairs, (6, 3, 6, 1, 1))[0]
 
 
-def _packet(second, pair):
-    when = datetime.fromtimestamp(second, UTC)
-    if pair == UNADDRESSED:
-        return when.date().isoformat(), when.hour, (ARP_KEY,)
-    source, destination = (ip_address(address).packed for address in pair)
-    wide = len(source) > 4
-    keys = bytes([1 + wide]) + source + destination, bytes([3 + wide]) + destination + source
-    return when.date().isoformat(), when.hour, keys
+def _packet(second, stream, pair):
+    when, keys = datetime.fromtimestamp(second, UTC), (ARP_KEY,)
+    if pair != UNADDRESSED:
+        source, destination = (ip_address(address).packed for address in pair)
+        wide = len(source) > 4
+        keys = bytes([1 + wide]) + source + destination, bytes([3 + wide]) + destination + source
+    return Packet(when.date().isoformat(), when.hour, keys, record(second, stream, pair))
 
 
-def file_of(stream, *, start_s, packets):
+def file_of(stream, *, start_s, packets, cells=None):
     """Return a stream's first packets, one a second from `start_s` into the day."""
     rng, first_s = random.Random(f"{stream} {start_s}"), periods.start_s(DAY) + start_s
-    timed = [(first_s + number, _pair(rng)) for number in range(packets)]
-    data = FILE_HEADER + b"".join(record(second, stream, pair) for second, pair in timed)
-    return File(f"tap{stream % 3}", stream, data, tuple(_packet(*packet) for packet in timed))
+    pairs = [_pair(rng) for _ in range(cells or packets)]
+    timed = (_packet(first_s + at, stream, pairs[at % len(pairs)]) for at in range(packets))
+    return File(f"tap{stream % 3}", tuple(timed))
+
+
+def spliced(beginning, shared, rest):
+    """Return a file that starts with so many packets of one, and goes on as another."""
+    return File(rest.tap, beginning.packets[:shared] + rest.packets[shared:])
 
 
 def draw_files(streams, *, midnight):
@@ -79,15 +108,28 @@ def draw_files(streams, *, midnight):
     return files
 
 
-def longest(files):
-    return {file.stream: file for file in sorted(files, key=lambda file: len(file.packets))}.values()
+def draw_forks(count):
+    """Return files that part from each other before, at and after the hundredth packet, around midnight."""
+    start_s, lengths = 86400 - random.choice([1, 50, 99, 100, 101, 110, 200]), [1, 2, 60, 99, 100, 101, 115]
+    tree = [file_of(100, start_s=start_s, packets=130, cells=5)]
+    for stream in range(101, 101 + random.randint(1, 3)):
+        other = file_of(stream, start_s=start_s, packets=130, cells=5)
+        tree.append(spliced(random.choice(tree), random.choice(lengths), other))
+    drawn = (random.choice(tree) for _ in range(count))
+    files = (File(file.tap, file.packets[: random.choice([*lengths, 120, 130, 130])]) for file in drawn)
+    return list({file.name: file for file in files}.values())
 
 
 def truth(files, day):
-    """Return each period's matrix as a dictionary, with each packet of a stream counted once."""
+    """Return each period's matrix as a dictionary, by the words of the counting rule."""
+    own, added = {file.records: file for file in files if day in file.days}, {}
+    for records, file in own.items():
+        if not any(other != records and other.startswith(records) for other in own):
+            # A packet is the same in two files if they agree up to it, and up to the hundredth.
+            for at, packet in enumerate(file.packets):
+                added[at, file.packets[: max(at + 1, SHARED_START)]] = packet
     matrices = defaultdict(Counter)
-    for file in longest(files):
-        for packet_day, hour, keys in file.packets:
-            for period in (hour, periods.WHOLE_DAY) if packet_day == day else ():
-                matrices[period].update(keys)
+    for packet in added.values():
+        for period in (packet.hour, periods.WHOLE_DAY) if packet.day == day else ():
+            matrices[period].update(packet.keys)
     return matrices

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import xxhash
 
 from hypersum.errors import NotFound
-from hypersum.store.blobs import TRAILER_BYTES, Blobs, trailer
+from hypersum.store.blobs import PARTIAL, TRAILER_BYTES, Blobs, folder_of, trailer
 
 
 class Disk:
@@ -16,9 +16,27 @@ class Disk:
     def __init__(self, node, judge):
         self.node, self.judge = node, judge
         self.blobs, self.unsynced, self.label = {}, set(), None
+        judge.copies.disks[node] = self
+
+    def swap(self, blobs):
+        """Have a fault change what is on it."""
+        self.judge.copies.taken(self.node, self.blobs.keys() - blobs.keys() - self.unsynced)
+        self.blobs = blobs
+
+    def lose(self, *parts):
+        """Have a fault take the blobs with any of these in their names."""
+        self.swap({name: blob for name, blob in self.blobs.items() if not any(p in name for p in parts)})
+
+    def empty(self):
+        self.swap({})
+        self.label = None
+
+    def rot(self):
+        for name, (data, checksum) in self.blobs.items():
+            self.blobs[name] = bytes(byte ^ 1 for byte in data[:1]) + data[1:], checksum
 
     def lose_power(self):
-        self.blobs = {name: blob for name, blob in self.blobs.items() if name not in self.unsynced}
+        self.swap({name: blob for name, blob in self.blobs.items() if name not in self.unsynced})
 
     def __truediv__(self, name):
         return self
@@ -33,6 +51,9 @@ class Disk:
 
     def mkdir(self, exist_ok):
         pass
+
+    def glob(self, pattern):
+        return []
 
     def read_bytes(self):
         if self.label is None:
@@ -78,8 +99,12 @@ class _Draft:
 
 
 class MemoryBlobs(Blobs):
+    used_bytes = property(
+        lambda self: sum(len(data) for data, _ in self.root.blobs.values()), lambda self, _: None
+    )
+
     def prepare(self):
-        pass
+        self.root.lose(f".{PARTIAL}-")
 
     def draft(self, cached_bytes=0):
         return nullcontext(_Draft(self.root))
@@ -90,17 +115,18 @@ class MemoryBlobs(Blobs):
         return _Payload(*self.root.blobs[name])
 
     def _remove(self, name, destination):
-        if self.root.blobs.pop(name, None) and not destination:
-            self.root.judge.deleted(self.root.node, name)
+        disk = self.root
+        if disk.blobs.pop(name, None):
+            disk.judge.copies.taken(disk.node, [name]) if destination else disk.judge.deleted(disk.node, name)
 
-    def days(self):
-        return sorted({name[:10] for name in self.root.blobs})
+    def folders(self):
+        return sorted(set(map(folder_of, self.root.blobs)))
 
-    def inventory(self, day):
+    def inventory(self, folder):
         return {
             name: len(data) + TRAILER_BYTES
             for name, (data, _) in self.root.blobs.items()
-            if name.startswith(day)
+            if name.startswith(folder)
         }
 
 

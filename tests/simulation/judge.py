@@ -5,7 +5,6 @@ It remembers all that was ever written, so a disk that a fault takes is never bl
 
 import asyncio
 from collections import Counter, defaultdict
-from itertools import combinations
 
 import xxhash
 
@@ -14,87 +13,138 @@ from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Page
-from hypersum.protocol.placement import stripe_name
+from hypersum.plan.receipt import Receipt
 from hypersum.store import layout
 from tests.matrix.oracle import summed
-from tests.simulation.captures import longest, truth
+from tests.simulation.captures import truth
+from tests.simulation.copies import Copies, Thing
 
 BY_SOURCE = 2  # Keys with a higher first byte are the same cells by destination.
+UNNOTICED_S = 30  # A deletion may rest on a survey that a fault this long ago has overtaken.
+
+
+def now_s():
+    return asyncio.get_running_loop().time()
+
+
+def names(receipts):
+    return [receipt.name for receipt in receipts]
 
 
 class Judge:
     def __init__(self, stored, files):
         self.broken, self.tally, self.trace = [], Counter(), xxhash.xxh3_64()
-        self.acknowledged = []
-        self._stored, self._files = stored, {file.digest: file for file in files}
-        self._blobs, self._synced, self._deleted = {}, defaultdict(set), set()
-        self._days, self._snapshots, self._versions, self._named = {}, {}, {}, None
+        self.acknowledged, self.copies = [], Copies()
+        self.sent = defaultdict(set)  # By name, the bytes of each form in which a file was sent.
+        self.unkept = set()  # The files that were ever let go, or lost by more faults than are tolerated.
+        self.days, self.ledgers = {}, {}
+        self._stored, self._files = stored, {file.name: file for file in files}
+        self._deleted, self._snapshots, self._versions, self._named = set(), {}, {}, {}
+        self._reports = defaultdict(lambda: {(0, 0)})
         stored.on_commit = self._committed
 
     def require(self, holds, promise, what):
         if not holds:
-            self.broken.append(f"{promise} at {asyncio.get_running_loop().time():.3f} s: {what}")
+            self.broken.append(f"{promise} at {now_s():.3f} s: {what}")
 
     def written(self, node, name, data, synced):
-        self.trace.update(f"{asyncio.get_running_loop().time()} {node} {name}".encode())
-        self.require(self._blobs.setdefault(name, data) == data, "P3", f"{name} was changed")
+        self.trace.update(f"{now_s()} {node} {name}".encode())
+        self.require(self.copies.data.setdefault(name, data) == data, "P3", f"{name} was changed")
         if synced:
-            self._synced[name].add(node)
+            self.copies.spared[name].add(node)
 
     def deleted(self, node, name):
         self.tally["deletions"] += 1
         self._deleted.add(name)
-        self._check_deletions()
+        self.copies.spared[name].discard(node)
+        for thing, promise in self._named.items():
+            if name in thing.blobs:
+                self.tally["deletions of a surplus copy"] += 1
+                self._check_deleted(thing, promise, self.copies.on_disks(now_s() - UNNOTICED_S))
+
+    def _check_deleted(self, thing, promise, nodes_of):
+        if (lost := self.copies.fatal_loss(thing, nodes_of)) is not None:
+            what = f"{thing.blobs[0]} is deleted though the catalog names it, and wouldn't survive {lost}"
+            self.require(False, promise, what)
 
     def day(self, name):
-        return self._days.get(name) or Day(name)
+        return self.days.get(name) or Day(name)
 
     def receipts(self, name):
-        day = self.day(name)
-        keys = (key.decode() for key, _ in self._stored.under(layout.receipts_prefix(name)))
-        entries = {key: self._stored.get(key) for key in keys}
-        return layout.receipts(day, day.archive and self._read(day.archive.ref), entries)
+        return self.ledgers.get(name, [])
+
+    def kept(self, name):
+        return self.receipts(name)[self.day(name).expired :]
 
     def covered(self, name):
         newest = self.day(name).newest
         return self._snapshots[newest.manifest][0] if newest else []
 
+    def blobs_of(self, snapshot):
+        return self._snapshots[snapshot.manifest][1]
+
+    def lists_of(self, snapshot):
+        return [run.part.ref for run in records.decode_manifest(self._read(snapshot.manifest.ref)).lists]
+
     def _read(self, ref):
-        return self._blobs[ref.blob][ref.offset : ref.offset + ref.size]
+        return self.copies.data[ref.blob][ref.offset : ref.offset + ref.size]
+
+    def _read_ledger(self, day):
+        prefixes = layout.receipts_prefix(day.day), layout.resent_prefix(day.day)
+        keys = (key.decode() for prefix in prefixes for key, _ in self._stored.under(prefix))
+        lists = list(map(self._read, self.lists_of(day.newest))) if day.archived else []
+        return list(layout.each_receipt(day, lists, {key: self._stored.get(key) for key in keys}))
 
     def _committed(self, puts):
-        self.trace.update(repr((asyncio.get_running_loop().time(), puts)).encode())
-        changed = layout.days({key: data for key, data in puts.items() if key.startswith(layout.DAYS)})
-        for name, day in changed.items():
-            before, self._days[name] = self.day(name), day
+        self.trace.update(repr((now_s(), puts)).encode())
+        changed = {name: self.day(name) for name in self.days if _has_key(puts, layout.resent_prefix(name))}
+        for name, day in (changed := changed | layout.days(puts)).items():
+            before, had = self.day(name), self.receipts(name)
+            # New dictionaries, so that a client can keep the ones from the start of its call.
+            self.days, self.ledgers = self.days | {name: day}, self.ledgers | {name: self._read_ledger(day)}
             for snapshot in day.snapshots:
                 if snapshot.manifest not in self._snapshots:
                     self._check_snapshot(name, snapshot)
-            self._check_change(before, day)
-        if changed or any(key.startswith("receipt/") for key in puts):
-            self._named = None
-            self._check_deletions()
+            self.require(day.expired <= day.published, "P1", f"{name} has let go of unpublished captures")
+            self.unkept.update(names(self.receipts(name)[: day.expired]))
+            self._check_change(before, had, day)
+        if changed:
+            self._check_named()
 
-    def _check_change(self, before, day):
-        covered = self._snapshots[before.newest.manifest][0] if before.newest else []
-        self.require(set(covered) <= set(self.covered(day.day)), "P3", f"{day.day} lost coverage")
+    def _check_change(self, before, had, day):
+        self.require(day.deleted == before.deleted, "P1", f"{day.day} was deleted, though nobody asked")
+        self._check_onward(before, had, day)
 
-    def _truth(self, name, snapshot, files):
-        return truth(files, name)
+    def _check_onward(self, before, had, day):
+        """Versions and tombstones never go back. Between deletions, nor do receipts or coverage."""
+        name = day.day
+        self.require(day.last_version >= before.last_version, "P3", f"{name} has gone back a version")
+        self.require(day.deleted >= before.deleted, "deletion", f"the deleted {name} is back")
+        if day.deleted == before.deleted:
+            same = names(self.receipts(name))[: len(had)] == names(had)
+            self.require(same, "P1", f"{name} has lost or renumbered receipts")
+            self.require(day.published >= before.published, "P3", f"{name} has lost its publication")
+            if before.newest and not self._may_lose_coverage(before):
+                covered = self._snapshots[before.newest.manifest][0]
+                self.require(set(covered) <= set(self.covered(name)), "P3", f"{name} lost coverage")
+
+    def _may_lose_coverage(self, before):
+        return False
 
     def _check_snapshot(self, name, snapshot):
         self.tally["publications" if snapshot.version else "snapshots"] += 1
-        manifest = records.decode_manifest(self._read(snapshot.manifest.ref))
-        coverage = self._read(manifest.coverage.ref)
-        files = [self._files[coverage[at : at + 16]] for at in range(0, len(coverage), 16)]
-        first = [receipt.census.digest for receipt in self.receipts(name)[: snapshot.cutoff]]
-        self.require(coverage == b"".join(first), "P4", f"{name} doesn't cover the receipts that it says")
-        matrices = self._truth(name, snapshot, files)
+        manifest, lists = records.decode_manifest(self._read(snapshot.manifest.ref)), self.lists_of(snapshot)
+        listed = names(r for ref in lists for r in records.decode(self._read(ref), list[Receipt]))
+        first = names(self.receipts(name)[: snapshot.cutoff])
+        self.require(listed == first, "P4", f"{name} doesn't cover the receipts that it says")
+        self.require(not (snapshot.version and manifest.left_out), "P5", f"{name} is published with a gap")
+        files = [self._files[file] for n, file in enumerate(listed, 1) if n not in manifest.left_out]
+        matrices = truth(files, name)
         packets = sum(count for key, count in matrices.get(WHOLE_DAY, {}).items() if key[0] <= BY_SOURCE)
         stated = manifest.periods[WHOLE_DAY].packets if manifest.periods else 0
         self.require(packets == stated == snapshot.packets, "P2", f"{name}: {stated} packets, not {packets}")
 
-        found, refs = {}, [snapshot.manifest.ref, manifest.coverage.ref]
+        found, refs = {}, [snapshot.manifest.ref, *lists]
         for period, entry in manifest.periods.items():
             tiles = records.decode(self._read(entry.page.ref), Page).tiles
             refs += [entry.page.ref, *(ref for tile in tiles for ref in tile.refs)]
@@ -105,69 +155,70 @@ class Judge:
         expected = {period: sorted(cells.items()) for period, cells in matrices.items()}
         self.require(found == expected, "P2", f"{name}: the cells are not those of its coverage")
         for ref in refs:
-            self.require(self._synced[ref.blob], "P3", f"{ref.blob} is named before it is durable")
+            durable = self.copies.spared[ref.blob] or ref.blob in self._deleted
+            self.require(durable, "P3", f"{ref.blob} is named before it is durable")
         if snapshot.version:
-            root = self._read(snapshot.manifest.ref)  # A restore may list other holders of the same bytes.
-            same = self._versions.setdefault((name, snapshot.version), root) == root
+            same = self._versions.setdefault((name, snapshot.version), snapshot.manifest) == snapshot.manifest
             self.require(same, "P3", f"{name} has two matrices as version {snapshot.version}")
         self._snapshots[snapshot.manifest] = files, {ref.blob for ref in refs}
+        self._reports[name].add((snapshot.cutoff, packets))
 
-    def _check_deletions(self):
-        """Nothing that the catalog names may have been deleted, before or after it was named."""
-        if not self._deleted:
-            return
-        if self._named is None:
-            self._named = {}
-            for name, day in self._days.items():
-                for snapshot in day.snapshots:
-                    self._named |= dict.fromkeys(self._snapshots[snapshot.manifest][1], "P3")
-                for number, receipt in enumerate(self.receipts(name), 1):
-                    self.require(receipt.stored or number <= day.published, "P1", "let go unpublished")
-                    self._named |= dict.fromkeys(capture_blobs(receipt.stored), "P1")
-        for blob in sorted(self._deleted & self._named.keys()):
-            self.require(False, self._named[blob], f"{blob} is deleted though the catalog names it")
+    def _check_named(self):
+        """Nor may the catalog come to name what has been deleted."""
+        before, self._named = self._named, {}
+        for name, day in self.days.items():
+            for snapshot in day.snapshots:
+                self._named |= {Thing((blob,)): "P3" for blob in self.blobs_of(snapshot)}
+            for receipt in filter(lambda receipt: receipt.stored, self.kept(name)):
+                self._named |= dict.fromkeys(Thing.of_capture(receipt.stored), "P1")
+        for thing in sorted(self._named.keys() - before.keys()):
+            if not self._deleted.isdisjoint(thing.blobs):
+                self._check_deleted(thing, self._named[thing], self.copies.spared.__getitem__)
 
-    def on_ack(self, file, zones):
-        """`zones` gives each node's. The capture must survive any two machines, and any one zone."""
+    def at_risk(self):
+        """Return what the disks, as they are now, would lose with two machines or a zone."""
+        things = [Thing((b,)) for day in self.days.values() if day.newest for b in self.blobs_of(day.newest)]
+        things += (t for name in self.days for r in self.kept(name) if r.hours for t in Thing.of_capture(r.stored))
+        return [thing for thing in things if self.copies.fatal_loss(thing, self.copies.on_disks()) is not None]
+
+    def on_ack(self, file, ack, began_s, days):
+        """The capture must survive any two machines, and any one zone. `days` are as when it was sent."""
         self.tally["acknowledgements"] += 1
         self.acknowledged.append(file)
-        receipts = [r for r in self.receipts(file.days[0]) if r.census.digest == file.digest]
-        self.require(receipts, "P1", "a file is acknowledged without a receipt")
-        losses = [set(pair) for pair in combinations(zones, 2)]
-        if len(set(zones.values())) > 1:
-            losses += [{node for node in zones if zones[node] == zone} for zone in zones.values()]
-        for stored in filter(None, (receipt.stored for receipt in receipts)):
-            for lost in losses:
-                whole, *stripes = (bool(self._synced[blob] - lost) for blob in capture_blobs(stored))
-                survives = whole or (stripes and stripes.count(False) <= 1)
-                self.require(survives, "P1", f"{stored.whole.blob} wouldn't survive {sorted(lost)}")
+        right = (ack.packets, list(ack.days)) == (len(file.packets), file.days)
+        self.require(right, "P4", f"{file.name} is acknowledged as {ack}")
+        for name in file.days:
+            if self.day(name).deleted != days.get(name, Day(name)).deleted:
+                continue
+            count = names(self.receipts(name)).count(file.name)
+            self.require(count == 1, "P1", f"{file.name} is acknowledged with {count} receipts in {name}")
+            for stored in (r.stored for r in self.kept(name) if r.name == file.name and r.stored):
+                same = self.copies.readings(stored) <= self.sent[file.name]
+                self.require(same, "P1", f"the shards of {file.name} don't give what was sent")
+                for thing in Thing.of_capture(stored):
+                    self.tally["stripes acknowledged"] += thing.needed > 1
+                    lost = self.copies.fatal_loss(thing, self.copies.on_disks(began_s))
+                    self.require(lost is None, "P1", f"{thing.blobs[0]} wouldn't survive {lost}")
+                self.tally["files of several stripes"] += len(stored.stripes) > 1
 
     def on_refusal(self, file, error):
-        """A prefix of a longer file is refused once that has been published and let go."""
-        self.require("no longer kept" in str(error), "P1", error)
+        """Only a file that must be compared with one whose bytes are gone may be refused."""
+        self.tally["refusals"] += 1
+        alike = any(self._files[name].packets[0] == file.packets[0] for name in self.unkept - {file.name})
+        self.require(alike and "no longer kept" in str(error), "P1", error)
 
     def on_published(self, name, acknowledged):
         """A publication has been reported, which was asked for after these files were acknowledged."""
         self.require(self.day(name).publication, "P5", f"{name} is called published, but isn't")
-        covered = {file.stream: len(file.packets) for file in longest(self.covered(name))}
-        for file in acknowledged:
-            needed = max((n for n, (day, _, _) in enumerate(file.packets, 1) if day == name), default=0)
-            have = covered.get(file.stream, 0)
-            self.require(have >= needed, "P5", f"{name} is published without stream {file.stream}")
+        owed = {file.name for file in acknowledged if name in file.days}
+        lacking = owed - {file.name for file in self.covered(name)}
+        self.require(not lacking, "P5", f"{name} is published without {sorted(lacking)}")
 
     def on_status(self, status):
-        cutoffs = {(len(files), _packets(files, status.day)) for files, _ in self._snapshots.values()}
-        known = (status.included, status.included_packets) in {(0, 0), *cutoffs}
+        known = (status.included, status.included_packets) in self._reports[status.day]
         committed = status.included <= self.day(status.day).included
         self.require(known and committed, "P4", f"no snapshot is as reported: {status}")
 
 
-def _packets(files, name):
-    return sum(day == name for file in longest(files) for day, _, _ in file.packets)
-
-
-def capture_blobs(stored):
-    if not stored:
-        return []
-    whole = stored.whole.blob
-    return [whole, *(stripe_name(whole, index) for index in range(len(stored.stripe_holders)))]
+def _has_key(puts, prefix):
+    return any(key.startswith(prefix) for key in puts)

@@ -1,36 +1,58 @@
 """Whole nodes: the real `Node`, with its sockets, files and catalog replaced by those in memory."""
 
 import asyncio
-from contextlib import ExitStack, contextmanager
+import io
+from contextlib import ExitStack, asynccontextmanager, contextmanager
 from types import SimpleNamespace
 from unittest.mock import patch
 
-from hypersum.node import follower
+from hypersum.node import label
+from hypersum.node.captures import Captures
 from hypersum.node.storage import receive
 from hypersum.plan import records
+from hypersum.protocol.uploads import PutShard
 from hypersum.server import node
 from tests.simulation import disks
 from tests.simulation.loop import Process
 from tests.simulation.network import Host, MemoryCatalog, MemoryPeers
 
-BLOBS = "/peer/blobs/"
+
+@asynccontextmanager
+async def _read_ahead(captures, stored, offset, size):
+    """A simulated thread can't wait for the next shard."""
+    parts = []
+    for stripe, index, start, length in stored.spans(offset, size):
+        async with captures.open_shard(stripe, index) as payload:
+            parts.append(payload.at(start, length))
+    yield io.BufferedReader(io.BytesIO(b"".join(parts)))
 
 
 @contextmanager
-def in_memory(network, stored):
+def on_network(network, stored, piece_bytes):
+    """Have nodes use a simulated network and catalog, and cut even small files into pieces."""
+    idle = SimpleNamespace(waiting=False, count=0, run=lambda: asyncio.sleep(10**9))
     parts = {
-        "Identity": lambda *given: SimpleNamespace(peer_context=None, expires_s=0.0, host=given[-1]),
-        "EtcdMember": lambda *_: SimpleNamespace(waiting=False, count=0),
+        "Identity": lambda *given: SimpleNamespace(
+            peer_context=None, expires_s=4e9, host=given[-1], renew_if_due=lambda: None
+        ),
+        "EtcdMember": lambda *_: idle,
         "Peers": lambda address, _secret, _context, handlers: MemoryPeers(network, address, handlers),
-        "Blobs": disks.MemoryBlobs,
         "open_catalog": lambda _config, _folder, own: MemoryCatalog(network, f"{own.host}:1", stored),
-        "_time_a_chore": lambda: 0.0,
+        "_time_a_probe": lambda: 0.0,
     }
-    usage = SimpleNamespace(ru_maxrss=0, ru_utime=0.0, ru_stime=0.0)
     with ExitStack() as stack:
         stack.enter_context(patch.multiple(node, **parts))
-        stack.enter_context(patch.object(follower, "durable", disks.durable))
+        stack.enter_context(patch.object(Captures, "open", _read_ahead))
         stack.enter_context(patch("fcntl.flock", lambda *_: None))
+        stack.enter_context(patch("hypersum.client.progress.PIECE_BYTES", piece_bytes))
+        yield
+
+
+@contextmanager
+def in_memory():
+    usage = SimpleNamespace(ru_maxrss=0, ru_utime=0.0, ru_stime=0.0)
+    with ExitStack() as stack:
+        stack.enter_context(patch.object(label, "durable", disks.durable))
         stack.enter_context(patch("resource.getrusage", lambda _: usage))
         stack.enter_context(patch("shutil.disk_usage", lambda _: (2**40, 0, 2**40)))
         yield
@@ -39,25 +61,27 @@ def in_memory(network, stored):
 class Running(Host):
     """One run of a node's program."""
 
-    def __init__(self, config, member, disk, skew_s):
-        self.node = node.Node(config, None, disk, member)
-        super().__init__(Process(member.id, skew_s), self.node.handlers)
-        duties = [self.node.peers.watch(), self.node.follower.run(), self.node._scrub()]
-        duties += [self.node.election.run()] if self.node.election else []
-        self.duties = list(map(self.process.spawn, duties))
+    def __init__(self, config, member, folder, blobs=disks.MemoryBlobs, skew_s=0):
+        process = Process(member.id, skew_s)
+        self.node = process.context.run(node.Node, config, None, folder, member, blobs=blobs)
+        super().__init__(process, self.node.handlers, self.node.follower.me.disk)
+        self.duties = list(map(process.spawn, self.node.duties()))
 
     async def serve(self, method, route, body):
         if method == "POST":
             return await super().serve(method, route, body)
-        blob, blobs = route.removeprefix(BLOBS), self.node.blobs
+        (kind, _, name), own = route.removeprefix("/peer/").partition("/"), self.node
         if method == "GET":
-            payload = blobs.open(blob)
-            return payload.read() + payload.recorded_trailer()
+            with own.blobs.open(name) as payload:
+                return payload.read() + payload.recorded_trailer()
 
         async def chunks():
             yield body
 
-        with blobs.draft() as draft:
+        if kind == "shards":
+            return records.encode((200, await own.ingest.shards.keep(PutShard.parse(name), chunks())))
+        with own.blobs.draft() as draft:
             await receive(draft, chunks())
-            await asyncio.to_thread(draft.commit, blob)
+            own.storage.require_room_for(name, draft.size)
+            await asyncio.to_thread(draft.commit, name)
         return records.encode((200, None))

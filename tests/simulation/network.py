@@ -35,7 +35,7 @@ class Network:
     def note(self, sender, receiver, route, size):
         """Called for each request and each reply."""
 
-    def request(self, sender, address, method, route, body):
+    def request(self, sender, address, method, route, body, disk=""):
         """Return a queue that gets the reply's chunks, and a function that hangs up."""
         loop, inbox, host = asyncio.get_running_loop(), asyncio.Queue(), self.hosts.get(address)
         if (sender, address) in self.cut or (host and host.process.dead and host.silent):
@@ -57,6 +57,8 @@ class Network:
         async def serve(send):
             await asyncio.sleep(self.delay_s())
             try:
+                if disk and host.disk not in (None, disk):
+                    raise Unavailable("another disk answers here")
                 reply = [await host.serve(method, route, body), _END]
                 self.note(address, sender, route, len(reply[0]))
             except Exception as error:
@@ -82,8 +84,8 @@ class Network:
 class Host:
     """Answers the calls that it has handlers for, as a node's routes do."""
 
-    def __init__(self, process, handlers):
-        self.process, self.handlers = process, handlers
+    def __init__(self, process, handlers, disk=None):
+        self.process, self.handlers, self.disk = process, handlers, disk
         self.silent, self.inboxes = False, {}
         self._kinds = {peer_route(kind): kind for kind in handlers}
 
@@ -102,14 +104,14 @@ class MemoryPeers(Peers):
     """The real timeouts and encoding, over a `Network`."""
 
     def __init__(self, network, address, handlers):
-        self.down, self._lines = frozenset(), set()
-        self._network, self._address, self._handlers = network, address, handlers
+        super().__init__(address, "", None, handlers)
+        self._network = network
         self._session = SimpleNamespace(close=lambda: asyncio.sleep(0))
 
     async def exchange(self, line, method, route, body=None):
         if hasattr(body, "__aiter__"):
             body = b"".join([bytes(chunk) async for chunk in body])
-        inbox, hang_up = self._network.request(self._address, line.address, method, route, body or b"")
+        inbox, hang_up = self._network.request(self._address, line.address, method, route, body or b"", line.disk)
         try:
             while (item := await inbox.get()) is not _END:
                 if isinstance(item, Exception):

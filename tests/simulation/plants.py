@@ -1,19 +1,25 @@
 """Bugs to plant in the product, to show that the simulation would notice them."""
 
+from types import SimpleNamespace
 from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from hypersum.control import janitor
+from hypersum.control import merging
+from hypersum.control.audit import Audit
+from hypersum.control.auditor import Auditor
 from hypersum.control.losses import Losses
 from hypersum.control.redundancy import Loss
 from hypersum.plan import snapshot
 from hypersum.plan.day import Day
+from hypersum.plan.ledger import Ledger
 from hypersum.plan.schedule import Schedule
-from hypersum.protocol.horizon import Horizon
+from hypersum.protocol import stripes
 from hypersum.protocol.placement import Layout
+from hypersum.protocol.watermark import Watermark
 from hypersum.store.commits import Commits
-from hypersum.work import intake
+from hypersum.store.index import DayIndex
+from hypersum.store.journal import Journal
 from hypersum.work.round import Round
 
 
@@ -21,17 +27,35 @@ def _double_count():
     """A leaf is added twice, and the product's own check is off."""
     add = Round.add
 
-    def twice(self, base, leaves, *rest, **options):
-        return add(self, base, [*leaves, *leaves[:1]], *rest, **options)
+    def twice(self, base, earlier, new, *rest, **options):
+        new.leaves.extend(new.leaves[:1])
+        return add(self, base, earlier, new, *rest, **options)
 
     return [patch.object(Round, "add", twice), patch.object(snapshot, "check", lambda *_: None)]
 
 
 def _growing_file_counted_again():
-    async def nothing_shared(*_, known):
-        return 0
+    return [patch.object(Ledger, "relatives", lambda *_: [])]
 
-    return [patch.object(intake, "_shared_packets", nothing_shared)]
+
+def _shared_start_counted_again():
+    return [patch("hypersum.plan.ledger.SHARED_START", 10**6)]
+
+
+def _answer_before_journal():
+    return [patch.object(Journal, "secure", lambda journal: journal._commits.flush())]
+
+
+def _restore_takes_the_old_catalog():
+    return [patch("hypersum.control.recovery.merge", lambda found: merging.merge(found[-1:]))]
+
+
+def _false_parity():
+    """Both parity shards are the plain sum, on the sender and in the nodes' check alike."""
+    rows = [*stripes.ROWS[:-1], stripes.ROWS[-2]]
+    code = SimpleNamespace(**vars(stripes) | {"ROWS": rows})
+    sender, node = patch("hypersum.client.bodies.stripes", code), patch("hypersum.node.shards.ROWS", rows)
+    return [sender, node, patch("hypersum.node.assembly.is_true", lambda _: True)]
 
 
 def _acknowledgement_before_commit():
@@ -55,23 +79,24 @@ def _both_attempts_count():
 
 def _deletion_without_abort():
     """Blobs that nothing names yet are deleted, though their upload or round may still commit."""
-    audit = janitor.audit
-    return [patch.object(janitor, "audit", lambda **given: audit(**given | {"horizon": Horizon(2**62)}))]
+    audit = Auditor.audit_sections
+    return [patch.object(Auditor, "audit_sections", lambda self, sections, _: audit(self, sections, Watermark(2**62)))]
 
 
 def _one_zone_holds_all():
-    allowance = Layout.allowance
+    return [patch.object(Layout, "zoned", False)]
 
-    def doubled(*given, **named):
-        return allowance(*given, **named) + allowance(*given, **named)
 
-    def own_zone_first(self, node):
-        return sorted((m for m in self.ring if m.id != node.id), key=lambda m: m.zone != node.zone)
+def _surplus_deleted_too_soon():
+    """Every copy but the first of a blob in trouble is taken for surplus."""
+    mend = Audit._mend
 
-    return [
-        patch.object(Layout, "partners", own_zone_first),
-        patch.object(Layout, "allowance", doubled),
-    ]
+    def eager(self, kept, homes, have, *, sound):
+        for node in have[0][1:]:
+            self.removals[node].append(kept.blobs[0])
+        mend(self, kept, homes, have, sound=sound)
+
+    return [patch.object(Audit, "_mend", eager)]
 
 
 def _false_progress():
@@ -86,20 +111,22 @@ def _give_up_unchecked():
 
 
 def _salvage_drops_receipts():
-    renumber = Losses._renumber
+    point = DayIndex.point
 
-    async def without_the_last(self, day, receipts, *, afresh):
-        await renumber(self, day, receipts[:-1], afresh=afresh)
-        self._books.put(replace(self._books.day(day.day), receipts=len(receipts) - 1))
+    def without_the_last(self, name, pointer, added):
+        point(self, name, pointer, added)
+        if pointer.left_out:
+            self.put(replace(day := self.day(name), receipts=day.receipts - 1))
 
-    return [patch.object(Losses, "_renumber", without_the_last)]
+    return [patch.object(DayIndex, "point", without_the_last)]
 
 
 PLANTS = {
     plant.__name__[1:].replace("_", "-"): plant
     for plant in (
-        *(_double_count, _growing_file_counted_again, _acknowledgement_before_commit),
-        *(_both_attempts_count, _deletion_without_abort, _one_zone_holds_all, _false_progress),
-        *(_give_up_unchecked, _salvage_drops_receipts),
+        *(_double_count, _growing_file_counted_again, _shared_start_counted_again, _both_attempts_count),
+        *(_acknowledgement_before_commit, _answer_before_journal, _restore_takes_the_old_catalog),
+        *(_deletion_without_abort, _surplus_deleted_too_soon, _one_zone_holds_all, _false_parity),
+        *(_false_progress, _give_up_unchecked, _salvage_drops_receipts),
     )
 }

@@ -6,14 +6,19 @@ import random
 from collections import Counter
 from contextlib import suppress
 
+from unittest.mock import patch
+
+from hypersum.control.coordinator import ADVISORY, ALWAYS
+from hypersum.control.recovery import RESTORING
 from hypersum.control.state import HALTED
 from hypersum.errors import HypersumError, InvariantError
 from hypersum.plan import records
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
-from tests.simulation.captures import draw_files, longest
+from hypersum.store import layout
+from tests.simulation.captures import FORMS, draw_files, draw_forks
 from tests.simulation.losses import LossJudge, Operated
-from tests.simulation.whole_nodes import RECOVERY_S, judged
+from tests.simulation.whole_nodes import RECOVERY_S, draw_piece_bytes, judged
 
 LOAD_S = 20
 
@@ -23,64 +28,82 @@ class RestoreJudge(LossJudge):
 
     def __init__(self, stored, files):
         super().__init__(stored, files)
-        self.restoring = False
+        self.restoring, self._rewritten = False, False
+        self._promises = []  # The days and their receipts, as they were before each call that was answered.
+
+    def on_loss(self):
+        self.restoring, self._named = True, {}
+
+    def on_answer(self, days, ledgers):
+        self._promises.append((days, ledgers))
 
     def _committed(self, puts):
         if not self.restoring:
-            super()._committed(puts)
+            return super()._committed(puts)
+        halted = records.decode(puts[HALTED], str) if HALTED in puts else None
+        if self._rewritten and halted == "":
+            self._on_restored()
+        self._rewritten = halted == RESTORING or (self._rewritten and halted is None)
 
-    def _check_deletions(self):
-        if not self.restoring:
-            super()._check_deletions()
+    def _on_restored(self):
+        self.tally["restores"] += 1
+        self.restoring, self.days, self.ledgers = False, {}, {}
+        entries = {key.decode(): self._stored.get(key.decode()) for key in self._stored.sealed}
+        # A version of which nobody was told may be lost, and its number used again.
+        last = {name: day.last_version for name, day in layout.days(entries).items()}
+        self._versions = {key: root for key, root in self._versions.items() if key[1] <= last.get(key[0], 0)}
+        with patch.object(self, "_check_change"):
+            super()._committed(entries)
+        for days, ledgers in self._promises:
+            for name, day in days.items():
+                self._check_onward(day, ledgers[name], self.day(name))
 
-    def on_restored(self, in_doubt=()):
-        self.restoring, self._days, self._ledgers, self._named = False, {}, {}, None
-        # A deletion that was never answered may be undone, though some of its blobs are gone.
-        self._deleted = {blob for blob in self._deleted if blob[:10] not in in_doubt}
-        keys = (key.decode() for key in self._stored.sealed)
-        self._committed({key: self._stored.get(key) for key in keys})
+    def on_ack(self, file, ack, began_s, days):
+        self.require(not self.restoring, "restore", f"{file.name} is acknowledged by a false catalog")
+        super().on_ack(file, ack, began_s, days)
 
 
 class Restored(Operated):
-    def __init__(self, *arguments):
-        super().__init__(*arguments, judge=RestoreJudge)
-        self.confirmed = Counter()  # How many deletions of each day the operator knows of.
-        self.may_be_absent, self.restored = 0, asyncio.Event()
-        self.tries = []  # Each file that was sent, with each day's deletions by the time that it ended.
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, judge=RestoreJudge, **options)
+        self.may_be_absent = 0
+        self.deleted = Counter()  # The least tombstone that each day must have, by the operator's knowledge.
 
-    async def send_once(self, file, wrap=bytes):
-        self.tries.append(attempt := [file, self.judge.deletions])
-        answer = await super().send_once(file, wrap)
-        attempt[1] = self.judge.deletions.copy()
-        return answer
-
-    def check_nothing_is_back(self, day):
-        since = {file.digest for file, then in self.tries if then[day] == self.judge.deletions[day]}
-        back = [receipt.id for receipt in self.judge.receipts(day) if receipt.census.digest not in since]
-        self.judge.require(not back, "deletion", f"{back} of the deleted {day} are back")
+    async def ask_once(self, call):
+        judge = self.judge
+        before, restoring = (judge.days, judge.ledgers), judge.restoring
+        restores, reply = judge.tally["restores"], await super().ask_once(call)
+        if not isinstance(call, (*ALWAYS, *ADVISORY)) and not restoring and restores == judge.tally["restores"]:
+            judge.on_answer(*before)
+        return reply
 
     async def request(self, call, after_s):
         await asyncio.sleep(after_s)
         with suppress(HypersumError):
-            before = self.judge.deletions[call.day]
+            before = self.judge.day(call.day)
             if isinstance(await self.ask_once(call), api.Deletion):
-                self.confirmed[call.day] = max(self.confirmed[call.day], before + 1)
+                self.deleted[call.day] = max(self.deleted[call.day], before.deleted + 1)
 
-    async def restore(self, backup):
-        while True:
+    async def restore(self, backup=None):
+        judge = self.judge
+        while judge.restoring:
             try:
-                return await self.ask(api.Restore(backup, without=self.may_be_absent))
+                await self.ask(api.Restore(backup or {}, without=self.may_be_absent))
+                judge.require(not judge.restoring, "restore", "it left the cluster halted")
+                break
             except InvariantError:
                 raise
             except HypersumError:
                 await asyncio.sleep(1)
+        for day, least in self.deleted.items():
+            judge.require(judge.day(day).deleted >= least, "deletion", f"the deleted {day} is back")
 
     async def lose_the_catalog(self, left):
         for member in self.members[:3]:
             self.host(member).kill(silent=False)
         await asyncio.sleep(5)  # Until no commit is on its way.
-        self.judge.restoring, self.stored.sealed = True, left
-        self.before = {day: self.judge.covered(day) for day in self.days if self.judge.day(day).publication}
+        self.judge.on_loss()
+        self.stored.sealed = left
         for member in self.members[:3]:
             self.start(member)
         async with asyncio.timeout(60):
@@ -98,16 +121,13 @@ class Restored(Operated):
         await asyncio.sleep(after_s)
         await self.drain(member)
         self.host(member).kill(silent=True)
-        self.disks[member].blobs = {}
-        await self.restored.wait()
-        # An old catalog or backup has it in service, and other drains would wait for its copies.
-        if member.id in {known.id for known in (await self.ask(api.GetStatus())).roster.members}:
-            await self.drain(member)
+        self.disks[member].swap({})
 
     async def schedule(self, retirements):
+        self.forms = FORMS
         await self.start_all()
         retiring = [self.members.pop(random.randrange(3, len(self.members))) for _ in range(retirements)]
-        network, judge = self.network, self.judge
+        network = self.network
         network.late, network.lost, network.doubled = (random.choice([0, 0.005, 0.03]) for _ in range(3))
         files = self.files + random.choices(self.files, k=6)
         kinds = random.choices([api.Publish, api.Rebuild, api.Delete], (4, 1, random.choice([0, 4])), k=10)
@@ -135,22 +155,9 @@ class Restored(Operated):
         storming = asyncio.ensure_future(storm())
         async with asyncio.timeout(RECOVERY_S):
             await self.restore(backup)
-            judge.require(
-                not records.decode(self.stored.get(HALTED), str), "restore", "it left the cluster halted"
-            )
-            judge.on_restored(in_doubt := judge.deletions - self.confirmed)
-            for day in judge.deletions.keys() - in_doubt.keys():
-                self.check_nothing_is_back(day)
             await storming
-            self.restored.set()
-            for day, before in self.before.items():
-                # Nobody asks again: a day that was published must come back so.
-                while not judge.deletions[day] and (not judge.day(day).publication or judge.day(day).awaited):
-                    await asyncio.sleep(1)
-                if not judge.deletions[day]:
-                    judge.on_published(day, longest(before))
             await working
-            await self.heal(may_have_lost=bool(in_doubt))
+            await self.heal(may_have_lost=False)
 
 
 def _is_unexpected(record):
@@ -165,12 +172,13 @@ async def run(retirements=0):
         keep_snapshots_s=0,
         give_up_node_s=random.choice([4, 300]),
         audit_every_s=2,
-        data_stripes=random.choice([1, 2, 4]),
+        data_stripes=random.choice([1, 4, 4]),
         tile_cells=32,
     )
     files, zones = draw_files(random.randint(3, 6), midnight=True), ("abc" * 3)[: random.choice([4, 6, 7])]
+    files += draw_forks(random.choice([0, 3]))
     zones += ("abc" * 4)[len(zones) :][:retirements]
-    cluster = Restored(files, zones, settings)
+    cluster = Restored(files, zones, settings, piece_bytes=draw_piece_bytes(files))
     return await judged(cluster, cluster.schedule(retirements))
 
 

@@ -1,4 +1,4 @@
-"""A cheap schedule: the planner, leads, rounds, books and commits, with rival writers and flaky workers."""
+"""A cheap schedule: the planner, leads, rounds, index and commits, with rival writers and flaky workers."""
 
 import asyncio
 import io
@@ -7,18 +7,18 @@ import random
 from contextlib import suppress
 from functools import cache
 
-from hypersum.capture.count import count_capture, digest_prefix
+from hypersum.capture.pieces import count_piece, identities
 from hypersum.errors import NotFound, Unavailable
 from hypersum.matrix.tile import slice_tile
 from hypersum.plan import records
 from hypersum.plan.bands import Shape, Worker
-from hypersum.plan.receipt import LeafEntry, Receipt, Ref
-from hypersum.store import layout
-from hypersum.store.books import Books
+from hypersum.plan.receipt import LeafEntry, Piece, Ref, Segment
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits
+from hypersum.store.index import DayIndex
 from hypersum.work.adding import perform
 from hypersum.work.band import drive
+from hypersum.work.gathering import gather
 from hypersum.work.intake import admit
 from hypersum.work.round import Contents, Round, read_contents
 from tests.simulation.captures import draw_files
@@ -33,7 +33,7 @@ RECOVERY_S = 120
 @cache
 def _count(data, skip):
     leaves = []
-    return count_capture(io.BytesIO(data), on_leaf=leaves.append, skip=skip, sample_stride=1), leaves
+    return count_piece(io.BytesIO(data), None, last=True, on_leaf=leaves.append, skip=skip, sample_stride=1), leaves
 
 
 class Site:
@@ -72,31 +72,33 @@ class Site:
         return function()
 
 
-class Upload:
-    def __init__(self, world, file):
-        self.world, self.file = world, file
+class Pieces:
+    """Each file is one piece, and its bytes are never lost."""
 
-    async def recount(self, skip):
-        (census, leaves), entries = _count(self.file.data, skip), []
+    def __init__(self, world):
+        self.world, self._data = world, {}
+
+    async def segment(self, file):
+        self._data[file.name], upload = file.data, os.urandom(8).hex()
+        pieces = (await self._piece(file.data, 0),)
+        return Segment(upload, file.tap, file.name, random.random(), pieces, path=b"path")
+
+    async def _piece(self, data, skip):
+        (census, leaves), entries = _count(data, skip), []
         for leaf in leaves:
             ref = await self.world.anywhere().save(os.urandom(8).hex(), leaf.data, durable=True)
             entries.append(LeafEntry(leaf.epoch_hour, ref, leaf.cells, leaf.samples))
-        return Receipt(self.file.tap, "name", random.random(), census, tuple(entries), path=b"", days=(DAY,))
+        return Piece(0, len(data), census, tuple(entries), skip=skip)
 
-    async def offer(self, receipt, compared):
-        while True:
-            with suppress(Unavailable, TimeoutError):
-                process, books = random.choice(self.world.writers[-2:])
-                answer = process.spawn(books.offer(receipt, compared, lambda: None))
-                verdict = await asyncio.wait_for(asyncio.shield(answer), 2)
-                if not self.world.network.happens("lost"):
-                    return verdict
-            await asyncio.sleep(0.2)
+    async def count(self, jobs, prefix):
+        return [await self._piece(self._data[job.segment.name], job.skip) for job in jobs]
 
-    async def digest_prefix(self, receipt, size):
+    async def identities(self, segment, index, after):
         await asyncio.sleep(self.world.network.delay_s())
-        [file] = (file for file in self.world.files if file.digest == receipt.census.digest)
-        return digest_prefix(io.BytesIO(file.data), size)
+        return identities(io.BytesIO(self._data[segment.name]), None, last=True, after=after)
+
+    async def is_whole(self, segment):
+        return True
 
 
 class World:
@@ -107,6 +109,7 @@ class World:
         self.shape = Shape(tile_cells=random.choice([8, 32, 120, 120, 120]), fan_in=random.randint(2, 3))
         self.sites = {str(n): Site(self, str(n)) for n in range(random.randint(1, 5))}
         self.blobs, self.writers, self.down = {}, [], set()
+        self.pieces = Pieces(self)
 
     def anywhere(self):
         return random.choice(list(self.sites.values()))
@@ -124,21 +127,38 @@ class World:
             site.crash()  # With the partial that it has just reported.
         return attempt.result()
 
-    async def add(self, books):
-        receipts, newest = list((await books.ledger(DAY)).receipts), books.day(DAY).newest
+    async def offer(self, offer):
+        async def answer(index):
+            verdict = await index.offer(offer)
+            await index.commits.flush()
+            return verdict
+
+        while True:
+            with suppress(Unavailable, TimeoutError):
+                process, index = random.choice(self.writers[-2:])
+                verdict = await asyncio.wait_for(asyncio.shield(process.spawn(answer(index))), 2)
+                if not self.network.happens("lost"):
+                    return verdict
+            await asyncio.sleep(0.2)
+
+    async def add(self, index):
+        ledger, day = await index.ledger(DAY), index.day(DAY)
         site, workers = self.anywhere(), [Worker(name, 1) for name in self.sites]
-        round_ = Round(site, day=DAY, round_id=os.urandom(8).hex(), receipts=receipts, shape=self.shape)
-        base = await read_contents(site, newest.manifest) if newest else Contents()
-        leaves = [leaf for receipt in receipts[base.cutoff :] for leaf in receipt.leaves]
+        round_ = Round(site, day=DAY, round_id=os.urandom(8).hex(), shape=self.shape)
+        base = await read_contents(site, day.newest.manifest) if day.newest else Contents()
+        new = await gather(
+            self.pieces, day, ledger, start=base.cutoff, prefix=round_.prefix, distrusts=lambda _: False
+        )
         contents = await round_.add(
             base,
-            leaves,
+            ledger.receipts[: base.cutoff],
+            new,
             workers,
             lambda band: drive(band, self.dispatch, lambda: self.down),
-            merge=len(receipts) % 2 == 1,
+            merge=day.receipts % 2 == 1,
         )
-        pointer, _ = await round_.write(contents, version=books.day(DAY).last_version + 1, unsigned_taps=())
-        books.put(books.day(DAY).pointed_at(pointer))
+        pointer, _ = await round_.write(contents, version=day.last_version + 1)
+        index.point(DAY, pointer, new.receipts)
         for band in round_.bands:
             self.judge.tally["second attempts"] += band.attempts - sum(level.tasks for level in band.levels)
             self.judge.tally["trees of three or more levels"] += len(band.levels) >= 3
@@ -149,14 +169,14 @@ class World:
         catalog = MemoryCatalog(self.network, process.name, self.stored)
         with suppress(Unavailable):
             commits = await Commits.take_over(catalog, (await catalog.read(HEAD)).get(HEAD), "writer", {})
-            books = Books(commits, layout.days(await catalog.read(layout.DAYS)), None)
-            self.writers.append((process, books))
+            index = await DayIndex.load(commits, self.anywhere().part)
+            self.writers.append((process, index))
             committing = asyncio.create_task(commits.run())
             while not committing.done():
                 await asyncio.sleep(pace_s)
                 with suppress(Unavailable):
-                    if books.day(DAY).included < books.day(DAY).receipts:
-                        await self.add(books)
+                    if index.day(DAY).included < index.day(DAY).receipts:
+                        await self.add(index)
 
     async def replace_writer(self):
         count = len(self.writers)
@@ -185,8 +205,8 @@ class World:
 
     async def send(self, file):
         await asyncio.sleep(random.uniform(0, STORM_S))
-        await admit(upload := Upload(self, file), await upload.recount(0))
-        self.judge.on_ack(file, {})
+        ack = await admit(await self.pieces.segment(file), self.pieces, self.offer)
+        self.judge.on_ack(file, ack, 0, {})
 
 
 async def run():

@@ -7,22 +7,23 @@ from contextlib import suppress
 from hypersum.errors import HypersumError, InvariantError, Refused, Unavailable
 from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig, Control, Settings
-from hypersum.protocol.messages import ReserveFrom
-from tests.simulation.captures import draw_files
+from hypersum.protocol.messages import AllJoined, ReserveFrom
+from tests.simulation.captures import FORMS, draw_files, draw_forks
 from tests.simulation.disks import Disk
-from tests.simulation.judge import Judge
+from tests.simulation.judge import Judge, now_s
 from tests.simulation.loop import Process
-from tests.simulation.machines import Running, in_memory
+from tests.simulation.machines import Running, in_memory, on_network
 from tests.simulation.network import CATALOG, Network, Records
 
 STORM_S = 30
 CALL_S = 25
 RECOVERY_S = 300  # To publish everything, and to restore every copy, once the faults have ended.
 TOLERATED_DISKS = 2
+WHOLE = 2**24  # A size of pieces at which no file here is cut.
 
 
 class Cluster:
-    def __init__(self, files, zones, settings, cores=(1,), judge=Judge):
+    def __init__(self, files, zones, settings, cores=(1,), judge=Judge, piece_bytes=WHOLE):
         """There is a node for each letter of `zones`. They take turns at the numbers of `cores`."""
         self.network, self.stored = Network(), Records(Process(CATALOG))
         self.files, self.judge = files, judge(self.stored, files)
@@ -30,15 +31,17 @@ class Cluster:
             api.Member(str(n), f"n{n}:1", zone, cores[n % len(cores)], control=n < 3)
             for n, zone in enumerate(zones)
         ]
-        asyncio.get_running_loop().patches.enter_context(in_memory(self.network, self.stored))
+        for patches in in_memory(), on_network(self.network, self.stored, piece_bytes):
+            asyncio.get_running_loop().patches.enter_context(patches)
+        self.judge.copies.zones = {member.id: member.zone for member in self.members}
         control = tuple(Control(m.id, m.address) for m in self.members if m.control)
         self.config = ClusterConfig("simulated", "secret", "token", control, "sqlite", settings=settings)
         self.disks = {member: Disk(member.id, self.judge) for member in self.members}
-        self.spoiled, self.skews_s = set(), [0]
+        self.spoiled, self.skews_s, self.forms = set(), [0], [bytes]
 
     def start(self, member):
         skew_s = random.choice(self.skews_s)
-        self.network.hosts[member.address] = Running(self.config, member, self.disks[member], skew_s)
+        self.network.hosts[member.address] = Running(self.config, member, self.disks[member], skew_s=skew_s)
 
     def host(self, member):
         return self.network.hosts[member.address]
@@ -46,8 +49,8 @@ class Cluster:
     async def on(self, host, work):
         """Have a node do something for a client, who gives up in time."""
         task = host.process.spawn(work)
-        give_up_s = asyncio.get_running_loop().time() + CALL_S
-        while not task.done() and not host.process.dead and asyncio.get_running_loop().time() < give_up_s:
+        give_up_s = now_s() + CALL_S
+        while not task.done() and not host.process.dead and now_s() < give_up_s:
             await asyncio.wait([task], timeout=1)
         if not task.done() or self.network.happens("lost"):
             task.cancel()
@@ -68,26 +71,29 @@ class Cluster:
             raise Unavailable("no answer")
         return await self.on(host, host.node.follower.ask(call, patience_s=2))
 
-    async def send(self, file, after_s=0, wrap=bytes):
+    async def send(self, file, after_s=0, form=None):
         await asyncio.sleep(after_s)
-        while not await self.send_once(file, wrap):
+        while not (answer := await self.send_once(file, form)):
             await asyncio.sleep(1)
+        return answer
 
-    async def send_once(self, file, wrap=bytes):
+    async def send_once(self, file, form=None):
         """Return the acknowledgement or the refusal, or None if the tap must try again."""
-        host, chunks = self.network.hosts[await self.ask(ReserveFrom("", ()))], [b"", wrap(file.data)]
+        host, data = self.network.hosts[await self.ask(ReserveFrom(()))], (form or random.choice(self.forms))(file.data)
+        chunks, began_s, days = [b"", data], now_s(), self.judge.days
+        self.judge.sent[file.name].add(data)
 
         async def read():
             return chunks.pop() if chunks else b""
 
         try:
-            ack = await self.on(host, host.node.ingest.upload(file.tap, "name", read))
+            ack = await self.on(host, host.node.ingest.upload(file.tap, file.name, read, len(data)))
         except Unavailable:
             return None
         except Refused as error:
             self.judge.on_refusal(file, error)
             return error
-        self.judge.on_ack(file, {member.id: member.zone for member in self.members})
+        self.judge.on_ack(file, ack, began_s, days)
         return ack
 
     async def coordinator(self):
@@ -154,24 +160,21 @@ class Cluster:
             return
         self.spoiled.add(member)
         disk = self.disks[member]
-        old = dict(disk.blobs), disk.label
+        blobs, label = dict(disk.blobs), disk.label
 
-        def change():
-            flipped = {
-                name: (bytes([data[0] ^ 1]) + data[1:], end)
-                for name, (data, end) in disk.blobs.items()
-                if data
-            }
-            disk.blobs, disk.label = random.choice([({}, None), old, (flipped, disk.label)])
+        def go_back():
+            disk.swap(blobs)
+            disk.label = label
 
         await asyncio.sleep(random.uniform(0, 5))
         if not self.host(member).process.dead:
-            await self.crash(member, lasting_s, change)
+            await self.crash(member, lasting_s, random.choice([disk.empty, disk.rot, go_back]))
 
     async def lose_too_much(self):
         await asyncio.sleep(random.uniform(0, STORM_S))
         for member in random.sample(self.members, max(3, len(self.members) - random.randrange(3))):
-            self.disks[member].blobs = {}
+            self.disks[member].swap({})
+        self.judge.unkept.update(file.name for file in self.files)
         self.judge.tally["losses past the tolerated"] += 1
 
     async def start_all(self):
@@ -179,10 +182,11 @@ class Cluster:
             self.start(member)
         while len((await self.ask(api.GetStatus())).reports) < len(self.members):
             await asyncio.sleep(0.5)
+        await self.ask(AllJoined())
         await asyncio.sleep(1)
 
     async def storm(self, *, beyond):
-        self.skews_s = [0, 0, 0, -7200, 7200]
+        self.skews_s, self.forms = [0, 0, 0, -7200, 7200], FORMS
         await self.start_all()
         network, days = self.network, sorted({day for file in self.files for day in file.days})
         network.late, network.lost, network.doubled = (random.choice([0, 0.005, 0.03]) for _ in range(3))
@@ -209,15 +213,22 @@ class Cluster:
             await self.all_copies_are_back()
 
     async def all_copies_are_back(self):
+        """By the cluster's own account, and on the disks."""
         while not all(
             usage.audited and not usage.missing_copies and not usage.lost
             for usage in (await self.ask(api.GetStatus())).usage
-        ):
+        ) or self.judge.at_risk():
             await asyncio.sleep(1)
 
 
+def draw_piece_bytes(files):
+    """Return a size at which the largest file is whole, or has up to about twelve pieces."""
+    largest = max(len(file.data) for file in files)
+    return random.choice([WHOLE, largest, largest // 4, largest // 8])
+
+
 async def run():
-    files = draw_files(random.randint(3, 8), midnight=True)
+    files = draw_files(random.randint(3, 8), midnight=True) + draw_forks(random.choice([0, 0, 2, 4]))
     zones = (random.choice(["a", "abc"]) * 7)[: random.choice([3, 4, 6, 7])]
     # Past the tolerated losses only the taps' files can heal a day, so none may have expired.
     beyond = random.random() < 0.2
@@ -227,11 +238,11 @@ async def run():
         keep_snapshots_s=0,
         give_up_node_s=random.choice([4, 300]),
         audit_every_s=2,
-        data_stripes=random.choice([1, 2, 4]),
+        data_stripes=random.choice([1, 4, 4]),
         tile_cells=random.choice([16, 32, 64]),
         fan_in=random.randint(2, 4),
     )
-    cluster = Cluster(files, zones, settings)
+    cluster = Cluster(files, zones, settings, piece_bytes=draw_piece_bytes(files))
     return await judged(cluster, cluster.storm(beyond=beyond))
 
 
@@ -240,7 +251,7 @@ async def judged(cluster, schedule):
         await schedule
     except TimeoutError:
         status = await cluster.ask(api.GetStatus())
-        cluster.judge.require(False, "progress", f"stuck: {status.halted} {status.days} {status.usage}")
+        cluster.judge.require(False, "progress", f"stuck: {status.halted} {status.days} {status.usage} {cluster.judge.at_risk()}")
     except InvariantError as error:
         cluster.judge.require(False, "invariant", error)
     for host in cluster.network.hosts.values():
@@ -248,7 +259,7 @@ async def judged(cluster, schedule):
             cluster.judge.require(not duty.done(), "progress", f"a node's duty ended: {duty}")
     await asyncio.sleep(10)
     elections = [host.node.election for host in cluster.network.hosts.values() if host.node.election]
-    reigning = sum(bool(election.coordinator) for election in elections)
-    cluster.judge.require(reigning <= 1, "progress", "a deposed coordinator never steps down")
+    leading = sum(bool(election.coordinator) for election in elections)
+    cluster.judge.require(leading <= 1, "progress", "a deposed coordinator never steps down")
     cluster.judge.tally += cluster.network.tally
     return cluster.judge
