@@ -6,6 +6,7 @@ committed, and none about data before that is on the nodes too.
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from time import monotonic
 from typing import Any, TypeVar
 
@@ -15,7 +16,7 @@ from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.janitor import Janitor
 from hypersum.control.losses import Losses
 from hypersum.control.migration import Migration
-from hypersum.control.recovery import DOUBT, RESTORING, Doubt, Restored, finish_restore, plan_restore
+from hypersum.control.recovery import DOUBT, INTERIM, RESTORING, Doubt, Restored, finish_restore, plan_restore
 from hypersum.control.rounds import Rounds
 from hypersum.control.slots import Slots
 from hypersum.control.state import LINEAGE, MIGRATING, State
@@ -66,7 +67,7 @@ class Coordinator:
         self._days = days = Days(state, index, self.rounds, doubt)
         losses = Losses(index, self.rounds, self.janitor.redundancy)
         self._migration = Migration(state, self.heartbeats, index, journal, pieces)
-        self._serving, self._all_joined = asyncio.Event(), False
+        self._serving, self._asked, self._all_joined = asyncio.Event(), asyncio.Event(), False
         self._restoring: asyncio.Task[None] | None = None
         self.restored: asyncio.Future[Restored] = asyncio.get_running_loop().create_future()
         self._handlers: dict[type[api.Call[Any]], Handler] = {
@@ -121,11 +122,7 @@ class Coordinator:
                 await self._hear_from_nodes()
             self._serving.set()
             if self.state.halted == RESTORING:
-                self._days.doubt = await finish_restore(
-                    self.state, self.index, self._pieces, self._days.doubt
-                )
-                owed = await self._migration.is_owed()
-                self.state.put_halted(MIGRATING if owed else "", self.state.lineage)
+                await self._finish_restore()
             group.create_task(self.journal.run(self._save_to_journal))
             if self.state.halted == MIGRATING:
                 group.create_task(self._migration.run())
@@ -136,6 +133,16 @@ class Coordinator:
             finally:
                 if self._restoring:
                     self._restoring.cancel()
+
+    async def _finish_restore(self) -> None:
+        state = self.state
+        self._days.doubt = await finish_restore(state, self.index, self._pieces, self._days.doubt)
+        owed = await self._migration.is_owed()
+        with suppress(TimeoutError):  # For the operator's next call, which may be their token's last.
+            await asyncio.wait_for(self._asked.wait(), RESTORE_WAIT_S)
+        for name in [name for name in state.grants if name.startswith(INTERIM)]:
+            state.put_grant(name, None)
+        state.put_halted(MIGRATING if owed else "", state.lineage)
 
     async def _hear_from_nodes(self) -> None:
         """A new catalog may be one that was emptied, and knows no node that could tell it so."""
@@ -230,7 +237,12 @@ class Coordinator:
     async def _restore(self, call: api.Restore) -> list[api.DayStatus]:
         """The work outlasts the calls that ask for it, and the next term gives the answer."""
         await self._serving.wait()
+        self._asked.set()
+        give_up_s = monotonic() + RESTORE_WAIT_S
+        while self.state.halted == RESTORING and monotonic() < give_up_s:
+            await self.heartbeats.fresh()
         if not self.state.halted:
+            await self.heartbeats.fresh()
             await self.journal.secure()
             return list(map(self._days.status, self._days.present()))
         if self.state.halted not in (RESTORING, MIGRATING):

@@ -13,12 +13,13 @@ from dataclasses import dataclass
 from time import monotonic
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.merging import ORPHAN_DAYS, ORPHAN_RECEIPTS, histories, merge
 from hypersum.control.migration import FROM_DISKS, OLD, moved_aside
 from hypersum.control.old_disks import OldDisks
-from hypersum.control.state import HALTED, LINEAGE, MEMBERS, WATERMARK, State
+from hypersum.control.state import HALTED, LINEAGE, MEMBERS, TOKENS, WATERMARK, State
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.node.relay import ask_each
 from hypersum.periods import start_s
@@ -43,6 +44,8 @@ log = logging.getLogger(__name__)
 
 RESTORING = "the catalog is being restored"
 DOUBT = "doubt"
+# The operator's token may be one that the restored catalog lacks. It lasts under this name until the end.
+INTERIM = "restoring/"
 COMMIT_MARGIN = 10**6  # Past any commit that only an absent node saw.
 JOIN_S = 8.0  # For the nodes that have yet to find the new coordinator.
 ORPHAN_TRIES = 10
@@ -124,6 +127,10 @@ async def plan_restore(state: State, heartbeats: Heartbeats, call: api.Restore) 
     commit = max(reached, current.through, *heartbeats.ahead.values()) + COMMIT_MARGIN
     if gap or many:
         merged[DOUBT] = records.encode(Doubt(state.now_s(), commit))
+    for grant in state.grants.values():
+        if grant.token.role == "admin":
+            name = INTERIM + grant.token.name.removeprefix(INTERIM)
+            merged[f"{TOKENS}{name}/"] = records.encode(replace(grant, token=replace(grant.token, name=name)))
     return Restored(merged, commit)
 
 
