@@ -21,7 +21,8 @@ from hypersum.protocol.stripes import shard_size
 from hypersum.protocol.uploads import CountPiece, EndUpload, OpenUpload, Protect, PutShard, Target
 
 STREAMS = 3  # Shards on their way at once. Fewer leave a link idle, and more hold up the carry.
-AHEAD_PIECES = STREAMS + 1  # Stored, and not yet counted. A few end at about the same time.
+# A shard takes about ten round trips to connect and to reach full speed, so a far sender needs more.
+ROUND_TRIP_A_STREAM_S, MAX_STREAMS = 0.01, 16
 OPEN_RUNS = 6  # How far sending may run ahead of counting.
 RUNS_AT_ONCE = 4  # In one call for places. A tap's usual file then needs no coordinator until its end.
 RENEW_S = uploads.LEASE_S / 4
@@ -71,6 +72,7 @@ class Spreading:
         """`size` is None while it is unknown. The first `arrived` bytes can be read already."""
         self.progress = progress or Progress()
         self.ack: Ack | None = None
+        self.round_trip_s = 0.0
         self.resumable = False  # Its driver has saved the progress.
         self.setbacks = 0  # Failures since a shard was last stored.
         self._tap, self._name, self._size, self._arrived, self._parent = tap, name, size, arrived, parent
@@ -84,9 +86,16 @@ class Spreading:
         self._doubted: dict[str, float] = {}
         self._faults, self._doubts = 0, 0.0
 
+    @property
+    def _streams(self) -> int:
+        return min(MAX_STREAMS, STREAMS + int(self.round_trip_s / ROUND_TRIP_A_STREAM_S))
+
     def silence_s(self, node: str) -> float:
         """Return how long to bear a node's silence. Where many fall silent, the cause is load or the link."""
-        return min(MAX_SILENCE_S, SILENCE_S * (1 + self._doubts / 8) * 2 ** min(self._failures[node], 4))
+        return min(
+            MAX_SILENCE_S,
+            (SILENCE_S + 2 * self.round_trip_s) * (1 + self._doubts / 8) * 2 ** min(self._failures[node], 4),
+        )
 
     def jobs(self, now_s: float) -> list[Job]:
         progress = self.progress
@@ -103,7 +112,7 @@ class Spreading:
         puts = [put for at in window for put in self._puts(progress.runs[at])]
         self._sending = {put: self._sending[put] for put in puts if put in self._sending}
         for put in puts:
-            if list(self._sending.values()).count(False) < STREAMS and put.node not in self._doubted:
+            if list(self._sending.values()).count(False) < self._streams and put.node not in self._doubted:
                 self._sending.setdefault(put, False)
         asks = [ask for at in window for ask in self._asks(at)]
         if progress.all_cut and progress.settled == len(progress.runs):
@@ -120,7 +129,7 @@ class Spreading:
         if (
             not self.progress.counted_whole
             and sum(bool(piece.kept) and not piece.count for run in runs for piece in run.pieces)
-            >= AHEAD_PIECES
+            > self._streams
         ):
             for run in runs:
                 if len(run.pieces) > 1 and 0 < sum(bool(piece.kept) for piece in run.pieces) < len(
@@ -133,7 +142,9 @@ class Spreading:
         ahead = progress.runs[progress.settled :][: OPEN_RUNS + RUNS_AT_ONCE]
         unplaced = tuple(len(run.sizes) for run in ahead if not run.shards)
         unsent = sum(bool(run.shards) and not run.shards[0].kept for run in ahead)
-        needs_places = unplaced and (unsent <= 1 or not all(run.shards for run in ahead[:2]))
+        needs_places = unplaced and (
+            4 * unsent <= self._streams + 1 or not all(run.shards for run in ahead[:2])
+        )
         wait_s = IDLE_RENEW_S if self._reaching else RENEW_S
         if not (needs_places or self._doubted or now_s - self._renewed_s > wait_s):
             return None

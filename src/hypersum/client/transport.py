@@ -1,7 +1,9 @@
 """Pooled TLS connections to nodes. Every failure comes out as one of the classes in `errors`."""
 
 import re
+import socket
 import ssl
+import sys
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -14,6 +16,7 @@ from hypersum.forks import per_process
 from hypersum.protocol.config import ClientConfig, host_of
 
 READ_BYTES = 1 << 20
+_RTT_AT = 68  # Of `tcpi_rtt` in Linux's `struct tcp_info`.
 
 
 class Unreachable(Unavailable):
@@ -71,6 +74,7 @@ class Transport:
         if not re.fullmatch(r"[!-~]+", config.token):
             raise Denied("the token is malformed: give it as `hypersum token create` printed it")
         self.cluster = config.ca_certificate  # No two clusters have the same.
+        self.round_trip_s = 0.0  # The least that any connection has had.
         self.headers = {"Authorization": f"Bearer {config.token}"}
         self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         # Some systems prefer P-384, which makes a handshake five times dearer at both ends.
@@ -89,6 +93,9 @@ class Transport:
         connection = HTTPSConnection(address, timeout=timeout_s, context=self._context)
         with network_errors(address):
             connection.connect()
+            info = connection.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RTT_AT + 4)
+        round_trip_s = int.from_bytes(info[_RTT_AT:], sys.byteorder) / 1e6
+        self.round_trip_s = min(self.round_trip_s or round_trip_s, round_trip_s)
         return connection
 
     def take(self, address: str, timeout_s: float) -> HTTPSConnection:

@@ -92,6 +92,7 @@ class Upload:
     def _drive(self, bookmark: Bookmark | None) -> Ack:
         spreading, told = self._spreading, 0
         while not spreading.ack:
+            spreading.round_trip_s = self.transport.round_trip_s
             wanted = spreading.jobs(monotonic())
             self._cancel(self._running.keys() - set(wanted))
             for job in (job for job in wanted if job not in self._running):

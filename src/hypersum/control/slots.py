@@ -18,6 +18,7 @@ from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
 from hypersum.protocol.uploads import Lease, Placement, Target
 
 STEP_S = 0.6  # About how long a tap takes to send four pieces.
+USUAL_STEPS = 50
 CHOICES = 4  # Groups to compare. Looking at all would cost nodes times stripes.
 # Work, in units of receiving one shard.
 PIECE_WORK, CODING_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 2.0, 10.0, 100.0
@@ -40,20 +41,31 @@ class Slots:
         self._state = state
         self._work: dict[int, Counter[str]] = {}  # What each node was given, by the step that it is due in.
         self._stalling, self._timed_s = set[str](), -inf
+        self._usual: dict[str, tuple[int, Placement]] = {}  # By tap, with the step at which it lapses.
         self._layout: Layout | None = None
         self._turns: deque[dict[str, Member]] = deque()
 
     def lease(self, call: Place) -> Lease:
         state, request, upload = self._state, call.request, call.upload
         step = self._prepare()
-        placements = tuple(
-            tuple(self._place(pieces, due, request.avoid)) for pieces, due in zip(request.runs, count(step))
-        )
+        if request.runs == (1,) and not request.avoid | request.doubted:
+            placements: tuple[tuple[Placement, ...], ...] = ((self._place_small(request.tap, step),),)
+        else:
+            runs = zip(request.runs, count(step))
+            placements = tuple(tuple(self._place(pieces, due, request.avoid)) for pieces, due in runs)
         if not upload or request.nonce or state.watermark.is_aborted(upload):
             state.leases.end(upload)
             upload = state.leases.begin(request)
         state.leases.renew(upload, request)
         return Lease(upload, placements, frozenset(state.down if request.doubted else ()))
+
+    def _place_small(self, tap: str, step: int) -> Placement:
+        """A tap's small files go to the same nodes for a while, since a handshake costs more than one."""
+        state, (_, known) = self._state, self._usual.get(tap, (0, None))
+        nodes = (state.members[target.node] for target in known.targets) if known else ()
+        if not known or not all(self._is_usable(m) and m.id not in state.quiet for m in nodes):
+            self._usual[tap] = step + USUAL_STEPS, (known := next(self._place(1, step, ())))
+        return known
 
     def reserve(self, avoid: Collection[str]) -> str:
         """Return the address of a node that can act as a file's sender."""
@@ -69,8 +81,10 @@ class Slots:
         if (layout := state.layout) is not self._layout:
             groups = random.sample(list(layout.groups), len(layout.groups))  # Neighbours share their nodes.
             self._layout, self._turns = layout, deque(map(layout.slots, groups))
+            self._usual.clear()
         if monotonic() - self._timed_s > STEP_S:
             self._stalling, self._timed_s = slower_than(STALLING, state.reports), monotonic()
+            self._usual = {tap: usual for tap, usual in self._usual.items() if usual[0] >= step}
             self._work = {due: work for due, work in self._work.items() if due >= step - 1}
         return step
 
@@ -97,9 +111,8 @@ class Slots:
         state, layout, choices = self._state, self._state.layout, list[_Choice]()
         # Even before the others have joined, the control nodes say how large the cluster is at least.
         copies = max(layout.copies, min(COPIES, state.follower.control_count))
-        shapes = [(SHARDS, True)] * (pieces == DATA_SHARDS and state.settings.data_stripes > 1) + [
-            (copies, False)
-        ]
+        may_code = pieces == DATA_SHARDS and state.settings.data_stripes > 1
+        shapes = [(SHARDS, True)] * may_code + [(copies, False)]
         for turn in range(len(self._turns)):
             self._turns.rotate(-1)
             ranks = {

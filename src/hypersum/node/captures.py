@@ -4,6 +4,7 @@ import asyncio
 import io
 from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
+from functools import partial
 from typing import BinaryIO
 
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
@@ -45,7 +46,8 @@ class Captures:
             return stack.enter_context(await asyncio.to_thread(self.open_local, ref.blob, checksum, ref.size))
         failure: HypersumError = NotFound(f"no node has {ref.blob}")
         me, down = self._follower.me.id, self._follower.down
-        for source in (m for m in self._follower.layout.candidates(ref, down) if m.id != me):
+        sources = [member for member in self._follower.layout.candidates(ref, down) if member.id != me]
+        for source in sorted(sources, key=lambda member: member.id in self._follower.quiet):
             async with AsyncExitStack() as attempt:
                 draft = attempt.enter_context(self._blobs.draft(ref.size))
                 try:
@@ -63,10 +65,14 @@ class Captures:
                         return stack.enter_context(draft.open())
         raise failure
 
+    def _is_away(self, stripe: Stripe, index: int) -> bool:
+        member = self._follower.layout.member("".join(stripe.holders[index : index + 1]))
+        return member is not None and (member.id in self._follower.down or member.id in self._follower.quiet)
+
     async def _decoded(self, stack: AsyncExitStack, stripe: Stripe, index: int, absent: bool) -> Payload:
         """Make a shard from four others. `absent` says that its own node didn't answer."""
         known: dict[int, Payload] = {}
-        others = iter(other for other in range(len(stripe.holders)) if other != index)
+        others = iter(sorted(set(range(len(stripe.holders))) - {index}, key=partial(self._is_away, stripe)))
 
         async def fetch_one() -> None:
             nonlocal absent
@@ -92,12 +98,18 @@ class Captures:
     @asynccontextmanager
     async def open_shard(self, stripe: Stripe, index: int) -> AsyncIterator[Payload]:
         """Raises NotFound if it is gone for good, and Unavailable if it may yet come back."""
-        count = stripes.SHARDS if len(stripe.sizes) > 1 else 1
-        if len(stripe.sizes) not in (1, stripes.DATA_SHARDS) or len(stripe.checksums) < count:
+        shape = len(stripe.sizes), len(stripe.holders), len(stripe.checksums)
+        if shape != (stripes.DATA_SHARDS, stripes.SHARDS, stripes.SHARDS) and not (
+            shape[0] == 1 and all(shape)
+        ):
             raise HypersumError(f"{stripe.blob[:80]} is not described as a receipt would")
         async with AsyncExitStack() as stack:
+            payload = None
+            if len(stripe.sizes) > 1 and self._is_away(stripe, index):
+                with suppress(NotFound, Unavailable):  # Quicker than finding that nobody has a copy.
+                    payload = await self._decoded(stack, stripe, index, absent=True)
             try:
-                payload = await self._copy(stack, stripe, index)
+                payload = payload or await self._copy(stack, stripe, index)
             except (NotFound, Unavailable) as error:
                 if len(stripe.sizes) == 1:
                     raise

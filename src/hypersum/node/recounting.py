@@ -1,7 +1,8 @@
 """Read stored pieces again, where they lie: for a comparison, a rebuild or `verify --deep`."""
 
 import asyncio
-from collections import defaultdict
+import random
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
@@ -16,14 +17,24 @@ from hypersum.node.counting import Counting, first_carry
 from hypersum.node.relay import ask_each
 from hypersum.node.storage import Storage
 from hypersum.node.transport import first_answer
-from hypersum.plan.receipt import Piece, Recount, Segment, Stored
+from hypersum.plan.receipt import Piece, Recount, Ref, Segment, Stored
 from hypersum.protocol.api import Member
-from hypersum.protocol.messages import CountPieces, CountStored, FindIdentities, HasBlobs, PieceSource, Read
+from hypersum.protocol.messages import (
+    CountPieces,
+    CountStored,
+    FindIdentities,
+    HasBlobs,
+    HelpCount,
+    PieceSource,
+    Read,
+)
 from hypersum.store.pacing import paced
 from hypersum.work.site import all_of
 
 T = TypeVar("T")
 
+ASK_S = 0.3  # How often a busy neighbour is offered a piece.
+FETCH_FACTOR = 2  # Fetching and counting a piece takes about this many times as long as counting it.
 TRIES = 3  # Nodes that are asked for one piece. Any of them can fetch it, or make it from parity.
 
 
@@ -52,21 +63,37 @@ class NodePieces:
         self._follower = storage.follower
         # A core counts one piece while the next is read. The other threads are left for uploads.
         self._turns = asyncio.Semaphore(self._follower.me.cores + 1)
+        self._jobs = 0
 
-    def nodes_for(self, source: PieceSource) -> list[Member]:
-        """Return the live nodes that can best read a piece. Its holder is first, if that is up."""
+    def _is_absent(self, member: Member) -> bool:
+        return member.id in self._follower.down or member.id in self._follower.quiet
+
+    def _holder(self, source: PieceSource) -> tuple[Ref, Member | None]:
+        """Return the piece's first shard, and its node if that is at hand."""
         offset, size, _ = source.stretches[-1]
         stripe, index, *_ = next(source.stored.spans(offset, size), (source.stored.stripes[-1], 0))
-        follower = self._follower
-        members = follower.layout.candidates(stripe.ref(index), follower.down)
-        return [member for member in members if member.id not in follower.down][:TRIES] or [follower.me]
+        member = self._follower.layout.member((ref := stripe.ref(index)).holders[0])
+        return ref, None if member is None or self._is_absent(member) else member
+
+    def nodes_for(self, source: PieceSource) -> list[Member]:
+        """Return the live nodes that can best read a piece: its holders, and then any of its group."""
+        (ref, _), layout, down = self._holder(source), self._follower.layout, self._follower.down
+        holders = set(map(layout.member, ref.holders))
+        members = [member for member in layout.candidates(ref, down) if member.id not in down]
+        # At random, so that the whole group shares the pieces of a node that is gone.
+        members.sort(key=lambda member: (self._is_absent(member), member not in holders, random.random()))
+        return members[:TRIES] or [self._follower.me]
 
     @asynccontextmanager
     async def open(self, source: PieceSource) -> AsyncIterator[tuple[BinaryIO, bytes | None]]:
         """Yield a piece's bytes, which any thread but the event loop's may read, and its carry."""
-        carry = await self._carry(source)
-        async with self._captures.open(source.stored, *source.stretches[-1][:2]) as stream:
-            yield stream, carry
+        carry = asyncio.ensure_future(self._carry(source))
+        try:
+            async with self._captures.open(source.stored, *source.stretches[-1][:2]) as stream:
+                yield stream, await carry
+        finally:
+            if not carry.cancel() and not carry.cancelled():
+                carry.exception()  # The piece's own failure is the one to report.
 
     async def _carry(self, source: PieceSource) -> bytes | None:
         """A lost carry is made again, from the last one before it that can be read."""
@@ -74,7 +101,7 @@ class NodePieces:
         for at, (_, _, ref) in reversed(list(enumerate(source.stretches))):
             if ref and (member := self._follower.layout.member(ref.holders[0])):
                 with suppress(NotFound, Corrupt, Unavailable):
-                    if member.id not in self._follower.down:
+                    if not self._is_absent(member):
                         carry = await self._follower.peers.call(member.endpoint, Read(ref, verified=True))
                         break
             if not at and not source.from_start:
@@ -95,27 +122,62 @@ class NodePieces:
             return Piece(0, 0, *counted)
         return None
 
-    async def on_count_pieces(self, call: CountPieces) -> list[Piece | None]:
-        async def count(job: CountStored) -> Piece | None:
+    async def _count_here(self, job: CountStored) -> Piece | None:
+        self._jobs += 1
+        try:
             async with self._turns:  # A call to itself, so that any of the node's processes may answer.
                 return await self._follower.peers.call(self._follower.me.address, job)
+        finally:
+            self._jobs -= 1
 
-        return await all_of(map(count, call.jobs))
+    async def on_help_count(self, call: HelpCount) -> Piece | None:
+        return None if self._jobs >= self._follower.me.cores else await self._count_here(call.job)
+
+    async def on_count_pieces(self, call: CountPieces) -> list[Piece | None]:
+        """Idle neighbours take the last jobs, so that a slow or crowded node doesn't set a rebuild's time."""
+        follower, results, queue = self._follower, dict[int, Piece | None](), deque(range(len(call.jobs)))
+        workers = range(follower.me.cores + 1)
+
+        async def work(_: int) -> None:
+            while queue:
+                at = queue.popleft()
+                results[at] = await self._count_here(call.jobs[at])
+
+        async def seek_help(member: Member) -> None:
+            await asyncio.sleep(ASK_S * (len(queue) > FETCH_FACTOR * len(workers)))  # They are starting too.
+            while len(queue) > FETCH_FACTOR * len(workers):
+                at = queue.pop()
+                results[at] = None
+                with suppress(Unavailable):
+                    if not self._is_absent(member):
+                        results[at] = await follower.peers.call(member.endpoint, HelpCount(call.jobs[at]))
+                if results[at] is None:
+                    queue.append(at)
+                    await asyncio.sleep(ASK_S)
+
+        groups = follower.layout.groups_of(follower.me.id)[:1]
+        others = [
+            m for group in groups for m in follower.layout.slots(group).values() if m.id != follower.me.id
+        ]
+        await all_of([*map(work, workers), *map(seek_help, others)])
+        await all_of(map(work, workers))  # What a neighbour gave back at the very end.
+        return [results[at] for at in range(len(call.jobs))]
 
     async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
         results: list[Piece | None] = [None] * len(jobs)
         left = [at for at, job in enumerate(jobs) if job.segment.stored]
-        # Nearly all succeed at once, so the first calls leave out what a lost carry would need.
         for attempt in range(TRIES + 1):
             shares: dict[str, dict[int, CountStored]] = defaultdict(dict)
             async for at in paced(left):
-                source = source_of(jobs[at].segment, jobs[at].index, with_earlier=attempt > 0)
-                nodes = self.nodes_for(source)
-                node = nodes[max(0, attempt - 1) % len(nodes)].id
-                shares[node][at] = CountStored(source, prefix, jobs[at].skip)
-            calls = {node: CountPieces(tuple(share.values())) for node, share in shares.items()}
-            for node, pieces in (await ask_each(self._follower, calls)).items():
-                for at, piece in zip(shares[node], pieces, strict=True):
+                # Nearly all succeed at once, so the first calls leave out what a lost carry would need.
+                source = source_of(jobs[at].segment, jobs[at].index, with_earlier=False)
+                if attempt or not (node := self._holder(source)[1]):
+                    nodes = self.nodes_for(source := source_of(jobs[at].segment, jobs[at].index))
+                    node = nodes[max(0, attempt - 1) % len(nodes)]
+                shares[node.id][at] = CountStored(source, prefix, jobs[at].skip)
+            calls = {name: CountPieces(tuple(share.values())) for name, share in shares.items()}
+            for name, pieces in (await ask_each(self._follower, calls)).items():
+                for at, piece in zip(shares[name], pieces, strict=True):
                     old = jobs[at].segment.pieces[jobs[at].index]
                     if piece and _same_packets(piece, old):
                         results[at] = replace(

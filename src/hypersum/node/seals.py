@@ -2,6 +2,7 @@
 
 import hmac
 import os
+from functools import lru_cache
 from typing import TYPE_CHECKING, TypeVar
 
 from msgspec import Struct
@@ -45,12 +46,12 @@ class Counted(Struct, frozen=True, array_like=True):
 
 class Seals:
     def __init__(self, secret: str) -> None:
-        self._secret = secret.encode()
+        self._secret, self._cipher = secret.encode(), lru_cache(256)(self._make_cipher)
 
     def _key(self, purpose: str) -> bytes:
         return hmac.digest(self._secret, purpose.encode(), "sha256")
 
-    def _cipher(self, upload: str) -> "AESGCM":
+    def _make_cipher(self, upload: str) -> "AESGCM":
         from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
         return AESGCM(self._key(f"seal {upload}"))

@@ -133,6 +133,16 @@ class CountStored(Call[Piece | None], frozen=True):
     skip: int
 
 
+class HelpCount(Call[Piece | None], frozen=True):
+    """The same for another node's piece, but only if this one has a core to spare."""
+
+    job: CountStored
+
+    @property
+    def hasty(self) -> bool:
+        return True
+
+
 class CountPieces(Call[list[Piece | None]], frozen=True):
     jobs: tuple[CountStored, ...]
 

@@ -129,6 +129,7 @@ class Node:
                 uploads.Protect: self.ingest.shards.on_protect,
                 uploads.EndUpload: self.ingest.on_end_upload,
                 messages.CountStored: self.pieces.on_count_stored,
+                messages.HelpCount: self.pieces.on_help_count,
                 messages.CountPieces: self.pieces.on_count_pieces,
                 messages.FindIdentities: self.pieces.on_find_identities,
                 messages.HasBlobs: self.pieces.on_has_blobs,
