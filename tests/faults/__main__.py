@@ -27,6 +27,7 @@ SCENARIOS = {
         runs.catalog,
         runs.restores,
         runs.emptied,
+        runs.lagging,
         runs.five,
         runs.upkeep,
         runs.rounds,

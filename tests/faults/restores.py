@@ -4,7 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from tests.faults.episodes import STEPS, Episodes, Unrecovered
+from tests.faults.episodes import LONG_S, STEPS, Episodes, Unrecovered
 from tests.faults.faults import MOMENT_S
 from tests.faults.history import Failed
 from tests.faults.load import wait_until_clear
@@ -78,6 +78,40 @@ class Restores(Episodes):
             end()
         self.await_halt()
         self.restore(*[self.backup] * self.rng.randrange(2))
+
+    def lagging(self, workers_off=False):
+        """One control node lags, one gets a disk from after that, and the only one that has all is off.
+
+        That is one bad disk. The catalog may wait or halt, but nobody may be told less than before.
+        """
+        behind, old, holder = self.rng.sample(self.controls, 3)
+        bring_back = self.inject("kill", [behind])
+        self.await_publication()
+        old.save_disk()
+        self.await_publication()
+        self.list_receipts()
+        rest = self.inject("kill", [holder, *self.workers * workers_off], "publication")
+        self.inject("old_disk", [old])()
+        bring_back()
+        time.sleep(LONG_S)
+        rest()
+
+        def absent():
+            with suppress(Failed):
+                return self.load.wire.call("get-status")["roster"]["down"]
+            return "no status"
+
+        wait_until_clear(absent)
+        self.restore()  # It changes nothing unless the cluster is halted.
+
+    def lagging_in_an_outage(self):
+        """The same, while the workers take longer to start than the control nodes."""
+        self.lagging(workers_off=True)
+
+    def await_publication(self):
+        since_s = self.record.now()
+        text = wait_until_clear(lambda: self.load.published_s < since_s and "no publication")
+        self.load.expect("service", not text, text)
 
     def emptied(self):
         """All three control machines get new disks. A restore must refuse, or have everything.

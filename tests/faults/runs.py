@@ -205,6 +205,17 @@ def emptied(folder, seed, count, isolated):
     return local(folder, seed, script, shape=shape, isolated=isolated, settings=settings, kind=Restores)
 
 
+def lagging(folder, seed, count, isolated):
+    """`count` times each, an old disk that only an absent control node could expose."""
+
+    def script(episodes):
+        for episode in (episodes.lagging, episodes.lagging_in_an_outage) * count:
+            time.sleep(10)
+            episodes.play(episode)
+
+    return local(folder, seed, script, shape=Shape(files_per_s=3), isolated=isolated, kind=Restores)
+
+
 def five(folder, seed, count, isolated):
     """At least `count` faults on a cluster with five control nodes, which mostly loses two of them."""
     return mixed(folder, seed, count, isolated, kind=FiveControls)
