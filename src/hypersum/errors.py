@@ -13,6 +13,12 @@ class Refused(HypersumError):
     status = 422
 
 
+class ChainEnded(Refused):
+    """An append continues packets that the cluster doesn't hold. Send the file from its beginning."""
+
+    status = 409
+
+
 class Denied(HypersumError):
     """The token is missing, revoked or of the wrong role."""
 
@@ -57,5 +63,5 @@ class InvariantError(HypersumError):
 
 def from_status(status: int, message: str) -> HypersumError:
     """Rebuild the error that a node reported."""
-    kinds = (Refused, Denied, NotFound, Unavailable, Busy, DiskFull, Corrupt, InvariantError)
+    kinds = (Refused, ChainEnded, Denied, NotFound, Unavailable, Busy, DiskFull, Corrupt, InvariantError)
     return {kind.status: kind for kind in kinds}.get(status, HypersumError)(message)

@@ -42,6 +42,14 @@ def identity(packets):
     return xxh3_128_digest(repr(tuple(packets)).encode())
 
 
+def parent_after(packets, before=None):
+    """What a tap knows once a segment from `before` to the end of `packets` is acknowledged."""
+    days = {DAYS[day]: identity(packets) for day, _ in packets[before.packets if before else 0 :]}
+    start = identity(packets[:SHARED_START]) if len(packets) >= SHARED_START else b""
+    days = tuple((dict(before.days if before else ()) | days).items())
+    return Parent(identity(packets[:1]), start, len(packets), identity(packets), 0, days)
+
+
 def packets_of(leaves):
     return Counter((int(s[:1]), s[1:].decode()) for leaf in leaves for s in leaf.samples)
 
@@ -65,14 +73,12 @@ class MemoryPieces:
     def __init__(self):
         self.contents, self.lost, self._uploads = {}, set(), count(1)
 
-    def segment(self, packets, cuts, *, first=0, tap="a"):
-        """Store a capture from packet `first` on, in pieces that end at `cuts`."""
-        upload = f"{next(self._uploads)}-0"
+    def segment(self, packets, cuts, *, parent=None, tap="a"):
+        """Store a capture from its parent's end on, in pieces that end at `cuts`."""
+        upload, first = f"{next(self._uploads)}-0", parent.packets if parent else 0
         self.contents[upload] = packets
         edges = [first, *sorted(cut for cut in cuts if first <= cut <= len(packets)), len(packets)]
         pieces = [self._piece(upload, at, edges[at], edges[at + 1], 0) for at in range(len(edges) - 1)]
-        starts = identity(packets[:1]), identity(packets[:SHARED_START])
-        parent = Parent(*starts, first, identity(packets[:first]), 0) if first else None
         return Segment(
             upload, tap, upload, float(len(self.contents)), tuple(pieces), Stored(()), parent=parent
         )

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.control.merging import histories, merge
-from hypersum.errors import Refused
+from hypersum.errors import ChainEnded, Refused
 from hypersum.plan import records
 from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Manifest, Part, ReceiptList
@@ -21,7 +21,7 @@ from hypersum.store.index import DayIndex
 from hypersum.store.journal import Batch, Journal
 from hypersum.work.gathering import CapturesMissing, gather
 from hypersum.work.intake import admit
-from tests.records.model import DAYS, MemoryCatalog, MemoryPieces, oracle, packets_of
+from tests.records.model import DAYS, MemoryCatalog, MemoryPieces, oracle, packets_of, parent_after
 
 
 class World:
@@ -29,7 +29,7 @@ class World:
         self.random, self.pieces, self.catalog = random.Random(seed), MemoryPieces(), MemoryCatalog()
         self.blobs, self.journalled, self.tasks, self.lineage = {}, [], [], Lineage()
         self.truth, self.cells = [set(), set()], [Counter(), Counter()]
-        self.acknowledged = []  # Contents, each with the days that haven't been deleted since.
+        self.acknowledged = []  # Contents, each with its Parent and the days not deleted since.
 
     async def take_over(self):
         for task in self.tasks:
@@ -61,16 +61,19 @@ class World:
             packets += [(day, self.random.choice("aaab"))] * self.random.choice([1, 33, 49, 50, 50, 51])
         return tuple(packets)
 
-    async def upload(self, packets, first=0):
+    async def upload(self, packets, parent=None):
+        first = parent.packets if parent else 0
         cuts = [self.random.randint(0, len(packets)) for _ in range(self.random.randint(0, 3))]
-        segment = self.pieces.segment(packets, cuts, first=first, tap=self.random.choice("ab"))
+        segment = self.pieces.segment(packets, cuts, parent=parent, tap=self.random.choice("ab"))
         try:
             await admit(segment, self.pieces, self.index.offer)
+        except ChainEnded:
+            raise
         except Refused:
             expired = any(day.expired for day in self.index.days.values())
             assert self.pieces.lost or expired, "nothing is gone, so every comparison can be made"
             return
-        self.acknowledged.append((packets, {day for day, _ in packets}))
+        self.acknowledged.append((packets, parent_after(packets, parent), {day for day, _ in packets}))
         for day in {day for day, _ in packets[first:]}:
             self.truth[day].add(packets)
 
@@ -81,10 +84,19 @@ class World:
         await self.upload(cut if cut and self.random.random() < 0.35 else self.draw(cut))
 
     async def append(self):
-        """From any acknowledged point of a chain that no deletion has ended, as after a power cut."""
-        open_ = [p for p, days in self.acknowledged if len(p) >= 100 and days == {day for day, _ in p}]
-        if open_:
-            await self.upload(self.draw(parent := self.random.choice(open_)), len(parent))
+        """From any point, as after a power cut, a deletion, or an upload that was never acknowledged."""
+        if not self.acknowledged:
+            return
+        packets, parent, days = self.random.choice(self.acknowledged)
+        is_open = len(packets) >= 100 and days == {day for day, _ in packets}
+        if self.random.random() < 0.1:
+            parent, is_open = parent_after(packets := self.draw(packets), parent), False
+        try:
+            await self.upload(self.draw(packets), parent)
+        except ChainEnded:
+            assert not is_open
+        else:
+            assert len(packets) >= 100
 
     async def round(self, number=None):
         number = self.random.randrange(2) if number is None else number
@@ -122,7 +134,7 @@ class World:
     async def delete(self):
         self.index.delete(DAYS[number := self.random.randrange(2)])
         self.truth[number], self.cells[number] = set(), Counter()
-        for _, days in self.acknowledged:
+        for _, _, days in self.acknowledged:
             days.discard(number)
 
     async def restore(self):
@@ -144,7 +156,7 @@ class World:
 
     async def run(self):
         await self.take_over()
-        steps = [self.send] * 7 + [self.append] * 3 + [self.round] * 4
+        steps = [self.send] * 7 + [self.append] * 5 + [self.round] * 4
         steps += [self.expire, self.lose, self.delete, self.restore, self.fail_over]
         try:
             for _ in range(16):

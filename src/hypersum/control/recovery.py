@@ -206,7 +206,7 @@ async def _take_in(index: DayIndex, pieces: Pieces, receipt: Receipt) -> bool:
     for _ in range(ORPHAN_TRIES):
         try:
             if (await index.ledger(day)).index_of(receipt.segment.key) is None:
-                await admit(receipt.segment, pieces, index.offer)
+                await admit(receipt.segment, pieces, lambda offer: index.offer(replace(offer, restored=True)))
             return True
         except (Refused, NotFound, Corrupt):
             break

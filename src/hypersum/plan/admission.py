@@ -1,7 +1,8 @@
 """The answer to an offered segment: what its uploader must still find out, or what each day takes of it.
 
-Each day decides from its own ledger alone. Judging and recording happen with nothing in between, so two
-versions of a growing file are compared even when they arrive together.
+Each day decides from its own ledger alone, once an append has shown its parent. Judging and recording
+happen with nothing in between, so two versions of a growing file are compared even when they arrive
+together.
 """
 
 from collections.abc import Mapping
@@ -9,6 +10,7 @@ from collections.abc import Mapping
 from msgspec import Struct
 from msgspec.structs import replace
 
+from hypersum.errors import ChainEnded
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Ack, Receipt, Segment
@@ -18,6 +20,13 @@ class Offer(Struct, frozen=True):
     segment: Segment
     whole: Mapping[str, bool] = {}  # By upload: whether an equal segment was seen with all its copies.
     old_head: bytes = b""  # What format 1 would have called its first packet, if a day has asked.
+    restored: bool = False  # It was acknowledged once, so what has become of its other days is no matter.
+
+    @property
+    def chain_days(self) -> list[str]:
+        """The days that must hold the packets before an append."""
+        days = self.segment.parent.days if self.segment.parent else ()
+        return [day for day, _ in days if not self.restored or day in self.segment.days]
 
 
 class Verdict(Struct, frozen=True):
@@ -34,6 +43,23 @@ class Decision(Struct, frozen=True):
     verdict: Verdict
     receipts: Mapping[str, Receipt] = {}  # New ones, by day.
     relocations: Mapping[str, tuple[int, Segment]] = {}  # By day: a receipt's index, and its new bytes.
+
+
+def require_parent(offer: Offer, ledgers: Mapping[str, Ledger]) -> None:
+    """A day takes an append as proof that it has the packets before it, and would skip them in any file."""
+    if not (parent := offer.segment.parent):
+        return
+    ended = "send the file again from its beginning"
+    proven, ends = offer.restored, dict(parent.days)
+    for name in offer.chain_days:
+        receipt = ledgers[name].ending_with(ends[name])
+        if not receipt or (receipt.segment.head, receipt.segment.start) != (parent.head, parent.start):
+            raise ChainEnded(f"{name} doesn't hold the packets that this append continues: {ended}")
+        own = receipt.segment
+        if (own.identity, own.end) == (parent.identity, parent.packets):
+            proven |= {*receipt.other_days, *dict(own.parent.days if own.parent else ())} <= ends.keys()
+    if not (proven and parent.start):
+        raise ChainEnded(f"this append continues nothing that has been acknowledged: {ended}")
 
 
 def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger]], epoch: int) -> Decision:

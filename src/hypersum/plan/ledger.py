@@ -24,6 +24,7 @@ class Ledger:
         self.receipts: list[Receipt] = []
         self.has_old = False  # Some have only the digest of format 1.
         self._indexes: dict[str, int] = {}
+        self._ends: dict[bytes, int] = {}  # By identity, the first receipt that ends with it.
         self._families: dict[bytes, list[int]] = defaultdict(list)
         self._shared: dict[str, dict[str, int]] = {}  # The comparisons, by key and both ways round.
         self._by_hour: dict[tuple[str, int], list[tuple[int, int, int]]] = defaultdict(list)
@@ -34,6 +35,7 @@ class Ledger:
         segment, index = receipt.segment, len(self.receipts)
         self.receipts.append(receipt)
         self._indexes[key := segment.key] = index
+        self._ends.setdefault(segment.identity, index)
         self._families[segment.head].append(index)
         self.has_old |= bool(segment.old and segment.head)
         for fact in segment.comparisons:
@@ -45,6 +47,10 @@ class Ledger:
 
     def index_of(self, key: str) -> int | None:
         return self._indexes.get(key)
+
+    def ending_with(self, identity: bytes) -> Receipt | None:
+        """If there is one, the day has all its own packets of the capture up to there."""
+        return None if (index := self._ends.get(identity)) is None else self.receipts[index]
 
     def relatives(self, segment: Segment, old_head: bytes = b"") -> list[int]:
         """Return the indexes of the receipts that may hold some of a segment's packets."""

@@ -101,6 +101,8 @@ class Parent(Struct, frozen=True, gc=False):
     packets: int
     identity: bytes
     latest_s: int
+    # For each day that it has packets in, the identity at the end of its last segment there.
+    days: tuple[tuple[str, bytes], ...]
 
 
 class OldDigest(Struct, frozen=True, gc=False):

@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from msgspec.structs import replace
 
 from hypersum.plan import records
-from hypersum.plan.admission import Offer, Verdict, judge
+from hypersum.plan.admission import Offer, Verdict, judge, require_parent
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part
@@ -94,9 +94,10 @@ class DayIndex:
     async def offer(self, offer: Offer, check: Callable[[], None] = lambda: None) -> Verdict:
         """Record a segment if its days take it. `check` may refuse it at the moment of decision."""
         names = offer.segment.days
-        while missing := [name for name in names if name not in self._ledgers]:
+        while missing := [name for name in (*names, *offer.chain_days) if name not in self._ledgers]:
             await asyncio.gather(*map(self.ledger, missing))
         check()
+        require_parent(offer, self._ledgers)
         days = {name: (self.day(name), self._ledgers[name]) for name in names}
         decision, puts = judge(offer, days, epoch=self.commits.head.commit + 1), dict[str, object]()
         for name, receipt in decision.receipts.items():
