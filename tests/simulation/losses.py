@@ -122,8 +122,7 @@ class Operated(Cluster):
             receipts = [receipt for day in self.days for receipt in self.judge.kept(day)]
             parts = [receipt.segment.upload for receipt in receipts if random.random() < 0.3]
             parts += [part for part in WRITES if random.random() < 0.4]
-            for disk in self.disks.values():
-                disk.lose(*parts)
+            self.lose_everywhere(*parts)
         elif way == "disks":
             for member in random.sample(self.members, len(self.members) - random.randint(1, 3)):
                 self.disks[member].swap({})

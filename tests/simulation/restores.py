@@ -9,13 +9,15 @@ from contextlib import suppress
 from unittest.mock import patch
 
 from hypersum.control.coordinator import ADVISORY, ALWAYS
-from hypersum.control.recovery import RESTORING
+from hypersum.control.recovery import COMMIT_MARGIN, RESTORING
 from hypersum.control.state import HALTED
 from hypersum.errors import HypersumError, InvariantError
 from hypersum.plan import records
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.store import layout
+from hypersum.store.catalog import HEAD
+from hypersum.store.commits import decode_head
 from tests.simulation.captures import FORMS, draw_files, draw_forks
 from tests.simulation.losses import LossJudge, Operated
 from tests.simulation.whole_nodes import RECOVERY_S, draw_piece_bytes, judged
@@ -28,11 +30,13 @@ class RestoreJudge(LossJudge):
 
     def __init__(self, stored, files):
         super().__init__(stored, files)
-        self.restoring, self._rewritten = False, False
+        self.restoring, self._rewritten, self._lost_at = False, False, 0
+        self.on_rewrite = lambda: None
         self._promises = []  # The days and their receipts, as they were before each call that was answered.
 
     def on_loss(self):
         self.restoring, self._named = True, {}
+        self._lost_at = decode_head(self._stored.get(HEAD)).commit
 
     def on_answer(self, days, ledgers):
         self._promises.append((days, ledgers))
@@ -40,10 +44,13 @@ class RestoreJudge(LossJudge):
     def _committed(self, puts):
         if not self.restoring:
             return super()._committed(puts)
+        rewriting = decode_head(puts[HEAD]).commit > self._lost_at + COMMIT_MARGIN // 2
         halted = records.decode(puts[HALTED], str) if HALTED in puts else None
         if self._rewritten and halted == "":
             self._on_restored()
         self._rewritten = halted == RESTORING or (self._rewritten and halted is None)
+        if rewriting:
+            self.on_rewrite()
 
     def _on_restored(self):
         self.tally["restores"] += 1
@@ -98,17 +105,29 @@ class Restored(Operated):
         for day, least in self.deleted.items():
             judge.require(judge.day(day).deleted >= least, "deletion", f"the deleted {day} is back")
 
-    async def lose_the_catalog(self, left):
+    async def lose_the_catalog(self, left, change_disk=lambda disk: None):
         for member in self.members[:3]:
             self.host(member).kill(silent=False)
         await asyncio.sleep(5)  # Until no commit is on its way.
         self.judge.on_loss()
         self.stored.sealed = left
         for member in self.members[:3]:
+            change_disk(self.disks[member])
             self.start(member)
         async with asyncio.timeout(60):
             while not (await self.ask(api.GetStatus())).halted:
                 await asyncio.sleep(0.2)
+
+    async def crash_in_restore(self, commits, lasting_s):
+        """Kill the coordinator at one of the commits that write the restored catalog, or at the last."""
+        judge, reached = self.judge, asyncio.Event()
+        judge.on_rewrite = lambda: reached.set() if next(left, None) is None or not judge.restoring else None
+        left = iter(range(commits - 1))
+        await reached.wait()
+        member = self.members[int(decode_head(self.stored.get(HEAD)).writer)]
+        if not self.host(member).process.dead:
+            judge.tally["crashes in a restore"] += 1
+            await self.crash(member, lasting_s)
 
     async def drain(self, member):
         while True:
@@ -117,7 +136,7 @@ class Restored(Operated):
                     return
             await asyncio.sleep(0.5)
 
-    async def retire(self, member, after_s):
+    async def retire(self, member, after_s=0):
         await asyncio.sleep(after_s)
         await self.drain(member)
         self.host(member).kill(silent=True)

@@ -12,13 +12,13 @@ from hypersum.errors import NotFound, Unavailable
 from hypersum.matrix.tile import slice_tile
 from hypersum.plan import records
 from hypersum.plan.bands import Shape, Worker
-from hypersum.plan.receipt import LeafEntry, Piece, Ref, Segment
+from hypersum.plan.receipt import LeafEntry, Piece, Receipt, Ref, Segment
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex
 from hypersum.work.adding import perform
 from hypersum.work.band import drive
-from hypersum.work.gathering import gather
+from hypersum.work.gathering import Gathered, gather
 from hypersum.work.intake import admit
 from hypersum.work.round import Contents, Round, read_contents
 from tests.simulation.captures import draw_files
@@ -126,6 +126,12 @@ class World:
         if self.network.happens("lost"):
             site.crash()  # With the partial that it has just reported.
         return attempt.result()
+
+    async def gathered(self, files):
+        """Return what a round adds of unrelated files."""
+        segments = [await self.pieces.segment(file) for file in files]
+        receipts = [Receipt(segment, 0, 0, (), ()).adding(0, segment.pieces) for segment in segments]
+        return Gathered(receipts, [leaf for segment in segments for leaf in segment.pieces[0].leaves], ())
 
     async def offer(self, offer):
         async def answer(index):

@@ -15,8 +15,9 @@ from hypersum.etcd import members as etcd_members
 from hypersum.etcd.gate import Advert
 from hypersum.etcd.member import GATE_POLL_S
 from hypersum.node import follower
-from hypersum.node.follower import Disk, Follower
+from hypersum.node.follower import Follower
 from hypersum.node.joining import Crowd
+from hypersum.node.label import Disk
 from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig, Control, Settings
 from hypersum.protocol.messages import Join
@@ -39,7 +40,7 @@ def worker(number):
 
 
 class Site:
-    """Workers, and control nodes that take one request at a time. None of those sends pulses."""
+    """Workers, and control nodes that take one request at a time. None of those sends heartbeats."""
 
     def __init__(self, count, *, remembered):
         self.network, self.asked, self.joined = Network(), Counter(), set()
@@ -49,7 +50,7 @@ class Site:
         patches = asyncio.get_running_loop().patches
         patches.enter_context(patch.object(Follower, "save", lambda _: asyncio.sleep(0)))
         label = Disk(CONFIG.name, "disk", in_service=count if remembered else 0)
-        patches.enter_context(patch.object(follower, "_read_disk", lambda *_: label))
+        patches.enter_context(patch.object(follower, "read_label", lambda *_: label))
         process = Process("workers")
         for number, me in enumerate(map(worker, range(count))):
             if number % 50 == 0:  # A watch for each worker's timeouts would be most of the test's time.
@@ -65,7 +66,7 @@ class Site:
             self._free_s[address] = max(self._free_s[address], now_s()) + REQUEST_S
             await asyncio.sleep(self._free_s[address] - now_s())
             if address != self.coordinator:
-                raise crowd.refuse(call.member.id, "not the coordinator", now_s())
+                return crowd.refuse(call.member.id, "not the coordinator", now_s())
             self.joined.add(call.member.id)
 
         self.network.hosts[address] = Host(Process(address), {Join: join})
@@ -128,7 +129,7 @@ def test_a_restarted_node_that_the_roster_has_right_needs_no_join_but_a_changed_
         cluster.disks[moved], asking = cluster.disks[cluster.members[5]], set()
 
         async def refuse(call):
-            asking.add(call.member)
+            asking.add(call.member.id)
             raise Unavailable("not now")
 
         for control in cluster.members[:3]:
@@ -139,7 +140,7 @@ def test_a_restarted_node_that_the_roster_has_right_needs_no_join_but_a_changed_
         await asyncio.sleep(2)
         asking.clear()
         await asyncio.sleep(5)
-        assert asking == {moved}
+        assert asking == {moved.id}
 
     simulate(scenario(), 0)
 

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from hypersum.node.ingest import Ingest
+from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.captures import file_of
@@ -49,12 +50,7 @@ def test_a_growing_file_counts_once_and_whole_in_a_day_that_was_deleted(day, bef
         cluster = await deleting(day, map(GROWING.get, before))
         async with asyncio.timeout(60):
             await publishes(cluster, map(GROWING.get, after))
-            if cluster.judge.tally["refusals after a deletion"]:
-                for name in filter(cluster.judge.receipts, (DAY, NEXT_DAY)):
-                    await cluster.ask(api.Delete(name))
-                cluster.judge.uneven = False
-                await publishes(cluster, map(GROWING.get, after))
-        assert not cluster.judge.broken
+        assert not cluster.judge.broken and not cluster.judge.tally["refusals"]
 
     simulate(scenario(), 0)
 
@@ -67,20 +63,18 @@ def test_a_day_whose_receipts_are_lost_can_be_given_up_though_a_capture_crosses_
         await cluster.start_all()
         await cluster.send(files[0])
         await cluster.publish(api.Publish, DAY)
-        await cluster.ask(api.Delete(DAY, captures_only=True))  # This moves the receipts to an archive.
+        await cluster.ask(api.Delete(DAY, captures_only=True))  # Only its snapshot now lists the receipt.
         await cluster.send(files[1])
         if next_is_published:
             await cluster.publish(api.Publish, NEXT_DAY)
-        for disk in cluster.disks.values():
-            disk.blobs = {name: blob for name, blob in disk.blobs.items() if not name.startswith(DAY)}
+        cluster.lose_everywhere(DAY)
         await cluster.blackout(None, 1)
         await asyncio.sleep(15)
         async with asyncio.timeout(60):
-            if not next_is_published:
-                await cluster.ask(api.Publish(NEXT_DAY))
-                await cluster.ask(api.Delete(NEXT_DAY, give_up=True))
             await cluster.ask(api.Delete(DAY, give_up=True))
             await cluster.all_copies_are_back()
+            await cluster.publish(api.Rebuild, NEXT_DAY)
+        assert not cluster.judge.broken and cluster.judge.day(NEXT_DAY).publication.packets == 4
 
     simulate(scenario(), 0)
 
@@ -89,7 +83,6 @@ def test_a_day_whose_receipts_are_lost_can_be_given_up_though_a_capture_crosses_
 def test_a_file_that_never_grew_fills_its_deleted_day_again(day):
     async def scenario():
         cluster = await deleting(day, [GROWING[9]])
-        cluster.judge.uneven = False
         await publishes(cluster, [GROWING[9]])
         assert not cluster.judge.broken
 
@@ -100,8 +93,7 @@ def test_a_resend_heals_a_growing_file_whose_next_day_was_deleted():
     async def scenario():
         files = [GROWING[7], GROWING[9]]
         cluster = await deleting(NEXT_DAY, files)
-        for disk in cluster.disks.values():
-            disk.blobs = {name: blob for name, blob in disk.blobs.items() if ".archive" in name}
+        cluster.lose_everywhere(CAPTURES, DAY)
         async with asyncio.timeout(60):
             for file in files:
                 await cluster.send(file)
@@ -113,19 +105,20 @@ def test_a_resend_heals_a_growing_file_whose_next_day_was_deleted():
 
 def test_an_upload_counts_whole_if_its_shorter_self_is_deleted_between_its_two_offers(monkeypatch):
     async def scenario():
-        cluster, offer = Cluster(list(GROWING.values()), "abc", Settings(), judge=LossJudge), Ingest.offer
+        cluster, offer = Cluster(list(GROWING.values()), "abc", Settings(), judge=LossJudge), Ingest._offer
 
         async def delete_first(ingest, call):
-            if call.compared and not cluster.judge.deletions[DAY]:
+            if call.segment.comparisons and not cluster.judge.day(DAY).deleted:
                 await cluster.ask(api.Delete(DAY))
             return await offer(ingest, call)
 
         await cluster.start_all()
         await cluster.send(GROWING[2])
         await cluster.publish(api.Publish, DAY)
-        monkeypatch.setattr(Ingest, "offer", delete_first)
+        monkeypatch.setattr(Ingest, "_offer", delete_first)
         await cluster.send(GROWING[4])
         await cluster.publish(api.Publish, DAY)
-        assert cluster.judge.deletions[DAY] and not cluster.judge.broken
+        day = cluster.judge.day(DAY)
+        assert day.deleted and day.publication.packets == 4 and not cluster.judge.broken
 
     simulate(scenario(), 0)

@@ -16,7 +16,7 @@ from hypersum.work.band import drive
 from hypersum.work.round import Contents, Round
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.rounds import Site, Upload, World
+from tests.simulation.rounds import Site, World
 from tests.simulation.whole_nodes import Cluster
 
 FILES = [file_of(stream, start_s=0, packets=5) for stream in range(2)]
@@ -24,7 +24,7 @@ FILES = [file_of(stream, start_s=0, packets=5) for stream in range(2)]
 
 async def add_while_a_leaf_fails(error, lasting_s):
     world, clock = World(), asyncio.get_running_loop().time
-    receipt = await Upload(world, FILES[0]).recount(0)
+    new = await world.gathered(FILES[:1])
     back_s = clock() + lasting_s
 
     class Failing(Site):
@@ -34,10 +34,11 @@ async def add_while_a_leaf_fails(error, lasting_s):
             return await super().slice(ref, lo, hi)
 
     site = Failing(world, "a")
-    round_ = Round(site, day=DAY, round_id="1", receipts=[receipt], shape=Shape())
+    round_ = Round(site, day=DAY, round_id="1", shape=Shape())
     return await round_.add(
         Contents(),
-        receipt.leaves,
+        [],
+        new,
         [Worker(name, 1) for name in "abc"],
         lambda band: drive(band, lambda _, order: perform(site, order), frozenset),
     )

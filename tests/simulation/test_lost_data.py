@@ -8,9 +8,9 @@ import pytest
 from hypersum.control.rounds import Rounds
 from hypersum.control.state import State
 from hypersum.errors import HypersumError, Unavailable
+from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
-from hypersum.store.blobs import owner_of
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
@@ -29,14 +29,13 @@ def failing_rounds():
 
 
 async def lose(cluster, part):
-    for disk in cluster.disks.values():
-        disk.blobs = {name: blob for name, blob in disk.blobs.items() if part not in name}
+    cluster.lose_everywhere(part)
     while not any(usage.lost for usage in (await cluster.ask(api.GetStatus())).usage):
         await asyncio.sleep(1)
 
 
 async def lose_the_last_file(cluster):
-    await lose(cluster, owner_of(cluster.judge.receipts(DAY)[-1].stored.whole.blob))
+    await lose(cluster, cluster.judge.receipts(DAY)[-1].segment.upload)
 
 
 def test_salvage_publishes_nothing_even_if_it_reaches_an_earlier_request():
@@ -76,7 +75,7 @@ def test_a_crowded_cluster_salvages_and_then_publishes():
     simulate(scenario(), 0)
 
 
-@pytest.mark.parametrize("lost", [".tile", ".capture"])
+@pytest.mark.parametrize("lost", [".tile", CAPTURES])
 def test_a_day_that_can_be_added_up_again_is_not_given_up(lost):
     async def scenario():
         cluster = await started()
@@ -86,11 +85,14 @@ def test_a_day_that_can_be_added_up_again_is_not_given_up(lost):
             await asyncio.sleep(1)
         with failing_rounds():
             await lose(cluster, lost)
-            await cluster.ask(api.Rebuild(DAY) if lost == ".capture" else api.Publish(DAY))
-            with patch.object(Rounds, "_newest", side_effect=Unavailable("no copy answers")):
+            await cluster.ask(api.Rebuild(DAY) if lost == CAPTURES else api.Publish(DAY))
+            with patch.object(Rounds, "_base", side_effect=Unavailable("no copy answers")):
                 await asyncio.sleep(5)
-                with pytest.raises(HypersumError, match="can still be published"):
-                    await cluster.ask(api.Delete(DAY, give_up=True))
+                for _ in range(10):
+                    await asyncio.sleep(1)
+                    with pytest.raises(HypersumError) as refusal:
+                        await cluster.ask_once(api.Delete(DAY, give_up=True))
+                refusal.match("may yet be published")
         await cluster.ask(api.Salvage(DAY))
         await cluster.publish(api.Publish, DAY)
         assert not cluster.judge.broken and cluster.judge.covered(DAY) == FILES

@@ -6,10 +6,10 @@ from dataclasses import replace
 
 import pytest
 
+from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
-from tests.faults.captures import FILE_HEADER
-from tests.simulation.captures import file_of
+from tests.simulation.captures import file_of, spliced
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
 
@@ -19,7 +19,7 @@ OTHER = file_of(1, start_s=0, packets=5)
 def growing(start_s=0):
     """The shortest ends inside a record, as a file that is read while it grows usually does."""
     short, middle, long = (file_of(0, start_s=start_s, packets=count) for count in (4, 7, 12))
-    return replace(short, data=long.data[: len(short.data) + 9]), middle, long
+    return replace(short, tail=long.packets[4].record[:9]), middle, long
 
 
 async def after_losing(sent, unsent, **settings):
@@ -27,8 +27,7 @@ async def after_losing(sent, unsent, **settings):
     await cluster.start_all()
     for file in sent:
         await cluster.send(file)
-    for disk in cluster.disks.values():
-        disk.blobs = {}
+    cluster.lose_everywhere("")
     return cluster
 
 
@@ -48,7 +47,7 @@ def test_the_longest_file_heals_all_its_lost_selves(lost, start_s):
         files = growing(start_s)
         cluster = await after_losing([files[at] for at in lost], files)
         async with asyncio.timeout(60):
-            await cluster.send(files[-1], wrap=gzip.compress)
+            await cluster.send(files[-1], form=gzip.compress)
         await is_whole(cluster, files[-1].days)
 
     simulate(scenario(), 0)
@@ -63,12 +62,12 @@ def test_a_salvaged_day_is_healed_and_outlives_two_more_disks_and_its_captures()
         assert (await cluster.ask(api.Salvage(DAY))).included == 1
         await cluster.send(long)
         for member in cluster.members[:2]:
-            cluster.disks[member].blobs = {}
+            cluster.disks[member].swap({})
         await cluster.blackout(None, 1)
         await is_whole(cluster, [DAY])
         async with asyncio.timeout(200):
             while cluster.judge.day(DAY).expired < 3 or any(
-                ".capture" in name for disk in cluster.disks.values() for name in disk.blobs
+                CAPTURES in name for disk in cluster.disks.values() for name in disk.blobs
             ):
                 await asyncio.sleep(1)
         assert not cluster.judge.broken
@@ -79,15 +78,13 @@ def test_a_salvaged_day_is_healed_and_outlives_two_more_disks_and_its_captures()
 def test_a_file_that_only_starts_alike_heals_nothing():
     async def scenario():
         short, _, long = growing()
-        first, rest = file_of(0, start_s=0, packets=1), file_of(3, start_s=1, packets=12)
-        data, packets = first.data + rest.data[len(FILE_HEADER) :], first.packets + rest.packets
-        twin = replace(rest, data=data, packets=packets)
+        twin = spliced(short, 1, file_of(3, start_s=0, packets=13))
         cluster = await after_losing([short], [long, twin])
         await cluster.send(twin)
         await cluster.ask(api.Publish(DAY))
         await asyncio.sleep(30)
         status = await cluster.ask(api.GetDay(DAY))
-        assert not status.version and short.digest.hex() in status.waiting_for
+        assert not status.version and short.name in status.waiting_for
         await cluster.send(long)
         await is_whole(cluster, [DAY])
 

@@ -18,7 +18,7 @@ FILE = file_of(0, start_s=0, packets=5)
 @pytest.mark.parametrize("gap_s", [0, 3])
 @pytest.mark.parametrize("doomed", [0, 1], ids=["earlier-is-doomed", "later-is-doomed"])
 def test_a_late_commit_of_lost_copies_does_not_undo_a_sound_upload(monkeypatch, doomed, gap_s, fails_over):
-    store = Ingest._store
+    store = Ingest.upload
 
     async def scenario():
         cluster, begun = Cluster([FILE], "abcabc", Settings()), []
@@ -30,23 +30,22 @@ def test_a_late_commit_of_lost_copies_does_not_undo_a_sound_upload(monkeypatch, 
                 await wiped.wait()
             return await store(*arguments)
 
-        async def hold_the_doomed(*arguments, offer=Ingest.offer, **options):
+        async def hold_the_doomed(*arguments, offer=Ingest._offer, **options):
             if not stored.is_set():
                 stored.set()
                 await healed.wait()
             return await offer(*arguments, **options)
 
         with monkeypatch.context() as patches:
-            patches.setattr(Ingest, "_store", wait_until_wiped)
-            patches.setattr(Ingest, "offer", hold_the_doomed)
+            patches.setattr(Ingest, "upload", wait_until_wiped)
+            patches.setattr(Ingest, "_offer", hold_the_doomed)
             await cluster.start_all()
             # Neither tap tries again after a failure, since a further send would heal anything.
             tries = [asyncio.ensure_future(cluster.send_once(FILE))]
             await asyncio.sleep(gap_s)
             tries.append(asyncio.ensure_future(cluster.send_once(FILE)))
             await stored.wait()
-            for disk in cluster.disks.values():
-                disk.blobs = {}
+            cluster.lose_everywhere("")
             wiped.set()
             await asyncio.wait(tries, return_when=asyncio.FIRST_COMPLETED)
             if not cluster.judge.acknowledged:

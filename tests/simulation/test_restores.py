@@ -1,156 +1,362 @@
-"""Bugs of `cluster restore` that a seed once found."""
+"""`cluster restore` brings back all that anyone was told, or refuses. The judge compares every receipt."""
 
 import asyncio
+import dataclasses
+from contextlib import suppress
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
-from hypersum.control.recovery import Recovery
-from hypersum.errors import Busy, HypersumError
+from hypersum.control import recovery
+from hypersum.control.rounds import Rounds
+from hypersum.errors import Busy, HypersumError, Unavailable
 from hypersum.node.ingest import Ingest
+from hypersum.node.transport import Peers
+from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
+from hypersum.protocol.messages import Admit, Join, Read
+from hypersum.store.blobs import JOURNAL
+from hypersum.store.index import DayIndex
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.restores import Restored
 
-FILE, LONGER = (file_of(0, start_s=0, packets=count) for count in (5, 9))
+NEXT_DAY = "2027-01-05"
+FILES = [file_of(stream, start_s=0, packets=5) for stream in range(1, 9)]
+GROWING = {count: file_of(0, start_s=86400 - 5, packets=count) for count in (2, 4, 7, 9, 12)}
 
 
-async def started():
-    cluster = Restored([FILE, LONGER], "abca", Settings(audit_every_s=1))
+async def started(zones="abca", files=(), **settings):
+    files, settings = [*FILES, *GROWING.values(), *files], Settings(audit_every_s=1, **settings)
+    cluster = Restored(files, zones, settings, piece_bytes=1024)
     await cluster.start_all()
-    await cluster.send(FILE)
     return cluster
 
 
-async def halted():
-    await (cluster := await started()).lose_the_catalog({})
-    return cluster
+async def publish(cluster, files, *days):
+    for file in files:
+        await cluster.send(file)
+    for day in days:
+        await cluster.publish(api.Publish, day)
 
 
-async def restores_whole(cluster, backup):
+async def restored(cluster, backup=None):
     async with asyncio.timeout(90):
         await cluster.restore(backup)
-        cluster.judge.on_restored()
-        await cluster.publish(api.Publish, DAY)
     assert not cluster.judge.broken
+    return cluster.judge
 
 
-def test_an_offer_of_the_restore_that_comes_again_after_it_changes_nothing():
+async def is_whole(cluster, packets, kind=api.Publish):
+    async with asyncio.timeout(60):
+        await cluster.publish(kind, DAY)
+    assert (cluster.judge.day(DAY).publication.packets, cluster.judge.broken) == (packets, [])
+
+
+async def published_without_captures(zones="abca"):
+    await publish(cluster := await started(zones), FILES[:1], DAY)
+    await cluster.ask(api.Delete(DAY, captures_only=True))
+    return cluster
+
+
+def test_an_offer_from_before_the_restore_that_comes_again_after_it_changes_nothing():
     async def scenario():
-        cluster = await halted()
-        with patch.object(Ingest, "offer", autospec=True, side_effect=Ingest.offer) as offers:
-            await cluster.restore({})
-        cluster.judge.on_restored()
-        await cluster.send(FILE)
-        kept = cluster.judge.receipts(DAY)
-        with pytest.raises(HypersumError):
-            await cluster.ask_once(offers.call_args.args[1])
-        assert cluster.judge.receipts(DAY) == kept
+        cluster = await started()
+        with patch.object(Ingest, "_offer", autospec=True, side_effect=Ingest._offer) as offers:
+            await cluster.send(FILES[0])
+        await cluster.lose_the_catalog({})
+        kept = (judge := await restored(cluster)).receipts(DAY)
+        with pytest.raises(Busy, match="given up on"):
+            await cluster.ask_once(Admit("0", offers.call_args.args[1]))
+        assert judge.receipts(DAY) == kept
 
     simulate(scenario(), 0)
 
 
-def test_a_restore_that_fails_says_so_to_all_who_wait_for_it():
+def test_a_restore_that_fails_says_so_to_all_who_wait_for_it_and_can_be_run_again():
     async def fail(*_):
         await asyncio.sleep(1)
         raise Busy("a node didn't answer")
 
     async def scenario():
-        cluster = await halted()
-        with patch.object(Recovery, "run", fail):
+        await publish(cluster := await started(), FILES[:2])
+        await cluster.lose_the_catalog({})
+        await asyncio.sleep(5)  # Until every node has joined.
+        with patch.object(recovery, "_read_journal", fail):
             calls = (cluster.ask_once(api.Restore()) for _ in range(2))
             answers = await asyncio.gather(*calls, return_exceptions=True)
-        assert all(isinstance(answer, HypersumError) for answer in answers)
+        assert all("a node didn't answer" in str(answer) for answer in answers)
+        await restored(cluster)
+        await is_whole(cluster, 10)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("commits", range(1, 14))
+@pytest.mark.parametrize("old", [False, True], ids=["empty", "old"])
+def test_a_coordinator_is_killed_at_each_commit_of_a_restore(old, commits):
+    async def scenario():
+        await publish(cluster := await started(), FILES[:1], DAY)
+        left = dict(cluster.stored.sealed) if old else {}
+        await publish(cluster, [FILES[1], GROWING[9]], DAY)
+        await asyncio.sleep(5)
+        await cluster.lose_the_catalog(left)
+        with patch("hypersum.store.commits.MAX_COMMIT_KEYS", 8):
+            crash = asyncio.ensure_future(cluster.crash_in_restore(commits, lasting_s=3))
+            await restored(cluster)
+            await crash
+        assert cluster.judge.day(DAY).publication.version == 2
+        await is_whole(cluster, 15, api.Rebuild)
 
     simulate(scenario(), 0)
 
 
 @pytest.mark.parametrize("emptied", [False, True])
-def test_a_capture_is_restored_though_the_node_that_took_it_has_a_bad_disk(emptied):
+def test_a_capture_is_restored_though_a_holders_disk_goes_bad_during_the_restore(emptied):
     async def scenario():
-        cluster = await halted()
-        disk = cluster.judge.disks[cluster.judge._ledgers[DAY][0].stored.whole.holders[0]]
-
-        async def spoil_first(*arguments, readmit=Recovery._readmit):
-            disk.blobs = {
-                name: (b"?" + data[1:], end) for name, (data, end) in disk.blobs.items() if not emptied
-            }
-            await readmit(*arguments)
-
-        with patch.object(Recovery, "_readmit", spoil_first):
-            await restores_whole(cluster, {})
-
-    simulate(scenario(), 0)
-
-
-def test_a_backup_from_before_a_deletion_adds_nothing_to_the_day_that_was_sent_again():
-    async def scenario():
-        cluster = await started()
-        backup = await cluster.ask(api.Backup())
-        await cluster.publish(api.Publish, DAY)
-        await cluster.ask(api.Delete(DAY))
-        await asyncio.sleep(20)
-        await cluster.send(LONGER)
-        old = dict(cluster.stored.sealed)
-        await asyncio.sleep(5)
-        await cluster.lose_the_catalog(old)
-        await restores_whole(cluster, backup)
-
-    simulate(scenario(), 0)
-
-
-def test_a_disk_that_missed_a_deletion_does_not_cost_the_day_that_was_sent_again():
-    async def scenario():
-        cluster = await started()
-        await cluster.publish(api.Publish, DAY)
-        await cluster.ask(api.Delete(DAY, captures_only=True))
-        disk = cluster.judge.disks[cluster.judge.day(DAY).archive.ref.holders[0]]
-        missed = dict(disk.blobs)
-        await cluster.ask(api.Delete(DAY))
-        await asyncio.sleep(20)
-        await cluster.send(FILE)
+        await publish(cluster := await started(), FILES[:1])
+        [stripe], read = cluster.judge.receipts(DAY)[0].stored.stripes, recovery._read_journal
+        disk = cluster.judge.copies.disks[min(cluster.judge.copies.spared[stripe.blob])]
         await cluster.lose_the_catalog({})
-        disk.blobs |= {name: blob for name, blob in missed.items() if ".archive" in name}
-        await restores_whole(cluster, {})
+
+        async def spoil_first(*arguments):
+            disk.lose("") if emptied else disk.rot()
+            return await read(*arguments)
+
+        with patch.object(recovery, "_read_journal", spoil_first):
+            await restored(cluster)
+        await is_whole(cluster, 5, api.Rebuild)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("with_backup", [False, True])
+@pytest.mark.parametrize("expired", [False, True])
+def test_copies_are_found_after_every_worker_was_replaced(expired, with_backup):
+    async def scenario():
+        cluster = Restored(FILES, "abc" * 5, Settings(audit_every_s=1), piece_bytes=1024)
+        everyone, old = cluster.members, cluster.members[3:12]
+        cluster.members = everyone[:12]
+        await cluster.start_all()
+        await publish(cluster, FILES, DAY)
+        if expired:
+            await cluster.ask(api.Delete(DAY, captures_only=True))
+        backup = await cluster.ask(api.Backup()) if with_backup else {}
+        for member in everyone[12:]:
+            cluster.start(member)
+        for member in old:
+            await cluster.retire(member)
+            cluster.members.remove(member)
+        cluster.members += everyone[12:]
+        await cluster.lose_the_catalog({})
+        judge = await restored(cluster, backup)
+        assert (judge.day(DAY).published, judge.day(DAY).last_version) == (len(FILES), 1)
+        await is_whole(cluster, 40, api.Publish if expired else api.Rebuild)
+        await asyncio.wait_for(cluster.all_copies_are_back(), 90)
+
+    simulate(scenario(), 0)
+
+
+def test_nothing_is_dropped_because_its_holders_are_silent_for_a_moment():
+    async def scenario():
+        cluster, call, reads = await published_without_captures(), Peers.call, []
+
+        async def failing(peers, address, message):
+            if isinstance(message, Read) and reads.count(message.ref.blob) < 3:
+                reads.append(message.ref.blob)
+                raise Unavailable("no answer")
+            return await call(peers, address, message)
+
+        await cluster.lose_the_catalog({})
+        with patch.object(Peers, "call", failing):
+            judge = await restored(cluster)
+        assert reads and judge.day(DAY).published == 1
+
+    simulate(scenario(), 0)
+
+
+def test_a_restore_waits_for_no_node_that_is_gone_because_of_blobs_that_were_let_go():
+    async def scenario():
+        await publish(cluster := await started("abcabc"), FILES[:1], DAY)
+        leftovers = {disk: dict(disk.blobs) for disk in cluster.disks.values()}
+        await cluster.ask(api.Delete(DAY, captures_only=True))
+        await asyncio.sleep(20)
+        backup = await cluster.ask(api.Backup())
+        cluster.host(cluster.members[5]).kill(silent=True)
+        await cluster.lose_the_catalog({})
+        for disk, blobs in leftovers.items():
+            disk.blobs |= blobs
+        day = (await restored(cluster, backup)).day(DAY)
+        assert (day.published, day.expired) == (1, 1)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("emptied", [False, True])
+def test_a_restore_waits_for_the_last_holder_when_two_disks_are_spoiled(emptied):
+    async def scenario():
+        cluster = await published_without_captures("abcabc")
+        await cluster.lose_the_catalog({})
+        spared = cluster.judge.copies.spared
+        holders = spared[[blob for blob in spared if blob.startswith(JOURNAL)][-1]]
+        last, *spoiled = (cluster.members[int(node)] for node in sorted(holders, reverse=True))
+        for member in last, *spoiled:
+            cluster.host(member).kill(silent=False)
+        for member in spoiled:
+            cluster.disks[member].empty() if emptied else cluster.disks[member].rot()
+            cluster.start(member)
+        await asyncio.sleep(10)
+        with pytest.raises(HypersumError, match="absent, or have new or old disks"):
+            await cluster.ask(api.Restore())
+        cluster.start(last)
+        assert (await restored(cluster)).day(DAY).published == 1
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("finished", [False, True])
+@pytest.mark.parametrize("zones", ["abc" * 3, "abc" * 3 + "a"])
+def test_drained_nodes_that_are_still_on_do_not_hide_absent_ones(zones, finished):
+    async def scenario():
+        await publish(cluster := await started(zones), FILES[:1])
+        for member in cluster.members[3:6]:
+            await (cluster.drain(member) if finished else cluster.ask(api.Drain(member.id)))
+        await asyncio.sleep(10)
+        await cluster.lose_the_catalog({})
+        for member in cluster.members[6:9]:
+            cluster.host(member).kill(silent=False)
+        await asyncio.sleep(10)
+        with pytest.raises(HypersumError, match=r"3 of the cluster's \d+ nodes are absent"):
+            await cluster.ask(api.Restore())
 
     simulate(scenario(), 0)
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("counts", [[2, 9], [9, 4], [2, 9, 4]], ids=str)
-def test_a_growing_file_across_midnight_is_restored_when_only_its_second_day_was_archived(counts, seed):
+@pytest.mark.parametrize("with_backup", [False, True])
+def test_a_restore_after_all_control_disks_were_emptied_is_refused_or_says_that_it_may_lack_some(with_backup, seed):
     async def scenario():
-        files, days = [file_of(0, start_s=86400 - 5, packets=count) for count in counts], (DAY, "2027-01-05")
-        files.append(file_of(1, start_s=86400, packets=3))  # Letting this go archives the second day.
-        cluster = Restored(files, "abca", Settings(audit_every_s=1))
-        await cluster.start_all()
-        for file in files:
-            await cluster.send(file)
-        await cluster.publish(api.Publish, days[1])
-        await cluster.ask(api.Delete(days[1], captures_only=True))
-        await cluster.lose_the_catalog({})
-        await restores_whole(cluster, {})
-        await cluster.publish(api.Publish, days[1])
-        assert not cluster.judge.broken
+        cluster = await started("abc" * 3)
+        backup = await cluster.ask(api.Backup()) if with_backup else {}
+        await publish(cluster, FILES, DAY)
+        await cluster.lose_the_catalog({}, change_disk=lambda disk: disk.empty())
+        with pytest.raises(HypersumError, match="--without"):
+            await cluster.ask(api.Restore(backup))
+        await cluster.ask(api.Restore(backup, without=3))
+        status = await cluster.ask(api.GetDay(DAY))
+        assert status.doubtful or (status.packets, cluster.judge.broken) == (40, [])
 
     simulate(scenario(), seed)
 
 
-def test_drained_nodes_that_are_still_on_do_not_stand_in_for_absent_ones():
+def test_a_node_may_join_while_a_restore_reads_the_journal():
     async def scenario():
-        cluster = Restored([FILE], "abc" * 3 + "a", Settings(audit_every_s=1))
-        await cluster.start_all()
-        await cluster.send(FILE)
-        await asyncio.gather(*map(cluster.drain, cluster.members[3:6]))
-        await asyncio.sleep(10)
+        cluster, take = await started(), recovery._list_journal
+        await publish(cluster, FILES[:1], DAY)
+        cluster.host(late := cluster.members[3]).kill(silent=False)
         await cluster.lose_the_catalog({})
-        await asyncio.sleep(5)
-        for member in cluster.members[6:9]:
+
+        async def join_first(state):
+            if cluster.host(late).process.dead:
+                cluster.start(late)
+                await state.follower.ask(Join(cluster.host(late).node.follower.me, restarted=True), 5)
+            return await take(state)
+
+        with patch.object(recovery, "_list_journal", join_first):
+            [status] = await cluster.ask(api.Restore())
+        assert status.published == 1 and not cluster.judge.broken
+
+    simulate(scenario(), 0)
+
+
+def test_a_half_deleted_upload_does_not_replace_a_whole_one():
+    async def scenario():
+        await publish(cluster := await started(data_stripes=1), FILES[:1])
+        first = cluster.judge.receipts(DAY)[0].stored
+        disk = cluster.judge.copies.disks[min(cluster.judge.copies.spared[first.stripes[0].blob])]
+        missed, old = dict(disk.blobs), dict(cluster.stored.sealed)
+        cluster.lose_everywhere(CAPTURES)
+        await cluster.send(FILES[0])
+        await asyncio.sleep(20)
+        assert (kept := cluster.judge.receipts(DAY)[0].stored) != first
+        await cluster.lose_the_catalog(old)
+        disk.blobs |= missed
+        assert (await restored(cluster)).receipts(DAY)[0].stored == kept
+
+    simulate(scenario(), 0)
+
+
+async def reads_version_1(cluster):
+    """After a while, in which the janitor would have deleted it."""
+    await asyncio.sleep(60)
+    judge, found = cluster.judge, await cluster.ask(api.FindManifest(DAY, version=1))
+    [first] = (snapshot for snapshot in judge.day(DAY).snapshots if snapshot.manifest.ref == found.ref)
+    assert first.packets == 5 and judge.blobs_of(first) <= judge.held() and not judge.broken
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_restore_keeps_the_last_sound_version_when_the_newest_has_lost_its_tiles(seed):
+    async def scenario():
+        cluster = await published_without_captures()
+        judge, members = cluster.judge, cluster.members
+        with patch("hypersum.control.expiry.secured", return_value=[]):
+            await publish(cluster, FILES[1:2], DAY)
+            older, newer = map(judge.blobs_of, judge.day(DAY).snapshots[-2:])
+            cluster.lose_everywhere(*(blob for blob in newer - older if ".tile" in blob))
+            await cluster.lose_the_catalog({})
+        for member in members:  # No time at all is promised to a version that a sound one has replaced.
             cluster.host(member).kill(silent=False)
-        await asyncio.sleep(10)
-        with pytest.raises(TimeoutError):
-            await asyncio.wait_for(cluster.restore({}), 30)
+        cluster.config = replace(cluster.config, settings=Settings(audit_every_s=1, keep_versions_s=0))
+        for member in members:
+            cluster.start(member)
+        await restored(cluster)
+        await reads_version_1(cluster)
+
+    simulate(scenario(), seed)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_restore_does_not_adopt_a_manifest_that_never_committed(seed):
+    async def scenario():
+        cluster = await published_without_captures()
+        with patch.object(DayIndex, "point", side_effect=Unavailable("the pointer isn't swapped")):
+            await cluster.send(FILES[1])
+            await asyncio.sleep(5)
+            missed = dict((disk := cluster.disks[cluster.members[0]]).blobs)
+            assert sum(".manifest" in blob for blob in cluster.judge.copies.data) > 1
+            with patch.object(Rounds, "_lead", side_effect=Unavailable("no lead answers")):
+                await asyncio.sleep(30)  # The other holders delete that round's blobs.
+                await cluster.lose_the_catalog({})
+                disk.blobs |= missed
+                assert (await restored(cluster)).day(DAY).last_version == 1
+                await reads_version_1(cluster)
+        await is_whole(cluster, 10)
+
+    simulate(scenario(), seed)
+
+
+def test_a_re_send_that_the_halted_cluster_refused_counts_once():
+    async def scenario():
+        await publish(cluster := await started(), FILES[:1], DAY)
+        await cluster.lose_the_catalog({})
+        with suppress(TimeoutError):
+            assert not await asyncio.wait_for(cluster.send_once(dataclasses.replace(FILES[0], tap="other")), 10)
+        await restored(cluster)
+        assert (await cluster.send(dataclasses.replace(FILES[0], tap="other"))).duplicate
+        await is_whole(cluster, 5)
+
+    simulate(scenario(), 0)
+
+
+def test_lost_pages_are_reported():
+    async def scenario():
+        cluster = await published_without_captures()
+        cluster.lose_everywhere(".pages")
+        await cluster.blackout(None, 1)
+        await asyncio.sleep(15)
+        [usage] = (await cluster.ask(api.GetStatus())).usage
+        assert [name.partition(".")[2] for name in usage.lost] == ["pages"]
 
     simulate(scenario(), 0)

@@ -13,7 +13,7 @@ from hypersum.work.band import drive
 from hypersum.work.round import Contents, Round
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.rounds import Site, Upload, World
+from tests.simulation.rounds import Site, World
 
 
 class PausingSite(Site):
@@ -31,16 +31,15 @@ async def add_twice(kind):
     world, contents, extra = World(), Contents(), 0
     sites = {name: kind(world, name) for name in "abc"}
     files = [file_of(stream, start_s=3600 - 5 * stream, packets=20) for stream in range(10)]
-    receipts = [await Upload(world, file).recount(0) for file in files]
+    batches, receipts = [await world.gathered(some) for some in (files[:6], files[6:])], []
 
     def lead(band):
         return drive(band, lambda worker, order: perform(sites[worker], order), frozenset)
 
-    for cutoff in 6, 10:
-        shape = Shape(tile_cells=64, fan_in=3)
-        round_ = Round(Site(world, "x"), day=DAY, round_id="1", receipts=receipts[:cutoff], shape=shape)
-        leaves = [leaf for receipt in receipts[contents.cutoff : cutoff] for leaf in receipt.leaves]
-        contents = await round_.add(contents, leaves, [Worker(name, 8) for name in sites], lead)
+    for new in batches:
+        round_ = Round(Site(world, "x"), day=DAY, round_id="1", shape=Shape(tile_cells=64, fan_in=3))
+        contents = await round_.add(contents, receipts, new, [Worker(name, 8) for name in sites], lead)
+        receipts += new.receipts
         extra += sum(band.attempts - sum(level.tasks for level in band.levels) for band in round_.bands)
     tiles = {
         period: (

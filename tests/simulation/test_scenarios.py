@@ -1,11 +1,12 @@
 """Bugs that a seed once found, as short schedules that don't depend on one."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
-from hypersum.control import expiry
 from hypersum.errors import Unavailable
+from hypersum.node.ingest import Ingest
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.captures import file_of
@@ -33,7 +34,7 @@ async def lose_the_survivors_disk(cluster, lasting_s):
     await asyncio.gather(
         *(cluster.crash(member, lasting_s) for member in cluster.members if member != survivor)
     )
-    cluster.disks[survivor].blobs = {}
+    cluster.disks[survivor].swap({})
     await cluster.crash(survivor, 1)
     async with asyncio.timeout(60):
         await cluster.publish(api.Publish, DAY)
@@ -53,8 +54,7 @@ def test_a_lost_older_version_does_not_stop_housekeeping_for_ever():
         cluster = await late_file_after_expiry()
         lost = cluster.judge.day(DAY).newest.manifest.ref.blob
         await cluster.publish(api.Publish, DAY)
-        for disk in cluster.disks.values():
-            del disk.blobs[lost]
+        cluster.lose_everywhere(lost)
         await cluster.blackout(None, 1)
         async with asyncio.timeout(60):
             await cluster.all_copies_are_back()
@@ -64,14 +64,13 @@ def test_a_lost_older_version_does_not_stop_housekeeping_for_ever():
 
 
 def test_receipts_leave_the_catalog_only_for_a_full_set_of_copies(monkeypatch):
-    monkeypatch.setattr(expiry, "ARCHIVE_RECEIPTS", 1)
+    monkeypatch.setattr("hypersum.store.index.ARCHIVE_RECEIPTS", 1)
 
     async def scenario():
         cluster = Cluster(FILES, "aaa", Settings(keep_versions_s=10, audit_every_s=1))
         await cluster.start_all()
         for file in FILES:
             await cluster.send(file)
-        await cluster.publish(api.Publish, DAY)
         await lose_the_survivors_disk(cluster, 20)
 
     simulate(scenario(), 0)
@@ -85,7 +84,7 @@ def test_a_coordinator_deposed_while_a_round_waits_for_the_catalog_steps_down():
         member = await cluster.coordinator()
         election = cluster.host(member).node.election
         cluster.network.cut.add((member.address, CATALOG))
-        election.coordinator.books.ledgers.clear()
+        election.coordinator.index.evict(DAY)
         await asyncio.sleep(15)
         assert election.coordinator is None
 
@@ -97,8 +96,7 @@ def test_lost_leaves_do_not_keep_their_capture_for_ever():
         cluster = Cluster(FILES, "aaa", Settings(keep_captures_s=0, audit_every_s=1))
         await cluster.start_all()
         await cluster.send(FILES[0])
-        for disk in cluster.disks.values():
-            del disk.blobs[cluster.judge.receipts(DAY)[0].packs[0].blob]
+        cluster.lose_everywhere(".leaves-")
         async with asyncio.timeout(60):
             await cluster.publish(api.Publish, DAY)
             while not cluster.judge.day(DAY).expired:
@@ -114,19 +112,18 @@ def test_an_upload_that_loses_its_copies_before_a_recount_is_sent_again():
         cluster = Cluster([FILES[0], longer], "aaa", Settings())
         await cluster.start_all()
         await cluster.send(FILES[0])
-        await cluster.send(longer)  # Its re-send must be counted again, without the first packets.
-        kept = {disk: dict(disk.blobs) for disk in cluster.disks.values()}
-        cluster.stored.process.paused = True
-        for host in cluster.network.hosts.values():
-            if coordinator := host.node.election.coordinator:
-                coordinator.books.ledgers.clear()  # So that the offer waits for the catalog.
-        sending = asyncio.ensure_future(cluster.send(longer))
-        await asyncio.sleep(1.9)
-        for disk, blobs in kept.items():
-            assert disk.blobs != blobs
-            disk.blobs = blobs
-        cluster.stored.process.resume()
-        await sending
+        offer, spoiled = Ingest._offer, []
+
+        async def lose_its_copies_once(ingest, call):
+            verdict = await offer(ingest, call)
+            if verdict.recounts and not spoiled:
+                cluster.lose_everywhere(call.segment.upload)
+                spoiled.append(call.segment.upload)
+            return verdict
+
+        with patch.object(Ingest, "_offer", lose_its_copies_once):
+            await cluster.send(longer)
+        assert cluster.judge.receipts(DAY)[-1].segment.upload != spoiled[0]
         await cluster.publish(api.Publish, DAY)
         assert not cluster.judge.broken and cluster.judge.covered(DAY) == [FILES[0], longer]
 

@@ -1,7 +1,7 @@
 """Work goes round a slow machine. Time is virtual, so these can't be upset by a busy one."""
 
 import asyncio
-from unittest.mock import patch
+from functools import partial
 
 import pytest
 
@@ -18,7 +18,7 @@ SLOW_S = 100
 
 
 async def started(data_stripes=4):
-    cluster = Cluster(FILES, "abcabc", Settings(data_stripes=data_stripes))
+    cluster = Cluster(FILES, "abcabc", Settings(data_stripes=data_stripes), piece_bytes=512)
     await cluster.start_all()
     return cluster, cluster.host(cluster.members[4]).node
 
@@ -30,14 +30,15 @@ def test_a_slow_nodes_group_counts_its_captures_in_a_rebuild(data_stripes):
         for file in FILES:
             await cluster.send(file)
         await cluster.publish(api.Publish, DAY)
-        assert sum(r.stored.whole.holders[0] == slow.me.id for r in cluster.judge.receipts(DAY)) >= 2
-        compute = slow.storage.compute
+        stripes = [stripe for receipt in cluster.judge.receipts(DAY) for stripe in receipt.stored.stripes]
+        assert sum(slow.follower.layout.homes[stripe.holders[0]] == slow.me.id for stripe in stripes) >= 2
 
-        async def crawl(function):
+        async def stall(run, function):
             await asyncio.sleep(SLOW_S)
-            return await compute(function)
+            return await run(function)
 
-        slow.storage.compute = crawl
+        slow.storage.compute = partial(stall, slow.storage.compute)
+        slow.counting.run = partial(stall, slow.counting.run)
         async with asyncio.timeout(SLOW_S / 2):
             await cluster.publish(api.Rebuild, DAY)
         assert not cluster.judge.broken and cluster.judge.day(DAY).publication.version == 2
@@ -45,39 +46,32 @@ def test_a_slow_nodes_group_counts_its_captures_in_a_rebuild(data_stripes):
     simulate(scenario(), 0)
 
 
-def test_a_crawling_node_is_offered_no_uploads_and_no_copies():
+def test_a_stalling_node_is_offered_no_uploads_and_no_copies():
     async def scenario():
         cluster, slow = await started()
         for member in cluster.members:
             node = cluster.host(member).node
-            node._chores_s.extend([0.05 if node is slow else 0.005] * 5)
+            node._probes_s.extend([0.05 if node is slow else 0.005] * 5)
         await asyncio.sleep(5)
-        offered = {await cluster.ask(ReserveFrom("", ())) for _ in range(12)}
+        offered = {await cluster.ask(ReserveFrom(())) for _ in range(12)}
         assert offered == {member.address for member in cluster.members} - {slow.me.address}
         for host in cluster.network.hosts.values():
             if host.node is not slow:
                 saved = await cluster.on(host, host.node.storage.save(f"{DAY}/1-a.tile", b"x", durable=True))
-                assert slow.me.id not in saved.holders
+                assert slow.me.id not in map(slow.follower.layout.homes.get, saved.holders)
 
     simulate(scenario(), 0)
 
 
-@pytest.mark.parametrize(("uploads", "wait_s"), [(1, rounds.MAX_GATHER_S), (20, rounds.BACKLOG_S)])
-def test_a_background_round_waits_for_the_uploads_beside_the_first_but_not_for_ever(uploads, wait_s):
+def test_a_background_round_waits_for_the_files_that_come_with_the_first_but_not_for_ever():
     async def scenario():
-        cluster, node = await started()
-        with patch.dict(
-            node.ingest._uploads, {f"{10**9}-{n}": ("tap", node.ingest.packer("")) for n in range(uploads)}
-        ):
-            await asyncio.sleep(1)
-            await cluster.send(FILES[0])
-            await asyncio.sleep(wait_s - 5)
-            assert not cluster.judge.day(DAY).included
-            await asyncio.sleep(10)
-            assert cluster.judge.day(DAY).included == 1
-        await asyncio.sleep(10)
-        await cluster.send(FILES[1])
+        cluster, _ = await started()
+        await asyncio.gather(*(cluster.send(file, at / 4) for at, file in enumerate(FILES[:4])))
         await asyncio.sleep(rounds.GATHER_S + 5)
-        assert cluster.judge.day(DAY).included == 2
+        assert [snapshot.cutoff for snapshot in cluster.judge.day(DAY).snapshots] == [4]
+        sending = asyncio.gather(*(cluster.send(file, at) for at, file in enumerate(FILES[4:])))
+        await asyncio.sleep(rounds.GATHER_S + 5)
+        assert cluster.judge.day(DAY).included > 4
+        await sending
 
     simulate(scenario(), 0)

@@ -16,7 +16,7 @@ from tests.simulation.whole_nodes import Cluster
 def test_an_upload_that_commits_late_does_not_replace_a_resends_sound_copies(monkeypatch, sent_once_more):
     async def scenario():
         file, held, resent = file_of(0, start_s=0, packets=5), asyncio.Event(), asyncio.Event()
-        cluster, offer = Cluster([file], "abca", Settings()), Ingest.offer
+        cluster, offer = Cluster([file], "abca", Settings()), Ingest._offer
 
         async def hold_the_first(*arguments, **options):
             if not held.is_set():
@@ -24,12 +24,11 @@ def test_an_upload_that_commits_late_does_not_replace_a_resends_sound_copies(mon
                 await resent.wait()
             return await offer(*arguments, **options)
 
-        monkeypatch.setattr(Ingest, "offer", hold_the_first)
+        monkeypatch.setattr(Ingest, "_offer", hold_the_first)
         await cluster.start_all()
         first = asyncio.ensure_future(cluster.send(file))
         await held.wait()
-        for disk in cluster.disks.values():
-            disk.blobs = {}
+        cluster.lose_everywhere("")
         await asyncio.sleep(3)
         await cluster.send(file)
         resent.set()
@@ -39,5 +38,7 @@ def test_an_upload_that_commits_late_does_not_replace_a_resends_sound_copies(mon
             await cluster.send(file)
         async with asyncio.timeout(120):
             await cluster.publish(api.Publish, DAY)
+            await cluster.publish(api.Rebuild, DAY)
+        assert not cluster.judge.broken
 
     simulate(scenario(), 0)

@@ -96,6 +96,11 @@ class Cluster:
         self.judge.on_ack(file, ack, began_s, days)
         return ack
 
+    def lose_everywhere(self, *parts):
+        """Every disk loses the blobs with any of these in their names."""
+        for disk in self.disks.values():
+            disk.lose(*parts)
+
     async def coordinator(self):
         return self.members[int((await self.ask(api.GetStatus())).coordinator)]
 
