@@ -14,6 +14,7 @@ import sys
 import time
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 from statistics import median
 from typing import Any
@@ -37,6 +38,10 @@ def send(client: Path, cells: int, hour: int, tap: int) -> int:
     data = day.capture(cells, hour, tap)
     progress.PIECE_BYTES = max(2**17, len(data) // PIECES)
     return source_of(client).upload(f"tap{tap % 40}", f"{hour}-{tap}", data).packets
+
+
+def send_last_files(pool: ProcessPoolExecutor, cluster: local.LocalCluster, taps: range) -> int:
+    return sum(pool.map(partial(send, cluster.client_file, FILE_CELLS * len(day.FILES), 23), taps))
 
 
 def start(folder: Path, nodes: int, changes: list[str]) -> local.LocalCluster:
@@ -100,12 +105,11 @@ def main() -> None:
                 list(
                     pool.map(send, *zip(*((cluster.client_file, cells, *f) for f in day.FILES), strict=True))
                 )
-                client.publish(day.DAY)
+                send_last_files(pool, cluster, range(day.TAPS, day.TAPS + 3 * files // 2))
+                client.rebuild(day.DAY)
             for _ in range(options.closes):
                 before = client.publish(day.DAY)
-                taps = range(before.receipts, before.receipts + files)
-                jobs = [(cluster.client_file, FILE_CELLS * len(day.FILES), 23, tap) for tap in taps]
-                packets = sum(pool.map(send, *zip(*jobs, strict=True)))
+                packets = send_last_files(pool, cluster, range(before.receipts, before.receipts + files))
                 used_s, start_s = cpu_s(cluster), time.time()
                 client.publish(day.DAY)
                 published_s = time.time() - start_s

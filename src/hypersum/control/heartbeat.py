@@ -123,6 +123,7 @@ class Heartbeats:
             halted,
             state.closing,
             self._journal.written,
+            state.bands,
         )
         self._on_echo(me.id, await state.follower.on_heartbeat(beat))
         # A node that has been given up on says so itself when it is back.

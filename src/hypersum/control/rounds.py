@@ -3,7 +3,8 @@
 import asyncio
 import logging
 from collections import defaultdict
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from math import inf
@@ -17,27 +18,28 @@ from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.state import State, shape_of
 from hypersum.errors import Corrupt, InvariantError, NotFound, Unavailable
 from hypersum.node.transport import as_error, first_answer
+from hypersum.periods import WHOLE_DAY
 from hypersum.plan.bands import Band, Worker
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Ref
+from hypersum.plan.receipt import Piece, Ref
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
 from hypersum.protocol.messages import Lead
 from hypersum.store.blobs import owner_of
 from hypersum.store.index import DayIndex
-from hypersum.work.gathering import CapturesMissing, gather
+from hypersum.work.gathering import CapturesMissing, Gathered, gather
 from hypersum.work.pieces import Pieces
 from hypersum.work.round import Contents, Round, read_contents
 
 log = logging.getLogger(__name__)
 
 TICK_S = 0.25
-GATHER_S = 2.0  # A background round waits for the files that come with the first.
-REST_FACTOR = 2  # And this many times as long as the day's last one took.
+GATHER_S = 4.0  # From a day's first new file, or from the start of its last round, to a background round.
 # A publication waits for one that has run this long, since adding the rest takes less than starting again.
 KEEP_AFTER_S = 5.0
 RETRY_S = 1.0
+TRIES_AT_ONCE = 4  # After a leaf is lost or a lead fails. Each keeps what the ones before it finished.
 LEAD_TRIES = 4
 LOST_HOLDERS = 4  # With leaves lost on more nodes than this, all are made again.
 CACHED_DAYS = 4
@@ -65,6 +67,13 @@ class _Running:
     awaited: bool
     salvage: bool
     started_s: float
+
+
+def _may_merge(running: _Running, new: Gathered, tile_cells: int) -> bool:
+    """Not in a close, which the first sign-off announces, nor for a small late file."""
+    if running.day.publication:
+        return not running.awaited and sum(leaf.cells for leaf in new.leaves) >= tile_cells
+    return not running.awaited and not running.day.signed_off
 
 
 class Rounds:
@@ -165,8 +174,8 @@ class Rounds:
         running = self._running[name]
         self._due_s.pop(name, None)
         try:
-            with self._state.owner() as round_id:
-                await self._round(name, round_id, running)
+            with ExitStack() as owners:
+                await self._round(name, running, lambda: owners.enter_context(self._state.owner()))
             self._failures.pop(name, None)
         except Exception as error:
             failure = self._failures[name]
@@ -188,54 +197,67 @@ class Rounds:
             if self._running.get(name) is running:
                 del self._running[name]
                 self.wake.set()
-        if not running.awaited and self._index.day(name).is_behind:
-            self._due_s[name] = monotonic() + REST_FACTOR * (monotonic() - running.started_s)
 
-    async def _round(self, name: str, round_id: str, running: _Running) -> None:
-        state, index, failure = self._state, self._index, self.failure(name)
-        ledger, rebuild = await index.ledger(name), running.day.rebuild > running.day.last_version
-        round_ = Round(state.storage, day=name, round_id=round_id, shape=shape_of(state.settings))
-        if running.awaited:
-            round_.started_s -= max(0, state.now_s() - running.day.requested_s)
+    async def _add(self, running: _Running, new_id: Callable[[], str]) -> tuple[Round, Gathered, Contents]:
+        """Add the day's new receipts to its newest snapshot."""
+        state, day, failure = self._state, running.day, self.failure(running.day.day)
+        started_s = asyncio.get_running_loop().time()
+        started_s -= max(0, state.now_s() - day.requested_s) if running.awaited else 0
+        ledger, rebuild = await self._index.ledger(day.day), day.rebuild > day.last_version
         # Trying each way in turn covers both a tile that is gone and nodes that come back.
         afresh, failure.afresh = rebuild or failure.afresh, False
         try:
-            base = Contents() if afresh else await self._base(running.day)
+            base = Contents() if afresh else await self._base(day)
         except (Unavailable, NotFound, Corrupt):
-            self._failures[name].afresh = True
+            self._failures[day.day].afresh = True
             raise
+        lost, tried, recounted = failure.lost_leaves, list[str](), dict[tuple[int, int, int], Piece]()
 
         def distrusts(leaf: Ref) -> bool:
-            lost = failure.lost_leaves
             absent = all(node in state.down or node not in state.members for node in leaf.holders)
             return rebuild or absent or leaf.holders in lost or len(lost) > LOST_HOLDERS
 
-        new = await gather(
-            self._pieces,
-            running.day,
-            ledger,
-            start=base.cutoff,
-            prefix=round_.prefix,
-            distrusts=distrusts,
-            may_leave_out=running.salvage,
-        )
-        round_.note("counted")
-        try:
-            contents = await round_.add(
-                base,
-                ledger.receipts[: base.cutoff],
-                new,
-                self._workers(),
-                self._lead,
-                homes=state.layout.homes,
-                merge=not running.awaited and not running.day.publication,
+        while True:
+            shape = shape_of(state.settings)
+            round_ = Round(state.storage, day=day.day, round_id=new_id(), shape=shape, resumes=tuple(tried))
+            round_.started_s = started_s
+            tried.append(round_.id)
+            new = await gather(
+                self._pieces,
+                day,
+                ledger,
+                start=base.cutoff,
+                prefix=round_.prefix,
+                distrusts=distrusts,
+                may_leave_out=running.salvage,
+                recounted=recounted,
             )
-        except InputLost as error:
-            if any(leaf.ref.blob == error.ref.blob for leaf in new.leaves):
-                self._failures[name].lost_leaves.add(error.ref.holders)
-            else:
-                self._failures[name].afresh = not afresh
-            raise
+            round_.note("counted")
+            earlier, homes = ledger.receipts[: base.cutoff], state.layout.homes
+            merge = _may_merge(running, new, shape.tile_cells)
+            try:
+                added = round_.add(base, earlier, new, self._workers(), self._lead, homes=homes, merge=merge)
+                return round_, new, await added
+            except Unavailable as error:
+                if isinstance(error, InputLost):
+                    if not any(leaf.ref.blob == error.ref.blob for leaf in new.leaves):
+                        self._failures[day.day].afresh = not afresh
+                        raise
+                    lost.add(holders := error.ref.holders)
+                    self._failures[day.day].lost_leaves = lost
+                    recounted = {
+                        key: piece
+                        for key, piece in recounted.items()
+                        if all(leaf.ref.holders != holders for leaf in piece.leaves)
+                    }
+                if len(tried) == TRIES_AT_ONCE:
+                    raise
+                log.warning("a round of %s goes on after a failure: %s", day.day, error)
+
+    async def _round(self, name: str, running: _Running, new_id: Callable[[], str]) -> None:
+        state, index = self._state, self._index
+        round_, new, contents = await self._add(running, new_id)
+        ledger = await index.ledger(name)
         sent_since = {receipt.tap for receipt in ledger.receipts[contents.cutoff :]}
         day = index.day(name)
         # Once a day is published, every later snapshot is a new version.
@@ -254,12 +276,18 @@ class Rounds:
             raise Unavailable(state.halted)
         if index.day(name).archived:  # Then this snapshot is the only place of something.
             refs = pointer.manifest.ref, *contents.refs()
-            state.require_all_copies(ref for ref in refs if owner_of(ref.blob) == round_id)
+            state.require_all_copies(
+                ref for ref in refs if owner_of(ref.blob) in (round_.id, *round_.resumes)
+            )
         index.point(name, pointer, new.receipts)
         self._contents.pop(name, None)
         self._contents[name] = pointer.manifest, contents
         if len(self._contents) > CACHED_DAYS:
             del self._contents[min(self._contents, key=lambda other: index.day(other).packets)]
+        if WHOLE_DAY in contents.pages and len(starts := contents.pages[WHOLE_DAY].bands) > 1:
+            state.note_bands(name, starts)
+        if index.day(name).is_behind:
+            self._due_s[name] = running.started_s + GATHER_S
         self.swapped.set()
         self.swapped.clear()
         tasks = [sum(level.tasks for level in band.levels) for band in round_.bands]

@@ -67,6 +67,7 @@ class State:
         self.quiet: set[str] = set()  # Missed the last heartbeat, so they are asked last and not waited for.
         self.full: set[str] = set()  # They take no uploads, for lack of room or a disk that fails.
         self.closing = False  # Someone is waiting for a publication.
+        self.bands: tuple[tuple[str, tuple[bytes, ...]], ...] = ()  # As in `Heartbeat`.
         self._running: set[str] = set()  # Ids of this coordinator's own rounds and writes.
         self._disturbed: set[str] = set()
         self._regrouped: set[str] = set()
@@ -190,6 +191,11 @@ class State:
         if node in self.members and node not in self.down:
             self.down.add(node)
             self._disturbed.add(node)
+
+    def note_bands(self, day: str, starts: tuple[bytes, ...]) -> None:
+        """Around midnight, two days take files."""
+        other = [pair for pair in self.bands if pair[0] != day][-1:]
+        self.bands = *other, (day, starts)
 
     def note_closing(self, closing: bool) -> None:
         self.closing = closing

@@ -55,6 +55,13 @@ def addressed_sections(by_destination: bool) -> tuple[Section, Section]:
     return (Section.DST4, Section.DST6) if by_destination else (Section.SRC4, Section.SRC6)
 
 
+def is_narrow(lo: bytes, hi: bytes) -> bool:
+    """Whether a range is a few rows or cells, as a reader of one host or one /24 asks for."""
+    if not lo or lo[0] > Section.DST6 or len(lo) <= Section(lo[0]).address_size or len(hi) > len(lo):
+        return False
+    return int.from_bytes(hi.ljust(len(lo), b"\0")) - int.from_bytes(lo) <= 256
+
+
 class Reason(IntEnum):
     """Why a packet has no addresses. Its key is `reason << 32 | detail`. The numbers are stored."""
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from typing import BinaryIO, TypeVar
@@ -27,6 +27,7 @@ def first_carry(parent: Parent | None) -> bytes | None:
 class Counting:
     def __init__(self, storage: Storage, sample_stride: int) -> None:
         self._storage, self._sample_stride = storage, sample_stride
+        self.on_leaves: Callable[[Sequence[LeafEntry]], None] = lambda _: None  # Of an upload's piece.
         self._walks: set[asyncio.Future[None]] = set()  # Those that an upload's next piece waits for.
         self.use_cores(storage.follower.me.cores)
 
@@ -35,10 +36,12 @@ class Counting:
         self._sorting = threading.Semaphore(cores)  # More would only take the core from the walks.
 
     async def run(self, work: Callable[[], T]) -> T:
-        return await asyncio.wrap_future(self._threads.submit(work))
+        with self._storage.precedence.working():
+            return await asyncio.wrap_future(self._threads.submit(work))
 
     async def give_way(self) -> None:
         """Let the walks under way have the core. Meanwhile a connection's bytes wait in the kernel."""
+        self._storage.precedence.note_work()
         if self._walks:
             await asyncio.wait(self._walks, timeout=GIVE_WAY_S)
 

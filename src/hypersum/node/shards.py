@@ -167,6 +167,7 @@ class Shards:
 
         both: list[Any] = [count(), pass_on()]
         (carry, piece), passed = await all_of(both)
+        self._counting.on_leaves(piece.leaves)
         _trace("counted", kept.blob, times, "carry_came_s", "done_s", **trace)
         digests = (
             records.digest(c) if c else b"" for c in (carry, made.result() if call.next_node else None)

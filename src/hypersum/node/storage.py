@@ -16,6 +16,7 @@ from xxhash import xxh3_64_intdigest
 
 from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
 from hypersum.node.follower import Follower
+from hypersum.node.precedence import Precedence
 from hypersum.node.sending import Copier
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
@@ -49,6 +50,7 @@ class Storage:
 
     def __init__(self, blobs: Blobs, follower: Follower, settings: Settings) -> None:
         self.blobs, self.follower, self.settings = blobs, follower, settings
+        self.precedence = Precedence()
         self.copier = Copier(follower.peers)
         self.cores = ThreadPoolExecutor(follower.me.cores, "compute")
 

@@ -70,6 +70,7 @@ class Band(Struct, frozen=True):
     origins: bytes  # For each leaf, how far round the cluster it lies, in 256ths.
     guests: tuple[Worker, ...] = ()  # Outside the team. They only add to old tiles that they hold.
     homes: dict[str, str] = {}  # The node of each holder of an old tile, where their names differ.
+    resumes: tuple[str, ...] = ()  # Failed rounds whose blobs are still spared, so their results may be used.
     merge: bool = False  # Nobody waits for this round, so it may merge old additions.
 
 
@@ -108,6 +109,7 @@ def plan_bands(
     shape: Shape,
     homes: Mapping[str, str] = NO_HOMES,
     merge: bool = False,
+    resumes: Sequence[str] = (),
 ) -> list[Band]:
     """Plan adding `leaves` to the `old` pages. `workers` come in the order that copies are placed in.
 
@@ -165,6 +167,7 @@ def plan_bands(
             guests=tuple(worker for worker in guests if worker.cores),
             homes={holder: homes[holder] for holder in holders if holder in homes},
             merge=merge,
+            resumes=tuple(resumes),
         )
 
     return [band(*share) for share in shares_of(starts, teams)]

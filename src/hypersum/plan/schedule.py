@@ -113,7 +113,9 @@ class Schedule:
         if producer is None:
             # One worker may be cut off from the holders, so a second must agree.
             self._rests_until_s[attempt.worker] = now_s + REST_S
-            hoped = result.silent and now_s < self._silent_since_s.setdefault(task.id, now_s) + SILENT_INPUT_S
+            # A leaf has one copy, and is sooner counted again than waited for.
+            hoped = result.silent and len(result.lost.holders) > 1
+            hoped = hoped and now_s < self._silent_since_s.setdefault(task.id, now_s) + SILENT_INPUT_S
             self._retry(task, InputLost(result.lost), cost=0 if hoped else MAX_FAILURES // 2)
             return
         if producer in self.results and any(t.ref == result.lost for t in self.results[producer].tiles):

@@ -30,6 +30,7 @@ class Heartbeat(Call[Echo], frozen=True):
     halted: bool
     closing: bool = False  # Someone is waiting for a publication, so background work holds back.
     journalled: int = 0  # Every change up to this commit is in the journal.
+    bands: tuple[tuple[str, tuple[bytes, ...]], ...] = ()  # The last days added to, and their `Page.bands`.
 
 
 class HeartbeatTeam(Call[dict[str, Echo]], frozen=True):
@@ -99,6 +100,21 @@ class Lead(Call[BandResult], frozen=True):
 
 class Add(Call[Result], frozen=True):
     order: Order
+
+
+class PushSlice(Call[None], frozen=True):
+    """Hold a leaf's slice for a while, since a task is likely to want it."""
+
+    ref: Ref
+    lo: bytes
+    hi: bytes
+    data: bytes
+
+
+class ReadPushed(Call[bytes | None], frozen=True):
+    ref: Ref
+    lo: bytes
+    hi: bytes
 
 
 class Read(Call[bytes], frozen=True):

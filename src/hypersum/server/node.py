@@ -32,6 +32,7 @@ from hypersum.node.counting import Counting
 from hypersum.node.follower import Follower
 from hypersum.node.importing import Importer
 from hypersum.node.ingest import Ingest
+from hypersum.node.pushing import Pushing
 from hypersum.node.recounting import NodePieces
 from hypersum.node.repair import Repairer
 from hypersum.node.storage import Storage
@@ -43,7 +44,7 @@ from hypersum.protocol.config import ClusterConfig, host_of
 from hypersum.protocol.tls import Identity
 from hypersum.store.blobs import Blobs
 from hypersum.work.adding import perform
-from hypersum.work.band import drive
+from hypersum.work.band import Finished, drive
 
 log = logging.getLogger(__name__)
 
@@ -104,6 +105,9 @@ class Node:
         self.storage = Storage(self.blobs, self.follower, config.settings)
         self.captures = Captures(self.storage)
         self.counting = Counting(self.storage, shape_of(config.settings).sample_stride)
+        self.pushing = Pushing(self.storage, shape_of(config.settings))
+        self.counting.on_leaves = self.pushing.push
+        self._finished = Finished()
         self.pieces = NodePieces(self.storage, self.captures, self.counting)
         self.ingest = Ingest(self.storage, self.captures, self.counting, self.pieces, config.secret)
         self.repairer = Repairer(self.storage, self.captures.rebuild_shard)
@@ -122,7 +126,9 @@ class Node:
                 messages.CountInService: self.follower.on_count_in_service,
                 messages.Relay: partial(relay.pass_on, self.peers),
                 messages.Lead: self._on_lead,
-                messages.Add: lambda call: perform(self.storage, call.order),
+                messages.Add: self._on_add,
+                messages.PushSlice: self.pushing.on_push_slice,
+                messages.ReadPushed: self.pushing.on_read_pushed,
                 messages.Read: self.storage.on_read,
                 messages.PassCarry: self.ingest.shards.carries.on_pass_carry,
                 uploads.CountPiece: self.ingest.shards.on_count_piece,
@@ -174,17 +180,23 @@ class Node:
     async def acknowledged_packets(self) -> int:
         return self.ingest.acknowledged_packets
 
+    async def _on_add(self, call: messages.Add) -> Result:
+        with self.storage.precedence.working():
+            return await perform(self.pushing, call.order)
+
     async def _on_lead(self, call: messages.Lead) -> BandResult:
         async def dispatch(worker: str, order: Order) -> Result:
             if not (member := self.follower.layout.members.get(worker)):
                 raise Unavailable(f"node {self.me.id} hasn't heard of node {worker} yet")
             return await self.peers.call(member.endpoint, messages.Add(order))
 
-        return await drive(call.band, dispatch, lambda: self.follower.down | self.follower.quiet)
+        remembering = self._finished.remembering(call.band, dispatch)
+        return await drive(call.band, remembering, lambda: self.follower.down | self.follower.quiet)
 
     async def _routine(self) -> None:
         while True:
             await asyncio.sleep(ROUTINE_S)
+            self.pushing.forget_old()
             if not self.report().uploads:
                 self._probes_s.append(await self.storage.compute(_time_a_probe))
             failing = not await asyncio.to_thread(self.blobs.is_writable)

@@ -9,7 +9,7 @@ import socket
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractAsyncContextManager, ExitStack, contextmanager
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from math import inf
@@ -20,11 +20,13 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, Unavailable
+from hypersum.matrix.keys import is_narrow
 from hypersum.matrix.tile import block_index, slice_tile
 from hypersum.node.storage import MAX_READ_BYTES, Storage
 from hypersum.plan.receipt import Ref
 from hypersum.protocol.messages import Read
 from hypersum.store.blobs import Payload
+from hypersum.store.source import Slicer
 
 T = TypeVar("T")
 ReadAt = Callable[[int, int], bytes | memoryview]  # (offset, size)
@@ -40,6 +42,10 @@ SPOOLED_BYTES = 2**31
 STALL_S = 2.0  # When there is no room, a reply that hasn't moved for this long gives up its place.
 READ_THREADS = 4
 LARGE_TILE_BYTES = 2**24  # A slice takes twice its size to verify, so larger tiles take turns with scans.
+
+
+class _Wide(Exception):
+    """A scan has turned out to read more than a few rows."""
 
 
 @dataclass(eq=False)
@@ -73,6 +79,11 @@ class Replies:
         self._readers = ThreadPoolExecutor(READ_THREADS, "read")
         self._senders = ThreadPoolExecutor(READ_THREADS, "send")  # Ending replies comes before starting more.
         self._answers = asyncio.Semaphore(cores + 1)  # Those being worked out or spooled.
+        self._wide = asyncio.Semaphore(cores)
+        self._narrow, self._narrow_scanners = (
+            asyncio.Semaphore(READ_THREADS),
+            ThreadPoolExecutor(READ_THREADS),
+        )
         self._under_way: set[_Reply] = set()
 
     async def read(self, request: web.Request, call: Read) -> web.StreamResponse:
@@ -122,10 +133,28 @@ class Replies:
                     await self._send(reply, response, payload.at, offset, size)
         return response
 
-    async def scan(self, request: web.Request, work: Callable[[], bytes]) -> web.StreamResponse:
+    async def _answer(self, work: Callable[[Slicer], bytes], slicer: Slicer, turn: AsyncExitStack) -> bytes:
+        """Narrow scans don't queue behind wide ones, and only those give way to uploads and rounds."""
+
+        def narrow_slicer(ref: Ref, lo: bytes, hi: bytes) -> bytes:
+            if not is_narrow(lo, hi):
+                raise _Wide
+            return slicer(ref, lo, hi)
+
+        await turn.enter_async_context(self._narrow)
+        with suppress(_Wide):
+            return await _on(self._narrow_scanners, partial(work, narrow_slicer))
+        await turn.aclose()
+        await turn.enter_async_context(self._answers)
+        async with self._wide, self._storage.precedence.giving_way():
+            return await _on(self._scanners, partial(work, slicer))
+
+    async def scan(
+        self, request: web.Request, work: Callable[[Slicer], bytes], slicer: Slicer
+    ) -> web.StreamResponse:
         with ExitStack() as stack:
-            async with self._answers:
-                answer = await _on(self._scanners, work)
+            async with AsyncExitStack() as turn:
+                answer = await self._answer(work, slicer, turn)
                 if (size := len(answer)) <= WRITE_BYTES:
                     return web.Response(body=answer)
                 reply = _Reply(request, answer_bytes=size)

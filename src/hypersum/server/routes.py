@@ -266,7 +266,7 @@ class Routes:
                 return storage.read_local(Read(ref, (lo, hi)))
             return asyncio.run_coroutine_threadsafe(storage.slice(ref, lo, hi), loop).result()
 
-        return await self._replies.scan(request, partial(self._scanner, await self._body(request), slicer))
+        return await self._replies.scan(request, partial(self._scanner, await self._body(request)), slicer)
 
     async def _metrics(self, _: web.Request) -> web.Response:
         return web.Response(body=await metrics.render(self._node), content_type="text/plain")

@@ -19,8 +19,6 @@ from hypersum.plan.task import OLD, Input, Order, Result, refuse_overlap
 from hypersum.store.blobs import PARTIAL
 from hypersum.work.site import Site, all_of
 
-_ANY_SIZE = 1 << 62
-
 
 async def perform(site: Site, order: Order) -> Result:
     refuse_overlap([*(Input(tile.lo, tile.hi, tile.ref, OLD) for tile in order.old), *order.inputs])
@@ -51,6 +49,8 @@ async def _write(site: Site, order: Order) -> Result:
 async def _append(site: Site, order: Order) -> Result:
     """Keep the old tiles, and store the new cells beside them. All the additions share one blob."""
     inputs = await _fetch(site, [one.ref for one in order.inputs], order.lo, order.hi)
+    if len(order.old) > 1:  # Or each cut would decode a block of every input twice.
+        inputs = [tile.data for tile in await site.compute(partial(_add, inputs, order.lo, order.hi))]
     entries: list[TileEntry] = []
     summaries: list[Summary] = []
     additions: dict[int, bytes] = {}  # By position in `entries`.
@@ -80,11 +80,7 @@ def _grow(
 
     The plan knew the new cells only by samples, so the hard limits are applied here.
     """
-
-    def add(parts: Sequence[bytes], max_cells: int = _ANY_SIZE) -> list[Tile]:
-        return list(add_tiles(parts, tile.lo, tile.hi, max_cells=max_cells, summarize=False))
-
-    [new] = add(inputs)
+    [new] = _add(inputs, tile.lo, tile.hi)
     summary = summarize_sum([*layers, new.data], tile.lo, tile.hi)
     most_cells = order.tile_cells
     if summary.stored_cells > most_cells:
@@ -93,7 +89,11 @@ def _grow(
         kept = min(kept, layers_kept(tile, len(new.data), HARD))
     if kept == len(layers):
         return kept, [new], summary
-    return kept, add([*layers[kept:], new.data], most_cells), summary
+    return kept, _add([*layers[kept:], new.data], tile.lo, tile.hi, most_cells), summary
+
+
+def _add(inputs: Sequence[bytes], lo: bytes, hi: bytes, most_cells: int = 1 << 62) -> list[Tile]:
+    return list(add_tiles(inputs, lo, hi, max_cells=most_cells, summarize=False))
 
 
 async def _fetch(site: Site, refs: Iterable[Ref], lo: bytes, hi: bytes) -> list[bytes]:

@@ -1,7 +1,7 @@
 """A lead's driving of one band. It keeps no state that matters: any node can start it again."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Hashable
 
 from hypersum.errors import Unavailable
 from hypersum.plan.bands import Band
@@ -13,6 +13,34 @@ from hypersum.plan.tree import levels
 
 TICK_S = 0.1  # How often to look for slow attempts when nothing ends.
 Dispatch = Callable[[str, Order], Awaitable[Result]]
+KEPT_BANDS = 8
+
+
+class Finished:
+    """The results of a lead's last bands, for a round that takes up after one that failed."""
+
+    def __init__(self) -> None:
+        self._bands: dict[tuple[str, bytes], dict[Hashable, Result]] = {}
+
+    def remembering(self, band: Band, dispatch: Dispatch) -> Dispatch:
+        earlier = {
+            key: result
+            for name in band.resumes
+            for key, result in self._bands.pop((name, band.lo), {}).items()
+        }
+        self._bands[band.round_id, band.lo] = own = dict(earlier)
+        while len(self._bands) > KEPT_BANDS:
+            del self._bands[next(iter(self._bands))]
+
+        async def remembered(worker: str, order: Order) -> Result:
+            key = order.lo, order.hi, order.final, order.old, order.kept, *(one.ref for one in order.inputs)
+            # Each is used once, so a partial that has since been lost is made again.
+            result = earlier.pop(key, None) or await dispatch(worker, order)
+            if not result.lost:
+                own[key] = result
+            return result
+
+        return remembered
 
 
 async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[str]]) -> BandResult:

@@ -43,10 +43,17 @@ async def gather(
     prefix: str,
     distrusts: Callable[[Ref], bool],
     may_leave_out: bool = False,
+    recounted: dict[tuple[int, int, int], Piece] | None = None,
 ) -> Gathered:
-    """Gather the day's receipts after the first `start`. Leaves that it `distrusts` are made again."""
+    """Gather the day's receipts after the first `start`. Leaves that it `distrusts` are made again.
+
+    `recounted` has the pieces that were made again for an earlier try, and gains those of this one.
+    """
+    recounted = {} if recounted is None else recounted
     receipts = dict(enumerate(ledger.receipts[start : day.receipts], start))
-    counted: dict[tuple[int, int, int], Piece | None] = {}  # By receipt, piece and skip. None if lost.
+    counted: dict[tuple[int, int, int], Piece | None] = {
+        **recounted
+    }  # By receipt, piece, skip. None if lost.
     lost: set[int] = set()
     while True:
         firsts = ledger.share_out(start, day.receipts, lost, adds_last=not may_leave_out)
@@ -65,6 +72,7 @@ async def gather(
         results = await pieces.count(list(jobs.values()), prefix) if jobs else []
         for (key, job), piece in zip(jobs.items(), results, strict=True):
             counted[key] = piece and checked(job, piece.within(day.day))
+        recounted |= {key: piece for key in jobs if (piece := counted[key])}
         missing = {
             at for at, keys in wanted.items() if keys and (at in left or not all(map(counted.get, keys)))
         }

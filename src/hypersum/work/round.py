@@ -64,7 +64,11 @@ async def save_parts(site: Site, blob: str, encoded: Sequence[bytes]) -> list[Pa
 
 
 class Round:
-    def __init__(self, site: Site, *, day: str, round_id: str, shape: Shape) -> None:
+    def __init__(
+        self, site: Site, *, day: str, round_id: str, shape: Shape, resumes: Sequence[str] = ()
+    ) -> None:
+        """It may use the results of the failed rounds that it `resumes`, whose blobs the caller spares."""
+        self.resumes = resumes
         self.site, self.day, self.id, self.shape = site, day, round_id, shape
         self.prefix = f"{day}/{round_id}"  # Of the names of its blobs.
         self.bands: list[BandResult] = []
@@ -153,6 +157,7 @@ class Round:
                 shape=self.shape,
                 homes=homes,
                 merge=merge,
+                resumes=self.resumes,
             )
         )
         planned_s = self.note("planned")

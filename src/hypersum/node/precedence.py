@@ -1,0 +1,42 @@
+"""Uploads and rounds come before wide scans, which could otherwise take half of a node's core."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager
+from math import inf
+from time import monotonic
+
+PAUSE_S = 0.05  # A shorter gap in the work is only a wait for the network.
+REST_FACTOR = 9  # So scans keep a tenth of the time, however long the work goes on.
+MAX_REST_S = 1.0
+
+
+class Precedence:
+    """One for each process. Use it only on the event loop."""
+
+    def __init__(self) -> None:
+        self._jobs = 0
+        self._worked_s = self._rest_until_s = -inf
+
+    def note_work(self) -> None:
+        self._worked_s = monotonic()
+
+    @contextmanager
+    def working(self) -> Iterator[None]:
+        self._jobs += 1
+        try:
+            yield
+        finally:
+            self._jobs -= 1
+            self.note_work()
+
+    @asynccontextmanager
+    async def giving_way(self) -> AsyncIterator[None]:
+        """Wait while there is work, but only for a rest in proportion to the last such block."""
+        while monotonic() < self._rest_until_s and (self._jobs or monotonic() < self._worked_s + PAUSE_S):
+            await asyncio.sleep(PAUSE_S / 2)
+        started_s = monotonic()
+        try:
+            yield
+        finally:
+            self._rest_until_s = monotonic() + min(MAX_REST_S, REST_FACTOR * (monotonic() - started_s))

@@ -1,0 +1,117 @@
+"""Send a new leaf's slices to the workers that will gather them, while its upload still runs.
+
+It is best effort, and changes no answer. A slice is used only by a task whose plan names that very leaf,
+and one that is missing is fetched. journal/pushing-slices.md says what it gains.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from time import monotonic
+from typing import TypeVar
+
+from hypersum.errors import Corrupt, HypersumError
+from hypersum.matrix.tile import slice_tile
+from hypersum.node.storage import Storage
+from hypersum.periods import day_of
+from hypersum.plan.bands import Shape, origin_of, seat_of, shares_of, teams_of
+from hypersum.plan.manifest import Part
+from hypersum.plan.receipt import CAPTURES, LeafEntry, Ref
+from hypersum.protocol.api import Member
+from hypersum.protocol.messages import PushSlice, Read, ReadPushed
+from hypersum.store.blobs import folder_of
+from hypersum.work.site import all_of
+
+T = TypeVar("T")
+
+MIN_LEAF_BYTES = 2**17  # Smaller ones come a few to a round, and are gathered by fewer workers.
+MAX_PUSHING = 4  # Leaves. A node with more under way is too busy to gain by it.
+PUSH_S = 3.0
+HELD_BYTES = 2**25  # Eight times a close's share for each of 120 nodes.
+HELD_S = 60.0
+
+
+class Pushing:
+    """The `Site` of a node's tasks: its storage, and the slices that it was sent."""
+
+    def __init__(self, storage: Storage, shape: Shape) -> None:
+        self._storage, self._follower, self._shape = storage, storage.follower, shape
+        self._pushing: set[asyncio.Task[None]] = set()
+        self._held: dict[Ref, tuple[float, PushSlice]] = {}  # The oldest first.
+        self._held_bytes = 0
+
+    def push(self, leaves: Sequence[LeafEntry]) -> None:
+        """Return at once. Each push ends by itself within PUSH_S."""
+        for leaf in leaves:
+            if len(self._pushing) < MAX_PUSHING and (targets := self._targets(leaf)):
+                self._pushing.add(task := asyncio.create_task(self._push(leaf.ref, targets)))
+                task.add_done_callback(self._pushing.remove)
+
+    def _targets(self, leaf: LeafEntry) -> list[tuple[bytes, bytes, Member]]:
+        """Return who gathers each slice, if the day's next round has the bands of its last."""
+        follower = self._follower
+        starts = dict(follower.heartbeat.bands).get(day_of(leaf.epoch_hour)) if follower.heartbeat else None
+        if not starts or not _is_pushed(leaf.ref):
+            return []
+        ring = [member.id for member in follower.layout.ring]
+        teams = teams_of(follower.layout.ring, self._shape.fan_in)
+        if follower.me.id not in ring or len(starts) > len(teams):
+            return []
+        origin = origin_of(ring.index(follower.me.id), len(ring))
+        seats = [(lo, hi, seat_of(origin, team)) for lo, hi, team in shares_of(starts, teams)]
+        absent = {follower.me.id, *follower.down, *follower.quiet}
+        return [seat for seat in seats if seat[2].id not in absent]
+
+    async def _push(self, ref: Ref, targets: Sequence[tuple[bytes, bytes, Member]]) -> None:
+        def cut() -> list[PushSlice]:
+            return [
+                PushSlice(ref, lo, hi, self._storage.read_local(Read(ref, (lo, hi)))) for lo, hi, _ in targets
+            ]
+
+        async def send(member: Member, call: PushSlice) -> None:
+            with suppress(HypersumError):
+                await self._follower.peers.call(member.endpoint, call)
+
+        with suppress(HypersumError, OSError):  # With TimeoutError.
+            async with asyncio.timeout(PUSH_S):
+                await all_of(map(send, (member for *_, member in targets), await asyncio.to_thread(cut)))
+
+    async def on_push_slice(self, call: PushSlice) -> None:
+        if call.ref not in self._held:
+            self._held[call.ref] = monotonic(), call
+            self._held_bytes += len(call.data)
+        self.forget_old()
+
+    def forget_old(self) -> None:
+        for ref, (came_s, call) in list(self._held.items()):
+            if self._held_bytes <= HELD_BYTES and monotonic() - came_s < HELD_S:
+                break
+            self._held_bytes -= len(call.data)
+            del self._held[ref]
+
+    async def on_read_pushed(self, call: ReadPushed) -> bytes | None:
+        _, held = self._held.get(call.ref, (0, None))
+        if held and held.lo <= call.lo and call.hi <= held.hi:
+            data = memoryview(held.data)
+            with suppress(Corrupt):
+                return slice_tile(lambda at, size: data[at : at + size], len(data), call.lo, call.hi)
+        return None
+
+    async def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
+        # A call to itself, since only one of the node's processes holds them.
+        me, peers = self._follower.me, self._follower.peers
+        pushed = await peers.call(me.address, ReadPushed(ref, lo, hi)) if _is_pushed(ref) else None
+        return pushed or await self._storage.slice(ref, lo, hi)
+
+    async def part(self, part: Part) -> bytes:
+        return await self._storage.part(part)
+
+    async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
+        return await self._storage.save(blob, data, durable=durable)
+
+    async def compute(self, function: Callable[[], T]) -> T:
+        return await self._storage.compute(function)
+
+
+def _is_pushed(ref: Ref) -> bool:
+    return ref.size >= MIN_LEAF_BYTES and folder_of(ref.blob) == CAPTURES

@@ -1,0 +1,40 @@
+"""A round that follows a failed one does only what that left undone."""
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.work.band import Finished
+from tests.rounds.memory import Day
+
+
+def fail_on_a_lost_leaf():
+    """Return the day, its leaves with the lost one made again, and what its leads remember."""
+    day, finished = Day(), Finished()
+    day.add(40_000, merge=False)
+    leaves = [day.leaf(300, holder=holder) for holder in "abcdef" * 3 if holder != "f"]
+    leaves.append(lost := day.leaf(300, holder="f"))
+    day.blobs["again"] = day.blobs.pop(lost.ref.blob)
+    assert day.run(day.plan(leaves, "failed"), finished.remembering) == {lost.ref}
+    day.orders.clear()
+    return day, [*leaves[:-1], replace(lost, ref=replace(lost.ref, blob="again"))], finished
+
+
+def leaves_read(day):
+    return {one.ref.blob for order in day.orders for one in order.inputs if "/" not in one.ref.blob}
+
+
+def test_only_the_tasks_that_wanted_the_lost_leaf_run_again():
+    day, leaves, finished = fail_on_a_lost_leaf()
+    assert not day.run(day.plan(leaves, "next", resumes=["failed"]), finished.remembering)
+    assert "again" in leaves_read(day) and len(leaves_read(day)) <= 3
+    day.check()
+
+
+@pytest.mark.parametrize("resumes", [(), ["failed"]])
+def test_nothing_is_used_that_is_gone(resumes):
+    day, leaves, finished = fail_on_a_lost_leaf()
+    for blob in [blob for blob in day.blobs if blob.startswith("day/failed")]:
+        del day.blobs[blob]
+    assert not day.run(day.plan(leaves, "next", resumes=resumes), finished.remembering)
+    assert len(leaves_read(day)) == len(leaves)
+    day.check()
