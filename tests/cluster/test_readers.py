@@ -17,6 +17,7 @@ from hypersum.deploy import local
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.tile import block_index
+from hypersum.node.precedence import Precedence
 from hypersum.plan.receipt import Ref
 from hypersum.server import replies
 from hypersum.store.blobs import Blobs
@@ -99,14 +100,16 @@ def test_without_room_only_a_stalled_reader_gives_up_its_place(monkeypatch, tmp_
         monkeypatch.setattr(replies, name, limit)
     monkeypatch.setattr(replies, "monotonic", lambda: clock.now_s)
     follower = SimpleNamespace(me=SimpleNamespace(id="0"))
-    storage = SimpleNamespace(blobs=Blobs(tmp_path), follower=follower, room=lambda: (0, -1 if full else 1))
+    storage = SimpleNamespace(
+        precedence=Precedence(), blobs=Blobs(tmp_path), follower=follower, room=lambda: (0, -1 if full else 1)
+    )
 
     async def scenario():
         app, sender = web.Application(), replies.Replies(storage, 1)
 
         async def scan(request):
             try:
-                return await sender.scan(request, lambda: answer)
+                return await sender.scan(request, lambda _: answer, None)
             except Unavailable:
                 return web.Response(status=503)
 

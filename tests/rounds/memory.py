@@ -66,8 +66,8 @@ class Day:
         samples = sample_keys([cells], SHAPE.sample_stride, draw.randrange(1000))
         return LeafEntry(0, Ref(blob, (holder,), 0, len(data)), len(cells), samples)
 
-    def plan(self, leaves, round_id="1", **options):
-        workers = [Worker(name, 1) for name in "abcdef"]
+    def plan(self, leaves, round_id="1", down="", **options):
+        workers = [Worker(name, int(name not in down)) for name in "abcdef"]
         return plan_bands(
             day="day",
             round_id=round_id,

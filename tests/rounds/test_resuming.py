@@ -38,3 +38,9 @@ def test_nothing_is_used_that_is_gone(resumes):
     assert not day.run(day.plan(leaves, "next", resumes=resumes), finished.remembering)
     assert len(leaves_read(day)) == len(leaves)
     day.check()
+
+
+def test_others_gather_the_leaves_and_add_to_the_tiles_of_workers_that_are_down():
+    (day := Day()).add(40_000, merge=False)
+    assert not day.run(day.plan([day.leaf(300, holder=holder) for holder in "abcdef" * 2], down="ae"))
+    day.check()

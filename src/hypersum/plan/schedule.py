@@ -141,9 +141,7 @@ class Schedule:
         min((self._queues[worker] for worker in self._team), key=len).appendleft(task)
 
     def _may(self, worker: str, task: Task) -> bool:
-        if worker in self._guests:
-            return bool(task.kept) and worker in task.near
-        return worker in self._cores  # A seat may name a node that has no part in this round.
+        return worker in self._team or (worker in self._guests and bool(task.kept) and worker in task.near)
 
     def _is_ready(self, task: Task) -> bool:
         return all(task_id in self.results for task_id, _ in task.computed)
