@@ -22,7 +22,6 @@ def test_a_close_counts_again_what_a_silent_node_had_counted(start_cluster, how)
         os.kill(victim.pid, how)
         try:
             client.publish(day.day)
-            print(client.manifest(day.day).timeline)
             day.check(client)
         finally:
             os.kill(victim.pid, signal.SIGKILL)
