@@ -29,6 +29,7 @@ SCENARIOS = {
         runs.emptied,
         runs.lagging,
         runs.five,
+        runs.stripes,
         runs.upkeep,
         runs.rounds,
     )

@@ -61,12 +61,12 @@ class Episodes:
         shapes |= {self.crowded: 0.3, self.drain: 0.5}
         self.play(self.rng.choices(list(shapes), list(shapes.values()))[0])
 
-    def play(self, episode):
+    def play(self, episode, name=None):
         # Disks are copied some episodes before they come back as old ones.
         for machine in self.machines:
             if self.rng.random() < 0.15 or not machine.old_disk.exists():
                 machine.save_disk()
-        self.record.note("episode", shape=episode.__name__)
+        self.record.note("episode", shape=name or episode.__name__)
         episode()
         self.recover()
 
@@ -105,9 +105,9 @@ class Episodes:
         zone = self.control().zone
         return [machine for machine in self.machines if machine.zone == zone]
 
-    def overlap(self, groups):
+    def overlap(self, groups, steps=STEPS):
         """Give each group a fault of its own, all in force together. Then maybe strike during recovery."""
-        ends = [self.inject(self.kind(), group, self.rng.choice(STEPS)) for group in groups]
+        ends = [self.inject(self.kind(), group, self.rng.choice(steps)) for group in groups]
         self.rng.shuffle(ends)
         time.sleep(self.rng.choice((0, 0.5, 2, 4, 9)))
         for end in ends:

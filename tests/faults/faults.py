@@ -34,6 +34,7 @@ class Faults:
             if {
                 "any": True,
                 "upload": any(machine.disk.glob("drafts/*")),
+                "shard": any(".stripe-" in name for name in now - before),
                 "commit": new & {"captures", "journal"},
                 "merge": new - {"captures", "journal"},
                 "deletion": before - now,

@@ -15,7 +15,7 @@ from tests.faults.load import GaveUp, Load, Shape, wait_until_clear
 from tests.faults.lost_days import LostDays
 from tests.faults.machines import Machines
 from tests.faults.restores import Restores
-from tests.faults.scenarios import Blackouts, FiveControls, Flaky, Growth
+from tests.faults.scenarios import Blackouts, FiveControls, Flaky, Growth, Striping
 
 # Small and short, so that a minute sees splits, deep trees, expiry, repair and scrubbing.
 SETTINGS = {
@@ -130,7 +130,7 @@ def mixed(folder, seed, count, isolated, **cluster):
 
     # One cluster in four keeps whole copies instead of stripes.
     settings = {"data_stripes": 1 if seed % 4 == 0 else 4}
-    return local(folder, seed, script, shape=Shape(), isolated=isolated, settings=settings, **cluster)
+    return local(folder, seed, script, isolated=isolated, settings=settings, **{"shape": Shape()} | cluster)
 
 
 def power(folder, seed, count, isolated):
@@ -219,6 +219,12 @@ def lagging(folder, seed, count, isolated):
 def five(folder, seed, count, isolated):
     """At least `count` faults on a cluster with five control nodes, which mostly loses two of them."""
     return mixed(folder, seed, count, isolated, kind=FiveControls)
+
+
+def stripes(folder, seed, count, isolated):
+    """At least `count` faults, while large files are sent one after another."""
+    shape = Shape(files_per_s=1, day_s=8, bulk_s=1)
+    return mixed(folder, seed, count, isolated, kind=Striping, shape=shape)
 
 
 def upkeep(folder, seed, count, isolated):

@@ -85,6 +85,14 @@ class FiveControls(Episodes):
         self.play(self.rng.choices(list(shapes), list(shapes.values()))[0])
 
 
+class Striping(Episodes):
+    """The usual faults, each just as a machine takes a shard of a large file."""
+
+    def draw(self):
+        groups = [self.a_zone()] if self.rng.random() < 0.2 else [[machine] for machine in self.pair()]
+        self.play(lambda: self.overlap(groups, ["shard"]), "striping")
+
+
 class Growth(Episodes):
     """The usual episodes, and between them new nodes that join while a fault is in force."""
 
