@@ -4,6 +4,7 @@ python -m bench.sending DIR tiny [--files 2500 10000]
 python -m bench.sending DIR costs [--repeats 5] [--nodes 18]
 python -m bench.sending DIR faults [--repeats 5]
 python -m bench.sending DIR crowd
+sudo unshare --net python -m bench.sending DIR drops [--gigabytes 10]    (it needs nft)
 
 DIR must be new, and is removed afterwards. Every total is checked.
 """
@@ -12,6 +13,7 @@ import argparse
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -26,16 +28,19 @@ import numpy as np
 import zstandard
 
 from bench import plain_captures
+from bench.node_memory import peak_mib
 from hypersum.client.cluster import Cluster
 from hypersum.client.exchange import Exchange
 from hypersum.deploy import local
 from hypersum.periods import day_of
+from hypersum.plan import records
 from hypersum.protocol import api
 from tests.capture.forms import bulk
 
 NOON_S = (int(time.time()) // 86400 + 1) * 86400 + 43200
 DAY = day_of(NOON_S // 3600)
 LARGE_DAY = day_of(plain_captures.MIDNIGHT // 3600)
+TAP_HOST = "127.0.0.9"
 TINY_PACKETS, LARGE_PACKETS = 20, 3_000_000
 random = np.random.default_rng(0)
 
@@ -98,12 +103,12 @@ def tiny(options):
             wall_s, tap_s, megabytes = timed("send", tap, "--store", cluster.client_file)
             nodes_ms = 1000 * (cpu_s(cluster) - before_s - idle * wall_s) / files
             publish_s = timed("publish", DAY, "--store", cluster.client_file)[0]
-            check(client := Cluster(cluster.client_file), files * TINY_PACKETS)
-            node_bytes = max(report.memory_bytes for report in client.call(api.GetStatus()).reports.values())
+            check(Cluster(cluster.client_file), files * TINY_PACKETS)
+            node_mib = max(peak_mib(node.pid) for node in cluster.nodes)
         print(
             f"{files} files: send {wall_s:.1f} s ({tap_s:.1f} CPU-s, {megabytes:.0f} MB), "
             f"nodes {nodes_ms:.1f} ms a file, "
-            f"publish {publish_s:.1f} s, largest node {node_bytes / 2**20:.0f} MB"
+            f"publish {publish_s:.1f} s, largest node {node_mib:.0f} MiB"
         )
 
 
@@ -136,7 +141,8 @@ def costs(options):
                 flush=True,
             )
         kept = sum(path.stat().st_size for path in cluster.directory.glob("nodes/*/blobs/captures/*"))
-        print(f"disk: {kept / sent_bytes:.2f} times the files")
+        node_mib = max(peak_mib(node.pid) for node in cluster.nodes)
+        print(f"disk: {kept / sent_bytes:.2f} times the files; largest node {node_mib:.0f} MiB")
         check(Cluster(cluster.client_file), options.repeats * plain_captures.PACKETS, LARGE_DAY)
 
 
@@ -206,16 +212,65 @@ def crowd(options):
         done.set()
 
 
+def drops(options):
+    """One large file, through a link that loses everything for 5 s in every 20."""
+    if subprocess.getoutput("ip -o link show up"):
+        sys.exit("run this in a network namespace of its own")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    for path in large_files(options.dir / "tap", 1):
+        plain = zstandard.decompress(path.read_bytes())
+    frame, path = zstandard.compress(plain[24:], 3), options.dir / "large.pcap.zst"
+    frames = round(options.gigabytes * 1e9 / len(frame))
+    with path.open("wb") as file:
+        file.writelines([zstandard.compress(plain[:24]), *[frame] * frames])
+    rules = f"ip saddr {TAP_HOST} drop; ip daddr {TAP_HOST} drop;"
+    table = f"table ip cut {{ chain cut {{ type filter hook input priority 0; {rules} }}; }}"
+    done, outages, sent, run = threading.Event(), [], [], Exchange.run
+
+    def cut_the_link():
+        while not done.wait(15):
+            outages.append(subprocess.run(["nft", table], check=True))
+            time.sleep(5)
+            subprocess.run(["nft", "delete table ip cut"], check=True)
+
+    def counted(exchange, method, route, size, chunks, on_written):
+        return run(exchange, method, route, size, (sent.append(len(c)) or c for c in chunks), on_written)
+
+    def connect(address, timeout_s, _, connect=socket.create_connection):
+        return connect(address, timeout_s, (TAP_HOST, 0))
+
+    with cluster_in(options.dir / "cluster", options.nodes, "sqlite") as cluster:
+        (cutter := threading.Thread(target=cut_the_link)).start()
+        started_s = time.perf_counter()
+        try:
+            with patch("socket.create_connection", connect), patch.object(Exchange, "run", counted):
+                Cluster(cluster.client_file).upload("tap", "file", path)
+            seconds = time.perf_counter() - started_s
+        finally:
+            done.set()
+            cutter.join()
+        check(client := Cluster(cluster.client_file), frames * plain_captures.PACKETS, LARGE_DAY)
+        node_mib = max(peak_mib(node.pid) for node in cluster.nodes)
+        record_bytes = len(records.encode(client.receipts(LARGE_DAY)[0]))
+    print(
+        f"{seconds:.0f} s, {len(outages)} outages, sent {sum(sent) / path.stat().st_size:.2f} times the file"
+    )
+    print(f"largest node {node_mib:.0f} MiB; the receipt has {record_bytes:,} bytes")
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("dir", type=Path)
-    parser.add_argument("what", choices=["tiny", "costs", "faults", "crowd"])
+    parser.add_argument("what", choices=["tiny", "costs", "faults", "crowd", "drops"])
     parser.add_argument("--files", type=int, nargs="+", default=[2500, 10_000])
     parser.add_argument("--nodes", type=int, default=18)
+    parser.add_argument("--gigabytes", type=float, default=10)
     parser.add_argument("--repeats", type=int, default=5)
     options = parser.parse_args()
     options.dir.mkdir(parents=True)
     try:
-        {"tiny": tiny, "costs": costs, "faults": faults, "crowd": crowd}[options.what](options)
+        {"tiny": tiny, "costs": costs, "faults": faults, "crowd": crowd, "drops": drops}[options.what](
+            options
+        )
     finally:
         shutil.rmtree(options.dir)

@@ -181,7 +181,10 @@ class Spreading:
 
     def _ending(self) -> Ask:
         progress, last = self.progress, self.progress.runs[-1]
-        target = min((shard.target for shard in last.pieces[-1:] + last.shards), key=self._mistrust)
+        # A node that has been counting a large file for minutes is worth a second try.
+        excused = progress.counted_whole and len(progress.runs) > 1
+        targets = (shard.target for shard in last.pieces[-1:] + last.shards)
+        target = min(targets, key=lambda target: max(self._mistrust(target), excused))
         stripes = tuple(tuple((s.target.slot, s.kept) for s in run.shards) for run in progress.runs)
         counts = () if progress.counted_whole else (p.count for run in progress.runs for p in run.pieces)
         call = EndUpload(progress.ticket, self._name, stripes, tuple(counts), self._parent)
@@ -223,6 +226,8 @@ class Spreading:
         at_fault = [node for node, failed_s in self._doubted.items() if now_s - failed_s < PROOF_S]
         if isinstance(job, OpenUpload):
             self._opening, self._renewed_s = None, now_s
+            for node in job.doubted.difference(at_fault):  # The link was down, so it has another chance.
+                self._failures[node] = min(1, self._failures[node])
             self._on_lease(job, reply)
         else:
             self._on_done(job, reply, now_s)

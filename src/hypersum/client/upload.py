@@ -22,7 +22,7 @@ from hypersum.errors import Corrupt, HypersumError, Unavailable
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol.api import Call
 from hypersum.protocol.stripes import Bytes
-from hypersum.protocol.uploads import DropUpload, OpenUpload
+from hypersum.protocol.uploads import DropUpload, EndUpload, OpenUpload
 
 T = TypeVar("T")
 TICK_S = 0.25
@@ -52,7 +52,9 @@ class Upload:
     def __post_init__(self) -> None:
         self._events: SimpleQueue[tuple[_Attempt, Any]] = SimpleQueue()
         self._running: dict[Job, _Attempt] = {}
-        self._sent: dict[int, int] = {}  # Of each piece, at the furthest.
+        self._sent: dict[tuple[int, int], int] = {}  # Of each shard, at the furthest.
+        self._file_bytes: dict[int, int] = {}  # The same of each piece.
+        self._failure: HypersumError = Unavailable(f"the upload has got no further for {self.timeout_s:g} s")
         self._advanced_s = monotonic()
 
     def run(self, tap: str, name: str, body: Body | FileSource, parent: Parent | None) -> Ack:
@@ -90,7 +92,7 @@ class Upload:
                 self.call(DropUpload(ticket), patience_s=DROP_PATIENCE_S)
 
     def _drive(self, bookmark: Bookmark | None) -> Ack:
-        spreading, told = self._spreading, 0
+        spreading, told, settled = self._spreading, 0, 0
         while not spreading.ack:
             spreading.round_trip_s = self.transport.round_trip_s
             wanted = spreading.jobs(monotonic())
@@ -101,13 +103,27 @@ class Upload:
                 attempt, outcome = self._events.get(timeout=TICK_S)
                 if self._running.get(attempt.job) is attempt:
                     self._report(attempt.job, outcome)
-            if (sent := sum(self._sent.copy().values())) > told:
-                self._advanced_s = monotonic()
+            if (sent := sum(self._file_bytes.copy().values())) > told:
                 self.on_sent(told := sent)
+            if spreading.progress.settled > settled or any(map(self._may_take_long, self._running)):
+                settled, self._advanced_s = max(settled, spreading.progress.settled), monotonic()
+            # A call for a lease ends in time by itself, and knows the cause.
+            if (
+                not self._left_s()
+                and not spreading.ack
+                and not any(isinstance(j, OpenUpload) for j in self._running)
+            ):
+                raise self._failure
             if bookmark:
                 bookmark.save_if_due(spreading.progress)
                 spreading.resumable = bookmark.exists
         return spreading.ack
+
+    def _may_take_long(self, job: Job) -> bool:
+        """A pipe may be idle, and one node may have to count a huge file."""
+        progress = self._spreading.progress
+        counting = isinstance(job, Ask) and isinstance(job.call, EndUpload) and progress.counted_whole
+        return isinstance(job, Reach) or (counting and len(progress.runs) > 1)
 
     def _cancel(self, jobs: set[Job]) -> None:
         for job in jobs:
@@ -119,14 +135,13 @@ class Upload:
             return self._spreading.on_written(job)
         del self._running[job]
         if not isinstance(outcome, Exception):
-            if isinstance(job, Reach):
-                self._advanced_s = monotonic()
             return self._spreading.on_reply(job, outcome, monotonic())
-        if not isinstance(outcome, HypersumError) or not isinstance(job, Put | Ask) or not self._left_s():
+        if not isinstance(outcome, HypersumError) or not isinstance(job, Put | Ask):
             raise outcome
         # One node's certificate may be bad. If all are, the next lease says so.
         failure = Corrupt(str(outcome)) if isinstance(outcome, Untrusted) else outcome
         self._spreading.on_failure(job, failure, monotonic())
+        self._failure = outcome
         self.on_retry(outcome)
 
     def _left_s(self) -> float:
@@ -168,8 +183,11 @@ class Upload:
         return msgspec.msgpack.decode(reply, type=job.call.reply())
 
     def _shard(self, put: Put) -> Iterator[Bytes]:
-        piece, sent = put.head.first_piece + put.head.index, 0
-        for chunk in shard_chunks(self._source, put.offset, put.sizes, put.head.index):
+        head, sent = put.head, 0
+        for chunk in shard_chunks(self._source, put.offset, put.sizes, head.index):
             yield chunk
-            if put.head.index < len(put.sizes):
-                self._sent[piece] = max(self._sent.get(piece, 0), sent := sent + len(chunk))
+            if (sent := sent + len(chunk)) > self._sent.get(key := (head.first_piece, head.index), 0):
+                self._sent[key], self._advanced_s = sent, monotonic()
+            if head.index < head.pieces:
+                piece = head.first_piece + head.index
+                self._file_bytes[piece] = max(self._file_bytes.get(piece, 0), sent)

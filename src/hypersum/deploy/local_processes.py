@@ -76,7 +76,7 @@ def find_nodes(config_path: Path) -> dict[int, Path]:
             if config.samefile(config_path):
                 parent = int((process / "stat").read_bytes().rpartition(b")")[2].split()[1])
                 found[int(process.name)] = data.resolve(), parent
-    # A node's lanes have its command line.
+    # A node's children have its command line.
     return {pid: data for pid, (data, parent) in found.items() if parent not in found}
 
 

@@ -15,7 +15,7 @@ from hypersum.work.pieces import Packer
 
 T = TypeVar("T")
 GIVE_WAY_S = 0.1  # About one walk. So a shard gets a few megabytes a second, however many there are.
-COUNTS_PER_CORE = 4  # Each may hold 150 MB.
+COUNTS_PER_CORE = 3  # Each may hold 150 MB.
 
 
 def first_carry(parent: Parent | None) -> bytes | None:

@@ -8,7 +8,7 @@ import asyncio
 import logging
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
@@ -36,6 +36,7 @@ from hypersum.work.pieces import Pieces
 log = logging.getLogger(__name__)
 
 COMMIT_PATIENCE_S = 20.0  # Several changes of coordinator: sending the file again would cost more.
+LONG_COUNT_BYTES = 2**24
 LONG_COUNTS = 2  # Of large files that can't be cut, so that they leave threads for pieces.
 MAX_SETBACKS = 12  # Then the tap had better ask another node.
 TICK_S = 0.5
@@ -52,6 +53,7 @@ class Ingest:
         self.acknowledged_packets = 0
         self._captures, self._counting, self._pieces = captures, counting, pieces
         self._long_counts = asyncio.Semaphore(LONG_COUNTS)
+        self._counts: dict[tuple[Stored, Parent | None], asyncio.Future[Piece]] = {}
 
     async def open(self, call: uploads.OpenUpload, patience_s: float = api.CALL_S - 1) -> uploads.Lease:
         known = self.seals.open(call.ticket, Ticket) if call.ticket else None
@@ -88,12 +90,24 @@ class Ingest:
         return uploads.Ending(ack)
 
     async def _count_whole(self, upload: str, stored: Stored, parent: Parent | None) -> Piece:
-        turn = self._long_counts if stored.size > uploads.MAX_SHARD_BYTES else nullcontext()
-        async with turn, self._captures.open(stored, 0, stored.size) as stream:
-            counted = await self._counting.count(
-                stream, first_carry(parent), f"{CAPTURES}/{upload}", last=True
-            )
-        return Piece(0, stored.size, *counted)
+        async def count() -> Piece:
+            async with self._captures.open(stored, 0, stored.size) as stream:
+                prefix, carry = f"{CAPTURES}/{upload}", first_carry(parent)
+                return Piece(0, stored.size, *await self._counting.count(stream, carry, prefix, last=True))
+
+        async def count_in_turn() -> Piece:
+            try:
+                async with self._long_counts:
+                    return await count()
+            finally:
+                asyncio.get_running_loop().call_later(uploads.LEASE_S, self._counts.pop, (stored, parent))
+
+        if stored.size <= LONG_COUNT_BYTES:
+            return await count()
+        # It outlasts the request, so that a sender whose link drops now and then can ask again.
+        if (stored, parent) not in self._counts:
+            self._counts[stored, parent] = asyncio.ensure_future(count_in_turn())
+        return await asyncio.shield(self._counts[stored, parent])
 
     async def _offer(self, offer: Offer) -> Verdict:
         admitted = await self.follower.ask(Admit(self.follower.me.id, offer), COMMIT_PATIENCE_S)

@@ -1,11 +1,11 @@
-"""A node of several cores: a front process, and a forked lane for each core.
+"""A node of several cores: a front process, and a forked child for each core.
 
 One interpreter keeps only about two cores busy, since its event loop does all the TLS and its threads
-queue for one lock. So the lanes serve every connection, and move, count, add and scan the data. The front
+queue for one lock. So the children serve every connection, and move, count, add and scan the data. The front
 has all that a node may have only once: heartbeats, the disk's label, repairs and the coordinator.
 
-To the cluster they are one node, with one address and one disk. They also fail as one: the lanes die
-with the front, and the front ends when a lane does.
+To the cluster they are one node, with one address and one disk. They also fail as one: the children die
+with the front, and the front ends when a child does.
 """
 
 import asyncio
@@ -25,12 +25,12 @@ from msgspec.structs import replace
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig
-from hypersum.server.lanes import JOBS, fork_lanes
+from hypersum.server.children import JOBS, fork_children
 from hypersum.server.links import (
     FOLLOW_S,
     POLL_S,
+    Child,
     CountAcknowledged,
-    Lane,
     Link,
     LinkedFollower,
     Remember,
@@ -64,41 +64,41 @@ class Front(Node):
 
     def __init__(self, config: ClusterConfig, config_dir: Path, folder: Path, me: api.Member) -> None:
         super().__init__(config, config_dir, folder, me, LinkedFollower, SharedBlobs)
-        self._link, self._lanes = Link(self), list[Lane]()
+        self._link, self._children = Link(self), list[Child]()
         self._accepted = asyncio.Queue[socket.socket]()
-        self._lost_lane = False
+        self._lost_child = False
 
     def fork(self, scanner: Scanner) -> None:
-        self._lanes = self.follower.lanes = fork_lanes(self, self._link, scanner)
+        self._children = self.follower.children = fork_children(self, self._link, scanner)
         self.handlers.update(dict.fromkeys(JOBS, self._give))
         self.handlers[Remember] = lambda call: self.follower.remember(call.witness)
 
     async def _give(self, call: api.Call[T]) -> T:
-        lane = min(awake(self._lanes), key=lambda lane: (lane.jobs, len(lane.uploads)))
-        lane.jobs += 1
+        child = min(awake(self._children), key=lambda child: (child.jobs, len(child.uploads)))
+        child.jobs += 1
         try:
-            return await lane.link.ask(call)
+            return await child.link.ask(call)
         finally:
-            lane.jobs -= 1
+            child.jobs -= 1
 
     def report(self) -> api.NodeReport:
-        reports = [own := super().report(), *(lane.report for lane in self._lanes if lane.report)]
+        reports = [own := super().report(), *(child.report for child in self._children if child.report)]
         return replace(
             own,
-            uploads=(*own.uploads, *(upload for lane in self._lanes for upload in lane.uploads)),
+            uploads=(*own.uploads, *(upload for child in self._children for upload in child.uploads)),
             damaged=sum(report.damaged for report in reports),
             memory_bytes=sum(report.memory_bytes for report in reports),
             cpu_s=sum(report.cpu_s for report in reports),
         )
 
     async def acknowledged_packets(self) -> int:
-        async def ask(lane: Lane) -> None:
-            with suppress(HypersumError, TimeoutError):  # A stalled lane's last count stands.
+        async def ask(child: Child) -> None:
+            with suppress(HypersumError, TimeoutError):  # A stalled child's last count stands.
                 async with asyncio.timeout(FOLLOW_S):
-                    lane.acknowledged_packets = await lane.link.ask(CountAcknowledged())
+                    child.acknowledged_packets = await child.link.ask(CountAcknowledged())
 
-        await all_of(map(ask, self._lanes))
-        return self.ingest.acknowledged_packets + sum(lane.acknowledged_packets for lane in self._lanes)
+        await all_of(map(ask, self._children))
+        return self.ingest.acknowledged_packets + sum(child.acknowledged_packets for child in self._children)
 
     async def listen(self, runner: web.AppRunner, host: str, port: int) -> asyncio.Server:
         await web.SockSite(runner, self._link.listener, backlog=BACKLOG).start()
@@ -110,7 +110,7 @@ class Front(Node):
             *super().duties(),
             self._deal(),
             self._supervise(),
-            *(lane.link.watch() for lane in self._lanes),
+            *(child.link.watch() for child in self._children),
         ]
 
     async def run(
@@ -119,11 +119,11 @@ class Front(Node):
         try:
             await super().run(app, listen, on_listening)
         finally:
-            for lane in self._lanes:
-                os.kill(lane.pid, signal.SIGKILL)
-            for lane in self._lanes:
-                os.waitpid(lane.pid, 0)
-        if self._lost_lane:
+            for child in self._children:
+                os.kill(child.pid, signal.SIGKILL)
+            for child in self._children:
+                os.waitpid(child.pid, 0)
+        if self._lost_child:
             raise HypersumError(f"a process of node {self.me.id} was killed, perhaps for lack of memory")
 
     async def _deal(self) -> None:
@@ -132,18 +132,18 @@ class Front(Node):
         while True:
             with await self._accepted.get() as connection:
                 for turn in turns:
-                    lanes = awake(self._lanes)
+                    children = awake(self._children)
                     with suppress(OSError):  # That one has hundreds waiting already.
-                        socket.send_fds(lanes[turn % len(lanes)].dealing, [b"."], [connection.fileno()])
+                        socket.send_fds(children[turn % len(children)].dealing, [b"."], [connection.fileno()])
                         break
                     await asyncio.sleep(POLL_S)
 
     async def _supervise(self) -> None:
-        """Take back what a stalled lane was dealt, and stop the node when a lane has ended."""
-        while not any(os.waitid(os.P_PID, lane.pid, ENDED) for lane in self._lanes):
-            for lane in set(self._lanes).difference(awake(self._lanes)):
-                for connection in lane.take_dealt():
+        """Take back what a stalled child was dealt, and stop the node when a child has ended."""
+        while not any(os.waitid(os.P_PID, child.pid, ENDED) for child in self._children):
+            for child in set(self._children).difference(awake(self._children)):
+                for connection in child.take_dealt():
                     self._accepted.put_nowait(connection)
             await asyncio.sleep(10 * POLL_S)
-        self._lost_lane = True
+        self._lost_child = True
         self.stop.set()

@@ -1,4 +1,4 @@
-"""How a node's front and its lanes reach each other, and the little memory that they share.
+"""How a node's front and its children reach each other, and the little memory that they share.
 
 All of it is made before they fork, so that every process has it.
 """
@@ -30,8 +30,8 @@ from hypersum.store.blobs import Blobs
 T = TypeVar("T")
 _forking = multiprocessing.get_context("fork")
 
-FOLLOW_S = 0.7  # How long an echo waits for the lanes' reports. A late lane's last one stands.
-STALL_S = 2.5  # A lane that leaves a heartbeat unanswered for longer is passed over.
+FOLLOW_S = 0.7  # How long an echo waits for the children's reports. A late child's last one stands.
+STALL_S = 2.5  # A child that leaves a heartbeat unanswered for longer is passed over.
 POLL_S = 0.02
 PASSED_HEADERS = "Authorization", PROTOCOL_HEADER, api.DISK_HEADER
 
@@ -41,7 +41,7 @@ class Remember(api.Call[None], frozen=True):
 
 
 class CountAcknowledged(api.Call[int], frozen=True):
-    """Return the packets that a lane has acknowledged."""
+    """Return the packets that a child has acknowledged."""
 
 
 class Link(Peers):
@@ -80,8 +80,8 @@ class Link(Peers):
             return response
 
 
-class Lane:
-    """The front's view of a lane."""
+class Child:
+    """The front's view of a child."""
 
     def __init__(self, node: Node) -> None:
         self.link = Link(node)
@@ -109,24 +109,24 @@ class Lane:
             self.report, self._unanswered_since_s = (await self.link.ask(heartbeat)).report, inf
 
 
-def awake(lanes: Sequence[Lane]) -> Sequence[Lane]:
+def awake(children: Sequence[Child]) -> Sequence[Child]:
     """If all seem stalled, all are tried, or no heartbeat could come in to show otherwise."""
-    return [lane for lane in lanes if not lane.stalled] or lanes
+    return [child for child in children if not child.stalled] or children
 
 
 class LinkedFollower(Follower):
-    """The front's passes each heartbeat on to the lanes'. Only the front's writes the disk's label."""
+    """The front's passes each heartbeat on to the children's. Only the front's writes the disk's label."""
 
-    lanes: Sequence[Lane] = ()
+    children: Sequence[Child] = ()
     front: Link | None = None
 
     async def on_heartbeat(self, heartbeat: messages.Heartbeat) -> messages.Echo:
         echo = await super().on_heartbeat(heartbeat)
-        if not self.lanes or self.heartbeat is not heartbeat:
+        if not self.children or self.heartbeat is not heartbeat:
             return echo
         heartbeat = replace(heartbeat, via=self.me.address)
-        tasks = {lane: asyncio.create_task(lane.follow(heartbeat)) for lane in self.lanes}
-        await asyncio.wait([tasks[lane] for lane in awake(self.lanes)], timeout=FOLLOW_S)
+        tasks = {child: asyncio.create_task(child.follow(heartbeat)) for child in self.children}
+        await asyncio.wait([tasks[child] for child in awake(self.children)], timeout=FOLLOW_S)
         return replace(echo, report=self._report())
 
     async def remember(self, witness: Witness) -> None:

@@ -165,7 +165,7 @@ class Replies:
                 if reply.spooled:
                     read_at = stack.enter_context(await _on(self._senders, partial(self._spool, answer))).at
                 del answer
-            # It states no length, so that a lane which passes it on doesn't wait to have it whole.
+            # It states no length, so that a child which passes it on doesn't wait to have it whole.
             await reply.start(response := web.StreamResponse(), b"")
             return await self._send(reply, response, read_at, 0, size)
 

@@ -1,4 +1,4 @@
-"""A lane: a forked copy of a node, which serves the connections that it is dealt and does the bulk work.
+"""A child process: a forked copy of a node, which serves the connections dealt to it and does the bulk work.
 
 What a node may do only once, it passes on to the front. It never outlives the front.
 """
@@ -23,16 +23,16 @@ from hypersum.errors import HypersumError
 from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.node.transport import peer_route
 from hypersum.protocol import api, messages, uploads
-from hypersum.server.links import CountAcknowledged, Lane, Link, LinkedFollower
+from hypersum.server.links import Child, CountAcknowledged, Link, LinkedFollower
 from hypersum.server.node import BACKLOG, DISK_THREADS, ROUTINE_S, Node, start
 from hypersum.server.routes import Routes
 from hypersum.store.source import Scanner
 
 log = logging.getLogger(__name__)
 
-# Each of these goes to the least busy lane.
+# Each of these goes to the least busy child.
 JOBS = messages.Add, messages.CountStored, messages.FindIdentities
-# These stay in the lane that has their connection.
+# These stay in the child that has their connection.
 LOCAL = (
     messages.Read,
     messages.HasBlobs,
@@ -44,32 +44,32 @@ LOCAL = (
 PR_SET_PDEATHSIG = 1
 
 
-def fork_lanes(node: Node, front: Link, scanner: Scanner) -> list[Lane]:
+def fork_children(node: Node, front: Link, scanner: Scanner) -> list[Child]:
     """Start one for each core. Only the front returns from this."""
-    front_pid, lanes = os.getpid(), [Lane(node) for _ in range(node.me.cores)]
-    for lane in lanes:
-        lane.pid = os.fork()
-        if not lane.pid:
+    front_pid, children = os.getpid(), [Child(node) for _ in range(node.me.cores)]
+    for child in children:
+        child.pid = os.fork()
+        if not child.pid:
             try:
                 _tether(front_pid)
-                uvloop.run(_serve(node, front, lane, lanes, scanner))
+                uvloop.run(_serve(node, front, child, children, scanner))
             except BaseException:
-                log.exception("a lane failed")
+                log.exception("a child failed")
             finally:
                 os._exit(1)
-    return lanes
+    return children
 
 
 def _tether(front_pid: int) -> None:
-    """However the front ends, no lane goes on writing to its disk. It alone hears a request to stop."""
+    """However the front ends, no child goes on writing to its disk. It alone hears a request to stop."""
     if ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL) or os.getppid() != front_pid:
         os._exit(1)
     for number in signal.SIGTERM, signal.SIGINT:
         signal.signal(number, signal.SIG_IGN)
 
 
-async def _serve(node: Node, front: Link, lane: Lane, lanes: Sequence[Lane], scanner: Scanner) -> None:
-    """Turn this process's copy of the node into a lane."""
+async def _serve(node: Node, front: Link, child: Child, children: Sequence[Child], scanner: Scanner) -> None:
+    """Turn this process's copy of the node into a child."""
     loop = asyncio.get_running_loop()
     loop.set_default_executor(ThreadPoolExecutor(DISK_THREADS, "disk"))
     node.me, node.storage.cores = replace(node.me, cores=1), ThreadPoolExecutor(1, "compute")
@@ -78,10 +78,10 @@ async def _serve(node: Node, front: Link, lane: Lane, lanes: Sequence[Lane], sca
     node.follower.front = front
     fronts = node.handlers.keys() - {*JOBS, *LOCAL, messages.Heartbeat}
     node.handlers.update(dict.fromkeys(fronts, front.ask))
-    public = await start(_LaneRoutes(node, scanner, front, lanes).application())
+    public = await start(_ChildRoutes(node, scanner, front, children).application())
     node.handlers[CountAcknowledged] = lambda _: node.acknowledged_packets()
     private = await start(Routes(node, scanner).application())  # Unreferenced, it would stop listening.
-    await web.SockSite(private, lane.link.listener, backlog=BACKLOG).start()
+    await web.SockSite(private, child.link.listener, backlog=BACKLOG).start()
 
     async def greet(connection: socket.socket) -> None:
         assert public.server
@@ -89,11 +89,11 @@ async def _serve(node: Node, front: Link, lane: Lane, lanes: Sequence[Lane], sca
             await loop.connect_accepted_socket(public.server, connection, ssl=node.identity.server_context)
 
     def take() -> None:
-        for connection in lane.take_dealt():
+        for connection in child.take_dealt():
             group.create_task(greet(connection))
 
     async with asyncio.TaskGroup() as group:
-        loop.add_reader(lane.dealt, take)
+        loop.add_reader(child.dealt, take)
         group.create_task(node.peers.watch())
         group.create_task(front.watch())
         while True:
@@ -102,12 +102,12 @@ async def _serve(node: Node, front: Link, lane: Lane, lanes: Sequence[Lane], sca
                 node.identity.renew_if_due()
 
 
-class _LaneRoutes(Routes):
-    """Those of the connections that a lane is dealt."""
+class _ChildRoutes(Routes):
+    """Those of the connections that a child is dealt."""
 
-    def __init__(self, node: Node, scanner: Scanner, front: Link, lanes: Sequence[Lane]) -> None:
+    def __init__(self, node: Node, scanner: Scanner, front: Link, children: Sequence[Child]) -> None:
         super().__init__(node, scanner)
-        self._front, self._lanes = front, lanes
+        self._front, self._children = front, children
         calls = (peer_route(kind) for kind in node.handlers if kind not in LOCAL)
         self._fronts = {ADVERT_ROUTE, "/v1/metrics", *calls}
 
@@ -120,6 +120,6 @@ class _LaneRoutes(Routes):
         return super()._guarded(role, either)
 
     async def _scan(self, request: web.Request) -> web.StreamResponse:
-        """The same question goes to the same lane, which may remember the answer."""
+        """The same question goes to the same child, which may remember the answer."""
         body = await self._body(request)
-        return await self._lanes[zlib.crc32(body) % len(self._lanes)].link.pass_on(request, body)
+        return await self._children[zlib.crc32(body) % len(self._children)].link.pass_on(request, body)

@@ -40,7 +40,7 @@ def alone(start_cluster):
     return cluster, start(cluster)
 
 
-def lanes_of(node):
+def children_of(node):
     children = Path(f"/proc/{node.pid}/task/{node.pid}/children").read_text().split()
     assert len(children) == CORES
     return list(map(int, children))
@@ -50,16 +50,16 @@ def report_of(client):
     return client.call(api.GetStatus()).reports["0"]
 
 
-def send_through_each_lane(cluster, day, times=2):
+def send_through_each_child(cluster, day, times=2):
     for _ in range(times * CORES):
         with connect(cluster) as client:
             day.send(client)
 
 
-def test_what_the_lanes_did_adds_up_to_one_node(alone):
+def test_what_the_children_did_adds_up_to_one_node(alone):
     cluster, node = alone
     label = Path(node.dir, "disk.json")
-    send_through_each_lane(cluster, day := Day(DAY))
+    send_through_each_child(cluster, day := Day(DAY))
     with connect(cluster) as client:
         before = json.loads(label.read_text())["witness"][1]
         day.send(client)
@@ -75,7 +75,7 @@ def test_what_the_lanes_did_adds_up_to_one_node(alone):
     assert find_nodes(cluster.directory / "cluster.toml") == {node.pid: Path(node.dir)}
 
 
-def test_every_lane_learns_of_tokens(alone):
+def test_every_child_learns_of_tokens(alone):
     cluster, _ = alone
     secret, own = "s" * 32, cluster.directory / "reader.toml"
     own.write_text(cluster.client_file.read_text().replace(cluster.config.admin_token, secret))
@@ -99,34 +99,34 @@ def test_a_carry_reaches_whichever_process_counts_the_next_piece(alone, monkeypa
 
 
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM])
-def test_the_lanes_end_with_the_front_even_if_paused(alone, how):
+def test_the_children_end_with_the_front_even_if_paused(alone, how):
     cluster, node = alone
-    send_through_each_lane(cluster, day := Day(DAY), times=1)
-    os.kill((lanes := lanes_of(node))[0], signal.SIGSTOP)
+    send_through_each_child(cluster, day := Day(DAY), times=1)
+    os.kill((children := children_of(node))[0], signal.SIGSTOP)
     end(node, how=how)
-    wait_for(lambda: all(map(has_ended, lanes)), "the lanes end")
+    wait_for(lambda: all(map(has_ended, children)), "the children end")
     start(cluster)
     with connect(cluster) as client:
         client.publish(DAY)
         day.check(client)
 
 
-def test_the_node_ends_with_a_lane_and_says_why(alone):
+def test_the_node_ends_with_a_child_and_says_why(alone):
     _, node = alone
-    os.kill((lanes := lanes_of(node))[1], signal.SIGKILL)
+    os.kill((children := children_of(node))[1], signal.SIGKILL)
     assert os.waitstatus_to_exitcode(os.waitpid(node.pid, 0)[1]) == 1
-    assert all(map(has_ended, lanes))
+    assert all(map(has_ended, children))
     assert "a process of node 0 was killed" in node.log.read_text().splitlines()[-1]
 
 
-def test_a_stalled_lane_is_passed_over_until_it_wakes(alone):
+def test_a_stalled_child_is_passed_over_until_it_wakes(alone):
     cluster, node = alone
     day = Day(DAY)
-    for lane in lanes_of(node)[:2]:
-        os.kill(lane, signal.SIGSTOP)
-        send_through_each_lane(cluster, day, times=1)
+    for child in children_of(node)[:2]:
+        os.kill(child, signal.SIGSTOP)
+        send_through_each_child(cluster, day, times=1)
         with connect(cluster) as client:
             client.rebuild(DAY)
             day.check(client)
             assert b"hypersum_acknowledged_packets_total" in client.metrics(node.address)
-        os.kill(lane, signal.SIGCONT)
+        os.kill(child, signal.SIGCONT)
