@@ -1,6 +1,7 @@
 """Commands that report what a store holds: days, manifest, verify, query, top and stats."""
 
 import sys
+from contextlib import suppress
 from enum import StrEnum
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -10,6 +11,7 @@ from msgspec.structs import asdict, astuple
 from hypersum.cli.common import Json, Store, note, overlap_text, print_json, print_table, printable
 from hypersum.cli.selection import CELL_OPTIONS, LabelFiles, Length, open_labels, print_rows, selects
 from hypersum.errors import Corrupt, HypersumError
+from hypersum.periods import parse_day
 
 if TYPE_CHECKING:
     from collections.abc import Iterable, Sequence
@@ -41,9 +43,11 @@ def days(store: Store, as_json: Json = False) -> None:
 
     source = open_source(store)
     published = source.days()
-    for info in published[-2:]:  # A year's manifests would take too long. Every other reader says it.
-        if caveat := published_early(source.manifest(info.day)):
-            note(caveat)
+    # A year's manifests would take too long, and every other reader says this of any day.
+    for info in (info for info in published[-2:] if info.day >= parse_day("yesterday")):
+        with suppress(HypersumError):  # The list is still right while a manifest can't be read.
+            if caveat := published_early(source.manifest(info.day)):
+                note(caveat)
     if as_json:
         print_json(published)
     else:

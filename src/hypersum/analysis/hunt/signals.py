@@ -163,13 +163,10 @@ class Survey(Reduction[Sightings], frozen=True):
         rules, section = self.rules, layers[0].section
         if len(layers) != len(HOURS) + 1 + len(rules.growth):
             raise HypersumError("a survey needs a layer for each hour, and for each day that it compares")
-        hosts, subnets = (
-            _table(layers, rollup.bits(section.address_size), rules.min_packets, peers)
-            for rollup, peers in ((Lengths(), MIN_PEERS), (SUBNET, np.inf))
-        )
-        wider = (
-            _table(layers, lengths.bits(section.address_size), rules.min_packets, np.inf)
-            for lengths in (WIDER if section.by_destination else ())
+        samples = [_samples(day, rules.min_packets) for day in layers[WHOLE_DAY:]]
+        hosts, subnets, *wider = (
+            _table(layers, samples, lengths.bits(section.address_size), rules.min_packets)
+            for lengths in (Lengths(), SUBNET, *(WIDER if section.by_destination else ()))
         )
         return Sightings(
             hosts[_with_ends(rules.odd_hosts(hosts, section.by_destination))],
@@ -241,15 +238,23 @@ def _roaming(day: Cells, before: Cells) -> Rows:
     return found[_with_ends(never_twice(found))]
 
 
-def _table(layers: Sequence[Cells], bits: int, packets: int, peers: float) -> Rows:
-    """Tabulate the prefixes that have so many packets or peers in some layer, and the first and last."""
-    large = []
-    for day in layers[WHOLE_DAY:]:  # What is large in an hour is large in its day.
-        # A prefix either holds one of every MIN_PEERS-th cell, or has its packets in fewer cells.
-        marks = day.counts > packets // MIN_PEERS
-        marks[::MIN_PEERS] = True
-        rows = look_up(prefixes_of(day.keys[np.flatnonzero(_with_ends(marks))], bits), bits, [day])
-        large.append(rows.addresses[_with_ends(((rows.packets >= packets) | (rows.degree >= peers))[:, 0])])
+def _samples(day: Cells, packets: int) -> tuple[Words, Words]:
+    """Return a key from every run of so many packets, and then also from every run of MIN_PEERS cells."""
+    steps = np.cumsum(day.counts) // np.uint64(max(packets, 1))
+    marks = _with_ends(np.diff(steps, prepend=steps[:1]) != 0)
+    heavy = day.keys[np.flatnonzero(marks)]
+    marks[::MIN_PEERS] = True
+    return heavy, day.keys[np.flatnonzero(marks)]
+
+
+def _table(layers: Sequence[Cells], samples: Sequence[tuple[Words, Words]], bits: int, packets: int) -> Rows:
+    """Tabulate the prefixes with so many packets on some day, hosts with MIN_PEERS, and the two ends."""
+    # What is large in an hour is large in its day.
+    large, are_hosts = [], bits == 8 * layers[0].section.address_size
+    for day, keys in zip(layers[WHOLE_DAY:], samples, strict=True):
+        rows = look_up(prefixes_of(keys[are_hosts], bits), bits, [day])
+        marks = (rows.packets >= packets) | (are_hosts & (rows.degree >= MIN_PEERS))
+        large.append(rows.addresses[_with_ends(marks[:, 0])])
     return table(large, bits, layers)
 
 
