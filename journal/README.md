@@ -6,6 +6,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | File | Subject |
 | --- | --- |
 | [addition](addition.md) | Adding sorted cells |
+| [address-lists](address-lists.md) | Address lists: what a line means, and a million of them |
 | [associative-array](associative-array.md) | An associative array that streams |
 | [band-weights](band-weights.md) | Weighing a round's work |
 | [baseline](baseline.md) | The baseline |

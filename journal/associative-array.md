@@ -41,3 +41,15 @@ filters. Not taken: integers as positions, floating-point values, and `min` for 
 
 Overflow is ruled out by doing each operation in floating point first, and refusing at 2^62. That doubles the arithmetic, and
 `@` multiplies twice. Nothing is cached, so an expression that is used twice is read twice.
+
+## What users' programs showed
+
+- **Unaddressed packets as cells were a mistake.** They made a host of `unaddressed`, and a link in `A & A.T`. Leaving them out altogether would break
+  `day.sum()`. So they still travel in the stream, but only sums and multiples keep them, and only `sum()`, `unaddressed` and tables show them.
+  The price is that iterating over a day no longer adds up to `day.sum()`.
+- **The product narrowed a rolled-up key to its first address**, and lost the rest of the prefix. The random test had never drawn a roll-up inside an expression.
+  Each term now knows the prefix lengths of its rows and columns, and the test draws them at every level.
+- **A tree of operators overflowed the stack** at a few hundred terms. Rebalancing helps only operators that associate, so cell-by-cell arithmetic is a flat program
+  over one merge of all its operands. A sum of different days of one store becomes one view, which the nodes add.
+- **A vector as an index went through text.** Its keys now become ranges directly: 770,405 keys took 14.0 s, and now take 0.7 s.
+- **Division brought floating point in** after all. Nothing else turns an integer into a float, so counts stay exact.

@@ -54,3 +54,26 @@ every larger one was too.
 Quiet days gave no finding. Planted days with earlier days gave one other finding each, the `change` above. The subnets of the ten heavy flooding sources also fire, and are not counted, since they did change.
 
 The generator's hosts keep steady rates all day. Real hosts have office hours and nightly jobs, so expect more findings on real traffic, which we have not tried.
+
+## Events that last, and three that are spread out
+
+The choice above was wrong about what the third option adds: "reported the day before" meant that a scan which went on was found once and never again.
+
+| Option | Earlier days in the pass | What it sees |
+| --- | --- | --- |
+| The latest day | 1 | The first day of an event only |
+| Every day | 7 | Everything. Not built: it reads about twice the cells of the next (projected) |
+| The latest and the oldest (chosen) | 2 | Any change that began within the baseline and has lasted. It misses an event that both of those days had, and the days between didn't |
+
+The median of the earlier days would have gone silent on an event's fifth day, so the rule now also fires on a step that has lasted.
+
+- **A slow scan** is a source whose peers of today and of yesterday don't overlap. The nodes test that, and the client checks the week's union for those that pass.
+  At first the 2,000 candidates with most peers were kept, and one flood's reflectors crowded out every scan of 100 a day. Those that were active on both days now go first.
+- **A carpet** is judged before anything else, and takes its hosts, subnets and sources with it. Otherwise twelve reflectors are twelve scanners, and a /22 is 1,024 floods.
+- **A reflection** at 1.5 packets a source stood exactly on the old limit of "under 1.5", which is now 2. On a busy host it hides among the usual packets, so a second rule looks only at sources.
+
+All this made a hunt of a folder with six earlier days slower: 3.1 to 3.5 s against 0.4.0's 1.9 to 2.3, in alternating runs on a loaded machine.
+Most of the survey's time went to looking up every prefix with a cell above a hundredth of the least size. Sampling at each step of the running
+packet total finds the same prefixes, and brought it to 2.1 to 3.2 s against 1.9 to 2.2. The benchmark's findings were the same before and after.
+
+`--follow` runs this same hunt on each new snapshot. A hunt of only the new cells would be cheaper, but every rule compares with other hours.

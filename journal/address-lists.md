@@ -1,0 +1,46 @@
+# Address lists: what a line means, and a million of them
+
+## The problem
+
+Release 0.4.0 took every word of a list as an address. So `192.0.2.0 255.255.255.128` selected two hosts, a row that began with a
+semicolon vanished, and feeds with other columns were refused. A million entries took 47 s and 1.3 GB.
+
+## What a line means
+
+| Option | Why not, or why |
+| --- | --- |
+| Pick out whatever looks like an address | It takes every feed, but drops a mistyped address in silence, and takes a reporter's address for an indicator |
+| Refuse all but plain lists | It is safe, but users then convert feeds by hand, which is where the masks go wrong |
+| Decide what each column is from the first 1,000 rows, and hold every row to that (chosen) | A bad cell in an address column is still refused with its line. Where two readings are plausible, it refuses and names both |
+
+A mapped address selects both its IPv4 and its IPv6 form, since packets can carry the second. The whole block `::ffff:0:0/96` doesn't: it is in lists of
+bogons, and as `--exclude` it would have removed all of IPv4.
+
+**A wrong guess.** We first decoded with charset-normalizer, limited to five encodings. It read the ASCII line `10.0.0.1 ; 10.0.0.2` as UTF-16. Without that
+encoding it still read a UTF-8 table with one Cyrillic name as Windows-1252. Columns of numbers give a statistical detector nothing to work with. ftfy's
+`guess_bytes` has fixed rules: a byte-order mark, then UTF-8, then Windows-1252.
+
+## Speed
+
+These are single runs of `stats --either` with a million entries, on a folder with a day of 4.2 million cells, on a loaded machine.
+
+| Step | Plain list | CSV feed | Largest process |
+| --- | --- | --- | --- |
+| 0.4.0 | 47.2 s | Refused | 1,340 MB |
+| `inet_pton` for plain words; sets as arrays; long lists planned as 16,384 ranges, and cut to each scan's rows | 4.0 s | 16.9 s | 243 MB |
+| IPv4 bounds as 32 bits; a feed's row skips the checks if it is shaped like the last | 3.8 s | 5.4 s | 188 MB |
+
+The aim was a tenth of both. The memory misses it: a list of columns can't be cut to a scan's range, so each scan under way holds a copy.
+
+## `seen`
+
+Exact peers over a week need the cells, so the entries' cells of each day go through an external sort, keyed by entry and peer. That also gives each
+entry's first and last day, and only those days are read by the hour.
+
+For 5,000 addresses over seven such days, one scan for each hour and one day at a time took 6.3 s. One scan across a day's 24 hours, with four days
+streaming at once, took 2.5 s. We did not build the alternative that reads all 168 hours for every entry.
+
+## The same temporary file bounds a roll-up
+
+A rolled-up row that spans scans used to wait in memory. `export --rollup 24,64` of one IPv6 row took 472 MB with 12 million peers and 680 MB with 48 million.
+With the pieces in a temporary file it took 416, 475, and with 96 million peers 329 MB. What remains is the answers that are fetched ahead.
