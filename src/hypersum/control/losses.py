@@ -93,5 +93,10 @@ class Losses:
             if not day.awaited:
                 raise HypersumError(f"{name} may yet be published: run `hypersum publish {name}` first")
             # Other failures prove little: after the loss of a tile one round fails, and the next heals it.
-            if not self._rounds.failure(name).missing or not (loss.captures or loss.snapshot):
+            if not self._rounds.failure(name).missing or not (self._lacks(day, loss) or loss.snapshot):
                 raise Busy(f"{name} may yet be published")
+
+    def _lacks(self, day: Day, loss: Loss) -> bool:
+        """Whether a lost capture is in no snapshot. If only a rebuild needs it, `salvage` calls that off."""
+        ledger, start = self._index.loaded(day.day), 0 if day.newest and day.newest.left_out else day.included
+        return ledger is not None and any(r.id in loss.captures for r in ledger.receipts[start:])

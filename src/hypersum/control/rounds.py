@@ -274,7 +274,8 @@ class Rounds:
         await index.ledger(name)
         if state.halted:
             raise Unavailable(state.halted)
-        if index.day(name).archived:  # Then this snapshot is the only place of something.
+        # Then this snapshot is the only place of something.
+        if index.day(name).archived or index.archives(name, pointer, new.receipts):
             refs = pointer.manifest.ref, *contents.refs()
             state.require_all_copies(
                 ref for ref in refs if owner_of(ref.blob) in (round_.id, *round_.resumes)

@@ -66,7 +66,7 @@ class Follower:
         self._grants: dict[bytes, api.Token] = {}
         self._fetched: View | None = None
         self._heard_s = self._saved_s = -TRUST_VIEW_S
-        self._saving = asyncio.Lock()
+        self._saving, self._new_term = asyncio.Lock(), asyncio.Event()
         self._joined_s: float | None = None
         self._warn_s = 0.0
         self._crowds: dict[str, int] = {}  # How many nodes each control node last said were asking.
@@ -116,6 +116,8 @@ class Follower:
         ahead = not view.lineage.includes(seen, witness.term_id)
         if not ahead and (witness.term_id != seen.term_id or witness.commit > seen.commit):
             self.disk = replace(self.disk, witness=witness, journalled=heartbeat.journalled)
+            if witness.term_id != seen.term_id:  # Or a restore would take this disk for a new or old one.
+                self._new_term.set()
         if not ahead or heartbeat.halted:
             self._follow(heartbeat, view, ahead=ahead)
         return Echo(self._report(), seen.commit if ahead else 0, self.disk.journalled)
@@ -192,8 +194,11 @@ class Follower:
 
     async def _keep_saving(self) -> None:
         while True:
+            self._new_term.clear()
             await self.save()
-            await asyncio.sleep(SAVE_WITNESS_S)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(SAVE_WITNESS_S):
+                    await self._new_term.wait()
 
     async def _stay_joined(self) -> None:
         """Join, and join again whenever the heartbeats stop."""
@@ -245,7 +250,8 @@ class Follower:
                 log.warning("can't join the cluster: %s", refusal.reason)
                 self._warn_s = monotonic() + WARN_S
             self._crowds[address] = refusal.crowd or self._crowds.get(address, 0)
-            await asyncio.sleep(pause_s(self._crowd()))
+            # Those that never hold back ask once a second, or eight of them would double the asking.
+            await asyncio.sleep(pause_s(max(self._crowd(), min(self._cluster_size(), ASKS_A_SECOND))))
 
     async def _give_way(self, rival: api.Member, reason: str) -> None:
         """Stop this node. A copy of a disk stays stopped, or it would take over when its rival reboots."""

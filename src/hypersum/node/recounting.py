@@ -2,10 +2,11 @@
 
 import asyncio
 import random
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
+from time import monotonic
 from typing import BinaryIO, TypeVar
 
 from msgspec.structs import replace
@@ -29,12 +30,12 @@ from hypersum.protocol.messages import (
     Read,
 )
 from hypersum.store.pacing import paced
-from hypersum.work.site import all_of
 
 T = TypeVar("T")
 
 ASK_S = 0.3  # How often a busy neighbour is offered a piece.
 FETCH_FACTOR = 2  # Fetching and counting a piece takes about this many times as long as counting it.
+STUCK_S = 2.0  # A node that has finished no piece for this long offers even those that it has begun.
 TRIES = 3  # Nodes that are asked for one piece. Any of them can fetch it, or make it from parity.
 
 
@@ -135,33 +136,40 @@ class NodePieces:
 
     async def on_count_pieces(self, call: CountPieces) -> list[Piece | None]:
         """Idle neighbours take the last jobs, so that a slow or crowded node doesn't set a rebuild's time."""
-        follower, results, queue = self._follower, dict[int, Piece | None](), deque(range(len(call.jobs)))
-        workers = range(follower.me.cores + 1)
+        follower, helped, progressed_s = self._follower, dict[int, Piece | None](), monotonic()
+        few = (FETCH_FACTOR + 1) * (follower.me.cores + 1)  # Those under way, and as many as a fetch takes.
 
-        async def work(_: int) -> None:
-            while queue:
-                at = queue.popleft()
-                results[at] = await self._count_here(call.jobs[at])
+        async def count(job: CountStored) -> Piece | None:
+            nonlocal progressed_s
+            piece, progressed_s = await self._count_here(job), monotonic()
+            return piece
 
         async def seek_help(member: Member) -> None:
-            await asyncio.sleep(ASK_S * (len(queue) > FETCH_FACTOR * len(workers)))  # They are starting too.
-            while len(queue) > FETCH_FACTOR * len(workers):
-                at = queue.pop()
-                results[at] = None
-                with suppress(Unavailable):
-                    if not self._is_absent(member):
-                        results[at] = await follower.peers.call(member.endpoint, HelpCount(call.jobs[at]))
-                if results[at] is None:
-                    queue.append(at)
-                    await asyncio.sleep(ASK_S)
+            while True:
+                await asyncio.sleep(ASK_S)
+                while left := [at for at, task in enumerate(own) if not task.done() and at not in helped]:
+                    if self._is_absent(member) or (len(left) <= few and monotonic() < progressed_s + STUCK_S):
+                        break
+                    helped[at := left[-1]] = None
+                    with suppress(Unavailable):
+                        helped[at] = await follower.peers.call(member.endpoint, HelpCount(call.jobs[at]))
+                    if helped[at] is None:
+                        del helped[at]
+                        break
+                    own[at].cancel()
 
         groups = follower.layout.groups_of(follower.me.id)[:1]
         others = [
             m for group in groups for m in follower.layout.slots(group).values() if m.id != follower.me.id
         ]
-        await all_of([*map(work, workers), *map(seek_help, others)])
-        await all_of(map(work, workers))  # What a neighbour gave back at the very end.
-        return [results[at] for at in range(len(call.jobs))]
+        own = [asyncio.ensure_future(count(job)) for job in call.jobs]
+        seeking = [asyncio.ensure_future(seek_help(member)) for member in others]
+        try:
+            await asyncio.wait(own)
+            return [helped[at] if task.cancelled() else task.result() for at, task in enumerate(own)]
+        finally:
+            for task in (*own, *seeking):
+                task.cancel()
 
     async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
         results: list[Piece | None] = [None] * len(jobs)

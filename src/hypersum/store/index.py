@@ -7,7 +7,7 @@ before it is committed.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -113,11 +113,18 @@ class DayIndex:
         self.commits.stage(puts)
         return decision.verdict
 
+    def archives(self, name: str, snapshot: Snapshot, added: Sequence[Receipt]) -> bool:
+        """Whether pointing at a snapshot takes its receipts out of the catalog."""
+        many = snapshot.cutoff - self.day(name).archived >= ARCHIVE_RECEIPTS
+        return not snapshot.left_out and (
+            many or bool(_changed(self._ledgers[name].receipts, snapshot, added))
+        )
+
     def point(self, name: str, snapshot: Snapshot, added: Sequence[Receipt]) -> None:
         """Swap a day's pointer. `added` are the snapshot's last receipts, and the ledger must be loaded."""
         day, receipts = self.day(name).pointed_at(snapshot), self._ledgers[name].receipts
-        changed = _changed(receipts, dict(enumerate(added, snapshot.cutoff - len(added))))
-        if not snapshot.left_out and (changed or snapshot.cutoff - day.archived >= ARCHIVE_RECEIPTS):
+        if self.archives(name, snapshot, added):
+            changed = _changed(receipts, snapshot, added)
             more = sum(receipt.packets - receipts[index].packets for index, receipt in changed.items())
             day = replace(day, archived=snapshot.cutoff, packets=day.packets + more)
             for index, receipt in changed.items():
@@ -135,10 +142,10 @@ class DayIndex:
         self.commits.stage({layout.day_key(name): day}, prefixes)
 
 
-def _changed(receipts: Sequence[Receipt], added: Mapping[int, Receipt]) -> dict[int, Receipt]:
+def _changed(receipts: Sequence[Receipt], snapshot: Snapshot, added: Sequence[Receipt]) -> dict[int, Receipt]:
     """Return the receipts that a round added otherwise than was foreseen, each with its newest bytes."""
     return {
         index: replace(new, segment=old.segment)
-        for index, new in added.items()
+        for index, new in enumerate(added, snapshot.cutoff - len(added))
         if (new.first, new.hours, new.rules) != ((old := receipts[index]).first, old.hours, old.rules)
     }
