@@ -15,7 +15,7 @@ import sys
 import traceback
 from collections import Counter
 
-from tests.simulation import losses, restores, rounds, whole_nodes
+from tests.simulation import losses, restores, rounds, sets, whole_nodes
 from tests.simulation.loop import running_process, simulate
 from tests.simulation.plants import PLANTS
 
@@ -25,6 +25,7 @@ TIERS = {
     "nodes": whole_nodes.run,
     "losses": losses.run,
     "restores": restores.run,
+    "sets": sets.run,
     "drains": restores.run_with_drains,
 }
 

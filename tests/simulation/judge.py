@@ -178,8 +178,12 @@ class Judge:
     def at_risk(self):
         """Return what the disks, as they are now, would lose with two machines or a zone."""
         things = [Thing((b,)) for day in self.days.values() if day.newest for b in self.blobs_of(day.newest)]
-        things += (t for name in self.days for r in self.kept(name) if r.hours for t in Thing.of_capture(r.stored))
-        return [thing for thing in things if self.copies.fatal_loss(thing, self.copies.on_disks()) is not None]
+        things += (
+            t for name in self.days for r in self.kept(name) if r.hours for t in Thing.of_capture(r.stored)
+        )
+        return [
+            thing for thing in things if self.copies.fatal_loss(thing, self.copies.on_disks()) is not None
+        ]
 
     def on_ack(self, file, ack, began_s, days):
         """The capture must survive any two machines, and any one zone. `days` are as when it was sent."""

@@ -43,7 +43,9 @@ class LossJudge(Judge):
 
     def lost(self, receipts):
         held = self.held()
-        return [r for r in receipts if not r.stored or not all(t.is_in(held) for t in Thing.of_capture(r.stored))]
+        return [
+            r for r in receipts if not r.stored or not all(t.is_in(held) for t in Thing.of_capture(r.stored))
+        ]
 
     def _is_unlisted(self, day):
         return day.archived and not {ref.blob for ref in self.lists_of(day.newest)} <= self.held()

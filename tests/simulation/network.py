@@ -111,7 +111,9 @@ class MemoryPeers(Peers):
     async def exchange(self, line, method, route, body=None):
         if hasattr(body, "__aiter__"):
             body = b"".join([bytes(chunk) async for chunk in body])
-        inbox, hang_up = self._network.request(self._address, line.address, method, route, body or b"", line.disk)
+        inbox, hang_up = self._network.request(
+            self._address, line.address, method, route, body or b"", line.disk
+        )
         try:
             while (item := await inbox.get()) is not _END:
                 if isinstance(item, Exception):

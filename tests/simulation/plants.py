@@ -80,7 +80,11 @@ def _both_attempts_count():
 def _deletion_without_abort():
     """Blobs that nothing names yet are deleted, though their upload or round may still commit."""
     audit = Auditor.audit_sections
-    return [patch.object(Auditor, "audit_sections", lambda self, sections, _: audit(self, sections, Watermark(2**62)))]
+    return [
+        patch.object(
+            Auditor, "audit_sections", lambda self, sections, _: audit(self, sections, Watermark(2**62))
+        )
+    ]
 
 
 def _one_zone_holds_all():

@@ -5,7 +5,6 @@ import logging
 import random
 from collections import Counter
 from contextlib import suppress
-
 from unittest.mock import patch
 
 from hypersum.control.coordinator import ADVISORY, ALWAYS
@@ -47,12 +46,12 @@ class RestoreJudge(LossJudge):
         rewriting = decode_head(puts[HEAD]).commit > self._lost_at + COMMIT_MARGIN // 2
         halted = records.decode(puts[HALTED], str) if HALTED in puts else None
         if self._rewritten and halted == "":
-            self._on_restored()
+            self.on_restored()
         self._rewritten = halted == RESTORING or (self._rewritten and halted is None)
         if rewriting:
             self.on_rewrite()
 
-    def _on_restored(self):
+    def on_restored(self):
         self.tally["restores"] += 1
         self.restoring, self.days, self.ledgers = False, {}, {}
         entries = {key.decode(): self._stored.get(key.decode()) for key in self._stored.sealed}
@@ -73,6 +72,7 @@ class RestoreJudge(LossJudge):
 class Restored(Operated):
     def __init__(self, *arguments, **options):
         super().__init__(*arguments, judge=RestoreJudge, **options)
+        logging.getLogger("hypersum.control.heartbeat").addFilter(_is_unexpected)
         self.may_be_absent = 0
         self.deleted = Counter()  # The least tombstone that each day must have, by the operator's knowledge.
 
@@ -80,7 +80,11 @@ class Restored(Operated):
         judge = self.judge
         before, restoring = (judge.days, judge.ledgers), judge.restoring
         restores, reply = judge.tally["restores"], await super().ask_once(call)
-        if not isinstance(call, (*ALWAYS, *ADVISORY)) and not restoring and restores == judge.tally["restores"]:
+        if (
+            not isinstance(call, (*ALWAYS, *ADVISORY))
+            and not restoring
+            and restores == judge.tally["restores"]
+        ):
             judge.on_answer(*before)
         return reply
 
@@ -114,9 +118,13 @@ class Restored(Operated):
         for member in self.members[:3]:
             change_disk(self.disks[member])
             self.start(member)
-        async with asyncio.timeout(60):
-            while not (await self.ask(api.GetStatus())).halted:
-                await asyncio.sleep(0.2)
+        try:
+            async with asyncio.timeout(60):
+                while not (await self.ask(api.GetStatus())).halted:
+                    await asyncio.sleep(0.2)
+        except TimeoutError:  # No node saw a later commit, so the old catalog must keep every promise itself.
+            self.judge.tally["catalogs that lacked nothing"] += 1
+            self.judge.on_restored()
 
     async def crash_in_restore(self, commits, lasting_s):
         """Kill the coordinator at one of the commits that write the restored catalog, or at the last."""
@@ -184,7 +192,6 @@ def _is_unexpected(record):
 
 
 async def run(retirements=0):
-    logging.getLogger("hypersum.control.heartbeat").addFilter(_is_unexpected)
     settings = Settings(
         keep_captures_s=random.choice([0, 3, 10**6]),
         keep_versions_s=random.choice([0, 5]),

@@ -33,7 +33,9 @@ RECOVERY_S = 120
 @cache
 def _count(data, skip):
     leaves = []
-    return count_piece(io.BytesIO(data), None, last=True, on_leaf=leaves.append, skip=skip, sample_stride=1), leaves
+    return count_piece(
+        io.BytesIO(data), None, last=True, on_leaf=leaves.append, skip=skip, sample_stride=1
+    ), leaves
 
 
 class Site:

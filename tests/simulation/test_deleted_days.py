@@ -110,6 +110,7 @@ def test_an_upload_counts_whole_if_its_shorter_self_is_deleted_between_its_two_o
         async def delete_first(ingest, call):
             if call.segment.comparisons and not cluster.judge.day(DAY).deleted:
                 await cluster.ask(api.Delete(DAY))
+                cluster.judge.acknowledged.clear()
             return await offer(ingest, call)
 
         await cluster.start_all()

@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.control import rounds
 from hypersum.errors import NotFound, Unavailable
@@ -25,6 +26,8 @@ FILES = [file_of(stream, start_s=0, packets=5) for stream in range(2)]
 async def add_while_a_leaf_fails(error, lasting_s):
     world, clock = World(), asyncio.get_running_loop().time
     new = await world.gathered(FILES[:1])
+    # What has one copy is made again at once, so only an input with several is waited for.
+    new.leaves[:] = [replace(leaf, ref=replace(leaf.ref, holders=("a", "b", "c"))) for leaf in new.leaves]
     back_s = clock() + lasting_s
 
     class Failing(Site):

@@ -93,7 +93,8 @@ def test_a_day_that_can_be_added_up_again_is_not_given_up(lost):
                     with pytest.raises(HypersumError) as refusal:
                         await cluster.ask_once(api.Delete(DAY, give_up=True))
                 refusal.match("may yet be published")
-        await cluster.ask(api.Salvage(DAY))
+        if lost == CAPTURES:
+            await cluster.ask(api.Salvage(DAY))  # This calls the rebuild off.
         await cluster.publish(api.Publish, DAY)
         assert not cluster.judge.broken and cluster.judge.covered(DAY) == FILES
 

@@ -18,11 +18,6 @@ from tests.simulation.test_restores import FILES, GROWING, NEXT_DAY, is_whole, p
 SHORT, LONG = (file_of(20, start_s=0, packets=count) for count in (9, 12))
 
 
-async def delete(cluster, day):
-    await cluster.ask(api.Delete(day))
-    cluster.judge.acknowledged.clear()
-
-
 def packets(judge):
     return [judge.day(day).packets for day in (DAY, NEXT_DAY)]
 
@@ -140,7 +135,7 @@ def test_a_backup_from_before_a_deletion_adds_nothing_to_the_day_that_was_sent_a
         await publish(cluster := await started(files=[SHORT, LONG]), [SHORT, FILES[0]])
         backup = await cluster.ask(api.Backup())
         await publish(cluster, [], DAY)
-        await delete(cluster, DAY)
+        await cluster.ask(api.Delete(DAY))
         await asyncio.sleep(20)
         await cluster.send(LONG)
         old = dict(cluster.stored.sealed)
@@ -157,7 +152,7 @@ def test_disks_that_missed_a_deletion_do_not_cost_the_day_that_was_sent_again():
         await publish(cluster := await started(), FILES[:2], DAY)
         await cluster.ask(api.Delete(DAY, captures_only=True))
         missed = {disk: dict(disk.blobs) for disk in cluster.disks.values()}
-        await delete(cluster, DAY)
+        await cluster.ask(api.Delete(DAY))
         await asyncio.sleep(20)
         await cluster.send(FILES[0])
         await cluster.lose_the_catalog({})
@@ -172,7 +167,7 @@ def test_disks_that_missed_a_deletion_do_not_cost_the_day_that_was_sent_again():
 def test_an_early_copy_gives_a_deleted_day_just_its_own_packets():
     async def scenario():
         await publish(cluster := await started(), [GROWING[9], GROWING[7]], DAY, NEXT_DAY)
-        await delete(cluster, NEXT_DAY)
+        await cluster.ask(api.Delete(NEXT_DAY))
         assert (await cluster.send_once(GROWING[7])).new_packets == 2
         assert await published(cluster) == [5, 2]
 
@@ -184,7 +179,7 @@ def test_a_capture_across_midnight_does_not_bring_back_the_day_that_was_deleted(
     async def scenario():
         await publish(cluster := await started(), [GROWING[7], GROWING[9]], DAY, NEXT_DAY)
         backup = await cluster.ask(api.Backup())
-        await delete(cluster, day)
+        await cluster.ask(api.Delete(day))
         await cluster.lose_the_catalog({})
         judge = await restored(cluster, backup)
         assert packets(judge) == left and judge.day(day).last_version == 1
@@ -197,7 +192,7 @@ def test_a_capture_across_midnight_that_filled_a_deleted_day_is_restored_with_it
     async def scenario():
         await publish(cluster := await started(), [GROWING[9]], DAY, NEXT_DAY)
         await cluster.ask(api.Delete(DAY, captures_only=True))
-        await delete(cluster, day)
+        await cluster.ask(api.Delete(day))
         await publish(cluster, map(GROWING.get, (9, 4, 12)))
         await cluster.lose_the_catalog({})
         await restored(cluster)
@@ -209,10 +204,12 @@ def test_a_capture_across_midnight_that_filled_a_deleted_day_is_restored_with_it
 
 @pytest.mark.parametrize("fails_over", [False, True])
 @pytest.mark.parametrize(("day", "early"), [(DAY, 4), (DAY, 9), (NEXT_DAY, 9)])
-def test_an_early_copy_is_restored_with_the_unacknowledged_longer_file_that_it_rests_on(day, early, fails_over):
+def test_an_early_copy_is_restored_with_the_unacknowledged_longer_file_that_it_rests_on(
+    day, early, fails_over
+):
     async def scenario():
         await publish(cluster := await started(), [GROWING[12]], DAY, NEXT_DAY)
-        await delete(cluster, day)
+        await cluster.ask(api.Delete(day))
         with unjournalled():
             assert await cluster.send_once(GROWING[12]) is None
             if fails_over:
@@ -228,7 +225,7 @@ def test_an_early_copy_is_restored_with_the_unacknowledged_longer_file_that_it_r
 def test_a_publication_is_restored_with_a_capture_whose_upload_was_cut_short():
     async def scenario():
         await publish(cluster := await started(), FILES[:1], DAY)
-        await delete(cluster, DAY)
+        await cluster.ask(api.Delete(DAY))
         with unjournalled():
             assert await cluster.send_once(GROWING[9]) is None
         await publish(cluster, [], DAY, NEXT_DAY)

@@ -44,6 +44,7 @@ async def publish(cluster, files, *days):
 
 async def restored(cluster, backup=None):
     async with asyncio.timeout(90):
+        assert cluster.judge.restoring
         await cluster.restore(backup)
     assert not cluster.judge.broken
     return cluster.judge
@@ -117,7 +118,7 @@ def test_a_coordinator_is_killed_at_each_commit_of_a_restore(old, commits):
 def test_a_capture_is_restored_though_a_holders_disk_goes_bad_during_the_restore(emptied):
     async def scenario():
         await publish(cluster := await started(), FILES[:1])
-        [stripe], read = cluster.judge.receipts(DAY)[0].stored.stripes, recovery._read_journal
+        stripe, read = cluster.judge.receipts(DAY)[0].stored.stripes[0], recovery._read_journal
         disk = cluster.judge.copies.disks[min(cluster.judge.copies.spared[stripe.blob])]
         await cluster.lose_the_catalog({})
 
@@ -236,7 +237,9 @@ def test_drained_nodes_that_are_still_on_do_not_hide_absent_ones(zones, finished
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("with_backup", [False, True])
-def test_a_restore_after_all_control_disks_were_emptied_is_refused_or_says_that_it_may_lack_some(with_backup, seed):
+def test_a_restore_after_all_control_disks_were_emptied_is_refused_or_says_that_it_may_lack_some(
+    with_backup, seed
+):
     async def scenario():
         cluster = await started("abc" * 3)
         backup = await cluster.ask(api.Backup()) if with_backup else {}
@@ -342,7 +345,9 @@ def test_a_re_send_that_the_halted_cluster_refused_counts_once():
         await publish(cluster := await started(), FILES[:1], DAY)
         await cluster.lose_the_catalog({})
         with suppress(TimeoutError):
-            assert not await asyncio.wait_for(cluster.send_once(dataclasses.replace(FILES[0], tap="other")), 10)
+            assert not await asyncio.wait_for(
+                cluster.send_once(dataclasses.replace(FILES[0], tap="other")), 10
+            )
         await restored(cluster)
         assert (await cluster.send(dataclasses.replace(FILES[0], tap="other"))).duplicate
         await is_whole(cluster, 5)

@@ -57,8 +57,9 @@ def test_a_lost_older_version_does_not_stop_housekeeping_for_ever():
         cluster.lose_everywhere(lost)
         await cluster.blackout(None, 1)
         async with asyncio.timeout(60):
+            while [snapshot.version for snapshot in cluster.judge.day(DAY).snapshots] != [2]:
+                await asyncio.sleep(1)
             await cluster.all_copies_are_back()
-        assert [snapshot.version for snapshot in cluster.judge.day(DAY).snapshots] == [2]
 
     simulate(scenario(), 0)
 

@@ -51,7 +51,7 @@ def test_a_stalling_node_is_offered_no_uploads_and_no_copies():
         cluster, slow = await started()
         for member in cluster.members:
             node = cluster.host(member).node
-            node._probes_s.extend([0.05 if node is slow else 0.005] * 5)
+            node._probes_s = [0.05 if node is slow else 0.005] * 100
         await asyncio.sleep(5)
         offered = {await cluster.ask(ReserveFrom(())) for _ in range(12)}
         assert offered == {member.address for member in cluster.members} - {slow.me.address}

@@ -79,7 +79,10 @@ class Cluster:
 
     async def send_once(self, file, form=None):
         """Return the acknowledgement or the refusal, or None if the tap must try again."""
-        host, data = self.network.hosts[await self.ask(ReserveFrom(()))], (form or random.choice(self.forms))(file.data)
+        host, data = (
+            self.network.hosts[await self.ask(ReserveFrom(()))],
+            (form or random.choice(self.forms))(file.data),
+        )
         chunks, began_s, days = [b"", data], now_s(), self.judge.days
         self.judge.sent[file.name].add(data)
 
@@ -104,13 +107,16 @@ class Cluster:
     async def coordinator(self):
         return self.members[int((await self.ask(api.GetStatus())).coordinator)]
 
+    def owed_in(self, day):
+        return [file for file in self.judge.acknowledged if day in file.days]
+
     async def publish(self, kind, day, after_s=0):
         await asyncio.sleep(after_s)
-        acknowledged = list(self.judge.acknowledged)
+        acknowledged = self.owed_in(day)
         try:
             goal = await self.ask(kind(day))
         except HypersumError as error:
-            excused = "no captures to publish" in str(error) and not any(day in f.days for f in acknowledged)
+            excused = "no captures to publish" in str(error) and not acknowledged
             return self.judge.require(excused or "can't be rebuilt" in str(error), "P2", error)
         while not goal.is_reached(status := await self.ask(api.GetDay(day, goal))):
             self.judge.on_status(status)
@@ -219,10 +225,13 @@ class Cluster:
 
     async def all_copies_are_back(self):
         """By the cluster's own account, and on the disks."""
-        while not all(
-            usage.audited and not usage.missing_copies and not usage.lost
-            for usage in (await self.ask(api.GetStatus())).usage
-        ) or self.judge.at_risk():
+        while (
+            not all(
+                usage.audited and not usage.missing_copies and not usage.lost
+                for usage in (await self.ask(api.GetStatus())).usage
+            )
+            or self.judge.at_risk()
+        ):
             await asyncio.sleep(1)
 
 
@@ -256,7 +265,11 @@ async def judged(cluster, schedule):
         await schedule
     except TimeoutError:
         status = await cluster.ask(api.GetStatus())
-        cluster.judge.require(False, "progress", f"stuck: {status.halted} {status.days} {status.usage} {cluster.judge.at_risk()}")
+        cluster.judge.require(
+            False,
+            "progress",
+            f"stuck: {status.halted} {status.days} {status.usage} {cluster.judge.at_risk()}",
+        )
     except InvariantError as error:
         cluster.judge.require(False, "invariant", error)
     for host in cluster.network.hosts.values():
