@@ -201,6 +201,11 @@ def test_each_shard_is_sent_once(size, times, stream):
     assert bool(world.ended.counts) == (size >= PIECE_BYTES)
 
 
+def test_a_file_that_is_too_large_is_refused_before_anything_is_sent():
+    with pytest.raises(Refused, match="128 GiB"):
+        Spreading("tap", "name", 2**37 + 1).jobs(0)
+
+
 def test_idle_nodes_make_all_parity_but_the_last():
     world = World(size := 960 * MIB, idle=True)
     assert world.run() == ACK and world.sent == size + 2 * max(cut(size)[-1])

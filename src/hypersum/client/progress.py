@@ -6,10 +6,12 @@ from itertools import pairwise
 
 from msgspec import Struct
 
+from hypersum.errors import Refused
 from hypersum.protocol.stripes import DATA_SHARDS
 from hypersum.protocol.uploads import Placement, Target
 
 PIECE_BYTES = 2**24
+MAX_FILE_BYTES = 2**37  # Its receipt then has about 2 MiB, which any catalog can hold.
 
 
 def cut(size: int) -> list[tuple[int, ...]]:
@@ -81,6 +83,8 @@ class Progress(Struct):
 
     def cut_more(self, size: int | None, arrived: int) -> int | None:
         """Add the runs whose bytes have arrived. Returns how many bytes the next one needs."""
+        if (size or arrived) > MAX_FILE_BYTES:
+            raise Refused(f"it is over {MAX_FILE_BYTES >> 30} GiB: split it, as with `editcap -c`")
         while not self.all_cut:
             last = self.runs[-1] if self.runs else Run(0, 0, ())
             first_piece, offset = last.first_piece + len(last.sizes), last.offset + sum(last.sizes)

@@ -29,7 +29,7 @@ from hypersum.store.source import Scanner
 from hypersum.work.gathering import recounts_of, require_same
 
 SEND_BYTES = 2**20
-MAX_ENDING_BYTES = 2**26  # Enough for a file of 400 GB.
+MAX_ENDING_BYTES = 2**26  # Three times what the largest file needs.
 MAX_BODY_BYTES = {"tap": 2**16, "read": 2**26, "admin": 2**30, "node": 2**30}
 JSON = "application/json"
 _TOKEN = web.RequestKey("token", api.Token)
