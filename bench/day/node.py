@@ -112,10 +112,7 @@ class Meter:
 
     def _counters(self) -> tuple[int, int, int, int]:
         ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:8]]
-        devices = Path("/proc/net/dev").read_text()
-        sent = (
-            int(devices.partition(f" {self._device}:")[2].split()[8]) if f" {self._device}:" in devices else 0
-        )
+        sent = int(Path("/proc/net/dev").read_text().partition(f"{self._device}:")[2].split()[8])
         node_ticks = written = 0
         if pid := self._node.pid:
             node_ticks = sum(
