@@ -6,6 +6,21 @@ was written apart from the product, mostly before it ran, from the design alone.
 
 ## Bugs that the checks found
 
+Those in bold gave a wrong answer, or lost or endangered data.
+
+### Since captures became segments, and the catalog got a journal
+
+| | What happened | Why |
+| --- | --- | --- |
+| 39 | Blobs of failed uploads outlived the deletion of every day by minutes | Every upload had a lease of five minutes, which each new coordinator began again, though only a sender with a bookmark can resume. A repeated call also opened a second one. Leases now last 30 s, or 120 s with a bookmark |
+| 40 | **With all three control disks emptied, the new catalog acknowledged five uploads, and said that a published day had no captures** | It knew no worker that could tell it of the loss, and served for the second until one joined. A new catalog now waits to hear from running nodes |
+| 41 | Rounds failed with a `KeyError` while a node was down | Leaves were gathered on the seat of a node outside the round. Retries hid it from every answer, so a traceback in a log now fails a run |
+| 42 | **After one old control disk in a site's outage, a reader got an older publication than before** | A majority of control nodes goes on without the rest, and the workers that would have noticed were still off |
+| 43 | **A restore dropped 39 acknowledged sign-offs** | They were given during bug 42, and the merge kept only the longer history's |
+| 44 | With seven of nine nodes down, a change counted as journalled on two | The journal was saved like a tile, which may have fewer copies since it can be made again. Seen in the history of bug 42 |
+
+### Up to 0.4.0
+
 | | What happened | Why |
 | --- | --- | --- |
 | 1 | Rebuilding a day waited for ever if one of its captures began the day before | Recounted leaves were saved under one day's folder and named under the other's |
@@ -51,17 +66,18 @@ cluster's own status, and only reading the disks showed them.
 ## Method
 
 - **Load.** 40 taps send about 5 files a second in all with their own pcap writer: new, re-sent, recompressed, growing, late, crossing
-  midnight, corrupt and cut in transit. Readers export, query, verify and read progress. An operator publishes, rebuilds and deletes.
+  midnight, corrupt and cut in transit. Three relays add forks, versions of one file from different taps, pcapng conversions, and files of up to 130 MB, both piece by piece and by a plain PUT.
+  Readers export, query, verify and read progress. An operator publishes, rebuilds and deletes.
   A day lasts about 12 s, tiles hold 3,000 cells, and everything expires within seconds, so a minute sees every step many times.
 - **History.** Each request is recorded with its start, its end and its whole answer.
-- **Checker.** It takes only the order of each day's receipts from the cluster, and works out every cell from the packets that were
-  written. A read must equal one snapshot, no older than the last publication that had returned. Six planted errors must each be
-  caught under the right promise: a double count, one moved packet, a lost capture, a mixed read, false progress and an incomplete publication.
+- **Checker.** It takes only the order of each day's receipts and their taps from the cluster, and a file's id from one plain pass of the product's counter. It works out every cell from the packets that were
+  written. A read must equal one snapshot, no older than the last publication that had returned. Eight planted errors must each be
+  caught under the right promise: a double count, one moved packet, a shared beginning added twice, a lost capture, a mixed read, a version that goes back, false progress and an incomplete publication.
 - **Faults.** Nine nodes in three zones, on etcd. Each cluster has its own network, mount and process namespaces. A node's group id
   lets one firewall cut it off in either direction although all use loopback. Its disk is a tmpfs that can be shrunk. `strace` delays or
   fails its fsyncs, or kills it on entering one. The product has no hooks: faults are timed by files appearing and disappearing.
-- **Recovery.** After each episode the cluster must report full redundancy by itself. Then the disks are read, and each kept capture and
-  newest tile must survive the loss of any two machines and of any zone. At the end every day is deleted, and no blob may remain.
+- **Recovery.** After each episode the cluster must report full redundancy by itself. Then the disks are read, and each kept capture,
+  newest tile and blob of the journal must survive the loss of any two machines and of any zone. At the end every day is deleted, and only the journal may remain.
 
 A seed fixes the sequence of faults, not their timing. A zone, or all nodes at once, counts as one fault.
 
@@ -73,6 +89,12 @@ A seed fixes the sequence of faults, not their timing. A zone, or all nodes at o
     python -m tests.faults local --out DIR --scenario rounds --count 300
     python -m tests.faults local --out DIR --scenario beyond --count 4 --clusters 2
     python -m tests.faults local --out DIR --scenario catalog --count 5 --clusters 3
+    python -m tests.faults local --out DIR --scenario restores --count 4   # with two bad disks, and deletions
+    python -m tests.faults local --out DIR --scenario emptied --count 3    # all three control disks
+    python -m tests.faults local --out DIR --scenario lagging --count 1    # an old disk that nobody present can expose
+    python -m tests.faults local --out DIR --scenario five --count 25      # five control nodes
+    python -m tests.faults local --out DIR --scenario stripes --count 30   # faults while large files are spread
+    python -m tests.faults local --out DIR --scenario upkeep --count 1     # a drain, full disks and a long outage
     python -m tests.faults clients --store client.toml --seconds 300 --out DIR     # while something else breaks the cluster
 
 Eight clusters take about 20 minutes on a busy 32-core machine. Fourteen at once, on 32 busy cores, injected fewer faults a minute than eight.
@@ -89,4 +111,8 @@ Eight clusters take about 20 minutes on a busy 32-core machine. Fourteen at once
 - "No blob outlives every day" became wrong with the fix of bug 25. It now demands exactly one marker of each deleted day, small and at full redundancy, and nothing else. A separate review accepted the change.
 - The simulated disks left the trailer out of their sizes, which only a restore reads. And the new tiers first made two mistakes of an operator: `--without` while live nodes were silent, and a drain of one dead node at a time.
 - Only `power` tests fsync, and only on ext4 in memory. What a real disk does with its own cache is untested.
-- Reads that overlap the loss and restore of the whole catalog aren't judged.
+- A drain's check passed if its one probe couldn't list the blobs, and a recovery passed however late its last probe ended. Both now fail.
+- A restore used to number receipts anew, so reads that overlapped one weren't judged. Now they are, and no number may change. Only an overridden restore still starts a new era.
+- Two checks changed with the design. Deleted days have no markers, so what may remain is the journal: one checkpoint, and at most 500 batches or 4 MiB. That is more bytes than the markers were allowed.
+  And days let a capture go one by one, so "it expires only when all its days are published" became two checks: each day keeps it until it has published it, and the disks hold whatever any day keeps.
+- Iterating over a matrix in Python no longer yields its unaddressed packets. The first runs of the ported checker reported each such read, until the readers asked for them separately.
