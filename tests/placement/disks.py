@@ -3,10 +3,12 @@
 import asyncio
 import re
 from collections import defaultdict
+from contextlib import suppress
 from itertools import combinations
 
 import xxhash
 
+from hypersum.errors import Unavailable
 from hypersum.store.blobs import TRAILER_BYTES, trailer
 from hypersum.work.round import read_contents
 
@@ -26,13 +28,19 @@ async def promised(site):
     machine = await site.coordinator()
     coordinator = machine.host.node.election.coordinator
 
+    async def receipts(day):
+        for _ in range(5):  # The network may delay a read of the catalog past its timeout.
+            with suppress(Unavailable):
+                await coordinator.index.ledger(day)
+        return (await coordinator.index.ledger(day)).receipts
+
     async def read():
         things = {((ref.blob,), 1) for ref in coordinator.journal.refs()}
         for day in list(coordinator.index.days.values()):
             for root in (snapshot.manifest for snapshot in day.snapshots if snapshot.version):
                 refs = (await read_contents(machine.host.node.storage, root)).refs()
                 things |= {((ref.blob,), 1) for ref in (root.ref, *refs)}
-            for receipt in (await coordinator.index.ledger(day.day)).receipts[day.expired :]:
+            for receipt in (await receipts(day.day))[day.expired :]:
                 for stripe in receipt.segment.stored.stripes:
                     things.add(
                         (tuple({stripe.shard(i) for i in range(len(stripe.holders))}), len(stripe.sizes))

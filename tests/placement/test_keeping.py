@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum import periods
+from hypersum.control.rounds import Rounds
 from hypersum.protocol import api
 from hypersum.store.blobs import Blobs, owner_of
 from hypersum.work.round import read_contents
@@ -148,6 +149,31 @@ def test_added_nodes_even_the_disks_out_with_no_moment_of_less_redundancy(tmp_pa
         assert told == {"moving"}
 
     run(scenario, tmp_path, repair_bytes_per_s=40_000)
+
+
+def test_moves_keep_to_their_rate_and_hold_back_for_a_close(tmp_path):
+    async def scenario(site):
+        await site.found("aaa")
+        await site.fill(range(-15, 0))
+        (new,) = await site.add("a")
+        while not new.used_bytes():
+            await asyncio.sleep(1)
+
+        async def gain(seconds):
+            before = sum(path.stat().st_size for name, path in new.blobs().items() if "journal" not in name)
+            await asyncio.sleep(seconds)
+            return (
+                sum(path.stat().st_size for name, path in new.blobs().items() if "journal" not in name)
+                - before
+            )
+
+        assert 0 < await gain(20) < 20 * 20_000 / 4 + 15_000  # A blob more, at most.
+        with patch.object(Rounds, "closing", True):
+            await asyncio.sleep(5)
+            assert await gain(20) == 0
+        assert await gain(20) > 0
+
+    run(scenario, tmp_path, repair_bytes_per_s=20_000)
 
 
 def test_tiles_go_round_full_control_disks_and_keep_within_quotas(tmp_path):

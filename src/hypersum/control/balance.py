@@ -7,9 +7,9 @@ nodes, and a slot that moves prefers a node that already shares a group with its
 
 from bisect import insort
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from heapq import merge, nlargest
+from heapq import merge, nlargest, nsmallest
 from itertools import islice
 
 from msgspec.structs import replace
@@ -19,7 +19,11 @@ from hypersum.protocol.placement import COPIES, GROUP_SLOTS, Layout
 
 SLOTS_PER_NODE = 10
 MIN_GROUPS = 32  # A small cluster can grow about fivefold before its old slots are too large to even out.
-TOLERANCE = 0.04  # Evening out leaves a disk alone that is this near to its share.
+UNEVEN, TOLERANCE = (
+    0.08,
+    0.04,
+)  # A disk that is further than the one from its share is brought within the other.
+KINSHIP_WEIGHT = 30  # How much more a move is worth if it reunites like groups.
 CHOICES = 12
 
 Sizes = Mapping[str, Mapping[str, int]]  # By group and node, the bytes that belong there.
@@ -41,6 +45,7 @@ class _Table:
         self.layout, self.disks, self.changed = layout, disks, dict[str, Group]()
         self.sizes = {group: dict(by_node) for group, by_node in sizes.items()}
         self.used = {node: disk.used for node, disk in disks.items()}
+        self.mean = sum(self.used.values()) / max(1, sum(disk.capacity for disk in disks.values()))
         self.groups_of = {node: dict.fromkeys(layout.groups_of(node)) for node in disks}
         self._orders: dict[str, list[tuple[float, int, str]]] = defaultdict(list)
         for node in disks:
@@ -75,6 +80,28 @@ class _Table:
     def emptiest(self, zones: Collection[str] | None = None) -> Iterator[str]:
         orders = (order for zone, order in self._orders.items() if zones is None or zone in zones)
         return (node for _, _, node in merge(*orders))
+
+    def kinship(self, node: str, name: str) -> float:
+        """Return the most that any other group of a node has in common with this one, from 0 to 1."""
+        nodes = set(self.group(name).nodes) - {node, ""}
+        others = (self.group(other).nodes for other in self.groups_of[node] if other != name)
+        return max((len(nodes.intersection(other)) for other in others), default=0) / (GROUP_SLOTS - 1)
+
+    def neighbours(self, nodes: Iterable[str]) -> set[str]:
+        """Return the nodes that share a group with any of these, and may take slots."""
+        names = {name for node in nodes for name in self.groups_of.get(node, ())}
+        return {node for name in names for node in self.group(name).nodes if node in self.disks}
+
+    def successor(self, name: str, leaving: str, staying: Sequence[str], size: int) -> str:
+        """Prefer the node that has just taken a like slot, while it is below its share."""
+        kin = [
+            node
+            for node in self.neighbours(staying).difference(self.group(name).nodes)
+            if self.zone(node) == self.zone(leaving) and self.has_room(node, size)
+            if self.used[node] + size / 2 < self.mean * self.disks[node].capacity
+        ]
+        best = max(sorted(kin), key=lambda node: self.kinship(node, name), default="")
+        return best if best and self.kinship(best, name) > 0.5 else ""
 
     def pick(self, staying: Sequence[str], size: int = 0, *, crowding: bool = True) -> str:
         """Return the emptiest node with room that may join these. A full zone is the last resort."""
@@ -176,7 +203,9 @@ def mended(
                 crowded = table.zones(staying)[table.zone(node)] >= table.zone_cap
                 if crowded and (better := table.pick([*staying, node], size, crowding=False)):
                     table.assign(name, {index: better})
-            elif better := table.pick([*others, node] if node in keeping else staying, size):
+            elif better := (node and table.successor(name, node, staying, size)) or table.pick(
+                [*others, node] if node in keeping else staying, size
+            ):
                 table.assign(name, {index: better})
             elif node and _can_do_without(table, name, node, keeping):
                 table.assign(name, {index: ""})
@@ -216,20 +245,23 @@ def evened_by_count(layout: Layout, nodes: Collection[str]) -> list[Group]:
 def evened(layout: Layout, disks: Mapping[str, Space], sizes: Sizes) -> list[Group]:
     """Move and swap slots of the groups in `sizes`, until each disk is near its share or can't get nearer."""
     table = _Table(layout, disks, sizes)
-    mean = sum(table.used.values()) / max(1, sum(disk.capacity for disk in disks.values()))
     by_zone = defaultdict(list)
     for node in disks:
         by_zone[table.zone(node)].append(node)
-    progress = True
+    mean, progress = table.mean, True
     while progress:
         progress = False
         for node in sorted(disks, key=lambda node: -abs(table.fill(node) - mean)):
-            while abs(table.fill(node) - mean) > TOLERANCE * mean:
+            limit = UNEVEN
+            while abs(table.fill(node) - mean) > limit * mean:
+                limit, kin = TOLERANCE, table.neighbours(table.neighbours([node]))
                 if table.fill(node) > mean:
                     near = list(islice(table.emptiest([table.zone(node)]), CHOICES))
+                    near += nsmallest(CHOICES, sorted(kin), key=table.fill)
                     pairs = [(node, other) for other in {*near, *islice(table.emptiest(), CHOICES)}]
                 else:
                     near = nlargest(CHOICES, by_zone[table.zone(node)], key=table.fill)
+                    near += nlargest(CHOICES, sorted(kin), key=table.fill)
                     pairs = [(other, node) for other in {*near, *nlargest(CHOICES, disks, key=table.fill)}]
                 if not _move_one(table, sorted(pairs), mean):
                     break
@@ -243,7 +275,6 @@ def _move_one(table: _Table, pairs: Sequence[tuple[str, str]], mean: float) -> b
     for source, target in pairs:
         gap = table.fill(source) - table.fill(target)
         per_byte = sum(1 / max(1, table.disks[node].capacity) for node in (source, target))
-        known = {node for name in table.groups_of[target] for node in table.group(name).nodes}
         for name in table.groups_of[source]:
             nodes = table.group(name).nodes
             shift = table.size(name, source) - table.size(name, target)  # A swap, if it is in the group.
@@ -255,8 +286,8 @@ def _move_one(table: _Table, pairs: Sequence[tuple[str, str]], mean: float) -> b
                 last = zones[table.zone(source)] == 1 and len(zones) <= COPIES
                 if zones[table.zone(target)] >= table.zone_cap or last:
                     continue
-            familiar = len(known.intersection(nodes)) / len(nodes)
-            worth = (gap**2 - left**2) * (0.25 if target in nodes else 1 + 2 * familiar)
+            closer = 0 if target in nodes else table.kinship(target, name) - table.kinship(source, name)
+            worth = (gap**2 - left**2) * KINSHIP_WEIGHT**closer / (1 + (target in nodes))
             best = max(best, (worth, name, source, target)) if best else (worth, name, source, target)
     if best:
         _, name, source, target = best

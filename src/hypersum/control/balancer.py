@@ -13,7 +13,7 @@ from time import monotonic
 
 from hypersum.control import balance
 from hypersum.control.audit import homes_of
-from hypersum.control.balance import Space
+from hypersum.control.balance import UNEVEN, Space
 from hypersum.control.holdings import Holdings
 from hypersum.control.redundancy import Redundancy
 from hypersum.control.state import State
@@ -24,12 +24,11 @@ from hypersum.store.pacing import paced
 
 log = logging.getLogger(__name__)
 
-TICK_S = 0.25
+TICK_S, NODES_A_TICK = 0.25, 250
 EMPTY_BYTES = 2**16  # A cluster with less than this on each disk has only its journal.
 SETTLE_S = 2.0  # Nodes that are added together are evened out together.
 SMALL_CLUSTER = 64
-UNEVEN = 0.08  # Of its share. Unless nodes have changed, it must also be this much of the disk:
-UNEVEN_OF_DISK = 0.01
+UNEVEN_OF_DISK = 0.01  # Unless nodes have changed, a smaller share of a disk isn't worth moving.
 REST_AUDITS = 20  # After moves that didn't help, such as where zones differ in size.
 
 
@@ -37,14 +36,15 @@ class Balancer:
     def __init__(self, state: State, holdings: Holdings, redundancy: Redundancy) -> None:
         self._state, self._holdings, self._redundancy = state, holdings, redundancy
         self._mended: tuple[object, ...] = ()
-        self._mended_s = self._changed_s = self._evened_s = self._rest_until_s = -inf
+        self._mended_s = self._changed_s = self._rest_until_s = -inf
         self._nodes: Collection[str] = ()
         self._unsettled = True  # Nodes have changed since the disks were last as even as they could be.
         self._spread = inf
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(TICK_S)
+            # Planning looks at every node, so a larger cluster does it less often.
+            await asyncio.sleep(TICK_S * (1 + len(self._state.members) / NODES_A_TICK))
             if not self._state.halted:
                 await self._mend()
                 await self._even_out()
@@ -65,7 +65,7 @@ class Balancer:
     async def _sizes(self, layout: Layout, groups: Collection[str]) -> dict[str, Counter[str]]:
         sizes, known = {group: Counter[str]() for group in groups}, dict[tuple[object, ...], Homes]()
         for section in self._holdings.sections() if groups else ():
-            async for kept in paced(list(self._holdings.kept([section], sizes))):
+            async for kept in paced(list(self._holdings.kept([section], sizes.keys()))):
                 stripe = kept.stripe
                 if not (homes := known.get(key := (stripe.holders, len(stripe.sizes)))):
                     homes = known[key] = homes_of(stripe, layout)
@@ -104,9 +104,7 @@ class Balancer:
 
     async def _even_out(self) -> None:
         state, layout, now_s = self._state, self._state.layout, monotonic()
-        if now_s < self._evened_s + TICK_S * len(layout.ring) / SMALL_CLUSTER:
-            return
-        self._evened_s, disks = now_s, self._disks()
+        disks = self._disks()
         if disks.keys() != self._nodes:
             self._nodes, self._changed_s, self._unsettled = disks.keys(), now_s, True
             self._spread, self._rest_until_s = inf, -inf

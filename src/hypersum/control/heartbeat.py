@@ -20,7 +20,6 @@ from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.state import MIGRATING, State
 from hypersum.errors import Unavailable
 from hypersum.node.follower import ECHO_S
-from hypersum.node.label import incarnation_of
 from hypersum.node.relay import RELAY_TRIES
 from hypersum.node.transport import first_answer
 from hypersum.plan.bands import TEAM
@@ -139,7 +138,7 @@ class Heartbeats:
             state.put_halted(reason, state.lineage)
             await state.commits.flush()
             log.error(reason)
-        state.count_votes()
+        state.weigh_reports()
         self._give_up()
 
     async def _beat_team(self, beat: Heartbeat, team: Sequence[str], *, direct: bool) -> None:
@@ -208,7 +207,7 @@ class Heartbeats:
             reason = f"the node at {before.address} has the id {member.id}: stop it, or give another --id"
             return Refusal(reason, rival=before)
         if not before or before.endpoint != member.endpoint:
-            for other in [m for m in state.members.values() if _is_forerunner(m, member)]:
+            for other in state.forerunners(member):
                 if not await self._answers(other.id):
                     self._replace(state.members[other.id], member)
         self._admit(call)
@@ -241,8 +240,3 @@ class Heartbeats:
         if before is None or call.restarted or before.state != "in" or before.disk != member.disk:
             self._heard_s[member.id], self._misses[member.id] = monotonic(), 0
             self._state.note_up(member.id)
-
-
-def _is_forerunner(old: Member, new: Member) -> bool:
-    same_disk = bool(old.disk) and incarnation_of(old.disk) == incarnation_of(new.disk)
-    return old.id != new.id and not old.drained and (same_disk or old.address == new.address)

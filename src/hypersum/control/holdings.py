@@ -1,13 +1,14 @@
 """Every blob that the catalog keeps, by placement group and by section. No I/O.
 
-A year of tiles is millions of blobs, so each snapshot's are packed, in the order of their groups.
+A year of tiles is millions of blobs, so each snapshot's are packed, in the order of their groups,
+and so are each upload's.
 """
 
 import sys
 from array import array
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Set
 from itertools import accumulate
 from typing import Literal
 
@@ -15,11 +16,12 @@ import msgspec
 from msgspec import Struct
 
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import CAPTURES, Receipt, Ref, Stripe
+from hypersum.plan.receipt import CAPTURES, Ref, Stripe
 from hypersum.protocol.placement import group_of, index_of, slot_name
 from hypersum.store.blobs import JOURNAL, capture_section, epoch_of, folder_of, owner_of
 
 _decode_rows = msgspec.msgpack.Decoder(list[tuple[str, bytes, int]]).decode
+_decode_upload = msgspec.msgpack.Decoder(tuple[list[Stripe], str, str]).decode
 
 
 class Kept(Struct, frozen=True, gc=False):
@@ -63,13 +65,13 @@ class Packed:
 
 
 class _Upload(Struct, gc=False):
-    stripes: tuple[Stripe, ...]
-    receipt: str
-    origin: str
-    days: tuple[str, ...]  # Those that keep it.
+    packed: bytes  # Its stripes, its receipt's id, and where it came from.
+    groups: tuple[str, ...]
+    days: tuple[str, ...] = ()  # Those that keep it.
 
     def kept(self) -> Iterator[Kept]:
-        return (Kept(stripe, "capture", self.days, self.receipt, self.origin) for stripe in self.stripes)
+        stripes, receipt, origin = _decode_upload(self.packed)
+        return (Kept(stripe, "capture", self.days, receipt, origin) for stripe in stripes)
 
 
 class Holdings:
@@ -95,19 +97,17 @@ class Holdings:
         changed, self._journal = refs != self._journal, refs
         return {JOURNAL} if changed else set()
 
-    def keep_capture(self, day: str, receipt: Receipt) -> set[str]:
-        segment, owners = receipt.segment, self._owners.setdefault(day, set())
-        if segment.upload in owners:
-            return set()
-        owners.add(segment.upload)
-        section, stripes = (
-            capture_section(epoch_of(segment.upload)),
-            segment.stored.stripes if segment.stored else (),
-        )
-        upload = self._uploads[section].setdefault(
-            segment.upload, _Upload(stripes, segment.id, segment.origin, ())
-        )
-        upload.days += (day,)
+    def keeps(self, day: str, owner: str) -> bool:
+        return owner in self._owners.get(day, ())
+
+    def keep_capture(
+        self, day: str, owner: str, stripes: tuple[Stripe, ...], receipt: str, origin: str
+    ) -> set[str]:
+        self._owners.setdefault(day, set()).add(owner)
+        section = capture_section(epoch_of(owner))
+        groups = tuple({sys.intern(group_of(stripe.holders)) for stripe in stripes})
+        upload = _Upload(msgspec.msgpack.encode((stripes, receipt, origin)), groups)
+        self._uploads[section].setdefault(owner, upload).days += (day,)
         return {section}
 
     def keep_only(self, day: str, owners: set[str]) -> set[str]:
@@ -141,13 +141,14 @@ class Holdings:
         uploads = self._uploads.get(capture_section(epoch_of(owner)), {})
         return uploads.get(owner) if folder_of(blob) == CAPTURES else None
 
-    def kept(self, sections: Sequence[str] | None, groups: Collection[str] | None) -> Iterator[Kept]:
+    def kept(self, sections: Sequence[str] | None, groups: Set[str] | None) -> Iterator[Kept]:
         """Yield what is in some sections and groups, where None means all. Nothing may be put meanwhile."""
         for section in self.sections() if sections is None else sections:
             if section == JOURNAL:
                 yield from (Kept(s, "journal") for s in Packed(self._journal).stripes(JOURNAL, groups))
             for upload in self._uploads.get(section, {}).values():
-                yield from (kept for kept in upload.kept() if groups is None or kept.group in groups)
+                if groups is None or not groups.isdisjoint(upload.groups):
+                    yield from (kept for kept in upload.kept() if groups is None or kept.group in groups)
             seen, days = set[str](), (section,)
             for age, packed in enumerate(self.snapshots(section).values()):
                 for stripe in packed.stripes(section, groups):

@@ -102,7 +102,11 @@ class Reader:
             return
         self.unread_ledgers.discard(name)
         async for receipt in paced(receipts):
-            changed |= self._holdings.keep_capture(name, receipt)
+            if (segment := receipt.segment).stored and not self._holdings.keeps(name, segment.upload):
+                stripes = segment.stored.stripes
+                changed |= self._holdings.keep_capture(
+                    name, segment.upload, stripes, segment.id, segment.origin
+                )
         changed |= self._holdings.keep_only(name, {receipt.segment.upload for receipt in receipts})
         day = index.day(name)
         if not loaded and day.published == day.receipts and not self._is_busy(name):

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from hypersum.control.clock import Clock
 from hypersum.control.leases import LEASES, Leases
 from hypersum.errors import Unavailable
+from hypersum.node.label import incarnation_of
 from hypersum.node.storage import Storage
 from hypersum.plan import records
 from hypersum.plan.bands import Shape
@@ -47,6 +48,10 @@ def _under(entries: Mapping[str, bytes], prefix: str, kind: type[T]) -> list[T]:
     return [records.decode(entries[key], kind) for key in sorted(entries) if key.startswith(prefix)]
 
 
+def _places(member: api.Member) -> tuple[str, ...]:
+    return (member.address, incarnation_of(member.disk)) if member.disk else (member.address,)
+
+
 class State:
     def __init__(self, storage: Storage, commits: Commits, entries: Mapping[str, bytes]) -> None:
         self.storage, self.follower, self.commits = storage, storage.follower, commits
@@ -66,8 +71,11 @@ class State:
         self.down: set[str] = set()
         self.quiet: set[str] = set()  # Missed the last heartbeat, so they are asked last and not waited for.
         self.full: set[str] = set()  # They take no uploads, for lack of room or a disk that fails.
+        self.short_of_room = False  # A third of the disks are full, or so many that uploads have stopped.
+        self.crowded = False  # Most are, and the others can't take an upload between them.
         self.closing = False  # Someone is waiting for a publication.
         self.bands: tuple[tuple[str, tuple[bytes, ...]], ...] = ()  # As in `Heartbeat`.
+        self._places = {p: m.id for m in self.members.values() if not m.drained for p in _places(m)}
         self._running: set[str] = set()  # Ids of this coordinator's own rounds and writes.
         self._disturbed: set[str] = set()
         self._regrouped: set[str] = set()
@@ -99,24 +107,6 @@ class State:
     @property
     def listed_taps(self) -> list[str]:
         return sorted(tap.name for tap in self.taps.values() if tap.listed)
-
-    def _with_room(self) -> list[api.Member]:
-        full = {node for node in self.full if self.reports[node].full}
-        return [member for member in self.layout.ring if member.id not in full]
-
-    @property
-    def short_of_room(self) -> bool:
-        """Whether a third of the disks in service are full, or so many that uploads have stopped."""
-        if not self.full or len(roomy := self._with_room()) == len(self.layout.ring):
-            return False
-        return 3 * len(roomy) <= 2 * len(self.layout.ring) or not self.layout.is_safe(roomy)
-
-    @property
-    def crowded(self) -> bool:
-        """Whether most disks are full, and the others can't take an upload between them."""
-        if not self.short_of_room:
-            return False
-        return 2 * len(roomy := self._with_room()) < len(self.layout.ring) and not self.layout.is_safe(roomy)
 
     def view(self) -> View:
         """Return the newest cluster view, which may be told to others only after a flush."""
@@ -200,8 +190,13 @@ class State:
     def note_closing(self, closing: bool) -> None:
         self.closing = closing
 
-    def count_votes(self) -> None:
-        """Take the time from most nodes in service, and the settings from most control nodes."""
+    def weigh_reports(self) -> None:
+        """Take the time and the room from most nodes in service, and the settings from most control nodes."""
+        ring, full = self.layout.ring, {node for node in self.full if self.reports[node].full}
+        roomy = [member for member in ring if member.id not in full]
+        stopped = len(roomy) < len(ring) and not self.layout.is_safe(roomy)
+        self.short_of_room = stopped or 3 * len(roomy) <= 2 * len(ring)
+        self.crowded = stopped and 2 * len(roomy) < len(ring)
         self.clock.settle([node for node, member in self.members.items() if member.state == "in"])
         for settings, count in Counter(self.wished_settings().values()).items():
             if 2 * count > self.follower.control_count and not self.halted:
@@ -215,6 +210,12 @@ class State:
             self.settings, self.settings_agreed = settings, True
             self.commits.stage({SETTINGS: settings})
 
+    def forerunners(self, member: api.Member) -> list[api.Member]:
+        """Return the other members that last had this one's address or disk, and aren't drained."""
+        others = {self._places.get(place, member.id) for place in _places(member)} - {member.id}
+        found = (self.members[node] for node in sorted(others))
+        return [old for old in found if not old.drained and set(_places(old)) & set(_places(member))]
+
     def put_member(self, member: api.Member) -> None:
         before = self.members.get(member.id)
         if not before or replace(member, changed=before.changed) != before:
@@ -222,6 +223,7 @@ class State:
             self.members[member.id] = member = replace(member, changed=self._number)
             self._view = self._layout = None
             self._disturbed.add(member.id)
+            self._places |= dict.fromkeys(() if member.drained else _places(member), member.id)
             self.commits.stage({MEMBERS + member.id: member})
 
     def put_group(self, group: api.Group) -> None:
