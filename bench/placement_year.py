@@ -43,7 +43,7 @@ class Year:
         self.layout = Layout([])
         self.add("abc"[number % 3] for number in range(nodes))
         self.apply(balance.grown(self.layout, lambda: rng.randbytes(5).hex()))
-        self.apply(balance.evened_by_count(self.layout, self.layout.members))
+        self.apply(balance.outcome(balance.evened_by_count(self.layout, self.layout.members)))
         self.rows = {group: row for row, group in enumerate(self.layout.groups)}
         self.tiles = np.zeros((len(self.rows), GROUP_SLOTS))
         self.shards = deque(maxlen=KEPT_DAYS)
@@ -87,7 +87,7 @@ class Year:
         """Apply a plan, and return what each node has to read and write for it."""
         sizes, cost, shards = self.sizes(), Counter(), sum(self.shards)
         disks, started_s = self.disks(sizes), time.process_time()
-        groups = plan(disks, sizes)
+        groups = [g for g in balance.outcome(plan(disks, sizes)) if g.nodes != self.layout.groups[g.id].nodes]
         self.planning_s = max(self.planning_s, time.process_time() - started_s)
         for group in groups:
             for index, (old, new) in enumerate(

@@ -113,7 +113,7 @@ def test_new_nodes_take_a_drain_and_even_out_old_disks_that_are_nearly_full(tmp_
         await site.fill(range(-40, 0))
         await asyncio.sleep(15)
         before, capacity = kept_captures(site), int(max(m.used_bytes() for m in old) / 0.91)
-        new = await site.add("abcabc", capacity=capacity)
+        await site.add("abcabc", capacity=capacity)
         for machine in old:
             machine.capacity = capacity
         await site.drain(old[8])
@@ -121,7 +121,9 @@ def test_new_nodes_take_a_drain_and_even_out_old_disks_that_are_nearly_full(tmp_
 
         async def uneven():
             assert max(machine.used_bytes() for machine in site.running) < 0.97 * capacity
-            return [round(m.used_bytes() / capacity, 2) for m in site.running] * (spread(new) > 0.1)
+            # Each zone has a third of every stripe, so one with a machine fewer has fuller disks.
+            spreads = (spread([m for m in site.running if m.zone == zone]) for zone in "abc")
+            return [round(m.used_bytes() / capacity, 2) for m in site.running] * (max(spreads) > 0.1)
 
         await until(uneven, 120)
         await until_exact(site)

@@ -37,8 +37,8 @@ def settled(layout, rng):
     layout = changed(layout, balance.grown(layout, lambda: rng.randbytes(5).hex()))
     disks = {member.id: Space(0, 1, 0) for member in layout.ring}
     sizes = {group: {} for group in balance.unsound(layout, disks, disks)}
-    layout = changed(layout, balance.mended(layout, disks, sizes, disks))
-    return changed(layout, balance.evened_by_count(layout, disks))
+    layout = changed(layout, balance.outcome(balance.mended(layout, disks, sizes, disks)))
+    return changed(layout, balance.outcome(balance.evened_by_count(layout, disks)))
 
 
 def founded(zones, rng, step=1):

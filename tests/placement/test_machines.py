@@ -18,7 +18,7 @@ from tests.placement.disks import (
     until_exact,
     until_safe,
 )
-from tests.placement.site import day_after, run
+from tests.placement.site import capture, day_after, run
 
 NINE = "abc" * 3
 
@@ -198,10 +198,14 @@ def test_a_node_takes_over_an_id_only_once_its_holder_is_silent(tmp_path):
 def test_a_drain_waits_for_a_node_that_falls_silent_with_the_last_copy(tmp_path):
     async def scenario(site):
         workers = (await site.found("a" * 9))[3:]
-        await site.fill([0], sizes=[20] * 12)
-        holders = {name: [m for m in workers if name in m.blobs()] for name in sorted(kept_captures(site))}
-        name, (*dead, last) = max(holders.items(), key=lambda pair: len(pair[1]))
-        assert len(dead) == 2
+        holders = []
+        while len(holders) < 3:  # The control nodes must stay.
+            before = kept_captures(site)
+            await asyncio.sleep(3)
+            await site.send(capture(day_after(0), len(before)))
+            (name,) = kept_captures(site) - before
+            holders = [machine for machine in workers if name in machine.blobs()]
+        *dead, last = holders
         site.destroy(*dead)
         await site.ask(api.Drain(last.id))
         site.network.cut |= {(m.address, last.address) for m in site.machines}

@@ -6,7 +6,7 @@ nodes, and a slot that moves prefers a node that already shares a group with its
 """
 
 from bisect import insort
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from heapq import merge, nlargest, nsmallest
@@ -19,14 +19,13 @@ from hypersum.protocol.placement import COPIES, GROUP_SLOTS, Layout
 
 SLOTS_PER_NODE = 10
 MIN_GROUPS = 32  # A small cluster can grow about fivefold before its old slots are too large to even out.
-UNEVEN, TOLERANCE = (
-    0.08,
-    0.04,
-)  # A disk that is further than the one from its share is brought within the other.
+# A disk that is further than UNEVEN from its share is brought within TOLERANCE of it.
+UNEVEN, TOLERANCE = 0.07, 0.04
 KINSHIP_WEIGHT = 30  # How much more a move is worth if it reunites like groups.
 CHOICES = 12
 
 Sizes = Mapping[str, Mapping[str, int]]  # By group and node, the bytes that belong there.
+Plan = Iterator[Mapping[str, Group]]  # The groups changed so far, after each short step of planning.
 
 
 @dataclass(frozen=True)
@@ -144,6 +143,10 @@ def _by_slots(layout: Layout) -> dict[str, Space]:
     return {member.id: Space(0, 1, 0) for member in layout.ring}
 
 
+def outcome(plan: Plan) -> list[Group]:
+    return [group for changed in deque(plan, maxlen=1) for group in changed.values()]
+
+
 def grown(layout: Layout, new_id: Callable[[], str]) -> list[Group]:
     """Widen the groups of a small cluster, and add groups to a large one. Neither moves a slot."""
     width = min(GROUP_SLOTS, len(layout.ring))
@@ -187,7 +190,7 @@ def mended(
     sizes: Sizes,
     keeping: Collection[str],
     stuck: Collection[tuple[str, str]] = (),
-) -> list[Group]:
+) -> Plan:
     """Mend the groups in `sizes`. Only nodes in `keeping` may keep slots, and only `disks` take them.
 
     A (group, node) in `stuck` lacks room for copies that belong there. A slot that no node can take
@@ -209,7 +212,7 @@ def mended(
                 table.assign(name, {index: better})
             elif node and _can_do_without(table, name, node, keeping):
                 table.assign(name, {index: ""})
-    return list(table.changed.values())
+        yield table.changed
 
 
 def _can_do_without(table: _Table, name: str, node: str, keeping: Collection[str]) -> bool:
@@ -236,13 +239,13 @@ def worth_sizing(layout: Layout, deviations: Mapping[str, float]) -> set[str]:
     return groups
 
 
-def evened_by_count(layout: Layout, nodes: Collection[str]) -> list[Group]:
+def evened_by_count(layout: Layout, nodes: Collection[str]) -> Plan:
     """Give the nodes of a cluster without data like numbers of slots."""
     disks = {node: Space(len(layout.groups_of(node)), 1, 2**62) for node in nodes}
     return evened(layout, disks, {g.id: dict.fromkeys(g.nodes, 1) for g in layout.groups.values()})
 
 
-def evened(layout: Layout, disks: Mapping[str, Space], sizes: Sizes) -> list[Group]:
+def evened(layout: Layout, disks: Mapping[str, Space], sizes: Sizes) -> Plan:
     """Move and swap slots of the groups in `sizes`, until each disk is near its share or can't get nearer."""
     table = _Table(layout, disks, sizes)
     by_zone = defaultdict(list)
@@ -263,10 +266,11 @@ def evened(layout: Layout, disks: Mapping[str, Space], sizes: Sizes) -> list[Gro
                     near = nlargest(CHOICES, by_zone[table.zone(node)], key=table.fill)
                     near += nlargest(CHOICES, sorted(kin), key=table.fill)
                     pairs = [(other, node) for other in {*near, *nlargest(CHOICES, disks, key=table.fill)}]
-                if not _move_one(table, sorted(pairs), mean):
+                moved = _move_one(table, sorted(pairs), mean)
+                yield table.changed
+                if not moved:
                     break
                 progress = True
-    return [group for name, group in table.changed.items() if group.nodes != layout.groups[name].nodes]
 
 
 def _move_one(table: _Table, pairs: Sequence[tuple[str, str]], mean: float) -> bool:
@@ -281,10 +285,11 @@ def _move_one(table: _Table, pairs: Sequence[tuple[str, str]], mean: float) -> b
             left = gap - shift * per_byte
             if shift <= 0 or gap - abs(left) < TOLERANCE * mean / 4 or not table.has_room(target, shift):
                 continue
-            if target not in nodes and table.zone(target) != table.zone(source):
+            if table.zone(target) != table.zone(source):
+                # Its blobs were placed for its old zone, so others may have to stand in for some of them.
                 zones = table.zones(nodes)
                 last = zones[table.zone(source)] == 1 and len(zones) <= COPIES
-                if zones[table.zone(target)] >= table.zone_cap or last:
+                if target in nodes or zones[table.zone(target)] >= table.zone_cap or last:
                     continue
             closer = 0 if target in nodes else table.kinship(target, name) - table.kinship(source, name)
             worth = (gap**2 - left**2) * KINSHIP_WEIGHT**closer / (1 + (target in nodes))

@@ -7,9 +7,11 @@ since the journal may have nowhere to be written until a slot has moved.
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 from math import inf
 from time import monotonic
+
+from msgspec.structs import replace
 
 from hypersum.control import balance
 from hypersum.control.audit import homes_of
@@ -17,7 +19,6 @@ from hypersum.control.balance import UNEVEN, Space
 from hypersum.control.holdings import Holdings
 from hypersum.control.redundancy import Redundancy
 from hypersum.control.state import State
-from hypersum.protocol.api import Group
 from hypersum.protocol.placement import Homes, Layout
 from hypersum.protocol.stripes import shard_size
 from hypersum.store.pacing import paced
@@ -28,7 +29,8 @@ TICK_S, NODES_A_TICK = 0.25, 250
 EMPTY_BYTES = 2**16  # A cluster with less than this on each disk has only its journal.
 SETTLE_S = 2.0  # Nodes that are added together are evened out together.
 SMALL_CLUSTER = 64
-UNEVEN_OF_DISK = 0.01  # Unless nodes have changed, a smaller share of a disk isn't worth moving.
+STEPS_A_TURN = 4
+UNEVEN_OF_DISK = 0.01  # Unless nodes have been added, a smaller share of a disk isn't worth moving.
 REST_AUDITS = 20  # After moves that didn't help, such as where zones differ in size.
 
 
@@ -37,8 +39,9 @@ class Balancer:
         self._state, self._holdings, self._redundancy = state, holdings, redundancy
         self._mended: tuple[object, ...] = ()
         self._mended_s = self._changed_s = self._rest_until_s = -inf
-        self._nodes: Collection[str] = ()
-        self._unsettled = True  # Nodes have changed since the disks were last as even as they could be.
+        self._known = {member.id for member in state.layout.ring}
+        # Nodes have been added, so even a small difference is worth evening out.
+        self._growing = not state.groups or any(group.leaving for group in state.groups.values())
         self._spread = inf
 
     async def run(self) -> None:
@@ -74,10 +77,17 @@ class Balancer:
                         sizes[kept.group][node] += shard_size(stripe.sizes, index)
         return sizes
 
-    def _apply(self, layout: Layout, groups: Sequence[Group], purpose: str) -> None:
-        """Groups that changed during the planning wait for the next."""
-        state = self._state
-        if groups := [g for g in groups if state.groups[g.id] is layout.groups[g.id] and not state.halted]:
+    async def _apply(self, layout: Layout, plan: balance.Plan, purpose: str) -> None:
+        """Groups whose slots changed during the planning wait for the next."""
+        state, changed = self._state, [step async for step in paced(plan, stride=STEPS_A_TURN)]
+        groups = [
+            replace(
+                new, leaving=tuple(n for n in dict.fromkeys(new.leaving + now.leaving) if n not in new.nodes)
+            )
+            for name, new in (changed[-1].items() if changed and not state.halted else ())
+            if new.nodes != (now := state.groups[name]).nodes == layout.groups[name].nodes
+        ]
+        if groups:
             log.info("moving slots of %d placement groups, %s", len(groups), purpose)
         for group in groups:
             state.put_group(group)
@@ -100,39 +110,40 @@ class Balancer:
         } & layout.groups.keys()
         if names and disks:
             sizes = await self._sizes(layout, names)
-            self._apply(layout, balance.mended(layout, disks, sizes, keeping, stuck), "to keep them safe")
+            await self._apply(
+                layout, balance.mended(layout, disks, sizes, keeping, stuck), "to keep them safe"
+            )
 
     async def _even_out(self) -> None:
         state, layout, now_s = self._state, self._state.layout, monotonic()
-        disks = self._disks()
-        if disks.keys() != self._nodes:
-            self._nodes, self._changed_s, self._unsettled = disks.keys(), now_s, True
-            self._spread, self._rest_until_s = inf, -inf
-        settled = now_s > self._changed_s + SETTLE_S
+        disks, rest_s = self._disks(), REST_AUDITS * state.settings.audit_every_s
+        if joined := {member.id for member in layout.ring} - self._known:
+            self._changed_s, self._growing, self._spread, self._rest_until_s = now_s, True, inf, -inf
+        unheard = joined - disks.keys() - state.down - state.full  # They count as new until they report.
+        self._known = {member.id for member in layout.ring} - unheard
         if not disks or state.closing or now_s < self._rest_until_s:
             return
+        settled = now_s > self._changed_s + SETTLE_S
         if sum(disk.used for disk in disks.values()) < EMPTY_BYTES * len(disks):
-            if self._unsettled and (settled or len(disks) < SMALL_CLUSTER):
-                self._apply(layout, balance.evened_by_count(layout, disks), "to share out the first data")
-                self._unsettled = False
+            if self._growing and (settled or len(disks) < SMALL_CLUSTER):
+                await self._apply(
+                    layout, balance.evened_by_count(layout, disks), "to share out the first data"
+                )
+                self._growing = False
             return
-        moving = any(trouble.orders for trouble in self._redundancy.troubles.values())
-        if not settled or moving or not self._redundancy.is_current or not self._redundancy.has_seen_all:
-            return
-        deviations = balance.deviations(disks)
-        worst = max(map(abs, deviations.values()))
-        fill = sum(disk.used for disk in disks.values()) / max(1, sum(d.capacity for d in disks.values()))
-        if worst < UNEVEN or not (self._unsettled or worst * fill > UNEVEN_OF_DISK):
-            self._unsettled, self._spread = False, inf
-            return
-        spread, before = sum(deviation**2 for deviation in deviations.values()), self._spread
-        self._spread = spread
-        if spread > 0.9 * before:
-            self._unsettled, self._spread = False, inf
-            self._rest_until_s = now_s + REST_AUDITS * state.settings.audit_every_s
-            return
-        sizes = await self._sizes(layout, balance.worth_sizing(layout, deviations))
-        self._apply(
-            layout, await asyncio.to_thread(balance.evened, layout, disks, sizes), "to even out disks"
-        )
-        self._changed_s = monotonic()  # The next reports have yet to show it.
+        if not self._redundancy.has_seen_all or any(t.orders for t in self._redundancy.troubles.values()):
+            self._changed_s = now_s  # The reports have yet to show what has moved.
+        elif settled and self._redundancy.is_current:
+            self._growing &= now_s < self._changed_s + rest_s
+            deviations = balance.deviations(disks)
+            worst = max(map(abs, deviations.values()))
+            fill = sum(disk.used for disk in disks.values()) / max(1, sum(d.capacity for d in disks.values()))
+            spread = sum(deviation**2 for deviation in deviations.values())
+            if worst < UNEVEN or not (self._growing or worst * fill > UNEVEN_OF_DISK):
+                self._spread = inf
+            elif spread > 0.95 * self._spread:
+                self._spread, self._rest_until_s = inf, now_s + rest_s
+            else:
+                sizes = await self._sizes(layout, balance.worth_sizing(layout, deviations))
+                await self._apply(layout, balance.evened(layout, disks, sizes), "to even out disks")
+                self._spread, self._changed_s = spread, monotonic()
