@@ -98,5 +98,5 @@ class Losses:
 
     def _lacks(self, day: Day, loss: Loss) -> bool:
         """Whether a lost capture is in no snapshot. If only a rebuild needs it, `salvage` calls that off."""
-        ledger, start = self._index.loaded(day.day), 0 if day.newest and day.newest.left_out else day.included
+        ledger, start = self._index.loaded(day.day), day.base.cutoff if day.base else 0
         return ledger is not None and any(r.id in loss.captures for r in ledger.receipts[start:])

@@ -307,13 +307,12 @@ class Rounds:
         return [Worker(member.id, member.cores * (member.id in able)) for member in state.layout.ring]
 
     async def _base(self, day: Day) -> Contents:
-        """Return the snapshot to add to. A salvage isn't one, since it lacks some receipts."""
-        if not day.newest or day.newest.left_out:
+        if not day.base:
             return Contents()
         root, contents = self._contents.get(day.day, (None, None))
-        if contents is not None and root == day.newest.manifest:
+        if contents is not None and root == day.base.manifest:
             return contents
-        return await read_contents(self._state.storage, day.newest.manifest)
+        return await read_contents(self._state.storage, day.base.manifest)
 
     async def _lead(self, band: Band) -> BandResult:
         state = self._state

@@ -21,6 +21,7 @@ from hypersum.store.catalog import HEAD, MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, Cata
 CATALOG_FORMAT = 2
 BEAT_S = 0.5  # An idle writer commits this often, to show that it is alive.
 PATIENCE_S = 6.0
+MAX_JOINED_DELETES = 100  # Each upload ends with one, and those of a close should share a commit.
 
 
 class Deposed(Unavailable):
@@ -49,6 +50,12 @@ def decode_head(data: bytes) -> Head:
         old = records.decode(data, _OldHead)
         return Head(old.term, old.reign, old.writer, old.commit, found)
     return records.decode(data, Head)
+
+
+def _matches(puts: Mapping[str, bytes], deletes: Sequence[str]) -> bool:
+    """A commit may not put a key that it deletes."""
+    prefixes = tuple(deletes)
+    return bool(prefixes) and any(key.startswith(prefixes) for key in puts)
 
 
 class Observer(Protocol):
@@ -120,22 +127,25 @@ class Commits:
 
     def _take_batch(self) -> tuple[dict[str, bytes], Sequence[str], int]:
         puts: dict[str, bytes] = {}
+        deletes: tuple[str, ...] = ()
         count = size = 0
         while self._staged:
-            more, deletes = self._staged[0]
+            more, prefixes = self._staged[0]
             size += sum(map(len, more.values()))
-            # A deleted prefix may match a neighbour's put, so such a change goes alone.
             if count and (
-                deletes or size > MAX_COMMIT_BYTES // 8 or len(puts) + len(more) >= MAX_COMMIT_KEYS // 2
+                size > MAX_COMMIT_BYTES // 8
+                or len(puts) + len(more) >= MAX_COMMIT_KEYS // 2
+                or (prefixes and len(deletes) + len(prefixes) > MAX_JOINED_DELETES)
+                or _matches(more, deletes)
+                or _matches(puts, prefixes)
             ):
-                return puts, (), count
+                return puts, deletes, count
             self._staged.popleft()
             puts.update(more)
+            deletes += tuple(prefixes)
             count += 1
-            if deletes:
-                return puts, deletes, count
         self._wake.clear()
-        return puts, (), count
+        return puts, deletes, count
 
     async def _commit(self, puts: dict[str, bytes], deletes: Sequence[str], count: int) -> None:
         head = replace(self.head, commit=max(self.head.commit, self._jump) + 1)
