@@ -4,7 +4,7 @@
     python -m bench.cold_start joiners cluster.toml --dir FOLDER --host HOST --ports 10000-10249
     python -m bench.cold_start watch cluster.toml --nodes 2003
 
-A joiner is the real `Follower` with a port and TLS connections of its own. It answers and relays pulses,
+A joiner is the real `Follower` with a port and TLS connections of its own. It answers and relays heartbeats,
 and holds no data. `local` gives each real control node, with its etcd, one core that it shares with busy
 loops. It times a founding, a restart of everything, and the return of two control nodes after an outage.
 `joiners` and `watch` are its parts, for control nodes on other machines.
@@ -31,6 +31,7 @@ from pathlib import Path
 
 import uvloop
 from aiohttp import web
+from msgspec.structs import replace
 
 from bench.stand_ins import REPORT
 from hypersum.deploy import setup
@@ -41,10 +42,10 @@ from hypersum.node import relay
 from hypersum.node.follower import SAVE_WITNESS_S, Follower
 from hypersum.node.transport import Peers, first_answer, peer_route, respond
 from hypersum.plan import records
-from hypersum.protocol import api, messages
-from hypersum.protocol.bulletin import Bulletin
+from hypersum.protocol import api, messages, repairs
 from hypersum.protocol.config import ClusterConfig, Control, Settings, load
 from hypersum.protocol.tls import Identity
+from hypersum.protocol.view import View
 from hypersum.server.node import BACKLOG, start
 
 _forking = multiprocessing.get_context("fork")
@@ -69,8 +70,8 @@ class _CountingPeers(Peers):
         return reply
 
 
-def _share_bulletins() -> None:
-    """Have a process unpack each bulletin once. A real worker has a core to itself for that."""
+def _share_views() -> None:
+    """Have a process unpack each cluster view once. A real worker has a core to itself for that."""
 
     def once(function, key):
         results = {}
@@ -83,10 +84,10 @@ def _share_bulletins() -> None:
         return shared
 
     decode, decode_once = records.decode, once(records.decode, lambda data, _: bytes(data))
-    records.decode = lambda data, kind: (decode_once if kind is Bulletin else decode)(data, kind)
-    Bulletin.since = once(Bulletin.since, lambda bulletin, known: (bulletin.id, known))
-    Bulletin.completed = once(Bulletin.completed, lambda news, _: news.id)
-    following.Layout = once(following.Layout, id)
+    records.decode = lambda data, kind: (decode_once if kind is View else decode)(data, kind)
+    View.since = once(View.since, lambda view, known: (view.term_id, view.number, known))
+    View.completed = once(View.completed, lambda news, _: (news.term_id, news.number))
+    following.Layout = once(following.Layout, lambda members, *_: id(members))
 
 
 async def _join(config: ClusterConfig, identity: Identity, me: api.Member, folder: Path, tally) -> None:
@@ -96,13 +97,19 @@ async def _join(config: ClusterConfig, identity: Identity, me: api.Member, folde
     folder.mkdir(exist_ok=True)
     handlers, app = {}, web.Application()
     peers = _CountingPeers(me.address, config.secret, identity.peer_context, handlers)
-    peers.tally, follower = tally, Follower(config, me, folder, peers, lambda: REPORT)
+    peers.tally, follower = (
+        tally,
+        Follower(
+            config, me, folder, peers, lambda: replace(REPORT, disk=follower.me.disk, clock_s=time.time())
+        ),
+    )
     handlers |= {
-        messages.Pulse: follower.on_pulse,
-        messages.PulseTeam: follower.on_pulse_team,
-        messages.GetBulletin: follower.on_get_bulletin,
+        messages.Heartbeat: follower.on_heartbeat,
+        messages.HeartbeatTeam: follower.on_heartbeat_team,
+        messages.GetView: follower.on_get_view,
         messages.Relay: partial(relay.pass_on, peers),
-        messages.ListFolders: lambda _: asyncio.sleep(0, []),
+        repairs.ListSections: lambda _: asyncio.sleep(0, []),
+        repairs.Survey: lambda _: asyncio.sleep(0, repairs.Stock({})),
     }
     app.add_routes(web.post(peer_route(kind), partial(answer, kind)) for kind in handlers)
     runner, port = await start(app), int(me.address.rpartition(":")[2])
@@ -134,7 +141,7 @@ def joiners(path: Path, folder: Path, host: str, ports: Sequence[int], cores: Se
 
     async def serve(index: int) -> None:
         gc.disable()  # Each would otherwise pause for the objects of all.
-        _share_bulletins()
+        _share_views()
         tally = Counter()
         async with asyncio.TaskGroup() as group:
             for port in ports[index :: len(cores)]:

@@ -1,6 +1,6 @@
 """What coordinating costs: the real coordinator, leads and relays, among thousands of simulated nodes.
 
-    python -m bench.control_plane --nodes 2000 --receipts 60000
+    python -m bench.control_plane --nodes 2000 --files 11520
 
 Time is virtual, and messages are really encoded but cross no socket, so CPU leaves out TLS and HTTP.
 Workers are stand-ins that answer with sizes only. "Stall" is the most CPU that one turn of the
@@ -14,18 +14,22 @@ import logging
 import time
 from collections import Counter, defaultdict
 from contextlib import contextmanager
+from unittest.mock import patch
+
+from msgspec.structs import replace
 
 from bench.stand_ins import Fleet
-from hypersum.control import janitor
 from hypersum.protocol import api
-from hypersum.protocol.messages import Join, Offer, ReserveFrom
+from hypersum.protocol.config import Settings
+from hypersum.protocol.messages import AllJoined, Join
 from tests.simulation.loop import DAY, Loop, process_of, simulate
 from tests.simulation.network import CATALOG, Network
 
-LAST_FILES = 40
+TAPS, FILE_PACKETS = 40, 5_200_000
 COLUMNS = (
-    *("Step", "Messages", "Peers", "MB", "Loop s", "Thread s", "Stall s"),
+    *("Step", "Virtual s", "Messages", "Peers", "MB", "Loop s", "Thread s", "Stall s"),
     *("Commits", "Catalog MB", "Busiest lead or relay: s", "its peers", "its MB", "All nodes' MB"),
+    "A worker's view: s",
 )
 
 
@@ -72,104 +76,116 @@ class Meter(Loop, Network):
                 self.peers[one].add(other)
 
 
-async def measure(meter: Meter, nodes: int, receipts: int) -> None:
-    fleet = Fleet(meter, nodes, receipts)
+async def measure(meter: Meter, nodes: int, files: int) -> None:
+    fleet = Fleet(meter, nodes)
 
     @contextmanager
     def step(name: str):
         gc.collect()
         meter.reset()
+        started_s = meter.time()
         yield
         me, others = fleet.leader.me.address, [worker.address for worker in fleet.workers]
         row = (
-            *(name, meter.messages[me], len(meter.peers[me]), meter.bytes[me] / 1e6),
+            *(
+                name,
+                meter.time() - started_s,
+                meter.messages[me],
+                len(meter.peers[me]),
+                meter.bytes[me] / 1e6,
+            ),
             *(meter.cpu_s[me], meter.thread_s, float(meter.stall_s[me])),
             *(meter.commits, meter.bytes[CATALOG] / 1e6),
             float(max(meter.cpu_s[address] for address in others)),
             max(len(meter.peers[address]) for address in others),
             max(meter.bytes[address] for address in others) / 1e6,
             sum(meter.bytes[address] for address in others) / 2e6,
+            float(meter.cpu_s[fleet.onlooker.name]),
         )
         cells = (f"{x:.2f}" if isinstance(x, float) else f"{x:,}" if isinstance(x, int) else x for x in row)
         print("|", " | ".join(cells), "|", flush=True)
 
-    async def spread(calls, seconds: float) -> None:
-        """Have each (worker, call) made, at an even rate."""
-        asked = []
-        for worker, call in calls:
-            asked.append(fleet.ask(worker, call))
-            await asyncio.sleep(seconds / len(calls))
-        await asyncio.gather(*asked)
+    async def spread(count: int, seconds: float, work) -> None:
+        """Start so many pieces of work, at an even rate."""
+        started = []
+        for number in range(count):
+            started.append(asyncio.ensure_future(work(number)))
+            await asyncio.sleep(seconds / count)
+        await asyncio.gather(*started)
 
-    async def offer(count: int, seconds: float) -> None:
-        offers = [Offer(w.id, upload, r, (), False) for w, upload, r in fleet.new_receipts(count)]
-        await spread([(fleet.members[offer.node], offer) for offer in offers], seconds)
+    def ask(call: api.Call) -> asyncio.Task:
+        return fleet.ask(fleet.workers[0], call)
 
     async def publish() -> None:
-        goal = await fleet.ask(fleet.workers[0], api.Publish(DAY))
-        while not goal.is_reached(status := await fleet.ask(fleet.workers[0], api.GetDay(DAY, goal))):
+        goal = await ask(api.Publish(DAY))
+        while not goal.is_reached(status := await ask(api.GetDay(DAY, goal))):
             assert not status.waiting_for, status.waiting_for
 
-    async def audit() -> None:
-        await fleet.leader.process.spawn(fleet.coordinator.janitor._sweep())
+    async def close() -> None:
+        await spread(TAPS, 0.01, lambda _: fleet.upload(FILE_PACKETS, 23))
+        await publish()
+
+    async def settle() -> None:
+        """Wait until every audit that is owed has been made, and every copy is in its place."""
+        await asyncio.sleep(5)
+        redundancy = fleet.coordinator.janitor.redundancy
+        while not redundancy.is_audited(fleet.coordinator.index.day(DAY)) or redundancy.troubles:
+            await asyncio.sleep(0.5)
 
     print("|", " | ".join(COLUMNS), "|\n|" + " --- |" * len(COLUMNS))
     await fleet.elect()
     with step("All nodes join, in 5 s"):
-        await spread([(worker, Join(worker, True)) for worker in fleet.workers], 5)
-        await asyncio.sleep(1)
-    with step("Heartbeats, 5 s"):
+        await spread(nodes, 5, lambda n: fleet.ask(fleet.workers[n], Join(fleet.workers[n], True)))
+        await ask(AllJoined())
+        await asyncio.sleep(15)
+    with step("Heartbeats"):
         await asyncio.sleep(5)
-    with step("One more node joins, 1 s"):
-        await fleet.ask(fleet.workers[0], Join(fleet.add_worker(), True))
+    with step("One more node joins"):
+        await ask(Join(fleet.add_worker(), True))
         await asyncio.sleep(1)
-    with step("A reservation from each node, in 2 s"):
-        await spread([(w, ReserveFrom(w.ip, ())) for w in fleet.workers], 2)
-    with step("A day's offers, in 2 s"):
-        await offer(receipts - LAST_FILES, 2)
+    await asyncio.sleep(10)
+    with step("A day's files are placed and recorded"), patch("hypersum.control.rounds.GATHER_S", 10**6):
+        await spread(files, 20, lambda number: fleet.upload(FILE_PACKETS, 24 * number // files))
     with step("The whole day in one round"):
         await publish()
+    with step("Its audits"):
+        await settle()
     with step("A close"):
-        await offer(LAST_FILES, 0.01)
-        await publish()
-    with step("An audit"):
-        await audit()
+        await close()
+    with step("Taps send every 5 s"):
+        await spread(6 * TAPS, 30, lambda _: fleet.upload(FILE_PACKETS // 60, 23))
     with step("Status"):
-        await fleet.ask(fleet.workers[0], api.GetStatus())
+        await ask(api.GetStatus())
     with step("A failover, to its first close"):
-        await fleet.fail_over()
-        await offer(LAST_FILES, 0.01)
-        await publish()
-    with step("A zone is down, 5 s"):
-        fleet.lose_zone()
-        await asyncio.sleep(5)
-    with step("It is given up on"):
-        await fleet.give_up()
-    with step("The audit after that"):
-        await audit()
+        fleet.kill([fleet.leader.me])
+        await fleet.elect()
+        await close()
+    with step("Its audits"):
+        await settle()
+    with step("A zone is down"):
+        fleet.kill(worker for worker in fleet.workers if worker.zone == "b")
+        await asyncio.sleep(10)
+    with step("It is given up on, and its copies are made again"):
+        fleet.config = replace(fleet.config, settings=Settings(give_up_node_s=0))
+        await asyncio.sleep(30)
 
     gc.freeze()  # What is loaded next is then all that a collection visits, as on a real coordinator.
-    (books := fleet.coordinator.books).ledgers.clear()
-    await fleet.leader.process.spawn(books.ledger(DAY))
+    (index := fleet.coordinator.index).evict(DAY)
+    await fleet.leader.process.spawn(index.ledger(DAY))
     gc.collect()
     started_s = time.thread_time()
     gc.collect()
     print(f"\nA full garbage collection, with the day in memory: {time.thread_time() - started_s:.2f} s")
 
 
-async def _never(_) -> None:
-    """Each audit is a step of its own."""
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--nodes", type=int, default=2000)
-    parser.add_argument("--receipts", type=int, default=60000)
+    parser.add_argument("--files", type=int, default=11520, help="of 5.2 million packets")
     args, meter = parser.parse_args(), Meter()
-    janitor.Janitor.run = _never
-    logging.disable()
+    logging.disable(logging.WARNING)
     gc.disable()  # Any process would otherwise pay for scanning the objects of all.
-    simulate(measure(meter, args.nodes, args.receipts), 0, meter)
+    simulate(measure(meter, args.nodes, args.files), 0, meter)
 
 
 if __name__ == "__main__":

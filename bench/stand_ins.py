@@ -5,13 +5,15 @@ Keys are spread evenly, and a task's output has a fixed share of its new input c
 
 import asyncio
 import random
-from collections import defaultdict
+import time
+from collections import Counter, defaultdict
 from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from hypersum.capture.census import Census, HourCount
+from hypersum.capture.census import HourCount, PieceCensus
+from hypersum.client.progress import cut
 from hypersum.control import coordinator
 from hypersum.control.election import Election
 from hypersum.matrix.keys import FIRST, LAST, Section
@@ -19,30 +21,32 @@ from hypersum.matrix.summary import TOP, Row, Rows, SectionSummary, Summary
 from hypersum.node.follower import ECHO_S, Follower
 from hypersum.node.storage import Storage
 from hypersum.node.transport import peer_route
-from hypersum.periods import start_s
+from hypersum.periods import WHOLE_DAY, start_s
 from hypersum.plan import records, snapshot
+from hypersum.plan.admission import Offer
 from hypersum.plan.bands import Shape
 from hypersum.plan.manifest import Page, TileEntry
-from hypersum.plan.receipt import LeafEntry, Receipt, Ref, Stored
-from hypersum.plan.task import OLD, Result
-from hypersum.protocol import api, messages
+from hypersum.plan.receipt import CAPTURES, LeafEntry, Piece, Ref, Segment, Stored, Stripe
+from hypersum.plan.task import Result
+from hypersum.protocol import api, messages, repairs
 from hypersum.protocol.config import ClusterConfig, Control
-from hypersum.protocol.messages import GetBulletin
-from hypersum.protocol.placement import GROUP, stripe_name
-from hypersum.store.blobs import new_owner
+from hypersum.protocol.placement import COPIES
+from hypersum.protocol.uploads import OpenUpload
+from hypersum.store.blobs import folder_of, section_of
 from hypersum.work.band import drive
 from tests.simulation.loop import DAY, Process
 from tests.simulation.network import Host, MemoryCatalog, MemoryPeers, Records
 
-DAY_PACKETS = 60 * 10**9
+BYTES_A_PACKET = 50
 LEAF_CELLS_A_PACKET = 0.4  # Both orientations.
 KEPT_SHARE = 0.62  # Four levels then leave about 2 billion cells in each orientation.
 CELLS_A_SECOND = 10**7
+DISK_BYTES = 2**39
 SPACE = 2**64
-REPORT = api.NodeReport("0" * 16, "0" * 16, 2**32, 2**36, False, (), 0, 2e9, 2**29, 100.0)
+REPORT = api.NodeReport("", "0" * 16, 0, DISK_BYTES, False, (), 0, 2e9, 2**29, 100.0, spare_bytes=DISK_BYTES)
 _RANKING = tuple((rank.to_bytes(4), 10**6 - rank) for rank in range(TOP))
 _ROW = Row(bytes(4), 1, 1)
-_SECTION = SectionSummary(1, 0, 0, _RANKING, _ROW, Rows(_RANKING, _RANKING, (1,) * 24), _ROW)
+_SECTION = SectionSummary(0, 0, 0, _RANKING, _ROW, Rows(_RANKING, _RANKING, (1,) * 24), _ROW)
 
 
 def _key(at: int) -> bytes:
@@ -57,50 +61,63 @@ def _marks(lo: int, hi: int, cells: int) -> list[bytes]:
     return sorted(_key(random.randrange(lo, hi)) for _ in range(max(1, cells // Shape().sample_stride)))
 
 
+def _follower(fleet: "Fleet", me: api.Member, handlers: dict) -> Follower:
+    def report() -> api.NodeReport:
+        return replace(REPORT, disk=follower.me.disk, clock_s=time.time(), settings=fleet.config.settings)
+
+    peers = MemoryPeers(fleet.network, me.address, handlers)
+    return (follower := Follower(fleet.config, me, Path("/nonexistent"), peers, report))
+
+
 class _ControlNode(Storage):
     def __init__(self, fleet: "Fleet", me: api.Member) -> None:
         self.fleet, self.me, self.process, handlers = fleet, me, Process(me.address), {}
-        peers = MemoryPeers(fleet.network, me.address, handlers)
-        follower = Follower(fleet.config, me, Path("/nonexistent"), peers, lambda: REPORT)
-        super().__init__(None, follower, fleet.config.settings)
-        self.election = Election(MemoryCatalog(fleet.network, me.address, fleet.records), self, "token")
-        handlers.update(dict.fromkeys(coordinator.CALLS, self.election.answer))
-        handlers.update({GetBulletin: follower.on_get_bulletin, messages.PulseTeam: follower.on_pulse_team})
+        super().__init__(None, follower := _follower(fleet, me, handlers), fleet.config.settings)
+        self.election = Election(MemoryCatalog(fleet.network, me.address, fleet.records), self, None, "token")
+        handlers |= dict.fromkeys(coordinator.CALLS, self.election.answer)
+        handlers |= {messages.GetView: follower.on_get_view, messages.Relay: partial(fleet.relay, me)}
+        handlers[messages.HeartbeatTeam] = follower.on_heartbeat_team
         fleet.network.hosts[me.address] = Host(self.process, handlers)
         self.process.spawn(self.election.run())
-        self.process.spawn(peers.watch())
+        self.process.spawn(follower.peers.watch())
 
     async def save(self, blob, data, *, durable):
-        self.fleet.blobs[blob] = data
-        return self.fleet.keep(self.fleet.workers[0], blob, len(data), 3, sender=self.me)
+        self.fleet.blobs[blob], layout = data, self.follower.layout
+        slots = layout.choose(list(next(self._groups(folder_of(blob)))), layout.copies)
+        for slot in slots:
+            self.fleet.network.note(self.me.address, layout.member(slot).address, "put", len(data))
+        return self.fleet.keep(blob, len(data), slots)
 
     async def part(self, part):
-        self.fleet.network.note(self.fleet.workers[0].address, self.me.address, "read", part.ref.size)
+        await asyncio.sleep(0.001)
+        self.fleet.network.note(self.sources(part.ref)[0].address, self.me.address, "read", part.ref.size)
         return records.checked(part, self.fleet.blobs[part.ref.blob][part.ref.offset :][: part.ref.size])
 
 
 class Fleet:
-    def __init__(self, network, nodes: int, receipts: int) -> None:
+    def __init__(self, network, nodes: int) -> None:
         self.network, self.records = network, Records(Process("catalog"))
         self.config = ClusterConfig("bench", "", "", (Control("0", "host0:7000"),), "sqlite")
-        self.workers, self.members, self.blobs = [], {}, {}
-        self._receipts, self._made, self._dead = receipts, [], set()
-        self._positions, self._disks, self._known, self._news_sizes = {}, defaultdict(dict), {}, {}
+        self.workers, self.members, self.blobs, self.dead = [], {}, {}, set()
+        self._disks, self._used, self._verified = defaultdict(dict), Counter(), defaultdict(set)
+        self._known, self._news_sizes, self._sent = {}, {}, 0
         self._free = Process("stand-ins")  # What this one does is charged to nobody.
+        # It is told each heartbeat, to show what keeping up with the cluster view costs a real worker.
+        self.onlooker = Process("onlooker")
+        self._onlooker = _follower(self, api.Member("onlooker", "onlooker:7000", "a", 1), {})
         for _ in range(nodes):
             self.add_worker()
 
     def _member(self, *, control: bool) -> api.Member:
         n = len(self.members)
-        member = api.Member(str(n), f"host{n}:7000", "abc"[n % 3], 1, control, f"10.0.{n // 256}.{n % 256}")
-        self.members[member.id] = member
-        return member
+        ip, disk = f"10.0.{n // 256}.{n % 256}", f"{random.getrandbits(64):016x}-00000000"
+        self.members[str(n)] = api.Member(str(n), f"host{n}:7000", "abc"[n % 3], 1, control, ip, disk)
+        return self.members[str(n)]
 
     def add_worker(self) -> api.Member:
-        me = self._member(control=False)
-        self._positions[me.id] = len(self.workers)
-        self.workers.append(me)
-        handlers = {messages.PulseTeam: self._pulse, messages.Relay: self._relay, messages.Lead: self._lead}
+        self.workers.append(me := self._member(control=False))
+        handlers = {messages.HeartbeatTeam: self._beat, messages.Relay: self.relay, messages.Lead: self._lead}
+        handlers[messages.Heartbeat] = self._echo
         self.network.hosts[me.address] = Host(
             Process(me.address), {kind: partial(handler, me) for kind, handler in handlers.items()}
         )
@@ -112,100 +129,134 @@ class Fleet:
 
     async def elect(self) -> None:
         self.leader = _ControlNode(self, self._member(control=True))
-        while not (self.coordinator and self.coordinator.heartbeat.beats):
+        while not (self.coordinator and self.coordinator.heartbeats.beats):
             await asyncio.sleep(0.01)
 
-    async def fail_over(self) -> None:
-        self.network.hosts[self.leader.me.address].kill(silent=False)
-        self._dead.add(self.leader.me.id)
-        await self.elect()
-
-    def lose_zone(self) -> None:
-        for worker in self.workers:
-            if worker.zone == "b":
-                self._dead.add(worker.id)
-                self.network.hosts[worker.address].kill(silent=False)
-
-    async def give_up(self) -> None:
-        state = self.coordinator.state
-        state.settings = replace(state.settings, give_up_node_s=0)
-        while any(state.members[node].state == "in" for node in self._dead):
-            await asyncio.sleep(0.5)
-        await self.coordinator.heartbeat.fresh()
+    def kill(self, members) -> None:
+        for member in members:
+            self.dead.add(member.id)
+            self.network.hosts[member.address].kill(silent=False)
 
     def ask(self, worker: api.Member, call: api.Call) -> asyncio.Task:
         peers = MemoryPeers(self.network, worker.address, {})
         return self._free.spawn(peers.call(self.leader.me.address, call))
 
-    def _group(self, node: api.Member, count: int) -> list[api.Member]:
-        at = self._positions[node.id]
-        start = min(at - at % GROUP, len(self.workers) - GROUP)
-        return [self.workers[start + (at - start + step) % GROUP] for step in range(count)]
+    def keep(self, blob: str, size: int, holders) -> Ref:
+        for member in map(self.leader.follower.layout.member, holders):
+            self._store(member.id, blob, size)
+        return Ref(blob, tuple(holders), 0, size)
 
-    def keep(self, node: api.Member, blob: str, size: int, copies: int, sender=None) -> Ref:
-        for holder in (holders := self._group(node, copies)):
-            self._disks[holder.id][blob] = size
-            if sender:
-                self.network.note(sender.address, holder.address, "put", size)
-        return Ref(blob, tuple(holder.id for holder in holders), 0, size)
+    def _store(self, node: str, blob: str, size: int) -> None:
+        self._used[node] += size - self._disks[node].get(blob, 0)
+        self._disks[node][blob] = size
 
-    def new_receipts(self, count: int) -> list[tuple[api.Member, str, Receipt]]:
-        made, packets = [], DAY_PACKETS // self._receipts
-        for number in range(len(self._made), len(self._made) + count):
-            node, upload = random.choice(self.workers), new_owner(self.coordinator.state.witness.commit)
-            hour = start_s(DAY) // 3600 + min(23, 24 * number // self._receipts)
-            cells, blob = int(packets * LEAF_CELLS_A_PACKET), f"{DAY}/{upload}.capture"
-            pack = self.keep(node, f"{DAY}/{upload}.noted-00000000", cells, 3)
-            whole, stripes = self.keep(node, blob, 50 * packets, 1), self._group(node, GROUP)[1:]
-            for index, holder in enumerate(stripes):
-                self._disks[holder.id][stripe_name(blob, index)] = whole.size // 4
-            counted = HourCount(hour, packets, random.getrandbits(64), ((0, 10),), hour * 3600, hour * 3600)
-            digest = random.randbytes(16)
-            receipt = Receipt(
-                tap=f"tap{number % 40:02}",
-                name=f"{number:016}.pcap.zst",
-                received_s=start_s(DAY),
-                census=Census(digest, 80 * packets, digest, packets, False, hour, 0, (counted,), {}),
-                leaves=(LeafEntry(hour, pack, cells, tuple(_marks(0, SPACE, cells))),),
-                stored=Stored(whole, digest, tuple(holder.id for holder in stripes)),
-                packs=(pack,),
-                days=(DAY,),
-            )
-            self._made.append(receipt)
-            made.append((node, upload, receipt))
-        self._totals = snapshot.expected_totals(self._made)
-        return made
+    async def upload(self, packets: int, hour: int) -> None:
+        """Have the coordinator place a file's stripes, and then record it."""
+        number, self._sent, runs = self._sent, self._sent + 1, cut(packets * BYTES_A_PACKET)
+        node, tap = self._anyone(), f"tap{number % 40:02}"
+        lease = await self.ask(node, messages.Place("", OpenUpload(tap, tuple(map(len, runs)))))
+        hour, prefix, stripes, pieces = start_s(DAY) // 3600 + hour, f"{CAPTURES}/{lease.upload}", [], []
+        sizes, offset = [size for run in runs for size in run], 0
+        for placement in (placement for some in lease.placements for placement in some):
+            own = tuple(sizes[len(pieces) :][: placement.pieces])
+            slots = tuple(target.slot for target in placement.targets)
+            checksums = tuple(random.randbytes(16) for _ in slots[: 1 if len(own) == 1 else None])
+            stripes.append(stripe := Stripe(f"{prefix}.stripe-{len(pieces)}", slots, own, checksums))
+            for index, target in enumerate(placement.targets):
+                self._store(target.node, stripe.shard(index), max(own))
+            for size, target in zip(own, placement.targets, strict=False):
+                pieces.append(self._piece(f"{prefix}.%s-{len(pieces)}", target.node, offset, size, hour))
+                offset += size
+        segment = Segment(
+            lease.upload, tap, f"{number:016}.pcap.zst", time.time(), tuple(pieces), Stored(tuple(stripes))
+        )
+        assert (await self.ask(self._anyone(), messages.Admit(node.id, Offer(segment)))).verdict.ack
 
-    async def _pulse(self, me: api.Member, call: messages.PulseTeam) -> dict[str, messages.Echo]:
-        """Only the relay really fetches a new bulletin. What its team would fetch is counted."""
-        name, echoes = call.pulse.bulletin, {}
-        if (known := self._known.get(me.id, "")) != name:
+    def _anyone(self) -> api.Member:
+        return next(w for w in iter(partial(random.choice, self.workers), None) if w.id not in self.dead)
+
+    def _piece(self, name: str, node: str, offset: int, size: int, hour: int) -> Piece:
+        first, end = offset // BYTES_A_PACKET, (offset + size) // BYTES_A_PACKET
+        cells, second = int((end - first) * LEAF_CELLS_A_PACKET), hour * 3600
+        # With a leaf's cells for its packets, a lead can state the totals that the coordinator checks.
+        counted, head = (
+            HourCount(hour, cells, 0, ((0, 3),), second, second),
+            random.randbytes(16 * (not first)),
+        )
+        census = PieceCensus(first, end, random.randbytes(16), head, head, (counted,), {}, False, {})
+        leaf = LeafEntry(hour, Ref(name % "leaves", (node,), 0, cells), cells, tuple(_marks(0, SPACE, cells)))
+        carry = Ref(name % "carry", (node,), 0, 2**19)
+        for ref in leaf.ref, carry:
+            self._store(node, ref.blob, ref.size)
+        return Piece(offset, size, census, (leaf,), carry)
+
+    async def _beat(self, me: api.Member, call: messages.HeartbeatTeam) -> dict[str, messages.Echo]:
+        """Only the relay really fetches a new view. What its team would fetch is counted."""
+        beat = call.heartbeat
+        if (known := self._known.get(me.id, ("", 0))) != (beat.witness.term_id, beat.view):
             peers = MemoryPeers(self.network, me.address, {})
-            await peers.post(call.pulse.via, peer_route(GetBulletin), records.encode(GetBulletin(known)))
-        size, echo = len(records.encode(call.pulse)), messages.Echo(REPORT, 0)
-        for node, address in call.team.items():
-            if node not in self._dead:
-                known, self._known[node], echoes[node] = self._known.get(node, ""), name, echo
-                if (known, name) not in self._news_sizes:
-                    news = await self._free.spawn(self.leader.follower.on_get_bulletin(GetBulletin(known)))
-                    self._news_sizes[known, name] = len(records.encode(news)) if known != name else 0
-                self.network.note(me.address, address, "pulse", size + self._news_sizes[known, name])
-                self.network.note(address, me.address, "pulse", len(records.encode(echo)))
+            await peers.post(
+                beat.via, peer_route(messages.GetView), records.encode(messages.GetView(known[1]))
+            )
+        if self.workers[0].id in call.team:
+            self.onlooker.spawn(self._look_on(beat))
         await asyncio.sleep(ECHO_S / 100)
+        return await self._free.spawn(self._echoes(me, call))
+
+    async def _echo(self, me: api.Member, beat: messages.Heartbeat) -> messages.Echo:
+        """The first nodes have their heartbeats from the coordinator itself."""
+        return (await self._echoes(me, messages.HeartbeatTeam(beat, {me.id: me.endpoint})))[me.id]
+
+    async def _look_on(self, beat: messages.Heartbeat) -> None:
+        await self._onlooker.on_heartbeat(beat)
+        self._onlooker.layout.groups_of(self._onlooker.layout.ring[0].id)  # As its next task would.
+
+    async def _echoes(self, me: api.Member, call: messages.HeartbeatTeam) -> dict[str, messages.Echo]:
+        beat, echoes, now_s = call.heartbeat, {}, time.time()
+        view, size = (beat.witness.term_id, beat.view), len(records.encode(beat))
+        for node in call.team.keys() - self.dead - {self.leader.me.id}:
+            member, used = self.members[node], self._used[node]
+            known, self._known[node] = self._known.get(node, ("", 0)), view
+            if (known, view) not in self._news_sizes:
+                news = await self.leader.follower.on_get_view(messages.GetView(known[1]))
+                self._news_sizes[known, view] = len(records.encode(news)) if known != view else 0
+            report = replace(REPORT, disk=member.disk, used_bytes=used, spare_bytes=DISK_BYTES - used)
+            echoes[node] = messages.Echo(replace(report, clock_s=now_s), 0)
+            size_both_ways = size + self._news_sizes[known, view] + len(records.encode(echoes[node]))
+            self.network.note(me.address, member.address, "heartbeat", size_both_ways)
         return echoes
 
+    async def relay(self, me: api.Member, call: messages.Relay) -> list[bytes | None]:
+        return await self._free.spawn(self._relay(me, call))
+
     async def _relay(self, me: api.Member, call: messages.Relay) -> list[bytes | None]:
-        replies = []
-        for address, route, body in call.calls:
-            node = address.removeprefix("node").removesuffix(":7000")
-            answers = {
-                peer_route(messages.ListFolders): [DAY],
-                peer_route(messages.Inventory): self._disks[node],
-                peer_route(messages.Repair): 0,
-            }
-            replies.append(None if node in self._dead else records.encode(answers.get(route)))
+        kinds = repairs.ListSections, repairs.Survey, repairs.Remove, repairs.Repair
+        kinds, replies = {peer_route(kind): kind for kind in kinds}, []
+        for endpoint, route, body in call.calls:
+            address = endpoint.rpartition("@")[2]
+            node, asked = (
+                address.removeprefix("host").removesuffix(":7000"),
+                records.decode(body, kinds[route]),
+            )
+            replies.append(None if node in self.dead else records.encode(self._answer(node, asked)))
             self.network.note(me.address, address, route, len(body) + len(replies[-1] or b""))
         return replies
+
+    def _answer(self, node: str, call: api.Call) -> object:
+        disk = self._disks[node]
+        match call:
+            case repairs.ListSections():
+                return sorted(set(map(section_of, disk)))
+            case repairs.Survey(sections=wanted):
+                sizes = disk if wanted is None else {b: n for b, n in disk.items() if section_of(b) in wanted}
+                return repairs.Stock(sizes, frozenset(self._verified[node] & sizes.keys()))
+            case repairs.Remove():
+                self._used[node] -= sum(disk.pop(blob, 0) for blob in call.blobs)
+            case repairs.Repair():
+                for want in call.wants:
+                    self._store(node, want.blob, want.size)
+                    self._verified[node].add(want.blob)
+        return None
 
     async def _lead(self, me: api.Member, call: messages.Lead) -> snapshot.BandResult:
         async def dispatch(worker, order):
@@ -214,31 +265,53 @@ class Fleet:
             self.network.note(me.address, node.address, "add", len(encoded) + len(reply))
             return records.decode(reply, Result)
 
-        band = call.band
-        result = await drive(band, dispatch, frozenset)
+        result = await drive(band := call.band, dispatch, frozenset)
         if band.lo != FIRST:
             return result
-        pages = {}
+        totals, pages = await self._free.spawn(self._totals(band)), {}
         for period, page in result.pages.items():  # The first band holds the totals that are checked.
-            packets, fingerprint = self._totals[period]
-            total = replace(_SECTION, packets=packets, fingerprint=fingerprint)
+            total = replace(_SECTION, packets=totals[period])
             pages[period] = Page(Summary({Section.SRC4: total, Section.DST4: total}), page.tiles)
         return replace(result, pages=pages)
 
+    async def _totals(self, band) -> Counter[int]:
+        index = self.coordinator.index
+        earlier = snapshot.expected_totals(index.loaded(DAY).receipts[: index.day(DAY).included], {})
+        totals = Counter({period: packets for period, (packets, _) in earlier.items()})
+        for leaf in band.leaves:
+            totals[leaf.epoch_hour % 24] += leaf.cells
+            totals[WHOLE_DAY] += leaf.cells
+        return totals
+
     async def _add(self, node: api.Member, order) -> bytes:
-        lo, hi, inputs, cells = _place(order.lo), _place(order.hi), 0, 0.0
-        for piece in order.inputs:
-            start, end = (0, SPACE) if ".noted" in piece.ref.blob else (_place(piece.lo), _place(piece.hi))
-            share = piece.ref.size * (min(hi, end) - max(lo, start)) // (end - start)
-            inputs, cells = inputs + share, cells + share * (1 if piece.covers == OLD else KEPT_SHARE)
-            holder = node.id if node.id in piece.ref.holders else random.choice(piece.ref.holders)
-            self.network.note(self.members[holder].address, node.address, "read", 0)
+        lo, hi, inputs, layout = _place(order.lo), _place(order.hi), 0, self.leader.follower.layout
+        for one in order.inputs:
+            start, end = (0, SPACE) if ".leaves" in one.ref.blob else (_place(one.lo), _place(one.hi))
+            inputs += one.ref.size * (min(hi, end) - max(lo, start)) // (end - start)
+            self.network.note(layout.member(one.ref.holders[0]).address, node.address, "read", 0)
         await asyncio.sleep(inputs / CELLS_A_SECOND)
-        blob, size = f"{DAY}/{order.round_id}.tile-{random.randbytes(6).hex()}-0", int(cells)
-        ref = self.keep(node, blob, size, 3) if order.final else Ref(blob, (node.id,), 0, size)
+        size = int(inputs * KEPT_SHARE)
+        for tile in () if order.kept else order.old:
+            start, end = _place(tile.lo), _place(tile.hi)
+            size += tile.cells * (min(hi, end) - max(lo, start)) // (end - start)
+        blob = f"{DAY}/{order.round_id}.tile-{random.randbytes(6).hex()}"
+        ref = self.keep(blob, size, self._slots(node)) if order.final else Ref(blob, (node.id,), 0, size)
+        share = replace(ref, size=size // max(1, len(order.old)))
+        grown = (
+            replace(
+                tile, cells=tile.cells + share.size, additions=(*tile.additions[: max(0, kept - 1)], share)
+            )
+            for tile, kept in zip(order.old, order.kept, strict=False)
+        )
         result = Result(
-            tiles=(TileEntry(order.lo, order.hi, ref, size),),
+            tiles=tuple(grown) or (TileEntry(order.lo, order.hi, ref, size),),
             summary=Summary({Section.SRC4: _SECTION}) if order.final else None,
-            marks=tuple((key, order.sample_stride) for key in _marks(lo, hi, size)),
+            marks=tuple((key, order.sample_stride) for key in _marks(lo, hi, 0 if order.final else size)),
         )
         return records.encode(result)
+
+    def _slots(self, node: api.Member) -> list[str]:
+        layout = self.leader.follower.layout
+        slots = layout.slots((layout.groups_of(node.id) or [next(iter(layout.groups))])[0])
+        live = (slot for slot, member in slots.items() if member.id not in self.dead)
+        return layout.choose(sorted(live, key=lambda slot: slots[slot].id != node.id), COPIES)

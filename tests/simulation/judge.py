@@ -124,8 +124,8 @@ class Judge:
             same = names(self.receipts(name))[: len(had)] == names(had)
             self.require(same, "P1", f"{name} has lost or renumbered receipts")
             self.require(day.published >= before.published, "P3", f"{name} has lost its publication")
-            if before.newest and not self._may_lose_coverage(before):
-                covered = self._snapshots[before.newest.manifest][0]
+            if before.base and not self._may_lose_coverage(before):
+                covered = self._snapshots[before.base.manifest][0]
                 self.require(set(covered) <= set(self.covered(name)), "P3", f"{name} lost coverage")
 
     def _may_lose_coverage(self, before):

@@ -51,7 +51,7 @@ class LossJudge(Judge):
         return day.archived and not {ref.blob for ref in self.lists_of(day.newest)} <= self.held()
 
     def _is_sound(self, day):
-        return day.newest and self.blobs_of(day.newest) <= self.held()
+        return day.base and self.blobs_of(day.base) <= self.held()
 
     def is_hopeless(self, name):
         """Nothing heals lost receipts, or a lost matrix whose captures are no longer kept."""
@@ -85,8 +85,8 @@ class LossJudge(Judge):
             self.tally["days deleted"] += 1
             return
         self.tally["days given up"] += 1
-        sound, held = self._is_sound(before) and not before.newest.left_out, self.held()
-        gone = [*had[: 0 if sound else before.expired], *self.lost(had[before.included if sound else 0 :])]
+        sound, held = self._is_sound(before), self.held()
+        gone = [*had[: 0 if sound else before.expired], *self.lost(had[before.base.cutoff if sound else 0 :])]
         lacking = [r for r in gone if not _leaves(r) <= held or r in had[: before.expired] or r.first]
         stuck = lacking or self._is_unlisted(before)
         self.require(stuck, "P1", f"{day.day} was given up, though it could be published")

@@ -18,8 +18,8 @@ from tests.simulation.whole_nodes import Cluster
 FILES = [file_of(stream, start_s=0, packets=5) for stream in range(3)]
 
 
-async def started():
-    cluster = Cluster(FILES, "abc", Settings(audit_every_s=1))
+async def started(**settings):
+    cluster = Cluster(FILES, "abc", Settings(audit_every_s=1, **settings))
     await cluster.start_all()
     return cluster
 
@@ -55,6 +55,24 @@ def test_salvage_publishes_nothing_even_if_it_reaches_an_earlier_request():
         await cluster.send(FILES[-1])
         await cluster.publish(api.Publish, DAY)
         assert not cluster.judge.broken and cluster.judge.covered(DAY) == FILES
+
+    simulate(scenario(), 0)
+
+
+def test_a_salvage_does_not_cost_the_lost_captures_that_a_snapshot_had_added():
+    async def scenario():
+        cluster = await started(keep_snapshots_s=0)
+        await cluster.send(FILES[0])
+        while not cluster.judge.day(DAY).included:
+            await asyncio.sleep(1)
+        with failing_rounds():
+            await cluster.send(FILES[1])
+            await lose(cluster, CAPTURES)
+        assert (await cluster.ask(api.Salvage(DAY))).included == 1
+        await asyncio.sleep(30)
+        await cluster.send(FILES[1])
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 60)
+        assert not cluster.judge.broken and cluster.judge.covered(DAY) == FILES[:2]
 
     simulate(scenario(), 0)
 

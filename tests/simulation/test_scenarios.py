@@ -1,6 +1,7 @@
 """Bugs that a seed once found, as short schedules that don't depend on one."""
 
 import asyncio
+from collections import Counter
 from unittest.mock import patch
 
 import pytest
@@ -127,6 +128,18 @@ def test_an_upload_that_loses_its_copies_before_a_recount_is_sent_again():
         assert cluster.judge.receipts(DAY)[-1].segment.upload != spoiled[0]
         await cluster.publish(api.Publish, DAY)
         assert not cluster.judge.broken and cluster.judge.covered(DAY) == [FILES[0], longer]
+
+    simulate(scenario(), 0)
+
+
+def test_uploads_that_end_together_share_their_commits():
+    async def scenario():
+        files = [file_of(stream, start_s=0, packets=1) for stream in range(40)]
+        await (cluster := Cluster(files, "abcabc", Settings())).start_all()
+        routes = Counter()
+        cluster.network.note = lambda _, __, route, ___: routes.update([route])
+        await asyncio.gather(*map(cluster.send, files))
+        assert routes["commit"] < len(files) and not cluster.judge.broken
 
     simulate(scenario(), 0)
 

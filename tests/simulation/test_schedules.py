@@ -35,15 +35,22 @@ def test_whole_nodes_keep_the_promises(first):
     broken, summary = run("nodes", first, first + NODES)
     assert not broken
     met = {"publications", "snapshots", "deletions", "crash", "pause", "cut_off", "spoil_disk", "doubled"}
-    assert met <= summary["tally"].keys()
+    assert met | {"stripes acknowledged", "files of several stripes"} <= summary["tally"].keys()
+
+
+@pytest.mark.parametrize("first", range(0, 60, NODES))
+def test_any_history_of_a_set_of_captures_gives_its_matrix(first):
+    broken, summary = run("sets", first, first + NODES)
+    assert not broken
+    assert {"publications", "days deleted", "restores", "crashes in a restore"} <= summary["tally"].keys()
 
 
 @pytest.mark.parametrize(
     ("tier", "met"),
     [
-        ("losses", {"days given up", "renumberings", "salvages that leave out a capture", "crash", "pause"}),
-        ("restores", {"days deleted", "publications", "crash", "spoil_disk"}),
-        ("drains", {"days deleted", "publications"}),
+        ("losses", {"days given up", "salvages that leave out a capture", "crash", "pause"}),
+        ("restores", {"restores", "days deleted", "publications", "crash", "spoil_disk"}),
+        ("drains", {"restores", "days deleted", "publications"}),
     ],
 )
 def test_operators_keep_the_promises(tier, met):
@@ -68,6 +75,11 @@ def test_a_seed_replays_exactly_whatever_ran_before_it(tier, seed):
         ("rounds", "acknowledgement-before-commit", "P1"),
         ("nodes", "deletion-without-abort", "P[13] .* is deleted"),
         ("nodes", "one-zone-holds-all", "P1 .* wouldn't survive"),
+        ("nodes", "surplus-deleted-too-soon", "P[13] .* is deleted"),
+        ("nodes", "false-parity", "P1 .* don't give what was sent"),
+        ("sets", "shared-start-counted-again", "P2"),
+        ("sets", "answer-before-journal", "(P[13]|deletion) "),
+        ("sets", "restore-takes-the-old-catalog", "(P[13]|deletion) "),
         ("nodes", "false-progress", "P5"),
         ("losses", "give-up-unchecked", "P1 .* was given up"),
         ("losses", "salvage-drops-receipts", "(P1|invariant) "),
