@@ -19,10 +19,11 @@ from hypersum.analysis.query.seen import seen
 from hypersum.analysis.query.top import top
 from hypersum.analysis.query.verify import verify
 from hypersum.analysis.selection import Selection
+from hypersum.analysis.sites import Clustered
 from hypersum.analysis.store import open_source
-from hypersum.analysis.sweep import Clustered
 from hypersum.analysis.view import View
 from hypersum.errors import Corrupt
+from hypersum.plan.receipt import Stored
 from tests.analysis import oracle
 from tests.analysis.oracle import DAYS, SCANNER, SERVER
 from tests.analysis.stores import ARP, publish, publish_with_late_files, write_captures
@@ -213,9 +214,11 @@ def test_packets_are_read_from_the_one_capture_that_has_them(source):
 @pytest.mark.parametrize("meanwhile", ["sent again", "expired", "lost"])
 def test_a_capture_whose_copies_go_after_its_receipt_was_listed(source, monkeypatch, meanwhile):
     first, *others = source.receipts(DAYS[0])
-    gone = replace(first.stored.whole, blob=f"{DAYS[0]}/1-{'0' * 16}.capture")
-    stale = replace(first, stored=replace(first.stored, whole=gone))
-    later = {"sent again": first, "expired": first.expired(), "lost": stale}[meanwhile]
+    gone = [replace(stripe, blob=f"{stripe.blob[:-4]}dead") for stripe in first.stored.stripes]
+    stale = replace(first, segment=replace(first.segment, stored=Stored(tuple(gone))))
+    later = {"sent again": first, "expired": replace(first, segment=first.segment.expired()), "lost": stale}[
+        meanwhile
+    ]
     view = View.open(source, Selection.parse(DAYS[0]))
 
     def list_stale_once():
@@ -244,7 +247,11 @@ def test_answers_stay_exact_when_a_holder_is_killed(start_cluster, tmp_path):
         options = {"days": DAYS[0], "hour": "0-10", "rollup": "25,65"}
         view = View.open(cluster, Selection.parse(**options))
         victim = nodes.nodes[-1]
-        assert any(victim.id in tile.ref.holders for page in view.pages() for tile in page.tiles)
+        assert any(
+            victim.id in map(cluster.node_of, tile.ref.holders)
+            for page in view.pages()
+            for tile in page.tiles
+        )
         os.kill(victim.pid, signal.SIGKILL)
         assert oracle.listed(view) == list(oracle.select(traffic, **options).items())
         assert verify(view, DAYS[0]).ok

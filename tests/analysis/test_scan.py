@@ -176,7 +176,7 @@ def test_a_long_list_of_sources(hours):
         pack(Scan(Section.SRC4, (), REFS, Take())),
         pack(Scan(Section.SRC4, ((b"", b"\xff"),), REFS, Take())),
         pack(Scan(Section.SRC4, WHOLE * 2, REFS, Take())),
-        pack(Scan(Section.SRC4, WHOLE, (REFS[0] * 10_000,), Take())),
+        pack(Scan(Section.SRC4, WHOLE, (REFS[0] * (scan.MAX_SLICES * scan.MAX_LAYERS + 1),), Take())),
         pack(Scan(Section.SRC4, WHOLE, REFS, Take(10**9))),
         pack(Together((Scan(Section.SRC4, WHOLE, REFS, Take()),) * 5)),
         pack(Together((Scan(Section.SRC4, WHOLE * 2, REFS, Take()),))),

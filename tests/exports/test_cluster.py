@@ -54,7 +54,9 @@ def test_readers_keep_their_version_through_failures(start_cluster, tmp_path):
 
         # Two holders of one tile, which leaves it a single copy.
         control = {node.id for node in cluster.nodes if node.control}
-        holders = max((set(tile.ref.holders) - control for tile in view.pages()[0].tiles), key=len)
+        holders = max(
+            (set(map(client.node_of, tile.ref.holders)) - control for tile in view.pages()[0].tiles), key=len
+        )
         killed, paused = [node for node in cluster.nodes if node.id in holders][:2]
         with ThreadPoolExecutor() as pool:
             readers = [pool.submit(keep_reading, read) for read in (parquet, algebra, page)]

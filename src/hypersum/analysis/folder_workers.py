@@ -18,7 +18,7 @@ from pathlib import Path
 import msgspec
 
 from hypersum.analysis.scan import answer
-from hypersum.analysis.sweep import LOCAL_WORKERS
+from hypersum.analysis.sites import LOCAL_WORKERS
 from hypersum.errors import HypersumError, from_status
 from hypersum.forks import per_process
 from hypersum.matrix.cells import reuse_memory

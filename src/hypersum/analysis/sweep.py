@@ -4,7 +4,6 @@ Memory is bounded by the scans under way, plus at most GATHER_CELLS cells that w
 other orientation. Those, and the pieces of one rolled-up row, wait in a temporary file.
 """
 
-import os
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
@@ -12,8 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import accumulate, chain, count, pairwise
 from operator import attrgetter, itemgetter
 from random import Random
-from typing import Any, NamedTuple, Protocol, TypeVar, runtime_checkable
-from zlib import crc32
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -34,12 +32,13 @@ from hypersum.analysis.scan import (
     unpack,
 )
 from hypersum.analysis.selection import Filter, Rollup, Selection
+from hypersum.analysis.sites import Clustered, choose_sites, nodes_of, parallelism, shared_nodes, tried_first
 from hypersum.analysis.spill import Spill
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import concatenate, transpose
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.tile import encode
-from hypersum.plan.manifest import Part, TileEntry
+from hypersum.plan.manifest import TileEntry
 from hypersum.plan.receipt import Ref
 from hypersum.store.source import Source
 
@@ -51,21 +50,11 @@ GATHER_CELLS = 16_000_000  # About 64 MB.
 WAITING_BYTES = 256 << 20  # Of answers that are fetched ahead.
 MAX_SPANS = 32  # With more in one tile, it is cheaper to read through the gaps.
 MAX_RANGES = 16_384  # A longer list is planned as if its narrowest gaps were closed.
-LOCAL_WORKERS = min(len(os.sched_getaffinity(0)), 16)  # On a folder, each takes up to 330 MB.
 PLAN_SHARE = 0.7  # Of the cells that a scan may hold, since the plan is a guess.
 MAX_AHEAD = 512  # Scans. Each answer costs a pass over them.
 _GROUP_LAYERS = 32
 _CONTROL_COST = 8  # Every query also asks the control nodes for its version, so they are spared.
 _SLICE_CELLS = 10_000  # What a narrow slice costs, about a block.
-
-
-@runtime_checkable
-class Clustered(Protocol):
-    """What a cluster offers beyond a `Source`, since its requests are costly."""
-
-    def control_nodes(self) -> set[str]: ...
-
-    def parts(self, parts: Sequence[Part]) -> list[bytes]: ...
 
 
 class Job(NamedTuple):
@@ -97,9 +86,10 @@ def sweep(source: Source, job: Job) -> Iterator[Any]:
 
 def sweep_together(source: Source, node: str, jobs: Sequence[Job]) -> list[list[Any]]:
     """Sweep for up to MAX_TOGETHER jobs. Those that are one scan of `node`'s own tiles share a request."""
+    node_of = nodes_of(source)
 
     def is_local(scan: Scan) -> bool:
-        return all(node in ref.holders or not ref.holders for ref in chain(*scan.layers))
+        return all(node in map(node_of, ref.holders) or not ref.holders for ref in chain(*scan.layers))
 
     plans = (_plan(job.layers, job.model) for job in jobs)
     scans = {n: plan[0] for n, plan in enumerate(plans) if len(plan) == 1 and is_local(plan[0])}
@@ -127,8 +117,9 @@ def any_selected(source: Source, tiles: Sequence[Ref], by: Filter) -> bool:
 
 def by_holder(source: Source, layers: Layers, keys: Sequence[bytes]) -> list[Group]:
     """Share each layer's tile at each key among a few nodes. What no node holds comes last."""
+    node_of = nodes_of(source)
     holders = {
-        (k, n): _holders(_overlapping(layer[0], key, after(key))[0].refs) if layer else ()
+        (k, n): shared_nodes(_overlapping(layer[0], key, after(key))[0].refs, node_of) if layer else ()
         for k, key in enumerate(keys)
         for n, layer in enumerate(layers)
     }
@@ -145,17 +136,6 @@ def by_holder(source: Source, layers: Layers, keys: Sequence[bytes]) -> list[Gro
     groups.append(("", list(holders)))
     step = _GROUP_LAYERS
     return [(node, group[at : at + step]) for node, group in groups for at in range(0, len(group), step)]
-
-
-def parallelism(refs: Sequence[Ref]) -> int:
-    """One request for each core of a folder, and two for each node of a cluster."""
-    nodes = len({node for ref in refs[:256] for node in ref.holders})
-    return min(max(2 * nodes, LOCAL_WORKERS), 64)
-
-
-def _holders(refs: Sequence[Ref]) -> Sequence[str]:
-    """Return the holders of the first that hold the others too, or else all of them."""
-    return [node for node in refs[0].holders if all(node in ref.holders for ref in refs)] or refs[0].holders
 
 
 def _spans(section: Section, by: Filter) -> list[Span]:
@@ -297,12 +277,13 @@ def _plan(layers: Layers, model: Scan) -> list[Scan]:
 
 def _ask(source: Source, layers: Layers, model: Scan) -> Iterator[Answer[Any]]:
     scans = _plan(layers, model)
-    sites = _sites(scans)
+    node_of = nodes_of(source)
+    sites = choose_sites(scans, node_of)
     size = max(model.reduction.answer_bytes, TILE_BYTES if model.rollup != Rollup() else 1)
-    workers = max(min(parallelism(list(sites.values())), WAITING_BYTES // (2 * size)), 2)
+    workers = max(min(parallelism(source, list(sites.values())), WAITING_BYTES // (2 * size)), 2)
     # Neighbouring tiles lie on the same few nodes, so scans that started in key order would queue there.
     queued = defaultdict[tuple[str, ...], Iterator[int]](count)
-    turns = {layers: next(queued[near.holders[:1]]) for layers, near in sites.items()}
+    turns = {layers: next(queued[tuple(map(node_of, near.holders[:1]))]) for layers, near in sites.items()}
     return _in_order(
         lambda scan: _send(source, sites[scan.layers], scan),
         scans,
@@ -319,29 +300,13 @@ def _send(source: Source, near: Ref, scan: Scan) -> Answer[Any]:
 
 def _send_together(source: Source, node: str, scans: tuple[Scan, ...]) -> list[bytes]:
     """Return the replies, or none if the scans must go one by one."""
-    near = next(chain(*scans[0].layers))
-    near = replace(near, holders=tuple(sorted(near.holders, key=lambda holder: holder != node)))
+    near = tried_first(next(chain(*scans[0].layers)), node, nodes_of(source))
     try:
         return msgspec.msgpack.decode(source.scan(near, pack(Together(scans))), type=list[bytes])
     except HypersumError as error:
         if error.status != HypersumError.status:
             raise
-        return []  # An older node doesn't know the request. Any other refusal comes again.
-
-
-def _sites(scans: Sequence[Scan]) -> dict[tuple[tuple[Ref, ...], ...], Ref]:
-    """Run each scan where the least must be fetched, and evenly. The same plan gets the same nodes."""
-    uses = Counter(ref for scan in scans for layer in scan.layers for ref in layer)
-    load: Counter[str] = Counter()
-    sites = {}
-    for scan in scans:
-        refs = [ref for layer in scan.layers for ref in layer]
-        most = max(refs, key=lambda ref: ref.size / uses[ref])
-        nodes = _holders([most, *refs])
-        best = sorted(nodes, key=lambda node: (load[node], crc32(scan.spans[0][0] + node.encode())))[:1]
-        load.update(best)
-        sites[scan.layers] = replace(most, holders=tuple(dict.fromkeys((*best, *most.holders))))
-    return sites
+        return []  # Such as a request that is too large. Any other refusal comes again.
 
 
 def _reduce_here(spill: Spill, layers: Sequence[Sequence[Ref]], model: Scan) -> Iterator[Any]:

@@ -19,7 +19,8 @@ from hypersum.analysis.outline import Outline
 from hypersum.analysis.reductions import Reduction, Summarize, Take, Tally
 from hypersum.analysis.rows import Rows, joined
 from hypersum.analysis.selection import Selection, days_text
-from hypersum.analysis.sweep import Clustered, Job, sweep
+from hypersum.analysis.sites import Clustered
+from hypersum.analysis.sweep import Job, sweep
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import NotFound
 from hypersum.matrix.cells import Cells

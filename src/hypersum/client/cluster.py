@@ -166,6 +166,10 @@ class Cluster:
     def scan(self, near: Ref, request: bytes) -> bytes:
         return self._read(near, self._asker("/v1/scan", request), SCAN_SILENCE_S)
 
+    def node_of(self, holder: str) -> str:
+        member = self._get_map(False).layout.member(holder)
+        return member.id if member else holder
+
     def control_nodes(self) -> set[str]:
         return {member.id for member in self._get_map(False).layout.members.values() if member.control}
 

@@ -54,7 +54,7 @@ def _reports(view: View, manifest: Manifest) -> list[TapReport]:
             delay = receipt.segment.received_s - max(count.last_s for count in counts)
             delays[receipt.tap] = min(delay, delays.get(receipt.tap, delay))
     end = 86400
-    if view.selection.so_far:
+    if view.is_unfinished(manifest.day):
         end = max((last for stretches in heard.values() for _, last in stretches), default=0)
     reports = []
     for tap in sorted({*manifest.taps, *manifest.unsigned_taps, *manifest.signed_off}):

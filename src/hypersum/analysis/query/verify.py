@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from hypersum.analysis.receipts import NotKept, Receipts
 from hypersum.analysis.scan import Check, pack
-from hypersum.analysis.sweep import parallelism
+from hypersum.analysis.sites import parallelism
 from hypersum.analysis.view import View, each
 from hypersum.errors import Corrupt, InvariantError, NotFound, Refused
 from hypersum.matrix.summary import Summary, merge
@@ -78,7 +78,7 @@ def _check_tiles(source: Source, manifest: Manifest, pages: dict[int, Page]) -> 
     for start in range(0, len(tiles), _BATCH_TILES):
         periods, batch = zip(*tiles[start : start + _BATCH_TILES], strict=True)
         for n, outcome in zip(
-            periods, each(read, batch, parallelism([tile.ref for tile in batch])), strict=True
+            periods, each(read, batch, parallelism(source, [tile.ref for tile in batch])), strict=True
         ):
             if isinstance(outcome, str):
                 problems.append(f"{names[n]}: {outcome}")
@@ -112,7 +112,11 @@ def _recount_all(source: Source, listed: Receipts, report: Report) -> None:
     receipts = listed.included
     expired: list[Receipt] = []
     failed: list[str] = []
-    each(attempt, receipts, parallelism([leaf.ref for r in receipts for leaf in r.segment.pieces[0].leaves]))
+    each(
+        attempt,
+        receipts,
+        parallelism(source, [leaf.ref for r in receipts for leaf in r.segment.pieces[0].leaves]),
+    )
     report.expired, report.recounted = len(expired), len(receipts) - len(expired) - len(failed)
     report.problems += sorted(failed)
 
