@@ -12,6 +12,7 @@ from hypersum.errors import Unavailable
 from hypersum.periods import day_of
 from hypersum.plan.receipt import Ack
 from hypersum.protocol.config import ClientConfig
+from hypersum.work.pieces import first_carry
 
 
 class NotingCluster:
@@ -22,15 +23,14 @@ class NotingCluster:
     def __init__(self):
         self.up, self.sent, self.signed = True, [], []
 
-    def upload(self, tap, name, body, **_):
+    def upload(self, tap, name, body, parent=None, **_):
         if not self.up:
             raise Unavailable("down")
-        census = count_piece(
-            io.BytesIO(body.read(0, body.size)), None, last=True, on_leaf=id, sample_stride=1
-        )
+        data = body if isinstance(body, bytes) else body.read(0, body.size)
+        census = count_piece(io.BytesIO(data), first_carry(parent), last=True, on_leaf=id, sample_stride=1)
         self.sent.append((name, census.end))
         days = tuple({day_of(hour.epoch_hour) for hour in census.hours})
-        return Ack(name, "", census.end, census.end, 1, False, census.cut_short, {}, days)
+        return Ack(name, census.identity.hex(), census.end, census.end, 1, False, census.cut_short, {}, days)
 
     def call(self, sign_off, **_):
         self.signed.append((sign_off.tap, sign_off.day))

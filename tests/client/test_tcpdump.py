@@ -16,7 +16,7 @@ import pytest
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
 from hypersum.protocol import api
-from tests.client.commands import COMMAND, Traffic, cells_of, wait_for, write
+from tests.client.commands import COMMAND, Traffic, cells_of, run, wait_for, write
 
 PACKETS = 2400
 APPARMOR = Path("/etc/apparmor.d/usr.bin.tcpdump")
@@ -93,7 +93,8 @@ def test_a_watcher_signs_a_past_day_off_and_so_publishes_it(start_cluster, tmp_p
 @pytest.mark.skipif(not APPARMOR.exists(), reason="tcpdump has no AppArmor profile here")
 def test_apparmor_lets_the_guides_tcpdump_line_run_its_compressor_and_write_both_files():
     guide = (Path(__file__).parents[2] / "docs/taps.md").read_text()
-    compressor, capture = re.search(r"^tcpdump .* -z (\S+) -w '(.+)'", guide, re.MULTILINE).groups()
+    compressor = re.search(r"`-z (\w+)`", guide)[1]
+    capture = re.search(r"^tcpdump .* -w '(.+)'", guide, re.MULTILINE)[1]
     added = re.findall(r"^echo '(.+)' >> /etc/apparmor.d/local/", guide, re.MULTILINE)
     rules = re.findall(r"^\s*(/\S+) (\w+),$", "\n".join([APPARMOR.read_text(), *added]), re.MULTILINE)
 
@@ -104,3 +105,50 @@ def test_apparmor_lets_the_guides_tcpdump_line_run_its_compressor_and_write_both
 
     assert allows(f"/usr/bin/{compressor}", "x") and allows(capture, "w") and allows(f"{capture}.gz", "w")
     assert not allows(f"{capture}.other", "w")
+
+
+WRITERS = {
+    "tcpdump": "tcpdump -i lo -Z {user} --immediate-mode -U -s 64 -w {folder}/open.pcap",
+    "tcpdump-ring": "tcpdump -i lo -Z {user} --immediate-mode -U -C 1 -W 2 -w {folder}/ring.pcap",
+    "dumpcap": "dumpcap -i lo -s 64 -b packets:700 -w {folder}/x.pcapng -f",
+}
+
+
+@pytest.mark.parametrize("writer", WRITERS)
+def test_packets_are_counted_while_their_file_is_open(start_cluster, tmp_path, writer):
+    (folder := tmp_path / "east").mkdir()
+    words = [word.format(user=getpass.getuser(), folder=folder) for word in WRITERS[writer].split()]
+    if not shutil.which(words[0]):
+        pytest.skip(f"{words[0]} is not installed")
+    with ExitStack() as stack:
+        port = stack.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
+        port.bind(("127.0.0.1", 0))
+        words.append(f"udp and src port {port.getsockname()[1]}")
+        process = stack.enter_context(running(words, stderr=subprocess.PIPE))
+        if not any(line.startswith((b"tcpdump: listening on", b"File: ")) for line in process.stderr):
+            pytest.skip(f"{words[0]} may not capture here")
+        cluster = start_cluster(1)
+        client = Cluster(cluster.client_file)
+        watch = [*COMMAND, "send", "--watch", folder, "--store", cluster.client_file]
+
+        def talk(total):
+            for _ in range(400):  # 0.56 MB, so the ring's first name is used again in the fourth burst.
+                port.sendto(bytes(1350), port.getsockname())
+                time.sleep(0.002)
+            wait_for(
+                lambda: sum(day.included_packets for day in client.call(api.GetStatus()).days) == total,
+                f"a snapshot of {total} packets",
+            )
+
+        with running(watch):
+            talk(400)
+            talk(800)
+        with running(watch):
+            for total in 1200, 1600, 2000:
+                talk(total)
+        assert process.poll() is None
+
+    days = [day.day for day in client.call(api.GetStatus()).days]
+    assert any(receipt.segment.parent for day in days for receipt in client.receipts(day))
+    assert run("send", folder, "--store", cluster.client_file).out.count("\n") == len(list(folder.iterdir()))
+    assert sum(client.publish(day) and cells_of(cluster.client_file, day).total() for day in days) == 2000

@@ -59,14 +59,14 @@ def pcap(day, size=20):
     return Traffic(day, size).pcap()
 
 
-def test_an_open_file_is_left_alone_until_it_is_closed(tap):
+def test_an_open_file_is_not_removed_until_it_is_closed(tap):
     tap.restart(remove_sent=True)
     with tap.open("a.pcap", pcap(TUESDAY)):
         tap.add("newer.pcap", pcap(TUESDAY, 5))
         tap.wait(100)
-        assert (tap.sent, tap.names()) == ([("newer.pcap", 5)], ["a.pcap"])
+        assert (tap.sent, tap.names()) == ([("a.pcap", 20), ("newer.pcap", 5)], ["a.pcap"])
     tap.wait()
-    assert (tap.sent[1:], tap.names()) == ([("a.pcap", 20)], [])
+    assert (tap.sent[2:], tap.names()) == ([("a.pcap", 20)], [])
 
 
 def test_a_quiet_taps_open_file_is_sent_but_neither_removed_nor_signed_off(tap):
@@ -155,7 +155,7 @@ def test_another_users_files_are_sent_by_rotation_but_never_removed(tap, monkeyp
     tap.add("a.pcap", pcap(TUESDAY))
     tap.add("b.pcap", pcap(TUESDAY, 5))
     tap.wait()
-    assert (tap.sent, tap.names()) == ([("a.pcap", 20)], ["a.pcap", "b.pcap"])
+    assert (tap.sent, tap.names()) == ([("a.pcap", 20), ("b.pcap", 5)], ["a.pcap", "b.pcap"])
     (error,) = tap.errors
     assert isinstance(error, HypersumError) and "run as the file's owner" in str(error)
 

@@ -17,6 +17,8 @@ from functools import partial
 from itertools import chain, takewhile
 from typing import Any
 
+import msgspec
+
 from hypersum.capture import leaves
 from hypersum.capture.carry import Carry, open_carry
 from hypersum.capture.census import (
@@ -32,10 +34,11 @@ from hypersum.capture.cursor import Cursor
 from hypersum.capture.cutting import Cutter
 from hypersum.capture.formats import NotACapture
 from hypersum.capture.parallel import ParallelContent
+from hypersum.capture.records import Bookmark
 from hypersum.capture.tally import Tally
 from hypersum.capture.threads import in_order
 from hypersum.capture.window import HourKeys, Position
-from hypersum.errors import InvariantError
+from hypersum.errors import InvariantError, Refused
 
 __all__ = [
     "COUNTING_RULE",
@@ -148,9 +151,17 @@ def identities(stream: Stream, carry: bytes | None, *, last: bool, after: Sequen
     return found
 
 
-def resumed(*, packets: int, identity: bytes, latest_s: int) -> bytes:
-    """The carry for a file of its own, with its own header and compression, that continues a capture.
+def resumed(*, packets: int, identity: bytes, latest_s: int, framing: bytes = b"") -> bytes:
+    """The carry for a file of its own, with its own compression, that continues a capture.
 
     `latest_s` is the second of the capture's last packet so far. The limits on hours and days start afresh.
+    With the `framing` from `appends.WholeRecords`, the file has no header and starts at a record.
     """
-    return Carry(Position(packets, identity, latest_s)).to_bytes()
+    try:
+        bookmark = msgspec.msgpack.decode(framing, type=Bookmark) if framing else Bookmark()
+    except msgspec.DecodeError as error:
+        raise Refused(f"the append's framing is malformed: {error}") from None
+    carry = Carry(Position(packets, identity, latest_s), bookmark=bookmark)
+    if not (carry.position.is_possible() and bookmark.is_possible()) or bookmark.split or bookmark.zeros:
+        raise Refused("no capture can have the beginning that this append claims")
+    return carry.to_bytes()

@@ -104,7 +104,7 @@ def send(
 
         watcher = Watcher(sender, paths, remove_sent=remove_sent)
         naming = f"as the tap {tap}" if tap else "each as the tap that its folder is named for"
-        note(f"Watching {', '.join(map(str, paths))}. Files are sent when they are closed, {naming}.")
+        note(f"Watching {', '.join(map(str, paths))}. Packets are sent as they are written, {naming}.")
         return watcher.run()
     with _progress_bar() as (start, sender.on_bytes):
         result = sending.send(sender, paths or [], done=days, remove_sent=remove_sent, on_start=start)

@@ -1,11 +1,12 @@
 """`status`, `health` and `usage`."""
 
+import time
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
 
-from hypersum.cli.common import Json, Store, connect, print_json, print_table, printable, size_text
+from hypersum.cli.common import Json, Store, connect, note, print_json, print_table, printable, size_text
 from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
 
@@ -109,24 +110,37 @@ def _print_progress(report: "Progress", windows: bool) -> None:
     print(
         f"{report.day}: " + (f"published as version {report.version}" if report.version else "not published")
     )
-    included = sum(receipt.included for receipt in report.receipts)
+    files = [receipt for receipt in report.receipts if not receipt.append]
+    included = sum(receipt.included for receipt in files)
     print_table(
         ["", "files", "windows", "packets"],
         [
             ("included", included, report.included_windows, report.included_packets),
-            ("not yet", len(report.receipts) - included, report.pending_windows, report.pending_packets),
+            ("not yet", len(files) - included, report.pending_windows, report.pending_packets),
         ],
     )
     if not windows:
         return
     print()
     print_table(
-        ["number", "receipt", "tap", "file", "state", "packets", "windows", "by hour", "counted elsewhere"],
+        [
+            "number",
+            "receipt",
+            "tap",
+            "file",
+            "state",
+            "packets",
+            "range",
+            "windows",
+            "by hour",
+            "counted elsewhere",
+        ],
         [
             (
                 *(r.number, r.receipt, r.tap, r.file),
                 "published" if r.published else "included" if r.included else "not yet",
                 r.packets,
+                runs_text((r.packet_range,)) if r.packets else "",
                 runs_text(r.windows),
                 " ".join(f"{hour:02}h:{runs_text(runs)}" for hour, runs in r.hours.items()),
                 ", ".join(
@@ -140,14 +154,17 @@ def _print_progress(report: "Progress", windows: bool) -> None:
 
 def health(store: Store, as_json: Json = False) -> None:
     """Check a cluster. Exits 0 if all is well, 1 on a warning, and 2 if anything is critical."""
-    from hypersum.client.health import Severity, check
+    from hypersum.client.health import Severity, examine
 
-    reasons = check(lambda: connect(store, HEALTH_PATIENCE_S))
+    reasons, taps = examine(lambda: connect(store, HEALTH_PATIENCE_S))
+    lags = {tap.name: round(lag_s, 1) for tap in taps if (lag_s := tap.lag_s(time.time())) is not None}
     level = max((reason.level for reason in reasons), default=Severity.OK)
     if as_json:
-        print_json({"status": level.name.lower(), "code": level, "reasons": reasons})
+        print_json({"status": level.name.lower(), "code": level, "reasons": reasons, "lag_s": lags})
     else:
         print("\n".join(printable(f"{r.level.name.lower()}: {r.message}") for r in reasons) or "ok")
+        if live := [f"{tap.name} {lags[tap.name]:.0f} s" for tap in taps if tap.live]:
+            note(f"lag: {', '.join(live)}")
     raise typer.Exit(level.value)
 
 

@@ -52,8 +52,8 @@ class FileSource:
 class Spool:
     """Keeps bytes that can't be asked for twice, in a file without a name once they are many."""
 
-    def __init__(self, folder: str | None = None) -> None:
-        self._file = tempfile.SpooledTemporaryFile(SPOOL_MEMORY_BYTES, dir=folder)  # noqa: SIM115
+    def __init__(self, folder: str | None = None, memory_bytes: int = SPOOL_MEMORY_BYTES) -> None:
+        self._file = tempfile.SpooledTemporaryFile(memory_bytes, dir=folder)  # noqa: SIM115
         self._lock, self.size = threading.Lock(), 0
 
     def __enter__(self) -> Self:
@@ -84,6 +84,7 @@ class Body:
 
     chunks: Callable[[], Iterable[bytes]]
     size: int | None = None
+    memory_bytes: int = SPOOL_MEMORY_BYTES  # More go to a temporary file.
 
 
 def file_body(file: BinaryIO) -> Body | FileSource:

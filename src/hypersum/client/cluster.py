@@ -214,7 +214,7 @@ class Cluster:
             with body.open("rb") as file:
                 return upload.run(tap, name, FileSource(file), parent)
         if isinstance(body, bytes):
-            body = Body([body].copy, len(body))
+            body = Body([body].copy, len(body), memory_bytes=len(body))
         return upload.run(tap, name, Body(body) if callable(body) else body, parent)
 
     def publish(self, day: str, timeout_s: float = PUBLISH_PATIENCE_S) -> api.DayStatus:

@@ -13,6 +13,7 @@ from hypersum.periods import DAY_S
 from hypersum.protocol import api
 
 SILENT_TAP_S = 2 * 3600  # Two of the longest usual rotations.
+LAGGING_TAP_S = 600  # For one that sends its open files.
 FILLING_SHARE = 0.85
 CERTIFICATE_WARNING_DAYS = 21
 CERTIFICATE_CRITICAL_DAYS = 3
@@ -33,16 +34,21 @@ class Reason(Struct, frozen=True):
 
 
 def check(connect: Callable[[], Cluster]) -> list[Reason]:
-    """Return what is wrong, worst first. A cluster that can't be asked is critical."""
+    return examine(connect)[0]
+
+
+def examine(connect: Callable[[], Cluster]) -> tuple[list[Reason], list[api.Tap]]:
+    """Return what is wrong, worst first, and the taps. A cluster that can't be asked is critical."""
     try:
         cluster = connect()
         status = cluster.call(api.GetStatus())
         # A halted cluster answers nothing else.
-        return judge(status, [] if status.halted else cluster.call(api.ListTaps()), time.time())
+        taps = [] if status.halted else cluster.call(api.ListTaps())
+        return judge(status, taps, time.time()), taps
     except HypersumError as error:
         advice = "; most control nodes must be up: start them, or read their logs"
         message = f"{error}{advice}" if isinstance(error, Unavailable) else str(error)
-        return [Reason(Severity.CRITICAL, "unreachable", message)]
+        return [Reason(Severity.CRITICAL, "unreachable", message)], []
 
 
 def wait_for_nodes(cluster: Cluster, nodes: Sequence[str], timeout_s: float) -> None:
@@ -79,6 +85,12 @@ def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> l
         if names := [tap.name for tap in silent if bool(tap.last_heard_s) == heard]:
             message = f"no upload {span} from {_some(names)}: check, or `tap retire`"
             reasons.append(Reason(Severity.WARNING, "silent-tap", message))
+    live = (tap for tap in taps if tap.listed and tap.live and tap not in silent)
+    if lagging := [
+        f"{t.name} ({lag_s / 60:.0f} min)" for t in live if (lag_s := t.lag_s(now_s) or 0) > LAGGING_TAP_S
+    ]:
+        message = f"no recent packet from {_some(lagging)}: check the capture, the watcher and the clock"
+        reasons.append(Reason(Severity.WARNING, "lagging-tap", message))
     return sorted(reasons, key=lambda reason: -reason.level)
 
 

@@ -10,6 +10,9 @@ from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
+
+from hypersum.client.chain import Mark
 from hypersum.client.tapfiles import Stamp
 
 SCHEMA = """
@@ -17,7 +20,10 @@ PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS sent (path BLOB PRIMARY KEY, stamp TEXT);
 CREATE TABLE IF NOT EXISTS days (tap TEXT, day TEXT, signed INTEGER, PRIMARY KEY (tap, day));
+CREATE TABLE IF NOT EXISTS marks (tap TEXT, start BLOB, mark BLOB, PRIMARY KEY (tap, start));
 """
+NOTE_DAY = "INSERT OR IGNORE INTO days VALUES (?, ?, 0)"
+KEPT_MARKS = 1000  # The latest. A file needs its mark only until it is closed and compressed.
 
 
 def state_folder() -> Path:
@@ -40,6 +46,11 @@ class SentLog:
             on_note(f"{path}: {error}: without it, files are sent again after each restart")
             self._db = sqlite3.connect(":memory:")
             self._db.executescript(SCHEMA)
+        self._marks: dict[tuple[str, bytes], Mark] = {}  # Also in memory, since the disk may be full.
+        self._fresh: set[tuple[str, bytes]] = set()
+        for tap, start, mark in self._db.execute("SELECT * FROM marks ORDER BY rowid"):
+            with suppress(msgspec.DecodeError):
+                self._marks[tap, start] = msgspec.msgpack.decode(mark, type=Mark)
 
     def close(self) -> None:
         self._db.close()
@@ -51,7 +62,38 @@ class SentLog:
     def record(self, path: Path, stamp: Stamp, tap: str, days: Iterable[str]) -> None:
         with suppress(sqlite3.OperationalError), self._db:
             self._db.execute("REPLACE INTO sent VALUES (?, ?)", [_key(path), repr(stamp)])
-            self._db.executemany("INSERT OR IGNORE INTO days VALUES (?, ?, 0)", [(tap, d) for d in days])
+            self._db.executemany(NOTE_DAY, [(tap, day) for day in days])
+
+    def note_days(self, tap: str, days: Iterable[str]) -> None:
+        with suppress(sqlite3.OperationalError), self._db:
+            self._db.executemany(NOTE_DAY, [(tap, day) for day in days])
+
+    def has_marks(self) -> bool:
+        return bool(self._marks)
+
+    def mark(self, tap: str, start: bytes) -> Mark | None:
+        return self._marks.get((tap, start))
+
+    def is_fresh(self, tap: str, start: bytes) -> bool:
+        """Whether the cluster has acknowledged that mark to this very process."""
+        return (tap, start) in self._fresh
+
+    def put_mark(self, tap: str, mark: Mark, *, fresh: bool) -> None:
+        if self._marks.get(key := (tap, mark.parent.start)) == mark and fresh == (key in self._fresh):
+            return
+        self._marks.pop(key, None)
+        self._marks[key] = mark
+        (self._fresh.add if fresh else self._fresh.discard)(key)
+        with suppress(sqlite3.OperationalError), self._db:
+            self._db.execute("REPLACE INTO marks VALUES (?, ?, ?)", [*key, msgspec.msgpack.encode(mark)])
+        if len(self._marks) > KEPT_MARKS:
+            self.drop_mark(*next(iter(self._marks)))
+
+    def drop_mark(self, tap: str, start: bytes) -> None:
+        self._marks.pop((tap, start), None)
+        self._fresh.discard((tap, start))
+        with suppress(sqlite3.OperationalError), self._db:
+            self._db.execute("DELETE FROM marks WHERE tap = ? AND start = ?", [tap, start])
 
     def keep_only(self, paths: Iterable[Path]) -> None:
         gone = set(self._db.execute("SELECT path FROM sent")) - {(_key(path),) for path in paths}

@@ -18,9 +18,11 @@ from hypersum.capture.compression import Content
 from hypersum.errors import HypersumError
 from hypersum.periods import day_of
 
-# tcpdump rotates only when a packet comes, so a quiet tap's file can stay open for days. After this
-# long it is sent as it is, and again if it grows.
+# tcpdump rotates only when a packet comes, so a quiet tap's file can stay open for days. One that can't
+# be followed is sent as it is after this long, and again if it grows.
 IDLE_S = 300.0
+SETTLE_S = 1.0  # A closed file must stay unchanged this long, in which `tcpdump -z` starts on it.
+RETRY_S = 60.0  # For a file that couldn't be read or removed.
 NETWORK_FILE_SYSTEMS = {"nfs", "nfs4", "cifs", "smb3", "ceph", "9p", "lustre", "fuse.sshfs", "fuse.glusterfs"}
 MOUNTS = Path("/proc/self/mountinfo")
 
@@ -45,7 +47,7 @@ def is_being_written(path: Path) -> bool | None:
     with path.open("rb", buffering=0) as file:
         # NFS and SMB answer EAGAIN for any file that the server hasn't delegated, and the other
         # network file systems know nothing of writers on other machines.
-        if file_system_of(os.fstat(file.fileno()).st_dev) in NETWORK_FILE_SYSTEMS:
+        if not is_local(os.fstat(file.fileno()).st_dev):
             return None
         # A writer that opens the file during the lease signals us, by default with a fatal SIGIO.
         fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
@@ -56,11 +58,11 @@ def is_being_written(path: Path) -> bool | None:
     return False
 
 
-def file_system_of(device: int) -> str | None:
+def is_local(device: int) -> bool:
     for mount in MOUNTS.read_text(errors="replace").splitlines():
         if mount.split()[2] == f"{os.major(device)}:{os.minor(device)}":
-            return mount.partition(" - ")[2].split()[0]
-    return None
+            return mount.partition(" - ")[2].split()[0] not in NETWORK_FILE_SYSTEMS
+    return True
 
 
 def is_compressed_copy(compressed: Path, of: Path) -> bool:
@@ -82,6 +84,16 @@ def first_day(path: Path, stamp: Stamp) -> str | None:
     with suppress(HypersumError, OSError), path.open("rb") as file:
         for packets in read_packets(file, None, last=True, skip=0, end=1):
             return day_at(int(packets.details["second"][0]))
+    return None
+
+
+@lru_cache(maxsize=1024)
+def start_of(path: Path, stamp: Stamp) -> bytes | None:
+    """Return the identity of a file's first packets, if it has enough. `stamp` keys the cache."""
+    from hypersum.capture.pieces import SHARED_START, identities
+
+    with suppress(HypersumError, OSError), path.open("rb") as file:
+        return identities(file, None, last=True, after=[SHARED_START])[0]
     return None
 
 

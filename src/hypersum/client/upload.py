@@ -60,7 +60,8 @@ class Upload:
     def run(self, tap: str, name: str, body: Body | FileSource, parent: Parent | None) -> Ack:
         with ExitStack() as stack:
             if isinstance(body, Body):
-                self._spool, self._chunks = stack.enter_context(Spool()), iter(body.chunks())
+                self._spool = stack.enter_context(Spool(memory_bytes=body.memory_bytes))
+                self._chunks = iter(body.chunks())
                 self._source: Source = self._spool
                 bookmark, spreading = None, Spreading(tap, name, body.size, parent=parent)
             else:

@@ -1,7 +1,7 @@
-"""Follows folders that tcpdump rotates into: sends each file once it is closed, and signs days off.
+"""Follows folders that tcpdump rotates into: sends their files, open or closed, and signs days off.
 
-A day is signed off when it has ended, no file that may hold its packets is open, half copied,
-unsent or refused, and the tap has moved on: it has packets of a later day, or has long been quiet.
+A day is signed off when it has ended, no file may hold or yet get packets of it that aren't acknowledged,
+and the tap has moved on: it has packets of a later day, or has long been quiet.
 """
 
 import time
@@ -13,18 +13,18 @@ from typing import Literal
 
 from hypersum.capture.files import find_captures, uncompressed_name
 from hypersum.client import tapfiles
+from hypersum.client.following import Following
 from hypersum.client.sending import Sender, Vanished
 from hypersum.client.sent_log import SentLog
-from hypersum.client.tapfiles import IDLE_S, Stamp, day_at
+from hypersum.client.tapfiles import IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.client.transport import Untrusted
 from hypersum.client.unfinished import Unfinished, survey
 from hypersum.errors import HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
 
 SCAN_S = 0.5
-SETTLE_S = 1.0  # A closed file must stay unchanged this long, in which `tcpdump -z` starts on it.
+BUSY_SCAN_S = 0.05
 PAUSE_S = 5.0  # After an outage.
-RETRY_S = 60.0  # For a file that couldn't be read or removed.
 
 
 @dataclass
@@ -52,26 +52,35 @@ class Watcher:
                 raise HypersumError(f"{folder}: --watch needs a folder")
         self._sender, self._folders, self._remove_sent, self._clock = sender, folders, remove_sent, clock
         self._log = SentLog(sender.cluster.config.ca_certificate, sender.tap, folders, sender.on_note)
+        # Nothing is removed on the log's word alone: the cluster acknowledges it again first.
+        self._following = Following(sender, self._log, clock, trusts_log=not remove_sent)
         self._files: dict[Path, _File] = {}
         self._unfinished: list[Unfinished] = []
         self._notes: set[str] = set()
-        self._changed_s = clock()
+        self._changed_s, self._scan_cost_s = clock(), 0.0
         self._finished: set[tuple[str, str]] = set()
 
+    def close(self) -> None:
+        self._following.close()
+        self._log.close()
+
     def run(self) -> None:
-        with closing(self._log):
+        with closing(self):
             while True:
-                started_s = time.process_time()
                 if failure := self.step():
                     self._sender.on_note(f"{failure}; will keep trying")
                     time.sleep(PAUSE_S)
                 # A folder of many thousand files is scanned less often, rather than all the time.
-                time.sleep(min(max(SCAN_S, 10 * (time.process_time() - started_s)), 10 * SCAN_S))
+                least_s = BUSY_SCAN_S if self._following.is_busy or self._finished else SCAN_S
+                time.sleep(min(max(least_s, 10 * self._scan_cost_s), 10 * SCAN_S))
 
     def step(self) -> Exception | None:
         """Scan once, and do what is due. Return the cause, if some of it is left for a later step."""
         try:
+            started_s = time.process_time()
             self._scan()
+            self._scan_cost_s = time.process_time() - started_s
+            self._follow()
             for path, file in self._files.items():
                 self._remove(path, file)
             self._sign_off()
@@ -104,9 +113,16 @@ class Watcher:
 
     def _meet(self, path: Path, stamp: Stamp) -> _File:
         self._changed_s = self._clock()
-        # Nothing is removed on the log's word alone: the cluster acknowledges it again first.
         sent = not self._remove_sent and self._log.was_sent(path, stamp)
         return _File(stamp, self._clock(), "acknowledged" if sent else "new")
+
+    def _follow(self) -> None:
+        unsent = {
+            path: (file.stamp, file.closed) for path, file in self._files.items() if file.state == "new"
+        }
+        for path in self._following.step(unsent):
+            self._files[path].state = "acknowledged"
+            self._log.record(path, self._files[path].stamp, self._sender.tap_of(path), ())
 
     def _send(self) -> None:
         now_s = self._clock()
@@ -117,6 +133,7 @@ class Watcher:
             for path, file in sorted(self._files.items(), key=lambda item: item[1].stamp.modified_ns)
             if file.state == "new"
             and now_s >= file.retry_s
+            and not self._following.has(path)
             and now_s - file.seen_s >= (SETTLE_S if file.closed and path not in compressing else IDLE_S)
         ]
         originals = set(map(uncompressed_name, due))
@@ -155,6 +172,7 @@ class Watcher:
             and file.state == "acknowledged"
             and file.closed
             and self._clock() >= file.retry_s
+            and not any(not f.closed and uncompressed_name(other) == path for other, f in self._files.items())
         ):
             try:
                 tapfiles.remove_sent(path, file.stamp)
@@ -176,7 +194,10 @@ class Watcher:
             Unfinished(path, file.state, tap, file.stamp, abandoned=file.state == "refused" and file.closed)
             for path, file in self._files.items()
             if not (file.state == "acknowledged" and file.closed) and self._sender.tap_of(path) == tap
+            if file.state != "new" or not self._following.speaks_for(path, file.stamp)
         ]
+        if self._following.holds(tap, day):
+            return False
         if any(item.holds(tap, day) for item in (*self._unfinished, *unsent)):
             return False
         seen_days = self._log.days(tap)

@@ -12,7 +12,10 @@ Runs = tuple[tuple[int, int], ...]  # Half-open runs of window indexes.
 
 
 class ReceiptWindows(Struct, frozen=True):
-    """A receipt's part in one day. A window that crosses an hour is listed under both."""
+    """A receipt's part in one day. A window that crosses an hour is listed under both.
+
+    A window that several appends share is among the `windows` of the last, which completes it.
+    """
 
     number: int
     receipt: str
@@ -28,6 +31,7 @@ class ReceiptWindows(Struct, frozen=True):
     skipped_packets: int
     other_days: tuple[str, ...]
     packet_range: tuple[int, int]  # Half-open. It adds those of these packets that fall in the day.
+    append: bool  # It continues an earlier receipt of its file.
 
 
 class Progress(Struct, frozen=True):
@@ -44,14 +48,24 @@ class Progress(Struct, frozen=True):
 def progress(source: Source, day: str) -> Progress:
     # Cutoffs only grow, so reading them before the receipts means that each names receipts we have.
     version, published, included, left_out = _cutoffs(source, day)
+    listed = source.receipts(day)
+    # By the identity that they continue, the first window of appends that begin within one.
+    continued = {
+        parent.identity: window
+        for receipt in listed
+        if (parent := receipt.segment.parent) and parent.packets % WINDOW_PACKETS
+        for window in [parent.packets // WINDOW_PACKETS]
+        if any(hour.windows[0][0] == window for hour in receipt.hours)
+    }
     receipts = [
         _describe(
             receipt,
             number,
+            continued.get(receipt.segment.identity),
             included=number <= included and number not in left_out,
             published=number <= published,
         )
-        for number, receipt in enumerate(source.receipts(day), 1)
+        for number, receipt in enumerate(listed, 1)
     ]
     inside, outside = [r for r in receipts if r.included], [r for r in receipts if not r.included]
     return Progress(
@@ -82,8 +96,13 @@ def _cutoffs(source: Source, day: str) -> tuple[int, int, int, tuple[int, ...]]:
     return manifest.version, manifest.cutoff, manifest.cutoff, ()
 
 
-def _describe(receipt: Receipt, number: int, *, included: bool, published: bool) -> ReceiptWindows:
+def _describe(
+    receipt: Receipt, number: int, unfinished: int | None, *, included: bool, published: bool
+) -> ReceiptWindows:
     hours = receipt.hours
+    runs = [run for hour in hours for run in hour.windows]
+    if unfinished is not None:
+        runs = [(start, min(end, unfinished)) for start, end in runs if start < unfinished]
     return ReceiptWindows(
         number=number,
         receipt=receipt.id,
@@ -92,11 +111,12 @@ def _describe(receipt: Receipt, number: int, *, included: bool, published: bool)
         included=included,
         published=published,
         packets=receipt.packets,
-        windows=_union([run for hour in hours for run in hour.windows]),
+        windows=_union(runs),
         hours={hour.epoch_hour % 24: hour.windows for hour in hours},
         skipped_packets=receipt.first,
         other_days=receipt.other_days,
         packet_range=(receipt.first, receipt.segment.end),
+        append=bool(receipt.segment.parent),
     )
 
 

@@ -60,7 +60,7 @@ def filling(source: Source, day: str) -> object:
     pending: dict[str, list[int]] = defaultdict(lambda: [0] * len(HOURS))
     for receipt in receipts:
         total = totals["included" if is_included(receipt.number) else "pending"]
-        total["files"] += 1
+        total["files"] += not receipt.append
         total["packets"] += receipt.packets
         total["windows"] += sum(end - start for start, end in receipt.windows)
         for hour, runs in receipt.hours.items() if not is_included(receipt.number) else ():

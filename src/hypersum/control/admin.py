@@ -6,6 +6,8 @@ from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.state import State
 from hypersum.errors import HypersumError, NotFound
 from hypersum.node.follower import token_digest
+from hypersum.plan.day import CLOCK_ALLOWANCE_S
+from hypersum.plan.receipt import Segment
 from hypersum.protocol import api
 from hypersum.protocol.view import Grant
 
@@ -19,15 +21,25 @@ class Admin:
             token = api.Token("admin", "admin", None, state.now_s())
             state.put_grant("admin", Grant(token, token_digest(admin_token)))
 
-    def heard(self, name: str) -> None:
-        tap = self._state.taps.get(name, api.Tap(name, listed=False, last_heard_s=0))
-        if abs(self._state.now_s() - tap.last_heard_s) > TAP_HEARD_S:
-            self._state.put_tap(replace(tap, last_heard_s=self._state.now_s()))
+    def heard(self, name: str, acknowledged: Segment | None = None) -> None:
+        tap, now_s = (
+            self._state.taps.get(name, api.Tap(name, listed=False, last_heard_s=0)),
+            self._state.now_s(),
+        )
+        if acknowledged:
+            times_s = (hour.last_s for piece in acknowledged.pieces for hour in piece.census.hours)
+            # A packet from a wrong clock's future would hide any lag until then.
+            newest_s = max((at_s for at_s in times_s if at_s < now_s + CLOCK_ALLOWANCE_S), default=0)
+            if newest_s and newest_s >= tap.newest_packet_s:
+                tap = replace(tap, newest_packet_s=min(newest_s, now_s), live=bool(acknowledged.parent))
+                self._state.taps[name] = tap
+        if abs(now_s - tap.last_heard_s) > TAP_HEARD_S:
+            self._state.put_tap(replace(tap, last_heard_s=now_s))
 
     async def set_tap(self, call: api.SetTap) -> None:
         if not (tap := self._state.taps.get(call.tap)) and not call.listed:
             raise NotFound(f"there is no tap {call.tap!r}: see `hypersum tap list`")
-        self._state.put_tap(api.Tap(call.tap, call.listed, tap.last_heard_s if tap else 0))
+        self._state.put_tap(replace(tap or api.Tap(call.tap, False, 0), listed=call.listed))
 
     async def list_taps(self, _: api.ListTaps) -> list[api.Tap]:
         return [tap for _, tap in sorted(self._state.taps.items())]

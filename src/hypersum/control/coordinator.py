@@ -205,6 +205,7 @@ class Coordinator:
         self._admin.heard(segment.tap)
         if (verdict := await self.index.offer(call.offer, check)).ack:
             self.state.leases.end(segment.upload)
+            self._admin.heard(segment.tap, segment)
             self.rounds.wake.set()
             await self.journal.secure()
         return Admitted(verdict, self.state.witness)

@@ -8,20 +8,14 @@ from contextlib import ExitStack
 from typing import BinaryIO, TypeVar
 
 from hypersum.capture.census import PieceCensus
-from hypersum.capture.pieces import count_piece, resumed
+from hypersum.capture.pieces import count_piece
 from hypersum.node.storage import Storage
-from hypersum.plan.receipt import LeafEntry, Parent, Ref
+from hypersum.plan.receipt import LeafEntry, Ref
 from hypersum.work.pieces import Packer
 
 T = TypeVar("T")
 GIVE_WAY_S = 0.1  # About one walk. So a shard gets a few megabytes a second, however many there are.
 COUNTS_PER_CORE = 3  # Each may hold 150 MB.
-
-
-def first_carry(parent: Parent | None) -> bytes | None:
-    if parent is None:
-        return None
-    return resumed(packets=parent.packets, identity=parent.identity, latest_s=parent.latest_s)
 
 
 class Counting:

@@ -19,7 +19,7 @@ from hypersum.client.spreading import Ask, Job, Put, Reach, Spreading
 from hypersum.errors import HypersumError
 from hypersum.node import assembly
 from hypersum.node.captures import Captures
-from hypersum.node.counting import Counting, first_carry
+from hypersum.node.counting import Counting
 from hypersum.node.seals import Counted, Kept, Seals, Ticket
 from hypersum.node.shards import SENDER_SILENCE_S, WRITE_BYTES, Shards
 from hypersum.node.storage import Storage
@@ -31,7 +31,7 @@ from hypersum.protocol.messages import Admit, Place, Release
 from hypersum.protocol.placement import COPIES
 from hypersum.protocol.stripes import Bytes
 from hypersum.work.intake import admit
-from hypersum.work.pieces import Pieces
+from hypersum.work.pieces import Pieces, first_carry
 
 log = logging.getLogger(__name__)
 

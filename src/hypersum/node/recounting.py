@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hypersum.capture.pieces import identities
 from hypersum.errors import Corrupt, NotFound, Refused, Unavailable
 from hypersum.node.captures import Captures
-from hypersum.node.counting import Counting, first_carry
+from hypersum.node.counting import Counting
 from hypersum.node.relay import ask_each
 from hypersum.node.storage import Storage
 from hypersum.node.transport import first_answer
@@ -30,6 +30,7 @@ from hypersum.protocol.messages import (
     Read,
 )
 from hypersum.store.pacing import paced
+from hypersum.work.pieces import first_carry
 
 T = TypeVar("T")
 

@@ -18,7 +18,7 @@ from hypersum.errors import HypersumError, Unavailable
 from hypersum.native import _loops
 from hypersum.node.captures import Captures
 from hypersum.node.carries import Carries, commit_once
-from hypersum.node.counting import Counting, first_carry
+from hypersum.node.counting import Counting
 from hypersum.node.seals import Counted, Kept, Seals, Ticket
 from hypersum.node.storage import Storage
 from hypersum.periods import day_of
@@ -28,6 +28,7 @@ from hypersum.protocol import api
 from hypersum.protocol.stripes import DATA_SHARDS, ROWS, Bytes, Sketch
 from hypersum.protocol.uploads import CountPiece, PieceCount, Protect, PutShard
 from hypersum.store.blobs import CHUNK_BYTES
+from hypersum.work.pieces import first_carry
 from hypersum.work.site import all_of
 
 log = logging.getLogger(__name__)

@@ -103,6 +103,7 @@ class Parent(Struct, frozen=True, gc=False):
     latest_s: int
     # For each day that it has packets in, the identity at the end of its last segment there.
     days: tuple[tuple[str, bytes], ...]
+    framing: bytes = b""  # What the file's headers said. Without it, the append has headers of its own.
 
 
 class OldDigest(Struct, frozen=True, gc=False):

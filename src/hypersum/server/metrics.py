@@ -57,7 +57,13 @@ async def render(node: Node) -> bytes:
         heard = Gauge(
             "hypersum_tap_heard_seconds", "When a listed tap last sent.", ["tap"], registry=registry
         )
-        for tap in node.election.coordinator.state.taps.values():
+        lag = Gauge(
+            "hypersum_tap_lag_seconds", "The age of a tap's newest packet.", ["tap"], registry=registry
+        )
+        state = node.election.coordinator.state
+        for tap in state.taps.values():
+            if (lag_s := tap.lag_s(state.now_s())) is not None:
+                lag.labels(tap.name).set(lag_s)
             if tap.listed:
                 heard.labels(tap.name).set(tap.last_heard_s)
     return generate_latest(registry)

@@ -6,13 +6,22 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import BinaryIO, Protocol, TypeVar
 
 from hypersum.capture.census import Leaf
-from hypersum.plan.receipt import LeafEntry, Piece, Recount, Ref, Segment
+from hypersum.capture.pieces import resumed
+from hypersum.plan.receipt import LeafEntry, Parent, Piece, Recount, Ref, Segment
 
-__all__ = ["Packer", "Pieces", "Recount"]
+__all__ = ["Packer", "Pieces", "Recount", "first_carry"]
 
 T = TypeVar("T")
 
 PACK_BYTES = 16 * 2**20  # Leaves share blobs of about this size, which bounds memory and fsyncs.
+
+
+def first_carry(parent: Parent | None) -> bytes | None:
+    if parent is None:
+        return None
+    return resumed(
+        packets=parent.packets, identity=parent.identity, latest_s=parent.latest_s, framing=parent.framing
+    )
 
 
 class Pieces(Protocol):

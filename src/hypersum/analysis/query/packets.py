@@ -21,6 +21,7 @@ from hypersum.matrix.keys import Section
 from hypersum.periods import start_s
 from hypersum.plan.receipt import Receipt
 from hypersum.store.originals import identities_of
+from hypersum.work.pieces import first_carry
 
 
 class Evidence(Struct):
@@ -97,6 +98,12 @@ def _copy(
         span = {"skip": receipt.first, "end": receipt.segment.end}
         name = f"{receipt.tap}/{receipt.name}"
         evidence.packets += copy_piece(
-            stream, None, last=True, writer=writer, wanted=wanted, comment=name, **span
+            stream,
+            first_carry(receipt.segment.parent),
+            last=True,
+            writer=writer,
+            wanted=wanted,
+            comment=name,
+            **span,
         )
     evidence.captures += 1

@@ -1,0 +1,165 @@
+"""One file that is sent while it grows: its beginning as a capture, and then its new records as appends.
+
+An append is a run of the file's own bytes, compressed by itself. So joined again, they are the file.
+"""
+
+import os
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from io import FileIO
+from pathlib import Path
+
+import zstandard
+from msgspec import Struct
+from msgspec.structs import replace
+from xxhash import xxh3_128
+
+from hypersum.capture.appends import WholeRecords
+from hypersum.capture.census import SHARED_START
+from hypersum.client.bodies import HEAD_BYTES, Overwritten
+from hypersum.errors import InvariantError, Refused
+from hypersum.plan.receipt import Ack, Parent
+from hypersum.work.pieces import first_carry
+
+READ_BYTES = 2**20
+APPEND_BYTES = 12 * 2**20  # Compressed. It is held in memory, and one node counts it.
+APPEND_CONTENT_BYTES = 2**27  # However well it compresses.
+
+
+class Mark(Struct, frozen=True):
+    """How far a file has been acknowledged."""
+
+    parent: Parent
+    offset: int
+    digest: bytes  # Of the bytes before `offset`.
+    ack: Ack  # As if those had been sent in one.
+    whole: bytes = b""  # The digest of the closed file, if it has no more packets.
+
+
+@dataclass(frozen=True)
+class Append:
+    body: bytes
+    parent: Parent | None  # None at the file's beginning.
+    records: WholeRecords
+    digest: xxh3_128
+    edges: tuple[bytes, bytes]
+
+
+class Chain:
+    """It reads the file that it opened, even once a compressor has removed that."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = FileIO(path)
+        self.inode = os.fstat(self._file.fileno()).st_ino
+        self.restart()
+
+    def close(self) -> None:
+        self._file.close()
+
+    def restart(self) -> None:
+        self.mark: Mark | None = None  # A file of under SHARED_START packets has none, and is sent whole.
+        self.ack: Ack | None = None  # From this process, and not from its notes.
+        self.is_behind = False  # The last `cut` left some of the file for the next.
+        self.days: tuple[str, ...] = ()  # Of the acknowledged packets.
+        self.latest_s = 0  # The last one's time.
+        self._digest, self._edges = xxh3_128(), (b"", b"")
+        self._size, self._cut_short = 0, False  # As the last `cut` found the file.
+
+    def resume(self, mark: Mark) -> None:
+        """Go on from a mark, if the file has the very bytes that it stands for."""
+        edges, digest = self._edges_at(mark.offset), xxh3_128()
+        for chunk in self._chunks(0, mark.offset):
+            digest.update(chunk)
+        if digest.digest() == mark.digest:
+            self.mark, self._digest, self._edges = replace(mark, whole=b""), digest, edges
+            self.days, self.latest_s = mark.ack.days, mark.parent.latest_s
+
+    def _chunks(self, offset: int, end: int) -> Iterator[bytes]:
+        while chunk := os.pread(self._file.fileno(), max(0, min(READ_BYTES, end - offset)), offset):
+            yield chunk
+            offset += len(chunk)
+
+    def _edges_at(self, offset: int) -> tuple[bytes, bytes]:
+        """The first and last bytes before an offset. Both hold timestamps, so another capture has others."""
+        size = min(offset, HEAD_BYTES)
+        return os.pread(self._file.fileno(), size, 0), os.pread(self._file.fileno(), size, offset - size)
+
+    def cut(self, *, closed: bool) -> Append | None:
+        """Return the next whole records, if there are new packets. Raises Refused or Overwritten."""
+        parent, start = (self.mark.parent, self.mark.offset) if self.mark else (None, 0)
+        size = os.fstat(self._file.fileno()).st_size
+        seen = self._edges_at(size)
+        records, digest = WholeRecords(first_carry(parent)), self._digest.copy()
+        packer, body = zstandard.ZstdCompressor(1, write_checksum=True).compressobj(), bytearray()
+
+        def pack() -> None:
+            for data in records.take():
+                digest.update(data)
+                body.extend(packer.compress(data))
+
+        try:
+            self.is_behind = False
+            for chunk in self._chunks(start, size):
+                if len(chunk) == READ_BYTES and not closed and not chunk.strip(b"\0"):
+                    break  # Room that its writer has reserved.
+                records.feed(chunk)
+                pack()
+                is_full = len(body) >= APPEND_BYTES or records.offset - start >= APPEND_CONTENT_BYTES
+                if is_full and records.position.packets >= SHARED_START + (parent.packets if parent else 0):
+                    self.is_behind = True
+                    break
+            else:
+                with suppress(*() if closed else (Refused,)):  # A half-written record may look damaged.
+                    records.feed(b"")
+                pack()
+            edges = self._edges_at(records.offset)
+        finally:
+            # tcpdump reuses a name by truncating, and one capture's end mustn't follow another's beginning.
+            if (self._edges_at(start), self._edges_at(size)) != (self._edges, seen):
+                raise Overwritten
+        self._size, self._cut_short = size, records.cut_short
+        if records.position.packets == (parent.packets if parent else 0):
+            return None
+        if self.ack and self.ack.receipt == records.position.identity.hex():
+            return None
+        return Append(bytes(body + packer.flush()), parent, records, digest, edges)
+
+    def advance(self, append: Append, ack: Ack) -> None:
+        records, before = append.records, append.parent
+        position = records.position
+        if ack.receipt != position.identity.hex():
+            raise InvariantError("the cluster has read other packets in it than this tap: upgrade hypersum")
+        earlier = self.mark.ack if self.mark else None
+        self.ack = _joined(earlier, ack) if earlier else ack
+        self.days, self.latest_s = self.ack.days, position.latest_s
+        if position.packets >= SHARED_START:
+            head, start = (before.head, before.start) if before else records.identities.values()
+            days = dict(before.days if before else ()) | dict.fromkeys(ack.days, position.identity)
+            ends = position.packets, position.identity, position.latest_s, tuple(days.items())
+            parent = Parent(head, start, *ends, records.framing)
+            self.mark = Mark(parent, records.offset, append.digest.digest(), self.ack)
+            self._digest, self._edges = append.digest, append.edges
+
+    def finished(self) -> Mark | None:
+        """Return the mark of a closed file in which `cut` has found nothing more."""
+        if not self.mark:
+            return None
+        digest = self._digest.copy()
+        for chunk in self._chunks(self.mark.offset, self._size):
+            digest.update(chunk)
+        ack = replace(self.mark.ack, cut_short=self._cut_short)
+        return replace(self.mark, ack=ack, whole=digest.digest())
+
+
+def _joined(earlier: Ack, ack: Ack) -> Ack:
+    return replace(
+        ack,
+        new_packets=earlier.new_packets + ack.new_packets,
+        duplicate=earlier.duplicate and ack.duplicate,
+        unaddressed=dict(Counter(earlier.unaddressed) + Counter(ack.unaddressed)),
+        tunnelled=dict(Counter(earlier.tunnelled) + Counter(ack.tunnelled)),
+        days=tuple(sorted({*earlier.days, *ack.days})),
+        overlaps=tuple(dict.fromkeys((*earlier.overlaps, *ack.overlaps))),
+    )
