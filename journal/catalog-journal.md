@@ -28,3 +28,10 @@ Retractions, notes, markers and archives were never built or are gone.
 - **Aborted ids.** The first version kept the old catalog's abort watermark. A lost history may have aborted an upload and deleted its pieces, so a restore now aborts every earlier id.
 
 The restore doesn't change a running coordinator's memory. It works out the new catalog, ends its term, and the next term starts from it like any other.
+
+## Answering before the nodes had been heard
+
+The independent fault check found two windows in which a false catalog answered. An emptied one knew no nodes, and served for 1.1 s until the first worker
+came back to halt it. An old one, started while the workers were still off, served for 22 s, and a reader saw a publication go back.
+So a coordinator that has followed no other now waits for most nodes, or for all but a tolerated loss, and a new catalog waits 8 s for any.
+The same run showed the journal written to two nodes because seven were down. It now needs three wherever a cluster has five.

@@ -212,7 +212,7 @@ def test_a_bad_disk_gets_no_vote_however_long_the_only_holder_stays_away(tmp_pat
         rig.spoil(1, disk)
         rig.start(0, 1)
         await until(lambda: "neither old nor empty" in rig.log(1))
-        await asyncio.sleep(ABSENT_S - 8)
+        await asyncio.sleep(ABSENT_S)
         await assert_unavailable(rig.catalog())
         rig.start(2)
         await writer.check(rig)

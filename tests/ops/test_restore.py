@@ -115,9 +115,17 @@ def test_an_old_catalog_that_was_used_before_anyone_noticed_is_joined_with_the_t
         client.publish(DAY)
         local.down(cluster.directory)
         shutil.copy(saved / catalog.name, catalog)
-        shutil.rmtree(cluster.nodes[0].dir)
-        shutil.copytree(saved / "nodes/0", cluster.nodes[0].dir)
+        for node in cluster.nodes[:3]:  # Or one of them might remember a later commit, and halt it.
+            shutil.rmtree(node.dir)
+            shutil.copytree(saved / "nodes" / node.id, node.dir)
         with local_nodes(cluster.nodes[:3]):
+            wait_for(
+                lambda: "3 nodes have not been heard" in client.call(api.GetStatus()).halted, "its doubt"
+            )
+            with pytest.raises(Unavailable, match="may be an old one"):
+                client.call(api.GetDay(DAY), patience_s=3)
+            run("cluster", "restore", "--without", 3, "--store", cluster.client_file)
+            client.call(api.SignOff("b", DAY))
             assert client.upload("b", "side", traffic.pcap()).new_packets == 700
         local.up(cluster.directory)
         wait_for(lambda: client.call(api.GetStatus()).halted, "the nodes notice")
@@ -127,7 +135,8 @@ def test_an_old_catalog_that_was_used_before_anyone_noticed_is_joined_with_the_t
             ("true", 300),
             ("side", 400),
         ]
-        assert client.publish(DAY).version == 2
+        status = client.publish(DAY)
+        assert (status.version, status.signed_off) == (2, ("b",))
     assert cells_of(cluster.client_file, DAY) == traffic.cells()
 
 

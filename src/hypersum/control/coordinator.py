@@ -16,16 +16,18 @@ from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.janitor import Janitor
 from hypersum.control.losses import Losses
 from hypersum.control.migration import Migration
+from hypersum.control.proving import FOUNDING_S, UNPROVEN, unheard_witnesses, waiting_text
 from hypersum.control.recovery import DOUBT, INTERIM, RESTORING, Doubt, Restored, finish_restore, plan_restore
 from hypersum.control.rounds import Rounds
 from hypersum.control.slots import Slots
 from hypersum.control.state import LINEAGE, MIGRATING, State
-from hypersum.errors import Busy, HypersumError
+from hypersum.errors import Busy, HypersumError, Unavailable
 from hypersum.node.storage import Storage
 from hypersum.plan import records
 from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import Admit, Admitted, AllJoined, Join, Place, Release, ReserveFrom
+from hypersum.protocol.placement import COPIES
 from hypersum.protocol.uploads import Lease
 from hypersum.store.blobs import JOURNAL
 from hypersum.store.commits import Commits
@@ -36,8 +38,6 @@ from hypersum.work.pieces import Pieces
 T = TypeVar("T")
 Handler = Callable[[Any], Awaitable[Any]]
 
-UNPROVEN = "state/unproven"  # Put with a catalog's first head.
-FOUNDING_S = 8.0  # Running workers miss their heartbeats and ask to join within half of this.
 RESTORE_WAIT_S = 3.0
 
 # These must work while the catalog is halted, or before the first heartbeat has shown that it isn't.
@@ -68,6 +68,7 @@ class Coordinator:
         losses = Losses(index, self.rounds, self.janitor.redundancy)
         self._migration = Migration(state, self.heartbeats, index, journal, pieces)
         self._serving, self._asked, self._all_joined = asyncio.Event(), asyncio.Event(), False
+        self._unheard = self._given_up = 0
         self._restoring: asyncio.Task[None] | None = None
         self.restored: asyncio.Future[Restored] = asyncio.get_running_loop().create_future()
         self._handlers: dict[type[api.Call[Any]], Handler] = {
@@ -118,8 +119,8 @@ class Coordinator:
         async with asyncio.TaskGroup() as group:
             group.create_task(self.heartbeats.run())
             await self.heartbeats.reach(1)
-            if await self.state.commits.catalog.read(UNPROVEN):
-                await self._hear_from_nodes()
+            if unproven := await self.state.commits.catalog.read(UNPROVEN):
+                await self._prove(new=records.decode(unproven[UNPROVEN], bool))
             self._serving.set()
             if self.state.halted == RESTORING:
                 await self._finish_restore()
@@ -144,13 +145,23 @@ class Coordinator:
             state.put_grant(name, None)
         state.put_halted(MIGRATING if owed else "", state.lineage)
 
-    async def _hear_from_nodes(self) -> None:
-        """A new catalog may be one that was emptied, and knows no node that could tell it so."""
-        give_up_s = monotonic() + FOUNDING_S
-        while not (self.state.halted or self._all_joined or monotonic() > give_up_s):
+    async def _prove(self, *, new: bool) -> None:
+        state, founded_s = self.state, monotonic() + FOUNDING_S * new
+        while not state.halted:
+            self._unheard = unheard_witnesses(state.members.values(), state.reports)
+            if self._unheard <= self._given_up and (self._all_joined or monotonic() >= founded_s):
+                break
             await asyncio.sleep(0.02)
+        self._unheard = 0
         await self.heartbeats.fresh()
-        self.state.commits.stage({}, [UNPROVEN])
+        state.commits.stage({}, [UNPROVEN])
+
+    async def _await_proof(self) -> None:
+        while not self._serving.is_set():
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._serving.wait(), 1)
+            if self._unheard:
+                raise Unavailable(waiting_text(self._unheard))
 
     async def _on_all_joined(self, _: AllJoined) -> None:
         self._all_joined = True
@@ -159,11 +170,15 @@ class Coordinator:
         if self.state.halted not in ("", MIGRATING):  # A history that is known to be false leaves no trace.
             raise Busy(self.state.halted)
         with self.state.owner() as owner:
-            return await self.state.storage.save(f"{JOURNAL}/{owner}.{part}", data, durable=True)
+            ref = await self.state.storage.save(f"{JOURNAL}/{owner}.{part}", data, durable=True)
+        # Only where two nodes that are down leave fewer than three may it have fewer copies.
+        if sum(member.state == "in" for member in self.state.members.values()) >= COPIES + 2:
+            self.state.require_all_copies([ref])
+        return ref
 
     async def answer(self, call: api.Call[T]) -> T:
         if not isinstance(call, ALWAYS):
-            await self._serving.wait()
+            await self._await_proof()
             if self.state.halted and not self._is_import(call):
                 raise Busy(self.state.halted)
         try:
@@ -227,7 +242,7 @@ class Coordinator:
             copies=state.layout.copies,
             days=tuple(map(self._days.status, days)),
             usage=tuple(map(self.janitor.redundancy.usage, days)),
-            halted=state.halted,
+            halted=state.halted or (waiting_text(self._unheard) if self._unheard else ""),
             upkeep=self.janitor.upkeep(),
         )
 
@@ -237,7 +252,8 @@ class Coordinator:
 
     async def _restore(self, call: api.Restore) -> list[api.DayStatus]:
         """The work outlasts the calls that ask for it, and the next term gives the answer."""
-        await self._serving.wait()
+        self._given_up = max(self._given_up, call.without)
+        await self._await_proof()
         self._asked.set()
         give_up_s = monotonic() + RESTORE_WAIT_S
         while self.state.halted == RESTORING and monotonic() < give_up_s:

@@ -9,8 +9,9 @@ import random
 from time import monotonic
 from typing import Any, TypeVar
 
-from hypersum.control.coordinator import UNPROVEN, Coordinator
+from hypersum.control.coordinator import Coordinator
 from hypersum.control.migration import UNMOVED, move_aside
+from hypersum.control.proving import UNPROVEN
 from hypersum.control.recovery import Restored
 from hypersum.control.state import LINEAGE
 from hypersum.errors import Unavailable
@@ -99,7 +100,8 @@ class Election:
         # It was worked out from this node's last term, so it is void if another has coordinated since.
         restored, self._restored = self._restored if before and before.writer == self._me else None, None
         puts = {LINEAGE: records.encode(lineage)} | ({UNMOVED: b""} if before and before.format == 1 else {})
-        puts |= {} if before else {UNPROVEN: b""}
+        if not before or not (self._storage.follower.is_following or await self._catalog.read(UNPROVEN)):
+            puts[UNPROVEN] = records.encode(not before)
         commits = await Commits.take_over(self._catalog, old_head, self._me, puts)
         log.info("coordinating term %d", commits.head.term)
         self._term_ended = asyncio.get_running_loop().create_future()

@@ -97,8 +97,10 @@ def _merge_day(name: str, versions: Sequence[Mapping[str, bytes]]) -> dict[str, 
     day, merged = days[best], dict(versions[best])
     if not sound[best]:
         day, merged = _start_of(day), {}
+    others = {tap for other in days if other.deleted == day.deleted for tap in other.signed_off}
+    signed = others.difference(day.withdrawals).union(day.signed_off)
     last_version = max(other.last_version for other in days)
-    merged[key] = records.encode(replace(day, last_version=last_version))
+    merged[key] = records.encode(replace(day, last_version=last_version, signed_off=tuple(sorted(signed))))
     for other, entries in zip(days, versions, strict=True):
         for value in (
             value for k, value in entries.items() if k.startswith(prefix) and merged.get(k) != value

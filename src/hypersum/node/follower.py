@@ -72,8 +72,12 @@ class Follower:
         self._crowds: dict[str, int] = {}  # How many nodes each control node last said were asking.
         self._stagger = random.uniform(1, 2)  # All nodes lose the heartbeats at the same moment.
 
+    @property
+    def is_following(self) -> bool:
+        return self.view is not None and monotonic() - self._heard_s <= TRUST_VIEW_S
+
     def require_view(self) -> View:
-        if self.view is None or monotonic() - self._heard_s > TRUST_VIEW_S:
+        if self.view is None or not self.is_following:
             raise Unavailable(f"node {self.me.id} hasn't heard from a coordinator: try another node")
         return self.view
 

@@ -37,6 +37,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
     requested_s: float = 0
     rebuild: int = 0  # The first version that must be counted again from the captures.
     signed_off: tuple[str, ...] = ()
+    withdrawals: tuple[str, ...] = ()  # So that a restore takes no older sign-off for one that it lacks.
     # Each (cutoff, time) says that an audit then found a publication of that cutoff at full redundancy.
     secured: tuple[tuple[int, float], ...] = ()
     archived: int = 0  # Its first so many receipts have left the catalog: the newest snapshot lists them.
@@ -132,7 +133,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
         return replace(self, signed_off=tuple(sorted({*self.signed_off, tap})))
 
     def withdrawn(self, tap: str) -> "Day":
-        return replace(self, signed_off=tuple(other for other in self.signed_off if other != tap))
+        signed_off = tuple(other for other in self.signed_off if other != tap)
+        return replace(self, signed_off=signed_off, withdrawals=tuple(sorted({*self.withdrawals, tap})))
 
     def is_due(self, listed_taps: Collection[str], now_s: float, publish_after_s: float) -> bool:
         """Whether the day should be published though nobody asked."""
