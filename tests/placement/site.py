@@ -2,31 +2,26 @@
 
 import asyncio
 import errno
-import io
 import logging
 import random
 import shutil
 from collections import Counter
-from contextlib import asynccontextmanager, suppress
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from types import SimpleNamespace
 from unittest.mock import patch
 
 from hypersum import periods
 from hypersum.client import health
 from hypersum.errors import Unavailable
-from hypersum.node.captures import Captures
-from hypersum.node.storage import receive
-from hypersum.plan import records
-from hypersum.protocol import api, uploads
+from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig, Control, Settings
 from hypersum.protocol.messages import ReserveFrom
-from hypersum.server import node
 from hypersum.store.blobs import Blobs
 from tests.faults.captures import FILE_HEADER, record
 from tests.simulation import loop
-from tests.simulation.network import CATALOG, Host, MemoryCatalog, MemoryPeers, Network, Records
+from tests.simulation.machines import Running, on_network
+from tests.simulation.network import CATALOG, Network, Records
 
 CAPACITY = 2**30
 STRIPED = 900  # Packets in a file that is large enough for a stripe.
@@ -54,7 +49,7 @@ class Machine:
     foreign_bytes: int = 0  # What other programs have put on its disk.
     read_only: bool = False
     settings: Settings | None = None
-    host: "Program | None" = None
+    host: Running | None = None
 
     @property
     def running(self):
@@ -84,79 +79,16 @@ class _Disk(Blobs):
         super()._remove(name, destination)
 
 
-class _Peers(MemoryPeers):
-    disk, quiet = "", frozenset()
-
-    def exchange(self, line, method, route, body=None):
-        return super().exchange(line, f"{method} {line.disk}", route, body)
-
-
-@asynccontextmanager
-async def _read_ahead(captures, stored, offset, size):
-    """A simulated thread can't wait for the next shard."""
-    parts = []
-    for stripe, index, start, length in stored.spans(offset, size):
-        async with captures.open_shard(stripe, index) as payload:
-            parts.append(payload.at(start, length))
-    yield io.BufferedReader(io.BytesIO(b"".join(parts)))
-
-
-class Program(Host):
-    """One run of a node."""
-
-    def __init__(self, config, machine):
-        me = api.Member(machine.id, machine.address, machine.zone, 1, machine.control)
-        process, disk = loop.Process(machine.id), type("Disk", (_Disk,), {"machine": machine})
-        self.node = process.context.run(node.Node, config, None, machine.folder, me, blobs=disk)
-        super().__init__(process, self.node.handlers)
-        self.duties = list(map(process.spawn, self.node.duties()))
-
-    async def serve(self, method, route, body):
-        (method, label), own = method.split(" "), self.node
-        if label not in ("", own.follower.me.disk):
-            raise Unavailable("another disk answers here")
-        if method == "POST":
-            return await super().serve(method, route, body)
-        kind, _, name = route.removeprefix("/peer/").partition("/")
-        if method == "GET":
-            with own.blobs.open(name) as payload:
-                return payload.read() + payload.recorded_trailer()
-
-        async def chunks():
-            yield body
-
-        if kind == "shards":
-            return records.encode((200, await own.ingest.shards.keep(uploads.PutShard.parse(name), chunks())))
-        with own.blobs.draft() as draft:
-            await receive(draft, chunks())
-            own.storage.require_room_for(name, draft.size)
-            draft.commit(name)
-        return records.encode((200, None))
-
-
 class Site:
     def __init__(self, folder, settings):
         self.folder, self.settings = folder, settings
         self.network, self.stored = Network(), Records(loop.Process(CATALOG))
         self.machines, self.controls, self.sent = [], (), Counter()
         self._by_folder = {}
-        idle = SimpleNamespace(waiting=False, count=0, run=lambda: asyncio.sleep(10**9))
-        parts = {
-            "Identity": lambda *given: SimpleNamespace(
-                peer_context=None, expires_s=4e9, host=given[-1], renew_if_due=lambda: None
-            ),
-            "EtcdMember": lambda *_: idle,
-            "Peers": lambda address, _secret, _context, handlers: _Peers(self.network, address, handlers),
-            "open_catalog": lambda _c, _f, own: MemoryCatalog(self.network, f"{own.host}:1", self.stored),
-            "_time_a_probe": lambda: 0.0,
-        }
         stack = asyncio.get_running_loop().patches
-        stack.enter_context(patch.multiple(node, **parts))
+        stack.enter_context(on_network(self.network, self.stored, PIECE_BYTES))
         stack.enter_context(patch.multiple("os", fsync=lambda _: None, fdatasync=lambda _: None))
-        stack.enter_context(patch.object(Captures, "open", _read_ahead))
-        stack.enter_context(patch("fcntl.flock", lambda *_: None))
         stack.enter_context(patch("shutil.disk_usage", self._disk_usage))
-        stack.enter_context(patch("hypersum.client.progress.PIECE_BYTES", PIECE_BYTES))
 
     def _disk_usage(self, folder):
         machine = self._by_folder[folder]
@@ -185,7 +117,9 @@ class Site:
     def boot(self, machine):
         settings = machine.settings or self.settings
         config = ClusterConfig("simulated", "secret", "token", self.controls, "sqlite", settings=settings)
-        machine.host = self.network.hosts[machine.address] = Program(config, machine)
+        me = api.Member(machine.id, machine.address, machine.zone, 1, machine.control)
+        disk = type("Disk", (_Disk,), {"machine": machine})
+        machine.host = self.network.hosts[machine.address] = Running(config, me, machine.folder, disk)
 
     async def start(self, *machines):
         for machine in machines:
@@ -265,7 +199,9 @@ class Site:
 
     async def health(self):
         """Return each reason's message by its kind."""
-        return {reason.kind: reason.message for reason in health.judge(await self.ask(api.GetStatus()), [], 0)}
+        return {
+            reason.kind: reason.message for reason in health.judge(await self.ask(api.GetStatus()), [], 0)
+        }
 
 
 def run(scenario, folder, seed=0, **settings):

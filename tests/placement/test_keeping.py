@@ -50,6 +50,34 @@ def test_the_coordinators_clock_deletes_nothing_and_ends_no_day(tmp_path, skews_
     run(scenario, tmp_path)
 
 
+def test_the_clock_of_a_node_that_takes_a_file_does_not_delay_its_day(tmp_path):
+    async def scenario(site):
+        (await site.found("aaa"))[2].host.process.skew_s = 365 * DAY_S
+        await site.send(capture(day := day_after(-1), 0))
+        for wait_s, version in (20, 0), (20, 1):
+            await asyncio.sleep(wait_s)
+            assert (await site.ask(api.GetDay(day))).version == version
+
+    run(scenario, tmp_path, publish_after_s=30)
+
+
+def test_no_day_falls_due_by_the_clock_of_a_coordinator_that_hears_few_nodes(tmp_path):
+    async def scenario(site):
+        machines = await site.found("a" * 7)
+        await site.send(capture(day := day_after(0), 0))
+        site.stop(*machines)
+        for machine in machines[:3]:
+            site.boot(machine)
+            machine.host.process.skew_s = 8 * DAY_S
+        await asyncio.sleep(30)
+        await site.start(*machines[3:])
+        await asyncio.sleep(30)
+        status = await site.ask(api.GetDay(day))
+        assert (status.version, status.requested) == (0, False)
+
+    run(scenario, tmp_path)
+
+
 def test_settings_change_only_when_most_control_nodes_have_them(tmp_path):
     async def scenario(site):
         control = (await site.found(NINE))[:3]
@@ -310,6 +338,6 @@ def test_an_idle_scrub_reads_few_tiny_blobs_a_second(tmp_path):
         await site.fill(range(-20, 0), sizes=[1])
         with patch.object(Blobs, "is_sound", autospec=True, return_value=True) as reads:
             await asyncio.sleep(60)
-        assert 60 < reads.call_count <= 60 * 2e6 / 2**17
+        assert 60 < reads.call_count <= 4 * 60
 
     run(scenario, tmp_path)

@@ -248,6 +248,32 @@ def test_a_tap_whose_token_went_with_the_catalog_is_told_to_wait(tmp_path):
     run(scenario, tmp_path)
 
 
+def test_days_stay_readable_while_one_of_two_zones_is_off(tmp_path):
+    async def scenario(site):
+        machines = await filled(site, "aaaabbbb")
+        site.stop(*machines[4:], coordinator := await site.coordinator())
+        await site.start(coordinator)
+        assert len(await site.ask(api.ListDays(), patience_s=15)) == 3
+        await site.publish(day_after(-1), api.Rebuild)
+        await site.start(*machines[4:])
+        await until_exact(site, counts=({3}, set()))
+
+    run(scenario, tmp_path)
+
+
+def test_nothing_is_acknowledged_while_the_journal_would_have_too_few_copies(tmp_path):
+    async def scenario(site):
+        machines = await filled(site, days=1)
+        site.stop(*machines[2:])
+        await asyncio.sleep(10)
+        with pytest.raises(TimeoutError):
+            await site.ask(api.SignOff("tap", day_after(-1)), patience_s=30)
+        await site.start(*machines[2:])
+        await site.ask(api.SignOff("tap", day_after(-1)))
+
+    run(scenario, tmp_path)
+
+
 def test_control_nodes_of_a_large_cluster_give_up_their_data(tmp_path):
     async def scenario(site):
         control = (await filled(site))[:3]

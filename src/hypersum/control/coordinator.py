@@ -218,7 +218,7 @@ class Coordinator:
                 raise Busy("the upload was given up on while its nodes were silent: send the file again")
 
         self._admin.heard(segment.tap)
-        if (verdict := await self.index.offer(call.offer, check)).ack:
+        if (verdict := await self.index.offer(call.offer, check, self.state.now_s())).ack:
             self.state.leases.end(segment.upload)
             self._admin.heard(segment.tap, segment)
             self.rounds.wake.set()

@@ -148,7 +148,8 @@ class Rounds:
             self._asked.discard(name)
             return None
         failure, now_s = self.failure(name), monotonic()
-        if day.is_due(state.listed_taps, state.now_s(), state.settings.publish_after_s):
+        agreed_s = state.now_s() if state.clock.agreed else -inf
+        if day.is_due(state.listed_taps, agreed_s, state.settings.publish_after_s):
             self._index.put(day := day.request(state.now_s()))
         if running := self._running.get(name):
             if running.salvage or running.awaited or not day.awaited:

@@ -21,7 +21,7 @@ SLOW_SHARE = 0.25  # Of the repair rate: what a move gets, and what a repair get
 HOLD_BACK_S = 30.0  # The longest that one blob waits for a close to end.
 POLL_S = 0.2
 TRUST_CHECK_S = 3600.0
-SEEK_BYTES = 2**17  # Opening a blob costs a disk as much as reading this.
+SEEK_BYTES = 2**19  # What opening a blob counts as: about a seek of a hard disk.
 SCRUB_REST_S = 2.0
 
 

@@ -34,6 +34,7 @@ WRITE_BYTES = 2**20
 MAX_READ_BYTES = 2**28
 MAX_OFFSET = 2**61
 GROUP_TRIES = 3
+TINY_CLUSTER = 4  # It has too few nodes left for all copies after the loss of two.
 # Uploads stop this far short of full, which leaves room for repairs, and for the rounds that publish them.
 RESERVE_SHARE, MAX_RESERVE_BYTES = 0.15, 2**32
 Purpose = Literal["upload", "repair", "round", "journal"]  # Nothing is deleted until the journal is written.
@@ -182,7 +183,9 @@ class Storage:
                 yield slots
             else:
                 second_best.append(slots)
-        yield from sorted(second_best, key=lambda slots: not layout.choose(list(slots), layout.copies))
+        yield from sorted(
+            second_best, key=lambda slots: (not layout.choose(list(slots), layout.copies), -len(slots))
+        )
 
     async def _put(self, blob: str, data: bytes, target: Member) -> bool:
         """Write a copy here, if this is the target."""
@@ -194,20 +197,27 @@ class Storage:
             raise Unavailable(f"node {target.id} can't write: {error}") from error
         return True
 
+    def _demands(self, folder: str) -> tuple[int, int]:
+        """Return how many copies a blob must get now, and how many one zone may take.
+
+        Publication goes on with fewer machines or zones than are promised, since tiles can be added up again.
+        The journal can't be, so only a tiny cluster writes it with fewer copies. The audits make up the rest.
+        """
+        layout, down = self.follower.layout, self.follower.down
+        up = [member for member in layout.ring if member.id not in down]
+        strict = folder == JOURNAL and len(layout.ring) > TINY_CLUSTER
+        count = layout.copies if strict else max(1, min(layout.copies, len(up)))
+        one_zone = all(member.zone == up[0].zone for member in up)
+        return count, count if one_zone else layout.zone_limit(layout.copies, striped=False)
+
     async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
         if not durable:
             return Ref(blob, (await self._save_one(blob, data),), 0, len(data))
-        follower, layout, shortcut = self.follower, self.follower.layout, partial(self._put, blob, data)
-        # These blobs can be computed again, so a tiny cluster needn't wait for a node that is down.
-        count = max(
-            1, len(list(islice((m for m in layout.ring if m.id not in follower.down), layout.copies)))
-        )
-        limit, holders = layout.zone_limit(layout.copies, striped=False), list[str]()
-        for slots in islice(
-            self._groups(folder_of(blob)), GROUP_TRIES if len(layout.ring) > GROUP_SLOTS else 1
-        ):
+        (count, limit), holders = self._demands(folder := folder_of(blob)), list[str]()
+        tries = GROUP_TRIES if len(self.follower.layout.ring) > GROUP_SLOTS else 1
+        for slots in islice(self._groups(folder), tries):
             holders = await self.copier.spread(
-                blob, data, slots, count=count, zone_limit=limit, shortcut=shortcut
+                blob, data, slots, count=count, zone_limit=limit, shortcut=partial(self._put, blob, data)
             )
             if len(holders) == count:
                 return Ref(blob, tuple(holders), 0, len(data))

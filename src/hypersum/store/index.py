@@ -91,8 +91,13 @@ class DayIndex:
         if stamp() == before:
             self._ledgers[name] = ledger
 
-    async def offer(self, offer: Offer, check: Callable[[], None] = lambda: None) -> Verdict:
-        """Record a segment if its days take it. `check` may refuse it at the moment of decision."""
+    async def offer(
+        self, offer: Offer, check: Callable[[], None] = lambda: None, now_s: float = 0
+    ) -> Verdict:
+        """Record a segment if its days take it. `check` may refuse it at the moment of decision.
+
+        Its days fall due by `now_s`, if that is given, and not by the clocks of the nodes that took it.
+        """
         names = offer.segment.days
         while missing := [name for name in (*names, *offer.chain_days) if name not in self._ledgers]:
             await asyncio.gather(*map(self.ledger, missing))
@@ -102,7 +107,9 @@ class DayIndex:
         decision, puts = judge(offer, days, epoch=self.commits.head.commit + 1), dict[str, object]()
         for name, receipt in decision.receipts.items():
             self._ledgers[name].append(receipt)
-            day = self.days[name] = self.day(name).received(receipt.packets, receipt.segment.received_s)
+            day = self.days[name] = self.day(name).received(
+                receipt.packets, now_s or offer.segment.received_s
+            )
             puts |= {layout.day_key(name): day, layout.receipt_key(name, day.receipts): receipt}
             self.edits[name] += 1
         for name, (index, copy) in decision.relocations.items():
