@@ -140,8 +140,10 @@ class Records:
 
     def commit(self, old_head, new_head, sealed, deletes):
         if self.get(HEAD) == old_head:
-            prefixes = tuple(prefix.encode() for prefix in deletes)
-            for key in [key for key in self.sealed if key.startswith(prefixes)] if deletes else ():
+            # A key that ends in a slash starts no other, which saves a scan for each upload's lease.
+            encoded = map(str.encode, deletes)
+            prefixes = tuple(p for p in encoded if not (p.endswith(b"/") and self.sealed.pop(p, None)))
+            for key in [key for key in self.sealed if key.startswith(prefixes)] if prefixes else ():
                 del self.sealed[key]
             self.sealed.update(sealed)
             self.on_commit(dict(unseal(*pair) for pair in sealed))

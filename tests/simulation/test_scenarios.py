@@ -6,10 +6,13 @@ from unittest.mock import patch
 
 import pytest
 
+from hypersum.client.spreading import NODE_FAULTS
 from hypersum.errors import Unavailable
 from hypersum.node.ingest import Ingest
+from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
+from hypersum.protocol.uploads import CountPiece
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.network import CATALOG
@@ -128,6 +131,27 @@ def test_an_upload_that_loses_its_copies_before_a_recount_is_sent_again():
         assert cluster.judge.receipts(DAY)[-1].segment.upload != spoiled[0]
         await cluster.publish(api.Publish, DAY)
         assert not cluster.judge.broken and cluster.judge.covered(DAY) == [FILES[0], longer]
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("fault", ["empty", "rot"])
+def test_an_upload_goes_on_though_a_disk_loses_many_of_its_pieces(fault):
+    async def scenario():
+        file = file_of(0, start_s=0, packets=130, cells=5)
+        await (cluster := Cluster([file], "abcabc", Settings(), piece_bytes=256)).start_all()
+        host, disk = cluster.host(cluster.members[4]), cluster.disks[cluster.members[4]]
+        count, failures = host.handlers[CountPiece], []
+
+        async def spoil_first(call):
+            if len(failures) < NODE_FAULTS:
+                failures.append(disk.lose(CAPTURES) if fault == "empty" else disk.rot())
+            return await count(call)
+
+        host.handlers[CountPiece] = spoil_first
+        assert (await cluster.send_once(file)).packets == 130 and len(failures) == NODE_FAULTS
+        await cluster.publish(api.Rebuild, DAY)
+        assert not cluster.judge.broken
 
     simulate(scenario(), 0)
 

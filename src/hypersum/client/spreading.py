@@ -294,10 +294,12 @@ class Spreading:
 
     def on_failure(self, job: Put | Ask, error: HypersumError, now_s: float) -> None:
         """Raises the error, unless another attempt could end differently."""
-        if not isinstance(error, Unavailable):
+        # A bad disk may hold any number of the pieces. They are sent again, for as long as outages are borne.
+        lost = isinstance(job, Ask) and isinstance(job.call, CountPiece | Protect)
+        if not isinstance(error, Unavailable) and not (lost and isinstance(error, Corrupt | NotFound)):
             self._faults += 1
             if self._faults >= NODE_FAULTS or not isinstance(error, Corrupt | InvariantError | NotFound):
-                raise error
+                raise Unavailable(str(error)) if isinstance(error, NotFound) else error
         progress = self.progress
         self._stragglers.drop(job)
         if isinstance(job, Put):

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from hypersum.client.bodies import Spool, shard_chunks
 from hypersum.client.race import pause_s
 from hypersum.client.spreading import Ask, Job, Put, Reach, Spreading
-from hypersum.errors import HypersumError
+from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node import assembly
 from hypersum.node.captures import Captures
 from hypersum.node.counting import Counting
@@ -159,8 +159,10 @@ class _Relay:
         try:
             reply = task.result()
         except HypersumError as error:
-            if not isinstance(job, Put | Ask) or self._spreading.setbacks > MAX_SETBACKS:
+            if not isinstance(job, Put | Ask):
                 raise
+            if self._spreading.setbacks > MAX_SETBACKS:  # A 404 would tell the tap not to try again.
+                raise Unavailable(str(error)) if isinstance(error, NotFound | Corrupt) else error from None
             self._spreading.on_failure(job, error, time.monotonic())
         else:
             self._spreading.on_reply(job, reply, time.monotonic())

@@ -25,7 +25,7 @@ from hypersum.plan.receipt import Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Read
-from hypersum.protocol.placement import GROUP_SLOTS
+from hypersum.protocol.placement import GROUP_SLOTS, Layout
 from hypersum.store.blobs import JOURNAL, TRAILER_BYTES, Blobs, Draft, folder_of, trailer
 
 T = TypeVar("T")
@@ -52,6 +52,7 @@ class Storage:
     def __init__(self, blobs: Blobs, follower: Follower, settings: Settings) -> None:
         self.blobs, self.follower, self.settings = blobs, follower, settings
         self.precedence = Precedence()
+        self._ranked: dict[str, tuple[Layout, list[str]]] = {}  # By folder.
         self.copier = Copier(follower.peers)
         self.cores = ThreadPoolExecutor(follower.me.cores, "compute")
 
@@ -176,7 +177,11 @@ class Storage:
             return xxh3_64_intdigest(f"{folder} {follower.me.disk} {group}".encode())
 
         def others() -> Iterator[str]:
-            yield from nsmallest(8 * GROUP_TRIES, layout.groups.keys() - own, key=order)
+            # A coordinator has no group of its own, and would rank them all for each batch of the journal.
+            if (ranked := self._ranked.get(folder)) is None or ranked[0] is not layout:
+                ranked = layout, nsmallest(8 * GROUP_TRIES, layout.groups.keys() - own, key=order)
+                self._ranked = {f: r for f, r in self._ranked.items() if r[0] is layout} | {folder: ranked}
+            yield from ranked[1]
 
         for slots in map(partial(self._slots, folder), chain(sorted(own, key=order), others())):
             if layout.choose([s for s, member in slots.items() if member.id not in hindered], layout.copies):
