@@ -21,7 +21,7 @@ from hypersum.control.recovery import DOUBT, INTERIM, RESTORING, Doubt, Restored
 from hypersum.control.rounds import Rounds
 from hypersum.control.slots import Slots
 from hypersum.control.state import LINEAGE, MIGRATING, State
-from hypersum.errors import Busy, HypersumError, Unavailable
+from hypersum.errors import Busy, HypersumError
 from hypersum.node.storage import Storage
 from hypersum.plan import records
 from hypersum.plan.receipt import Ref
@@ -161,7 +161,7 @@ class Coordinator:
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._serving.wait(), 1)
             if self._unheard:
-                raise Unavailable(waiting_text(self._unheard))
+                raise Busy(waiting_text(self._unheard))
 
     async def _on_all_joined(self, _: AllJoined) -> None:
         self._all_joined = True
