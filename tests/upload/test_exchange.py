@@ -7,6 +7,7 @@ import time
 import msgspec
 import pytest
 
+from hypersum.client import turns
 from hypersum.client.bodies import CHUNK_BYTES, FileSource, Overwritten, shard_chunks
 from hypersum.client.exchange import Exchange
 from hypersum.client.transport import Unreachable
@@ -67,7 +68,11 @@ def test_a_node_that_stops_or_dies_is_left(put, taken, dies):
 
 def test_another_thread_can_end_a_request(put):
     with pytest.raises(Unreachable):
-        put(lambda request: request.hang(), 1000, lambda exchange: threading.Timer(0.3, exchange.cancel).start())
+        put(
+            lambda request: request.hang(),
+            1000,
+            lambda exchange: threading.Timer(0.3, exchange.cancel).start(),
+        )
 
 
 def test_a_growing_file_is_read_up_to_its_first_size(tmp_path):
@@ -88,3 +93,20 @@ def test_no_byte_of_a_file_that_overwrites_it_is_given_out(tmp_path, successor):
         path.write_bytes(successor)
         with pytest.raises(Overwritten):
             next(chunks)
+
+
+def test_the_earliest_shard_that_can_be_sent_has_the_turn(monkeypatch):
+    monkeypatch.setattr(turns, "PATIENCE_S", 0)
+    queue = turns.Queue()
+    first, second, third = shards = [turns.Turn(queue, (rank,)) for rank in range(3)]
+
+    def holders():
+        return [shard for shard in shards if shard in queue.ready and shard._first.is_set()]
+
+    for shard in third, first, second:
+        shard.wait()
+    assert holders() == [first]
+    first.stand_aside()
+    assert holders() == [second]
+    first.wait()
+    assert holders() == [first]

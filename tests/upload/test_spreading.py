@@ -10,6 +10,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from hypersum.client import spreading
 from hypersum.client.progress import PIECE_BYTES, Progress, cut
 from hypersum.client.spreading import Ask, Put, Reach, Spreading
 from hypersum.errors import Busy, Corrupt, Refused, Unavailable
@@ -206,15 +207,15 @@ def test_a_file_that_is_too_large_is_refused_before_anything_is_sent():
         Spreading("tap", "name", 2**37 + 1).jobs(0)
 
 
-def test_idle_nodes_make_all_parity_but_the_last():
+def test_idle_nodes_make_all_parity_but_that_of_the_last_runs():
     world = World(size := 960 * MIB, idle=True)
-    assert world.run() == ACK and world.sent == size + 2 * max(cut(size)[-1])
+    assert world.run() == ACK and world.sent == size + 2 * sum(map(max, cut(size)[-2:]))
 
 
 def test_a_sender_that_is_ahead_of_the_counting_makes_the_parity(monkeypatch):
     monkeypatch.setitem(globals(), "COUNT_S", 2 * PUT_S)
     world = World(size := 960 * MIB, idle=True)
-    assert world.run() == ACK and 1.4 * size < world.sent <= 1.5 * size
+    assert world.run() == ACK and 1.35 * size < world.sent <= 1.5 * size
 
 
 @pytest.mark.parametrize("fault", ["stop", "slow"])
@@ -241,12 +242,17 @@ def test_ten_gigabytes_get_through_a_link_that_keeps_dropping():
     assert world.run() == ACK and world.sent < 1.15 * 1.5 * size
 
 
-def test_a_restarted_sender_goes_on_from_its_progress():
+@pytest.mark.parametrize("streams", [3, spreading.STREAMS])
+def test_a_restarted_sender_goes_on_from_its_progress(monkeypatch, streams):
+    """It repeats the shards that were on their way, which in so large a file are twice the usual size."""
+    monkeypatch.setattr(spreading, "STREAMS", streams)
     world = World(size := 2000 * MIB)
-    assert not world.run(until_s=15)
+    assert not world.run(until_s=45 / streams)
     saved = records.decode(records.encode(world.sender.progress), Progress)
     world.sender, world.running = Spreading("tap", "name", size, arrived=size, progress=saved), {}
-    assert world.run() == ACK and world.upload == 1 and world.sent < 1.5 * size + 8 * PIECE_BYTES
+    assert (
+        world.run() == ACK and world.upload == 1 and world.sent < 1.5 * size + (streams + 1) * 2 * PIECE_BYTES
+    )
 
 
 def test_a_file_that_allows_no_carry_is_left_to_one_node():

@@ -11,6 +11,7 @@ from hypersum.protocol.stripes import DATA_SHARDS
 from hypersum.protocol.uploads import Placement, Target
 
 PIECE_BYTES = 2**24
+LATE_RUNS = 2  # A node needs a second or more for a stripe's parity, so the sender makes that of the last.
 MAX_FILE_BYTES = 2**37  # Its receipt then has about 2 MiB, which any catalog can hold.
 
 
@@ -27,7 +28,7 @@ def cut(size: int) -> list[tuple[int, ...]]:
     step = max(1, PIECE_BYTES // 128)  # A gzip carry is smallest at multiples of 128 KiB.
     steps = [int(size * runs / (full_runs + 0.5)) // (DATA_SHARDS * step) for runs in range(full_runs + 1)]
     rest = size - steps[-1] * DATA_SHARDS * step
-    short = rest // DATA_SHARDS // step * step
+    short = -(-rest // (DATA_SHARDS * step)) * step
     return [*(((b - a) * step,) * DATA_SHARDS for a, b in pairwise(steps)), (*[short] * 3, rest - 3 * short)]
 
 
@@ -48,6 +49,7 @@ class Run(Struct, eq=False):
     spares: list[Target] = []
     most_in_zone: int = 0
     delegated: bool = False  # A node makes its parity or its copies.
+    is_late: bool = False  # It is among the file's last.
 
     @property
     def pieces(self) -> list[Shard]:
@@ -57,17 +59,17 @@ class Run(Struct, eq=False):
         zones = Counter(other.target.zone for other in self.shards if other is not shard)
         return [spare for spare in self.spares if zones[spare.zone] < self.most_in_zone]
 
-    def placed(self, placements: Sequence[Placement], *, is_last: bool) -> Iterator["Run"]:
+    def placed(self, placements: Sequence[Placement], *, is_late: bool) -> Iterator["Run"]:
         at = 0
         for place in placements:
             run = Run(
                 self.first_piece + at, self.offset + sum(self.sizes[:at]), self.sizes[at:][: place.pieces]
             )
             run.shards, run.spares = list(map(Shard, place.targets)), list(place.spares)
-            # Copies cost a sender three times the piece. The last parity costs less than waiting for it.
+            # Copies cost a sender three times the piece.
             worthwhile = len(run.shards) > 1 and run.sizes[0] >= PIECE_BYTES // 4
-            run.delegated = place.idle and not is_last if place.pieces > 1 else worthwhile
-            run.most_in_zone = place.most_in_zone
+            run.delegated = place.idle and not is_late if place.pieces > 1 else worthwhile
+            run.most_in_zone, run.is_late = place.most_in_zone, is_late
             at += place.pieces
             yield run
 
@@ -108,7 +110,7 @@ class Progress(Struct):
             if sum(placement.pieces for placement in offered) != len(run.sizes):
                 runs.append(run)
             else:
-                runs += run.placed(offered, is_last=self.all_cut and run is self.runs[-1])
+                runs += run.placed(offered, is_late=self.all_cut and run in self.runs[-LATE_RUNS:])
         self.runs, self.settled = runs, 0
 
     def run_of(self, piece: int) -> Run:

@@ -20,10 +20,11 @@ from hypersum.protocol import uploads
 from hypersum.protocol.stripes import shard_size
 from hypersum.protocol.uploads import CountPiece, EndUpload, OpenUpload, Protect, PutShard, Target
 
-STREAMS = 3  # Shards on their way at once. Fewer leave a link idle, and more hold up the carry.
+STREAMS = 6  # Shards on their way at once. A busy node takes only 20 MB/s of one.
+AHEAD_PIECES = 8  # Stored but not counted, beyond which a sender has time to spare.
 # A shard takes about ten round trips to connect and to reach full speed, so a far sender needs more.
 ROUND_TRIP_A_STREAM_S, MAX_STREAMS = 0.01, 16
-OPEN_RUNS = 6  # How far sending may run ahead of counting.
+OPEN_RUNS = 8  # How far sending may run ahead of counting.
 RUNS_AT_ONCE = 4  # In one call for places. A tap's usual file then needs no coordinator until its end.
 RENEW_S = uploads.LEASE_S / 4
 IDLE_RENEW_S = 1.5  # While no node is at work on an upload, only this shows that it is under way.
@@ -43,6 +44,11 @@ class Put(Struct, frozen=True):
     head: PutShard
     offset: int  # Of its stripe in the file.
     sizes: tuple[int, ...]
+    deferred: bool  # It is parity that goes after all the pieces, while the last of those are counted.
+
+    @property
+    def rank(self) -> tuple[int, ...]:
+        return self.deferred, self.head.first_piece, self.head.index
 
     @property
     def node(self) -> str:
@@ -109,7 +115,9 @@ class Spreading:
         self._opening = self._opening or self._open_if_due(now_s)
         window = range(len(progress.runs))[progress.settled :][:OPEN_RUNS] if progress.upload else range(0)
         self._use_slack(window)
-        puts = [put for at in window for put in self._puts(progress.runs[at])]
+        puts = sorted(
+            (put for at in window for put in self._puts(progress.runs[at])), key=lambda put: put.rank
+        )
         self._sending = {put: self._sending[put] for put in puts if put in self._sending}
         for put in puts:
             if list(self._sending.values()).count(False) < self._streams and put.node not in self._doubted:
@@ -129,7 +137,7 @@ class Spreading:
         if (
             not self.progress.counted_whole
             and sum(bool(piece.kept) and not piece.count for run in runs for piece in run.pieces)
-            > self._streams
+            > AHEAD_PIECES
         ):
             for run in runs:
                 if len(run.pieces) > 1 and 0 < sum(bool(piece.kept) for piece in run.pieces) < len(
@@ -165,7 +173,13 @@ class Spreading:
             if not shard.kept:
                 size, node = shard_size(run.sizes, index), shard.target.node
                 head = PutShard(self.progress.ticket, node, run.first_piece, len(run.sizes), index, size)
-                yield Put(shard.target.endpoint, head, run.offset, run.sizes)
+                yield Put(
+                    shard.target.endpoint,
+                    head,
+                    run.offset,
+                    run.sizes,
+                    run.is_late and index >= len(run.sizes),
+                )
 
     def _asks(self, at: int) -> Iterator[Ask]:
         run, ticket = self.progress.runs[at], self.progress.ticket

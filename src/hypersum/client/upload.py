@@ -18,6 +18,7 @@ from hypersum.client.race import pause_s
 from hypersum.client.resuming import Bookmark
 from hypersum.client.spreading import Ask, Job, Put, Reach, Spreading
 from hypersum.client.transport import Transport, Untrusted
+from hypersum.client.turns import Queue, Turn
 from hypersum.errors import Corrupt, HypersumError, Unavailable
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol.api import Call
@@ -51,6 +52,7 @@ class Upload:
 
     def __post_init__(self) -> None:
         self._events: SimpleQueue[tuple[_Attempt, Any]] = SimpleQueue()
+        self._queue = Queue()
         self._running: dict[Job, _Attempt] = {}
         self._sent: dict[tuple[int, int], int] = {}  # Of each shard, at the furthest.
         self._file_bytes: dict[int, int] = {}  # The same of each piece.
@@ -158,7 +160,10 @@ class Upload:
 
         attempt = self._running[job] = _Attempt(job)
         if isinstance(job, Put | Ask):
-            attempt.exchange = Exchange(self.transport, job.endpoint, self._spreading.silence_s(job.node))
+            turn = Turn(self._queue, job.rank) if isinstance(job, Put) else None
+            attempt.exchange = Exchange(
+                self.transport, job.endpoint, self._spreading.silence_s(job.node), turn
+            )
         threading.Thread(target=perform, daemon=True).start()
 
     def _perform(self, attempt: _Attempt) -> object:

@@ -8,7 +8,7 @@ from math import inf
 from time import monotonic
 from typing import NamedTuple
 
-from hypersum.control.speeds import STALLING, slower_than
+from hypersum.control.speeds import STALLING, slowness
 from hypersum.control.state import State
 from hypersum.errors import Busy, DiskFull
 from hypersum.protocol.api import Member
@@ -21,7 +21,7 @@ STEP_S = 0.6  # About how long a tap takes to send four pieces.
 USUAL_STEPS = 50
 CHOICES = 4  # Groups to compare. Looking at all would cost nodes times stripes.
 # Work, in units of receiving one shard.
-PIECE_WORK, CODING_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 2.0, 10.0, 100.0
+PIECE_WORK, CODING_WORK, CONTROL_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 3.0, 0.5, 10.0, 100.0
 IDLE_UPLOADS = 4  # Nodes that are at work on fewer, for each core, have time to make parity.
 
 
@@ -40,7 +40,7 @@ class Slots:
     def __init__(self, state: State) -> None:
         self._state = state
         self._work: dict[int, Counter[str]] = {}  # What each node was given, by the step that it is due in.
-        self._stalling, self._timed_s = set[str](), -inf
+        self._slowness, self._timed_s = dict[str, float](), -inf
         self._usual: dict[str, tuple[int, Placement]] = {}  # By tap, with the step at which it lapses.
         self._layout: Layout | None = None
         self._turns: deque[dict[str, Member]] = deque()
@@ -83,7 +83,7 @@ class Slots:
             self._layout, self._turns = layout, deque(map(layout.slots, groups))
             self._usual.clear()
         if monotonic() - self._timed_s > STEP_S:
-            self._stalling, self._timed_s = slower_than(STALLING, state.reports), monotonic()
+            self._slowness, self._timed_s = slowness(state.reports), monotonic()
             self._usual = {tap: usual for tap, usual in self._usual.items() if usual[0] >= step}
             self._work = {due: work for due, work in self._work.items() if due >= step - 1}
         return step
@@ -98,9 +98,11 @@ class Slots:
     def _load(self, member: Member, step: int) -> float:
         """What it reports stands for the work that has taken longer than planned."""
         state = self._state
-        suspect = member.id in state.quiet or member.id in self._stalling
+        suspect = member.id in state.quiet or self._slowness.get(member.id, 1) > STALLING
         planned = self._work[step][member.id] if step in self._work else 0
-        return planned + self._uploads(member) + suspect * SUSPECT_WORK
+        busy = planned + self._uploads(member) + member.control * CONTROL_WORK + suspect * SUSPECT_WORK
+        # A whole file waits for each piece's walk, so slow machines are better given the parity.
+        return busy + self._slowness.get(member.id, 1) * PIECE_WORK
 
     def _is_usable(self, member: Member) -> bool:
         state = self._state
@@ -142,8 +144,7 @@ class Slots:
         members = layout.slots(group_of(choice.chosen))
         held, chosen = 1 if choice.copied else pieces, choice.chosen
         idle = not choice.copied and sum(self._uploads(members[s]) for s in chosen) < IDLE_UPLOADS * SHARDS
-        if idle:  # The least busy node may be asked for the parity.
-            chosen = [*chosen[1 : DATA_SHARDS + 1], chosen[0], chosen[-1]]
+        if idle:  # It may be asked for the parity.
             self._add_work(members[chosen[DATA_SHARDS]], step + 1, CODING_WORK)
         for index, slot in enumerate(chosen):
             self._add_work(members[slot], step, PIECE_WORK if index < held else 1)

@@ -1,10 +1,11 @@
 """Count one piece on this node. The walk comes first, since the next piece waits for its carry."""
 
 import asyncio
+import os
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, asynccontextmanager, suppress
 from typing import BinaryIO, TypeVar
 
 from hypersum.capture.census import PieceCensus
@@ -15,7 +16,44 @@ from hypersum.work.pieces import Packer
 
 T = TypeVar("T")
 GIVE_WAY_S = 0.1  # About one walk. So a shard gets a few megabytes a second, however many there are.
+WALK_NICENESS = (
+    -10
+)  # Nine times another thread's share. Without it, a busy node's walks took 3 to 8 times as long.
+WALK_S = 0.4  # A longer one, of a flood that compresses well, mustn't starve heartbeats or other walks.
+PASS_S = 0.05  # How long the sorting waits for the carry to leave.
 COUNTS_PER_CORE = 3  # Each may hold 150 MB.
+
+
+def _set_niceness(thread: int, niceness: int) -> None:
+    with suppress(PermissionError):  # The systemd unit allows it. Without that, only `give_way` helps.
+        os.setpriority(os.PRIO_PROCESS, thread, niceness)
+
+
+class Walk:
+    """The part of a count that an upload's next piece waits for."""
+
+    def __init__(self, passed: threading.Event) -> None:
+        self.ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self.passed = passed  # Its carry has left.
+        self._lock, self._restore = threading.Lock(), ExitStack()
+
+    def hurry(self) -> None:
+        """Put the calling thread first, until `relax`."""
+        with self._lock:
+            if not self.ended.done():
+                thread = threading.get_native_id()
+                usual = os.getpriority(os.PRIO_PROCESS, thread)
+                self._restore.callback(_set_niceness, thread, usual)
+                _set_niceness(thread, usual + WALK_NICENESS)
+
+    def relax(self) -> None:
+        with self._lock:
+            self._restore.close()
+
+    def end(self) -> None:
+        if not self.ended.done():
+            self.ended.set_result(None)
+        self.relax()
 
 
 class Counting:
@@ -27,6 +65,7 @@ class Counting:
 
     def use_cores(self, cores: int) -> None:
         self._threads = ThreadPoolExecutor(COUNTS_PER_CORE * cores, "count")
+        self._walking = asyncio.Semaphore(cores)  # Sharing a core would make each of them late.
         self._sorting = threading.Semaphore(cores)  # More would only take the core from the walks.
 
     async def run(self, work: Callable[[], T]) -> T:
@@ -38,6 +77,20 @@ class Counting:
         self._storage.precedence.note_work()
         if self._walks:
             await asyncio.wait(self._walks, timeout=GIVE_WAY_S)
+
+    @asynccontextmanager
+    async def walk(self, passed: threading.Event) -> AsyncIterator[Walk]:
+        """Wait for a core, and keep it until the walk ends."""
+        await self._walking.acquire()
+        self._walks.add((walk := Walk(passed)).ended)
+        walk.ended.add_done_callback(self._walks.remove)
+        walk.ended.add_done_callback(lambda _: self._walking.release())
+        timer = asyncio.get_running_loop().call_later(WALK_S, walk.end)
+        try:
+            yield walk
+        finally:
+            timer.cancel()
+            walk.end()
 
     async def save(self, blob: str, data: bytes, *, synced: bool = True) -> Ref:
         """Keep the one copy of something that can be made again."""
@@ -53,26 +106,24 @@ class Counting:
         last: bool,
         skip: int = 0,
         on_carry: Callable[[bytes], object] = lambda _: None,
-        urgent: bool = False,
+        walk: Walk | None = None,
     ) -> tuple[PieceCensus, tuple[LeafEntry, ...]]:
         """With no prefix the leaves are dropped. `on_carry` is called on the event loop."""
         loop, packer = asyncio.get_running_loop(), Packer(prefix or "", self.save)
-
-        walk: asyncio.Future[None] = loop.create_future()
-
-        def end_walk() -> None:
-            if walk in self._walks:
-                self._walks.remove(walk)
-                walk.set_result(None)
 
         def count() -> PieceCensus:
             with ExitStack() as turn:
 
                 def hand_over(carry: bytes) -> None:
                     loop.call_soon_threadsafe(on_carry, carry)
-                    loop.call_soon_threadsafe(end_walk)
+                    if walk:
+                        loop.call_soon_threadsafe(walk.end)
+                        walk.passed.wait(PASS_S)
                     turn.enter_context(self._sorting)
 
+                if walk:
+                    walk.hurry()
+                    turn.callback(walk.relax)
                 return count_piece(
                     stream,
                     carry,
@@ -83,10 +134,7 @@ class Counting:
                     sample_stride=self._sample_stride,
                 )
 
-        if urgent:
-            self._walks.add(walk)
-        try:
-            census = await self.run(count)
-        finally:
-            end_walk()
+        census = await self.run(count)
+        if walk:
+            walk.end()
         return census, await packer.finish()

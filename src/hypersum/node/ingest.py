@@ -20,10 +20,9 @@ from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node import assembly
 from hypersum.node.captures import Captures
 from hypersum.node.counting import Counting
-from hypersum.node.seals import Counted, Kept, Seals, Ticket
+from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
 from hypersum.node.shards import SENDER_SILENCE_S, WRITE_BYTES, Shards
 from hypersum.node.storage import Storage
-from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import CAPTURES, Ack, Parent, Piece, Segment, Stored
 from hypersum.protocol import api, uploads
@@ -75,8 +74,7 @@ class Ingest:
                 return uploads.Ending(None, frozenset(lost))
             if call.counts:
                 counts = [self.seals.open(sealed, Counted, upload) for sealed in call.counts]
-                carry = first_carry(call.parent)
-                pieces = assembly.chained(stored, counts, records.digest(carry) if carry else b"")
+                pieces = assembly.chained(stored, counts, carry_digest(first_carry(call.parent)))
             else:
                 pieces = (await self._count_whole(upload, stored, call.parent),)
             times_s, checked_s = [kept.stored_s for pairs in sent for _, kept in pairs], time.time()

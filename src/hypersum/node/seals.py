@@ -44,6 +44,10 @@ class Counted(Struct, frozen=True, array_like=True):
     piece: Piece
 
 
+def carry_digest(carry: bytes | None) -> bytes:
+    return records.digest(carry) if carry else b""
+
+
 class Seals:
     def __init__(self, secret: str) -> None:
         self._secret, self._cipher = secret.encode(), lru_cache(256)(self._make_cipher)

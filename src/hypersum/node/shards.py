@@ -11,19 +11,20 @@ import time
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator
 from contextlib import aclosing, contextmanager
-from typing import Any
+from threading import Event
+from typing import Any, BinaryIO
 
-from hypersum.capture.pieces import NoHandOver
+from hypersum.capture.pieces import NoHandOver, PieceCensus
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.native import _loops
 from hypersum.node.captures import Captures
 from hypersum.node.carries import Carries, commit_once
 from hypersum.node.counting import Counting
-from hypersum.node.seals import Counted, Kept, Seals, Ticket
+from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
 from hypersum.node.storage import Storage
 from hypersum.periods import day_of
 from hypersum.plan import records
-from hypersum.plan.receipt import CAPTURES, Piece
+from hypersum.plan.receipt import CAPTURES, LeafEntry, Piece
 from hypersum.protocol import api
 from hypersum.protocol.stripes import DATA_SHARDS, ROWS, Bytes, Sketch
 from hypersum.protocol.uploads import CountPiece, PieceCount, Protect, PutShard
@@ -129,7 +130,12 @@ class Shards:
     async def _count(self, upload: str, call: CountPiece) -> PieceCount:
         kept, times = self._seals.open(call.kept, Kept, upload), [time.time()]
         made: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
-        trace: dict[str, float] = {}
+        prefix, last, left, trace = (
+            f"{CAPTURES}/{upload}",
+            call.next_node is None,
+            Event(),
+            dict[str, float](),
+        )
 
         def on_carry(carry: bytes) -> None:
             trace["walked_s"], trace["carry_bytes"] = round(time.time() - times[0], 3), len(carry)
@@ -137,32 +143,30 @@ class Shards:
                 made.set_result(carry)
 
         async def count() -> tuple[bytes | None, Piece]:
-            with await asyncio.to_thread(
-                self._captures.open_local, kept.blob, kept.checksum, kept.size
-            ) as payload:
-                carry = (
-                    await self.carries.wait_for(upload, call.index)
-                    if call.index
-                    else first_carry(call.parent)
-                )
+            opening = asyncio.to_thread(self._captures.open_local, kept.blob, kept.checksum, kept.size)
+            with io.BufferedReader(await opening) as stream:
+                carry = first_carry(call.parent)
+                if call.index:
+                    carry = await self.carries.wait_for(upload, call.index)
                 times.append(time.time())
-                stream, prefix, last = (
-                    io.BufferedReader(payload),
-                    f"{CAPTURES}/{upload}",
-                    call.next_node is None,
-                )
-                work: list[Any] = [
-                    self._counting.count(stream, carry, prefix, last=last, on_carry=on_carry, urgent=True)
-                ]
+                work: list[Any] = [walk(stream, carry)]
                 if call.index and carry:
                     work.append(asyncio.shield(self.carries.keep(upload, call.index, carry)))
                 counted, *ref = await all_of(work)
             return carry, Piece(0, kept.size, *counted, *ref)
 
+        async def walk(stream: BinaryIO, carry: bytes | None) -> tuple[PieceCensus, tuple[LeafEntry, ...]]:
+            async with self._counting.walk(left) as turn:
+                trace["turn_came_s"] = round(time.time() - times[0], 3)
+                return await self._counting.count(
+                    stream, carry, prefix, last=last, on_carry=on_carry, walk=turn
+                )
+
         async def pass_on() -> bool:
             if call.next_node is None:
                 return True
             passed = await self.carries.pass_on(self._member(call.next_node), upload, call.index + 1, made)
+            left.set()
             trace["passed_s"] = round(time.time() - times[0], 3)
             return passed
 
@@ -170,10 +174,8 @@ class Shards:
         (carry, piece), passed = await all_of(both)
         self._counting.on_leaves(piece.leaves)
         _trace("counted", kept.blob, times, "carry_came_s", "done_s", **trace)
-        digests = (
-            records.digest(c) if c else b"" for c in (carry, made.result() if call.next_node else None)
-        )
-        sealed = self._seals.seal(Counted(kept.checksum, next(digests), next(digests), piece), upload)
+        carry_in, carry_out = carry_digest(carry), carry_digest(None if last else made.result())
+        sealed = self._seals.seal(Counted(kept.checksum, carry_in, carry_out, piece), upload)
         day = day_of(piece.census.hours[0].epoch_hour) if piece.census.hours else None
         return PieceCount("done" if passed else "not passed", sealed, day)
 

@@ -1,0 +1,39 @@
+"""Gives a sender's core to its earliest shard that the network will take.
+
+Pieces are counted in order, so the first should arrive first. The later ones keep the link full meanwhile.
+"""
+
+import threading
+from dataclasses import dataclass, field
+
+PATIENCE_S = 1.0  # So that a node still hears from a shard whose turn is far off.
+
+
+@dataclass
+class Queue:
+    lock: threading.Lock = field(default_factory=threading.Lock)
+    ready: set["Turn"] = field(default_factory=set)
+
+
+@dataclass(eq=False)
+class Turn:
+    """One shard's place among those of a queue. The lowest rank goes first."""
+
+    queue: Queue = field(default_factory=Queue)
+    rank: tuple[int, ...] = ()
+    _first: threading.Event = field(default_factory=threading.Event)
+
+    def wait(self) -> None:
+        if self not in self.queue.ready:
+            self._change(ready=True)
+        self._first.wait(PATIENCE_S)
+
+    def stand_aside(self) -> None:
+        """Until the next `wait`."""
+        self._change(ready=False)
+
+    def _change(self, *, ready: bool) -> None:
+        with self.queue.lock:
+            self.queue.ready.add(self) if ready else self.queue.ready.discard(self)
+            for place, turn in enumerate(sorted(self.queue.ready, key=lambda turn: turn.rank)):
+                turn._first.clear() if place else turn._first.set()
