@@ -21,7 +21,7 @@ from hypersum.periods import start_s
 from hypersum.protocol import api
 from hypersum.protocol.placement import Layout
 from tests.capture import forms
-from tests.client.commands import cells_of, wait_for
+from tests.client.commands import Traffic, cells_of, wait_for
 
 pytestmark = pytest.mark.usefixtures("small_pieces")
 PACKETS = 150_000
@@ -134,6 +134,22 @@ def test_an_upload_holds_up_the_sign_off_of_its_own_day_only(client, ends_well):
         client.upload(tap, "name", chunks)
     client.call(api.SignOff(tap, day), busy_s=60)
     assert len(client.receipts(day)) == ends_well
+
+
+def test_small_files_take_one_request_each_until_their_node_fails(start_cluster, day, monkeypatch):
+    cluster, traffic, requests, run = start_cluster(6), Traffic(day, 120), [], upload.Exchange.run
+    monkeypatch.setattr(upload, "USUAL_S", 1000)
+    monkeypatch.setattr(upload.Exchange, "run", lambda *given: requests.append(given) or run(*given))
+    with Cluster(cluster.client_file) as client:
+        client.upload("tap", "first", forms.pcap(traffic.packets[:40]))
+        requests.clear()
+        assert client.upload("tap", "second", forms.pcap(traffic.packets[40:80])).new_packets == 40
+        with pytest.raises(Refused, match="damaged"):
+            client.upload("tap", "damaged", traffic.corrupt())
+        assert len(requests) == 2
+        os.kill(next(n.pid for n in cluster.nodes if n.address == requests[0][0]._address), signal.SIGKILL)
+        assert client.upload("tap", "third", forms.pcap(traffic.packets[80:])).new_packets == 40
+        assert published(cluster, client, day) == traffic.cells()
 
 
 def test_a_node_spreads_a_whole_file_that_it_is_given(nine, client, day):

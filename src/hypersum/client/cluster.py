@@ -80,6 +80,7 @@ class Cluster:
         self._addresses = random.sample(self.config.addresses, len(self.config.addresses))
         self._patience_s = patience_s
         self._suspects = Suspects()
+        self._usual: dict[str, tuple[str, float]] = {}
         self._manifest_at = lru_cache(MANIFESTS_KEPT)(lambda part: records.decode_manifest(self.part(part)))
         self._map: _Map | None = None
         self._map_asked_s = 0.0
@@ -209,7 +210,9 @@ class Cluster:
         parent: Parent | None = None,
     ) -> Ack:
         """Send a capture until it is acknowledged, or has got no further for `timeout_s`."""
-        upload = Upload(self._transport, self.call, self._patience_s, timeout_s, on_sent, on_retry)
+        upload = Upload(
+            self._transport, self.call, self._usual, self._patience_s, timeout_s, on_sent, on_retry
+        )
         if isinstance(body, Path):
             with body.open("rb") as file:
                 return upload.run(tap, name, FileSource(file), parent)

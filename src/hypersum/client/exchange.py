@@ -42,7 +42,12 @@ class Exchange:
                 socket.socket.shutdown(link, socket.SHUT_RDWR)  # Beneath TLS, which is another thread's.
 
     def run(
-        self, method: str, path: str, size: int, chunks: Iterable[Bytes], on_written: Callable[[], None]
+        self,
+        method: str,
+        path: str,
+        size: int,
+        chunks: Iterable[Bytes],
+        on_written: Callable[[], None] = lambda: None,
     ) -> msgspec.Raw:
         connection = self._connection = self._transport.take(self._address, self._silence_s)
         try:

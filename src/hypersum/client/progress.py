@@ -15,12 +15,16 @@ LATE_RUNS = 2  # A node needs a second or more for a stripe's parity, so the sen
 MAX_FILE_BYTES = 2**37  # Its receipt then has about 2 MiB, which any catalog can hold.
 
 
+def is_small(size: int) -> bool:
+    return size < PIECE_BYTES // 4
+
+
 def cut(size: int) -> list[tuple[int, ...]]:
     """Return the sizes of a file's pieces, in runs of four. A small file is one piece.
 
     The last run is half as long, since its counting and its parity are what the sender waits for.
     """
-    if size < PIECE_BYTES // 4:
+    if is_small(size):
         return [(size,)]
     # Each piece has a carry and leaves, so a large file saves disk with larger ones.
     run_bytes = DATA_SHARDS * min(2 * PIECE_BYTES, max(PIECE_BYTES, size // 32))
@@ -67,7 +71,7 @@ class Run(Struct, eq=False):
             )
             run.shards, run.spares = list(map(Shard, place.targets)), list(place.spares)
             # Copies cost a sender three times the piece.
-            worthwhile = len(run.shards) > 1 and run.sizes[0] >= PIECE_BYTES // 4
+            worthwhile = len(run.shards) > 1 and not is_small(run.sizes[0])
             run.delegated = place.idle and not is_late if place.pieces > 1 else worthwhile
             run.most_in_zone, run.is_late = place.most_in_zone, is_late
             at += place.pieces

@@ -14,19 +14,22 @@ import msgspec
 
 from hypersum.client.bodies import Body, FileSource, Source, Spool, shard_chunks
 from hypersum.client.exchange import Exchange
+from hypersum.client.progress import is_small
 from hypersum.client.race import pause_s
 from hypersum.client.resuming import Bookmark
-from hypersum.client.spreading import Ask, Job, Put, Reach, Spreading
+from hypersum.client.spreading import SILENCE_S, Ask, Job, Put, Reach, Spreading
 from hypersum.client.transport import Transport, Untrusted
 from hypersum.client.turns import Queue, Turn
-from hypersum.errors import Corrupt, HypersumError, Unavailable
+from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol.api import Call
 from hypersum.protocol.stripes import Bytes
-from hypersum.protocol.uploads import DropUpload, EndUpload, OpenUpload
+from hypersum.protocol.uploads import DropUpload, EndUpload, OpenUpload, PutFile
 
 T = TypeVar("T")
 TICK_S = 0.25
+USUAL_S = 15.0
+WHOLE_S = 60.0  # How long a node may keep trying with a whole file.
 DROP_PATIENCE_S = 1.0
 _WRITTEN = object()
 
@@ -45,6 +48,7 @@ class _Attempt:
 class Upload:
     transport: Transport
     call: Caller
+    usual: dict[str, tuple[str, float]]  # By tap: the node for its small files, and until when.
     patience_s: float
     timeout_s: float  # Counted only while nothing gets further.
     on_sent: Callable[[int], None]
@@ -62,12 +66,18 @@ class Upload:
     def run(self, tap: str, name: str, body: Body | FileSource, parent: Parent | None) -> Ack:
         with ExitStack() as stack:
             if isinstance(body, Body):
-                self._spool = stack.enter_context(Spool(memory_bytes=body.memory_bytes))
+                self._source: Source = stack.enter_context(Spool(memory_bytes=body.memory_bytes))
                 self._chunks = iter(body.chunks())
-                self._source: Source = self._spool
+            else:
+                self._source = body
+            small = body.size is not None and is_small(body.size)
+            if small and (ack := self._send_whole(PutFile(tap, name, body.size or 0, parent))):
+                self.on_sent(self._source.size)
+                return ack
+            if isinstance(body, Body):
                 bookmark, spreading = None, Spreading(tap, name, body.size, parent=parent)
             else:
-                self._source, bookmark = body, Bookmark(self.transport.cluster, tap, body)
+                bookmark = Bookmark(self.transport.cluster, tap, body)
                 spreading = Spreading(
                     tap, name, body.size, arrived=body.size, parent=parent, progress=bookmark.load()
                 )
@@ -82,8 +92,30 @@ class Upload:
                 self._cancel(set(self._running))
         if bookmark:
             bookmark.remove()
+        if small:
+            self.usual[tap] = spreading.progress.runs[0].shards[0].target.endpoint, monotonic() + USUAL_S
         self.on_sent(self._source.size)
         return ack
+
+    def _send_whole(self, head: PutFile) -> Ack | None:
+        """Try one request to the node that kept the tap's last small file, since five cost more than it."""
+        endpoint, until_s = self.usual.get(head.tap, ("", 0))
+        if monotonic() > until_s or self.timeout_s < WHOLE_S or self._reach(head.size + 1) != head.size:
+            return None
+        chunks = shard_chunks(self._source, 0, [head.size], 0)
+        try:
+            exchange = Exchange(self.transport, endpoint, SILENCE_S + 2 * self.transport.round_trip_s)
+            return msgspec.msgpack.decode(exchange.run("PUT", head.path("/v1"), head.size, chunks), type=Ack)
+        except (Unavailable, Untrusted, Corrupt, InvariantError, NotFound):
+            self.usual.pop(head.tap, None)
+            return None
+
+    def _reach(self, end: int) -> int:
+        while isinstance(self._source, Spool) and self._source.size < end:
+            if (chunk := next(self._chunks, None)) is None:
+                break
+            self._source.extend([chunk])
+        return self._source.size
 
     def _drop(self, bookmark: Bookmark | None) -> None:
         """Let the cluster delete what it has, and the tap sign off."""
@@ -169,9 +201,7 @@ class Upload:
     def _perform(self, attempt: _Attempt) -> object:
         job, exchange = attempt.job, attempt.exchange
         if isinstance(job, Reach):
-            while self._spool.size < job.end and (chunk := next(self._chunks, None)) is not None:
-                self._spool.extend([chunk])
-            return self._spool.size
+            return self._reach(job.end)
         if isinstance(job, OpenUpload):
             time.sleep(pause_s(self._spreading.setbacks) if self._spreading.setbacks else 0)
             # A cluster that has never answered is more likely a mistake than a link that will come back.
@@ -185,7 +215,7 @@ class Upload:
             reply = exchange.run("PUT", job.head.path("/v1"), job.head.size, self._shard(job), written)
             return msgspec.msgpack.decode(reply, type=bytes)
         request = msgspec.msgpack.encode(job.call)
-        reply = exchange.run("POST", job.call.route(), len(request), [request], lambda: None)
+        reply = exchange.run("POST", job.call.route(), len(request), [request])
         return msgspec.msgpack.decode(reply, type=job.call.reply())
 
     def _shard(self, put: Put) -> Iterator[Bytes]:

@@ -13,7 +13,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from hypersum.client.bodies import Spool, shard_chunks
+from hypersum.client.bodies import SPOOL_MEMORY_BYTES, Spool, shard_chunks
 from hypersum.client.race import pause_s
 from hypersum.client.spreading import Ask, Job, Put, Reach, Spreading
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
@@ -118,6 +118,15 @@ class Ingest:
         with Spool(str(self.storage.blobs.root)) as spool:
             return await _Relay(self, Spreading(tap, name, size), spool, read).run()
 
+    async def upload_small(self, head: uploads.PutFile, read: ReadBody) -> Ack:
+        """The same, but it takes the whole file first, which saves a call to the coordinator."""
+        self.storage.require_room()
+        with Spool(str(self.storage.blobs.root)) as spool:
+            if await _fill(spool, read, head.size + 1, self.storage) != head.size:
+                raise HypersumError(f"it doesn't have the {head.size:,} bytes that were announced")
+            spreading = Spreading(head.tap, head.name, head.size, arrived=head.size, parent=head.parent)
+            return await _Relay(self, spreading, spool, read).run()
+
 
 class _Relay:
     """Drives a sender's jobs on the event loop."""
@@ -167,7 +176,7 @@ class _Relay:
 
     async def _perform(self, job: Job) -> object:
         if isinstance(job, Reach):
-            return await self._reach(job.end)
+            return await _fill(self._spool, self._read, job.end, self._ingest.storage)
         if isinstance(job, Put):
             return await self._ingest.shards.send(job.endpoint, job.head, self._chunks(job))
         if isinstance(job, Ask):
@@ -188,14 +197,20 @@ class _Relay:
         self._spreading.on_written(put)
         self._changed.set()
 
-    async def _reach(self, end: int) -> int:
-        while self._spool.size < end:
-            batch: list[bytes] = []
-            while sum(map(len, batch)) < min(WRITE_BYTES, end - self._spool.size) and all(batch[-1:]):
-                async with asyncio.timeout(SENDER_SILENCE_S):
-                    batch.append(await self._read())
-            self._ingest.storage.require_room()
-            await asyncio.to_thread(self._spool.extend, batch)
-            if not batch[-1]:
-                break
-        return self._spool.size
+
+async def _fill(spool: Spool, read: ReadBody, end: int, storage: Storage) -> int:
+    """Read until the spool has `end` bytes, or the body has no more. Returns how many it has."""
+    while spool.size < end:
+        batch, size = list[bytes](), 0
+        while size < min(WRITE_BYTES, end - spool.size) and all(batch[-1:]):
+            async with asyncio.timeout(SENDER_SILENCE_S):
+                batch.append(await read())
+            size += len(batch[-1])
+        if spool.size + size <= SPOOL_MEMORY_BYTES:
+            spool.extend(batch)
+        else:
+            storage.require_room()
+            await asyncio.to_thread(spool.extend, batch)
+        if not batch[-1]:
+            break
+    return spool.size

@@ -4,7 +4,7 @@ The sender does the errands, and is trusted with nothing. What a node has stored
 sealed, so that the sender can only pass it on, and the node that ends the upload checks all of it together.
 """
 
-from typing import Annotated, Literal
+from typing import Annotated, ClassVar, Literal, Self
 
 import msgspec
 from msgspec import Meta, Struct
@@ -82,25 +82,42 @@ class DropUpload(Call[None], frozen=True):
     ticket: bytes
 
 
-class PutShard(Struct, frozen=True, array_like=True):
+class Head(Struct, frozen=True, array_like=True):
+    """What goes with the bytes of a PUT, in its path."""
+
+    folder: ClassVar[str]
+
+    def path(self, root: str) -> str:
+        return f"{root}/{self.folder}/{msgspec.msgpack.encode(self).hex()}"
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        try:
+            return msgspec.msgpack.decode(bytes.fromhex(text), type=cls)
+        except ValueError as error:
+            raise HypersumError(f"the request is malformed: {error}") from None
+
+
+class PutFile(Head, frozen=True):
+    """Heads a small file, whose sender the node then is. The reply is the acknowledgement."""
+
+    folder = "files"
+    tap: Name
+    name: Name
+    size: Annotated[int, Meta(ge=0, le=MAX_SHARD_BYTES)]
+    parent: Parent | None
+
+
+class PutShard(Head, frozen=True):
     """Heads a shard's bytes. The reply is sealed, and says that they are synced."""
 
+    folder = "shards"
     ticket: bytes
     node: str
     first_piece: Index
     pieces: Annotated[int, Meta(ge=1, le=DATA_SHARDS)]
     index: Annotated[int, Meta(ge=0, le=5)]
     size: Annotated[int, Meta(ge=0, le=MAX_SHARD_BYTES)]
-
-    def path(self, root: str) -> str:
-        return f"{root}/shards/{msgspec.msgpack.encode(self).hex()}"
-
-    @classmethod
-    def parse(cls, text: str) -> "PutShard":
-        try:
-            return msgspec.msgpack.decode(bytes.fromhex(text), type=cls)
-        except ValueError as error:
-            raise HypersumError(f"the request is malformed: {error}") from None
 
     def blob(self, upload: str) -> str:
         blob = stripe_blob(upload, self.first_piece, self.pieces)

@@ -76,6 +76,7 @@ class Routes:
             add("POST", kind.route(), "tap", partial(self._peer_call, kind, node.handlers[kind]))
         add("PUT", "/peer/shards/{head}", "node", self._put_shard)
         add("PUT", "/v1/shards/{head}", "tap", self._put_shard)
+        add("PUT", "/v1/files/{head}", "tap", self._put_file)
         add("POST", uploads.OpenUpload.route(), "tap", self._open_upload)
         add("POST", uploads.DropUpload.route(), "tap", self._drop_upload)
         add("POST", api.Reserve.route(), "tap", self._reserve)
@@ -202,6 +203,10 @@ class Routes:
 
     async def _drop_upload(self, request: web.Request) -> web.Response:
         return await _in_time(self._node.ingest.drop(await self._decode(request, uploads.DropUpload)))
+
+    async def _put_file(self, request: web.Request) -> web.StreamResponse:
+        self._check_tap(request, (head := uploads.PutFile.parse(request.match_info["head"])).tap)
+        return await respond(request, partial(self._node.ingest.upload_small, head, request.content.readany))
 
     async def _put_shard(self, request: web.Request) -> web.StreamResponse:
         head = uploads.PutShard.parse(request.match_info["head"])
