@@ -147,7 +147,9 @@ def test_small_files_take_one_request_each_until_their_node_fails(start_cluster,
         with pytest.raises(Refused, match="damaged"):
             client.upload("tap", "damaged", traffic.corrupt())
         assert len(requests) == 2
-        os.kill(next(n.pid for n in cluster.nodes if n.address == requests[0][0]._address), signal.SIGKILL)
+        monkeypatch.setattr(upload.random, "choice", min)
+        address = min(client._usual["tap"][0]).partition("@")[2]
+        os.kill(next(node.pid for node in cluster.nodes if node.address == address), signal.SIGKILL)
         assert client.upload("tap", "third", forms.pcap(traffic.packets[80:])).new_packets == 40
         assert published(cluster, client, day) == traffic.cells()
 

@@ -14,7 +14,6 @@ import stat
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from hypersum.capture.compression import Content
 from hypersum.capture.formats import MAX_SNIFF_BYTES, format_of, is_text
 from hypersum.errors import NotFound, Refused
 
@@ -134,6 +133,8 @@ def uncompressed_name(path: Path) -> Path | None:
 
 def _head(path: Path) -> tuple[bytes, bool]:
     """The start of a file's content, and whether its compression is whole as far as that."""
+    from hypersum.capture.compression import Content  # A tenth of `send`'s start, which seldom needs it.
+
     head = b""
     with path.open("rb") as file:
         content = Content(file)

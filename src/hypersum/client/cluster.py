@@ -80,7 +80,7 @@ class Cluster:
         self._addresses = random.sample(self.config.addresses, len(self.config.addresses))
         self._patience_s = patience_s
         self._suspects = Suspects()
-        self._usual: dict[str, tuple[str, float]] = {}
+        self._usual: dict[str, tuple[list[str], float]] = {}
         self._manifest_at = lru_cache(MANIFESTS_KEPT)(lambda part: records.decode_manifest(self.part(part)))
         self._map: _Map | None = None
         self._map_asked_s = 0.0

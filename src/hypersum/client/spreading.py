@@ -79,6 +79,7 @@ class Spreading:
         self.progress = progress or Progress()
         self.ack: Ack | None = None
         self.round_trip_s = 0.0
+        self.own_node = ""  # The sender, if it is a node.
         self.resumable = False  # Its driver has saved the progress.
         self.setbacks = 0  # Failures since a shard was last stored.
         self._tap, self._name, self._size, self._arrived, self._parent = tap, name, size, arrived, parent
@@ -198,7 +199,7 @@ class Spreading:
         # A node that has been counting a large file for minutes is worth a second try.
         excused = progress.counted_whole and len(progress.runs) > 1
         targets = (shard.target for shard in last.pieces[-1:] + last.shards)
-        target = min(targets, key=lambda target: max(self._mistrust(target), excused))
+        target = min(targets, key=lambda t: (max(self._mistrust(t), excused), t.node != self.own_node))
         stripes = tuple(tuple((s.target.slot, s.kept) for s in run.shards) for run in progress.runs)
         counts = () if progress.counted_whole else (p.count for run in progress.runs for p in run.pieces)
         call = EndUpload(progress.ticket, self._name, stripes, tuple(counts), self._parent)

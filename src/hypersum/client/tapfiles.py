@@ -14,7 +14,6 @@ from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
 
-from hypersum.capture.compression import Content
 from hypersum.errors import HypersumError
 from hypersum.periods import day_of
 
@@ -67,6 +66,8 @@ def is_local(device: int) -> bool:
 
 def is_compressed_copy(compressed: Path, of: Path) -> bool:
     """Return whether one file decompresses to exactly the other's bytes."""
+    from hypersum.capture.compression import Content
+
     with suppress(HypersumError, OSError), compressed.open("rb") as packed, of.open("rb") as plain:
         return all(plain.read(len(chunk)) == bytes(chunk) for chunk in Content(packed)) and not plain.read(1)
     return False

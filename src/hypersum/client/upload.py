@@ -1,5 +1,6 @@
 """A tap's upload of one file: drives the jobs of `spreading.py`, each on a thread of its own."""
 
+import random
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -48,7 +49,7 @@ class _Attempt:
 class Upload:
     transport: Transport
     call: Caller
-    usual: dict[str, tuple[str, float]]  # By tap: the node for its small files, and until when.
+    usual: dict[str, tuple[list[str], float]]  # By tap: the nodes for its small files, and until when.
     patience_s: float
     timeout_s: float  # Counted only while nothing gets further.
     on_sent: Callable[[int], None]
@@ -93,18 +94,21 @@ class Upload:
         if bookmark:
             bookmark.remove()
         if small:
-            self.usual[tap] = spreading.progress.runs[0].shards[0].target.endpoint, monotonic() + USUAL_S
+            endpoints = [shard.target.endpoint for shard in spreading.progress.runs[0].shards]
+            self.usual[tap] = endpoints, monotonic() + USUAL_S
         self.on_sent(self._source.size)
         return ack
 
     def _send_whole(self, head: PutFile) -> Ack | None:
-        """Try one request to the node that kept the tap's last small file, since five cost more than it."""
-        endpoint, until_s = self.usual.get(head.tap, ("", 0))
+        """Try one request to a node that kept the tap's last small file, since five cost more than it."""
+        endpoints, until_s = self.usual.get(head.tap, ([], 0))
         if monotonic() > until_s or self.timeout_s < WHOLE_S or self._reach(head.size + 1) != head.size:
             return None
         chunks = shard_chunks(self._source, 0, [head.size], 0)
         try:
-            exchange = Exchange(self.transport, endpoint, SILENCE_S + 2 * self.transport.round_trip_s)
+            exchange = Exchange(
+                self.transport, random.choice(endpoints), SILENCE_S + 2 * self.transport.round_trip_s
+            )
             return msgspec.msgpack.decode(exchange.run("PUT", head.path("/v1"), head.size, chunks), type=Ack)
         except (Unavailable, Untrusted, Corrupt, InvariantError, NotFound):
             self.usual.pop(head.tap, None)

@@ -133,6 +133,7 @@ class _Relay:
 
     def __init__(self, ingest: Ingest, spreading: Spreading, spool: Spool, read: ReadBody) -> None:
         self._ingest, self._spreading, self._spool, self._read = ingest, spreading, spool, read
+        spreading.own_node = ingest.follower.me.id
         self._running: dict[Job, asyncio.Task[Any]] = {}
         self._changed = asyncio.Event()
 
