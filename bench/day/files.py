@@ -12,13 +12,12 @@ from hypersum.generate.folder import path_of
 from hypersum.generate.records import Compression, stream
 from hypersum.generate.truth import Tally, Truth
 
-ZSTD_LEVEL = 3  # The `zstd` command's default.
 CACHED_BYTES = 2 * 2**30
 
 
 def path(machine: Machine, capture: Capture) -> Path:
     name = zlib.crc32(repr((machine.job.traffic, capture)).encode())
-    return path_of(machine.folder / "captures" / f"{name:08x}", *capture)
+    return path_of(machine.folder / "captures" / f"{name:08x}", capture.file, capture.compression)
 
 
 def _truth_path(machine: Machine, capture: Capture) -> Path:
@@ -34,7 +33,7 @@ def generate(machine: Machine, capture: Capture) -> None:
     chunks = stream(
         Network(traffic), capture.file, Compression.NONE if is_zstd else capture.compression, tally.count
     )
-    packer = zstandard.ZstdCompressor(level=ZSTD_LEVEL, write_checksum=True)
+    packer = zstandard.ZstdCompressor(level=capture.level, write_checksum=True)
     with target.open("wb") as file, packer.stream_writer(file) if is_zstd else file as output:
         for chunk in chunks:
             output.write(chunk)

@@ -19,6 +19,7 @@ ZONES = 3
 class Capture(NamedTuple):
     file: File
     compression: Compression = Compression.ZSTD
+    level: int = 3  # The `zstd` command's default. The backlog has 1, which is three times quicker to make.
 
 
 class Job(Struct, frozen=True):
@@ -55,7 +56,9 @@ class Job(Struct, frozen=True):
     def backlog(self, machine: int) -> list[Capture]:
         if machine not in (senders := self.backlog_senders):
             return []
-        return [Capture(file) for file in plan_files(self.traffic, senders.index(machine), len(senders))]
+        return [
+            Capture(file, level=1) for file in plan_files(self.traffic, senders.index(machine), len(senders))
+        ]
 
     def _shape(self, mix: str, tap: int) -> tuple[int, int, Compression]:
         """Return a last file's packets, minutes and compression."""

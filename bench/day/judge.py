@@ -111,7 +111,10 @@ class Judge:
         return row | {"slowest": slowest, "slowest_file": sent[-1].file, "costs": _costs(step, packets)}
 
     def _published(self, step: Step, published: Published) -> Row:
-        self._expect(step, "answers", published.answers, check.expected(self._truth, samples=1))
+        if self._truth.fan_out:
+            self._expect(step, "answers", published.answers, check.expected(self._truth, samples=1))
+        else:
+            self.problems.append(f"{step.text}: the top lists are known only once the backlog is sent")
         self._answers[published.version] = reports.in_brief(published.answers)
         return {
             "seconds": published.answered_s - step.at_s,
