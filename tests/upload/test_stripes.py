@@ -1,6 +1,10 @@
-"""The code, against multiplication done bit by bit, and the sketches that check a sender's parity."""
+"""The code, against multiplication done bit by bit, and the sketches that check a sender's parity.
+
+python -m tests.upload.test_stripes     # the same under AddressSanitizer and UBSan
+"""
 
 import random
+from contextlib import nullcontext
 from itertools import combinations
 
 import pytest
@@ -8,7 +12,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from hypersum.client.bodies import Spool, shard_chunks
+from hypersum.native import _loops
 from hypersum.protocol import stripes
+from tests.capture.fuzz import run_sanitized
 
 
 def times(a, b):
@@ -81,3 +87,17 @@ def test_a_false_shard_is_caught(damage, index):
         seed = rng.getrandbits(64)
         sketches = [sketch(bytes(false) if at == index else s, seed, 9999) for at, s in enumerate(shards)]
         assert not stripes.is_true(sketches)
+
+
+@given(st.integers(0, 9000), st.integers(0, 9000), st.integers(0, 255))
+def test_the_loops_stay_within_buffers_of_any_size(out_size, size, factor):
+    data, out = bytes(range(256)) * (size // 256) + bytes(size % 256), bytearray(out_size)
+    with pytest.raises(ValueError) if size > out_size else nullcontext():
+        _loops.add_scaled(out, data, factor)
+    assert not any(out[size:])
+    with pytest.raises(ValueError):
+        _loops.scatter(out, data, factor, size)
+
+
+if __name__ == "__main__":
+    run_sanitized("-m", "pytest", "-q", "--noconftest", __file__)
