@@ -17,17 +17,17 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from experiments import memory_rounds
-from experiments.memory_rounds import Memory, ingest
+from experiments.memory_rounds import Counted, Memory, add_files, ingest
 from hypersum.cli.common import print_table
 from hypersum.generate.traffic import Traffic, late_files, plan_files
 from hypersum.matrix.keys import Section
-from hypersum.plan import bands, cuts
-from hypersum.plan.bands import Band, Shape, Worker
-from hypersum.plan.receipt import Receipt, Ref
+from hypersum.plan import bands, cuts, tiling
+from hypersum.plan.bands import Band, Shape
+from hypersum.plan.receipt import Ref
 from hypersum.plan.task import Order, Result
 from hypersum.work import adding
 from hypersum.work.band import drive
-from hypersum.work.round import Contents, Round
+from hypersum.work.round import Contents
 
 CLOSES, LAST_FILES = 3, 40
 PACKETS_EACH = 60_000_000
@@ -41,7 +41,7 @@ class Machine(Memory):
         return replace(super().keep(blob, data), holders=(self.name,))
 
 
-async def add(site: Memory, base: Contents, receipts: list[Receipt], machines: int, shape: Shape):
+async def add(site: Memory, base: Contents, receipts: list[Counted], machines: int, shape: Shape):
     """Return the new snapshot, each band's CPU seconds and bytes, and the share of tiles that change team."""
     cpu_s, written, tiles = Counter(), Counter(), Counter()
 
@@ -53,22 +53,21 @@ async def add(site: Memory, base: Contents, receipts: list[Receipt], machines: i
                 started_s = time.thread_time()
                 result = await adding.perform(Machine(site.blobs, worker), order)
                 cpu_s[band.lo] += time.thread_time() - started_s
-            old = {tile.ref for tile in order.old}
-            written[band.lo] += sum(tile.ref.size for tile in result.tiles if tile.ref not in old)
-            tiles.update(ref.holders[0] in team for ref in old)
+            old = {ref for tile in order.old for ref in tile.refs}
+            written[band.lo] += sum(ref.size for tile in result.tiles for ref in tile.refs if ref not in old)
+            tiles.update(tile.ref.holders[0] in team for tile in order.old)
             return result
 
         return await drive(band, dispatch, tuple)
 
-    turn, leaves = asyncio.Lock(), [leaf for receipt in receipts[base.cutoff :] for leaf in receipt.leaves]
-    round_ = Round(site, day="day", round_id=str(len(receipts)), receipts=receipts, shape=shape)
-    contents = await round_.add(base, leaves, [Worker(str(n), 1) for n in range(machines)], lead)
+    turn = asyncio.Lock()
+    contents = await add_files(base, receipts, machines, lead, shape)
     return contents, cpu_s, written, tiles[False] / max(1, tiles.total())
 
 
-def by_cells(stack: ExitStack, receipts: list[Receipt]) -> list[Receipt]:
+def by_cells(stack: ExitStack, receipts: list[Counted]) -> list[Counted]:
     """Weigh every cell alike, which takes a quarter of the IPv6 samples."""
-    for module in bands, cuts:
+    for module in bands, cuts, tiling:
         stack.enter_context(patch.object(module, "tile_weight", lambda tile: tile.cells))
     stack.enter_context(patch.object(adding, "block_mark", lambda block: (block.first, block.cells)))
 

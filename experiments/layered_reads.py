@@ -2,7 +2,7 @@
 
     python -m experiments.layered_reads DIR [CELLS]
 
-The layered folder gets the day 96 files one by one, as a cluster would. Runs alternate, and answers must agree.
+The layered folder gets the day 96 files one by one. Runs alternate, and answers must agree.
 journal/additions.md has the results.
 """
 

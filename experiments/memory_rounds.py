@@ -3,30 +3,42 @@
 import asyncio
 import io
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
 
-from hypersum.capture.census import Census, Leaf
-from hypersum.capture.count import count_capture
+from msgspec import Struct
+from msgspec.structs import replace
+
+from hypersum.capture.census import HourCount, Leaf, PieceCensus
+from hypersum.capture.pieces import count_piece
 from hypersum.generate.flows import Network
 from hypersum.generate.records import Compression, stream
 from hypersum.generate.traffic import File, Traffic
 from hypersum.matrix.cells import reuse_memory
 from hypersum.matrix.tile import block_index, slice_tile
-from hypersum.plan.bands import Band, Shape, Worker
+from hypersum.periods import WHOLE_DAY
+from hypersum.plan.bands import Band, Shape, Worker, plan_bands
 from hypersum.plan.manifest import Page, Part
-from hypersum.plan.receipt import LeafEntry, Receipt, Ref
-from hypersum.plan.snapshot import BandResult, join_pages
+from hypersum.plan.receipt import LeafEntry, Ref
+from hypersum.plan.snapshot import BandResult, check, join_pages
 from hypersum.plan.task import Order, Result
 from hypersum.plan.tree import levels
 from hypersum.work.adding import perform
-from hypersum.work.round import Contents, Round
+from hypersum.work.round import Contents
+from hypersum.work.site import all_of
 
 T = TypeVar("T")
 SHAPE = Shape()
+
+
+class Counted(Struct, frozen=True):
+    """What a round needs of a receipt."""
+
+    hours: tuple[HourCount, ...]
+    leaves: tuple[LeafEntry, ...]
 
 
 class Memory:
@@ -36,7 +48,7 @@ class Memory:
         self.blobs: dict[str, bytes] = {}
 
     async def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
-        data = memoryview(self.blobs[ref.blob])
+        data = memoryview(self.blobs[ref.blob])[ref.offset :]
         return slice_tile(lambda offset, size: data[offset : offset + size], ref.size, lo, hi)
 
     async def part(self, part: Part) -> bytes:
@@ -66,19 +78,22 @@ def run_task(site: Memory, level: int, order: Order) -> Done:
     started_s = time.thread_time()
     result = asyncio.run(perform(site, order))
     cpu_s = time.thread_time() - started_s
-    inputs = (asyncio.run(site.slice(piece.ref, order.lo, order.hi)) for piece in order.inputs)
+    refs = [*(ref for tile in order.old for ref in tile.refs), *(one.ref for one in order.inputs)]
+    inputs = (asyncio.run(site.slice(ref, order.lo, order.hi)) for ref in refs)
     return Done(
         level, order, result, cpu_s, sum(block.cells for data in inputs for block in block_index(data))
     )
 
 
-def _count(traffic: Traffic, file: File) -> tuple[Census, list[Leaf]]:
+def _count(traffic: Traffic, file: File) -> tuple[PieceCensus, list[Leaf]]:
     leaves: list[Leaf] = []
     capture = io.BytesIO(b"".join(stream(Network(traffic), file, Compression.NONE)))
-    return count_capture(capture, on_leaf=leaves.append, sample_stride=SHAPE.sample_stride), leaves
+    return count_piece(
+        capture, None, last=True, on_leaf=leaves.append, sample_stride=SHAPE.sample_stride
+    ), leaves
 
 
-def ingest(site: Memory, traffic: Traffic, files: Sequence[File], jobs: int) -> list[Receipt]:
+def ingest(site: Memory, traffic: Traffic, files: Sequence[File], jobs: int) -> list[Counted]:
     reuse_memory()
     receipts = []
     with ProcessPoolExecutor(jobs) as pool:
@@ -87,14 +102,31 @@ def ingest(site: Memory, traffic: Traffic, files: Sequence[File], jobs: int) -> 
             entries = (
                 LeafEntry(x.epoch_hour, ref, x.cells, x.samples) for x, ref in zip(leaves, refs, strict=True)
             )
-            receipts.append(Receipt(file.tap, file.stem, 0, census, tuple(entries)))
+            receipts.append(Counted(census.hours, tuple(entries)))
     return receipts
 
 
-def run_round(
-    site: Memory, base: Contents, receipts: Sequence[Receipt], *, machines: int, jobs: int
-) -> tuple[Contents, list[Done]]:
+async def add_files(
+    base: Contents,
+    receipts: Sequence[Counted],
+    machines: int,
+    lead: Callable[[Band], Awaitable[BandResult]],
+    shape: Shape = SHAPE,
+) -> Contents:
     """Add the receipts that `base` lacks, as planned for one-core machines. The sum is checked as usual."""
+    new, workers = receipts[base.cutoff :], [Worker(str(n), 1) for n in range(machines)]
+    leaves = [leaf for receipt in new for leaf in receipt.leaves]
+    bands = plan_bands(day="day", round_id="1", old=base.pages, leaves=leaves, workers=workers, shape=shape)
+    pages = join_pages(part for result in await all_of(map(lead, bands)) for part in result.pages.items())
+    pages[WHOLE_DAY] = replace(pages[WHOLE_DAY], bands=tuple(band.lo for band in bands))
+    check("day", pages := {**base.pages, **pages}, new, base.pages)
+    return Contents(len(receipts), pages)
+
+
+def run_round(
+    site: Memory, base: Contents, receipts: Sequence[Counted], *, machines: int, jobs: int
+) -> tuple[Contents, list[Done]]:
+    """`add_files`, with a record of every task."""
     done: list[Done] = []
 
     async def lead(band: Band) -> BandResult:
@@ -109,13 +141,8 @@ def run_round(
                     pages.append((task.period, Page(one.result.summary, one.result.tiles)))
         return BandResult(join_pages(pages))
 
-    async def add() -> Contents:
-        leaves = [leaf for receipt in receipts[base.cutoff :] for leaf in receipt.leaves]
-        round_ = Round(site, day="day", round_id=str(len(receipts)), receipts=receipts, shape=SHAPE)
-        return await round_.add(base, leaves, [Worker(str(n), 1) for n in range(machines)], lead)
-
     with ThreadPoolExecutor(jobs) as pool:
-        return asyncio.run(add()), done
+        return asyncio.run(add_files(base, receipts, machines, lead)), done
 
 
 def by_level(done: Sequence[Done]) -> dict[int, list[Done]]:

@@ -15,18 +15,16 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from experiments.memory_rounds import SHAPE, Memory, ingest
+from experiments.memory_rounds import SHAPE, Counted, Memory, add_files, ingest
 from hypersum.cli.common import print_table
 from hypersum.generate.traffic import Traffic, plan_files
 from hypersum.matrix.add import add_tiles
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.tile import decode
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan.bands import Worker
-from hypersum.plan.receipt import Receipt
 from hypersum.work.adding import perform
 from hypersum.work.band import drive
-from hypersum.work.round import Contents, Round
+from hypersum.work.round import Contents
 
 PAUSE_S, NAIVE_TIMEOUT_S = 6.0, 1.0
 TROUBLES = {"none": (0, 0), "30% duplicated": (0.3, 0), "10% paused": (0, 0.1), "both": (0.3, 0.1)}
@@ -61,21 +59,16 @@ class Pausing(Memory):
         return result
 
 
-async def planned(site: Memory, receipts: Sequence[Receipt], trouble: Trouble, machines: int) -> list[bytes]:
+async def planned(site: Memory, receipts: Sequence[Counted], trouble: Trouble, machines: int) -> list[bytes]:
     def dispatch(_, order):
         return trouble.start(lambda pause_s: perform(Pausing(site, pause_s), order))
 
-    round_ = Round(site, day="day", round_id="1", receipts=receipts, shape=SHAPE)
-    leaves, workers = (
-        [leaf for r in receipts for leaf in r.leaves],
-        [Worker(str(n), 1) for n in range(machines)],
-    )
-    contents = await round_.add(Contents(), leaves, workers, lambda band: drive(band, dispatch, frozenset))
+    contents = await add_files(Contents(), receipts, machines, lambda band: drive(band, dispatch, frozenset))
     await asyncio.gather(*trouble.attempts)  # The late ones must have had their chance to do harm.
     return [site.blobs[tile.ref.blob] for tile in contents.pages[WHOLE_DAY].tiles]
 
 
-async def in_place(site: Memory, receipts: Sequence[Receipt], trouble: Trouble, _: int) -> list[bytes]:
+async def in_place(site: Memory, receipts: Sequence[Counted], trouble: Trouble, _: int) -> list[bytes]:
     added: list[bytes] = []
 
     async def add(leaf: bytes) -> None:

@@ -1,5 +1,7 @@
 # Shipping rewritten tiles, or only the round's additions
 
+This describes release 0.4.0, whose sources have the experiments named here. Layers have since replaced it: see [additions.md](additions.md).
+
 **Problem.** A close's 40 files touch every tile of the day, so the round rewrites all of them, and each needs two more copies before the pointer may move.
 On 16 separate machines that level took 2.9 s of a 3.1 to 3.8 s round. A 4 MB tile costs about 50 ms of CPU to send and receive, by the rates measured before we began.
 
