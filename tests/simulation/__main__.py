@@ -15,7 +15,7 @@ import sys
 import traceback
 from collections import Counter
 
-from tests.simulation import losses, restores, rounds, sets, whole_nodes
+from tests.simulation import live, losses, restores, rounds, sets, whole_nodes
 from tests.simulation.loop import running_process, simulate
 from tests.simulation.plants import PLANTS
 
@@ -26,6 +26,7 @@ TIERS = {
     "losses": losses.run,
     "restores": restores.run,
     "sets": sets.run,
+    "live": live.run,
     "drains": restores.run_with_drains,
 }
 

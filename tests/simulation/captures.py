@@ -57,6 +57,10 @@ class File:
         """It is sent under this name, by which the judge knows what a receipt holds."""
         return f"{len(self.packets)}-{xxhash.xxh32_hexdigest(self.records)}"
 
+    @property
+    def start_s(self):
+        return int.from_bytes(self.records[:4], "little") - periods.start_s(DAY)
+
     @cached_property
     def days(self):
         return sorted({packet.day for packet in self.packets})

@@ -121,12 +121,26 @@ class Judge:
         self.require(day.last_version >= before.last_version, "P3", f"{name} has gone back a version")
         self.require(day.deleted >= before.deleted, "deletion", f"the deleted {name} is back")
         if day.deleted == before.deleted:
-            same = names(self.receipts(name))[: len(had)] == names(had)
-            self.require(same, "P1", f"{name} has lost or renumbered receipts")
+            self._check_receipts(name, had)
             self.require(day.published >= before.published, "P3", f"{name} has lost its publication")
             if before.base and not self._may_lose_coverage(before):
                 covered = self._snapshots[before.base.manifest][0]
-                self.require(set(covered) <= set(self.covered(name)), "P3", f"{name} lost coverage")
+                self.require(not self.lacking(name, covered), "P3", f"{name} lost coverage")
+
+    def _check_receipts(self, name, had):
+        same = names(self.receipts(name))[: len(had)] == names(had)
+        self.require(same, "P1", f"{name} has lost or renumbered receipts")
+
+    def _check_listed(self, name, listed, cutoff):
+        same = names(listed) == names(self.receipts(name)[:cutoff])
+        self.require(same, "P4", f"{name} doesn't cover the receipts that it says")
+
+    def files_of(self, receipts):
+        return [self._files[receipt.name] for receipt in receipts]
+
+    def lacking(self, name, files):
+        """Return those that a day's newest snapshot doesn't cover."""
+        return [file for file in files if file.name not in names(self.covered(name))]
 
     def _may_lose_coverage(self, before):
         return False
@@ -134,11 +148,10 @@ class Judge:
     def _check_snapshot(self, name, snapshot):
         self.tally["publications" if snapshot.version else "snapshots"] += 1
         manifest, lists = records.decode_manifest(self._read(snapshot.manifest.ref)), self.lists_of(snapshot)
-        listed = names(r for ref in lists for r in records.decode(self._read(ref), list[Receipt]))
-        first = names(self.receipts(name)[: snapshot.cutoff])
-        self.require(listed == first, "P4", f"{name} doesn't cover the receipts that it says")
+        listed = [receipt for ref in lists for receipt in records.decode(self._read(ref), list[Receipt])]
+        self._check_listed(name, listed, snapshot.cutoff)
         self.require(not (snapshot.version and manifest.left_out), "P5", f"{name} is published with a gap")
-        files = [self._files[file] for n, file in enumerate(listed, 1) if n not in manifest.left_out]
+        files = self.files_of(r for n, r in enumerate(listed, 1) if n not in manifest.left_out)
         matrices = truth(files, name)
         packets = sum(count for key, count in matrices.get(WHOLE_DAY, {}).items() if key[0] <= BY_SOURCE)
         stated = manifest.periods[WHOLE_DAY].packets if manifest.periods else 0
@@ -208,15 +221,16 @@ class Judge:
     def on_refusal(self, file, error):
         """Only a file that must be compared with one whose bytes are gone may be refused."""
         self.tally["refusals"] += 1
-        alike = any(self._files[name].packets[0] == file.packets[0] for name in self.unkept - {file.name})
+        alike = any(
+            self._files[name].packets[0] == file.packets[0] for name in self.unkept & self._files.keys()
+        )
         self.require(alike and "no longer kept" in str(error), "P1", error)
 
     def on_published(self, name, acknowledged):
         """A publication has been reported, which was asked for after these files were acknowledged."""
         self.require(self.day(name).publication, "P5", f"{name} is called published, but isn't")
-        owed = {file.name for file in acknowledged if name in file.days}
-        lacking = owed - {file.name for file in self.covered(name)}
-        self.require(not lacking, "P5", f"{name} is published without {sorted(lacking)}")
+        lacking = names(self.lacking(name, [file for file in acknowledged if name in file.days]))
+        self.require(not lacking, "P5", f"{name} is published without {lacking}")
 
     def on_status(self, status):
         known = (status.included, status.included_packets) in self._reports[status.day]

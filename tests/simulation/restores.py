@@ -72,8 +72,8 @@ class RestoreJudge(LossJudge):
 
 
 class Restored(Operated):
-    def __init__(self, *arguments, **options):
-        super().__init__(*arguments, judge=RestoreJudge, **options)
+    def __init__(self, *arguments, judge=RestoreJudge, **options):
+        super().__init__(*arguments, judge=judge, **options)
         logging.getLogger("hypersum.control.heartbeat").addFilter(_is_unexpected)
         self.may_be_absent, self.recent = 0, False
         self.deleted = Counter()  # The least tombstone that each day must have, by the operator's knowledge.

@@ -42,12 +42,15 @@ class History(Restored):
         await self.publish(api.Publish, day)
         status, matrix = await self.ask(api.GetDay(day)), truth(self.sets[day].values(), day)[WHOLE_DAY]
         packets = sum(count for key, count in matrix.items() if key[0] <= BY_SOURCE)
-        same = sorted(names(self.judge.covered(day))) == sorted(self.sets[day])
+        same = self.is_whole(day)
         self.judge.require(
             same and status.packets == packets, "P2", f"{day} isn't the sum of its set: {status}"
         )
         self.judge.require(status.version >= self.versions[day], "P3", f"{day} has gone back a version")
         self.versions[day] = status.version
+
+    def is_whole(self, day):
+        return sorted(names(self.judge.covered(day))) == sorted(self.sets[day])
 
     async def delete_one(self, *, captures_only=False):
         await self.publish_one(day := random.choice(self.days))

@@ -1,0 +1,134 @@
+"""The histories of `sets`, with taps that also send files while they are written, as `send --watch` does.
+
+An acknowledged append stands for the whole capture up to its end, so the oracle takes it as that prefix.
+"""
+
+import asyncio
+import random
+import tempfile
+from functools import partial
+from pathlib import Path
+from unittest.mock import patch
+
+from hypersum.client.chain import Chain
+from hypersum.client.spreading import Spreading
+from hypersum.errors import ChainEnded, Refused, Unavailable
+from hypersum.protocol.config import Settings
+from hypersum.protocol.messages import ReserveFrom
+from tests.faults.captures import as_pcapng
+from tests.simulation.captures import File, draw_forks, file_of, spliced, truth
+from tests.simulation.copies import Thing
+from tests.simulation.judge import now_s
+from tests.simulation.restores import RestoreJudge
+from tests.simulation.sets import History
+from tests.simulation.whole_nodes import draw_piece_bytes, judged
+
+
+class LiveJudge(RestoreJudge):
+    """A receipt is known by its file's name and its end, and a round may join several into one."""
+
+    def files_of(self, receipts):
+        return [File("", self._files[r.name].packets[: r.segment.end]) for r in receipts if r.name]
+
+    def _check_receipts(self, name, had):
+        self.require(len(had) <= len(self.receipts(name)), "P1", f"{name} has lost receipts")
+
+    def _check_listed(self, name, listed, cutoff):
+        self.require(len(listed) == cutoff, "P4", f"{name} doesn't cover the receipts that it says")
+
+    def lacking(self, name, files):
+        covered = self.covered(name)
+        return [file for file in files if truth([*covered, file], name) != truth(covered, name)]
+
+    def on_ack(self, file, ack, began_s, days):
+        self.tally["acknowledgements"] += 1
+        self.require(ack.packets == len(file.packets), "P4", f"{file.name} is acknowledged as {ack}")
+        for receipt in (r for name in ack.days for r in self.kept(name) if r.id == ack.receipt and r.stored):
+            for thing in Thing.of_capture(receipt.stored):
+                lost = self.copies.fatal_loss(thing, self.copies.on_disks(began_s))
+                self.require(lost is None, "P1", f"{thing.blobs[0]} wouldn't survive {lost}")
+
+
+class Tap:
+    def __init__(self, file, folder):
+        self.file, self.path = file, Path(folder) / file.name
+        self.data, self.written = random.choice([bytes, as_pcapng])(file.data), 0
+        self.path.touch()
+        self.chain = Chain(self.path)
+
+    def write_some(self):
+        """It stops anywhere, even inside a record."""
+        more = random.choice([1, 3, 10, 100]) * len(self.data) // len(self.file.packets) + random.randrange(
+            50
+        )
+        with self.path.open("ab") as out:
+            self.written += out.write(self.data[self.written : self.written + more])
+
+
+class Followed(History):
+    def __init__(self, followed, folder, *arguments, **options):
+        super().__init__(*arguments, judge=LiveJudge, **options)
+        self.taps, self._parents = [Tap(file, folder) for file in followed], {}
+
+        def spreading(tap, name, size):
+            return Spreading(tap, name, size, parent=self._parents.get(tap))
+
+        asyncio.get_running_loop().patches.enter_context(patch("hypersum.node.ingest.Spreading", spreading))
+
+    async def send_some(self):
+        following = (self.follow(tap, f"live{n}") for n, tap in enumerate(self.taps))
+        await asyncio.gather(*following, *([super().send_some()] if random.random() < 0.4 else []))
+
+    async def follow(self, tap, label):
+        for _ in range(random.randrange(5)):
+            tap.write_some()
+            while append := tap.chain.cut(closed=tap.written == len(tap.data)):
+                prefix = File(label, tap.file.packets[: append.records.position.packets])
+                try:
+                    ack = await self.append(label, tap.file.name, append, prefix)
+                except ChainEnded as error:
+                    self.judge.tally["chains ended"] += 1
+                    self.judge.require(any(self.tombstones().values()), "P1", error)
+                    tap.chain.restart()
+                except Refused as error:
+                    return self.judge.on_refusal(prefix, error)
+                except Unavailable:
+                    await asyncio.sleep(1)
+                else:
+                    tap.chain.advance(append, ack)
+                    self.judge.tally["appends"] += bool(append.parent)
+                    for day in ack.days:
+                        self.sets[day][prefix.name] = prefix
+            await asyncio.sleep(random.choice([0, 0, 2]))
+
+    async def append(self, label, name, append, prefix):
+        host, chunks = self.network.hosts[await self.ask(ReserveFrom(()))], [b"", append.body]
+        self._parents[label], began_s = append.parent, now_s()
+        read = partial(_next, chunks)
+        ack = await self.on(host, host.node.ingest.upload(label, name, read, len(append.body)))
+        self.judge.on_ack(prefix, ack, began_s, None)
+        return ack
+
+    def is_whole(self, day):
+        return truth(self.judge.covered(day), day) == truth(self.sets[day].values(), day)
+
+
+async def _next(chunks):
+    return chunks.pop() if chunks else b""
+
+
+async def run():
+    files = draw_forks(random.randint(2, 4))
+    first, start_s = max(files, key=lambda file: len(file.packets)), files[0].start_s
+    longer = (file_of(stream, start_s=start_s, packets=260, cells=5) for stream in (200, 201))
+    followed = [spliced(first, min(len(first.packets), random.choice([50, 105, 130])), f) for f in longer]
+    files += [File("whole", file.packets[: random.choice([140, 200, 260])]) for file in followed]
+    settings = Settings(keep_versions_s=random.choice([0, 3600]), audit_every_s=2, tile_cells=64)
+    with tempfile.TemporaryDirectory() as folder:
+        zones, piece_bytes = random.choice(["abca", "abcabc"]), draw_piece_bytes(files)
+        cluster = Followed(followed, folder, files + followed, zones, settings, piece_bytes=piece_bytes)
+        try:
+            return await judged(cluster, cluster.schedule())
+        finally:
+            for tap in cluster.taps:
+                tap.chain.close()
