@@ -54,7 +54,7 @@ class Losses:
         elif day.newest and day.included == day.receipts and not loss.snapshot:
             left_out = [receipts[number - 1] for number in day.newest.left_out]
         else:
-            self._rounds.salvage(name)
+            self._rounds.salvage(name, loss.captures)
             raise Busy(f"what is left of {name} is being added up")
         lost = tuple(api.LostCapture(r.id, r.tap, r.name, r.packets) for r in left_out)
         included = day.published or day.included - len(lost)
@@ -98,5 +98,8 @@ class Losses:
 
     def _lacks(self, day: Day, loss: Loss) -> bool:
         """Whether a lost capture is in no snapshot. If only a rebuild needs it, `salvage` calls that off."""
-        ledger, start = self._index.loaded(day.day), day.base.cutoff if day.base else 0
-        return ledger is not None and any(r.id in loss.captures for r in ledger.receipts[start:])
+        receipts = ledger.receipts if (ledger := self._index.loaded(day.day)) else []
+        left_out = day.newest.left_out if day.newest else ()
+        return any(
+            r.id in loss.captures for n, r in enumerate(receipts, 1) if n > day.included or n in left_out
+        )

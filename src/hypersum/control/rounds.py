@@ -54,7 +54,7 @@ class Failure:
     missing: bool = False  # A capture that it needs can't be read.
     afresh: bool = False  # A tile is lost, so start from the leaves.
     damaged: bool = False  # An audit found the newest snapshot incomplete, so a round is owed.
-    salvage: bool = False  # Leave out the captures that can't be read.
+    salvage: frozenset[str] | None = None  # Leave out these captures, if they can't be read.
     lost_leaves: set[tuple[str, ...]] = field(default_factory=set)  # By holder.
     retry_s: float = 0
 
@@ -117,12 +117,12 @@ class Rounds:
         if not self._index.day(day).expired:
             self._failures[day].damaged = self._failures[day].afresh = True
 
-    def salvage(self, day: str) -> None:
-        """Have the day's next snapshot leave out what can't be read, though a publication waits for it."""
-        if not (failure := self._failures[day]).salvage:
+    def salvage(self, day: str, lost: frozenset[str]) -> None:
+        """Have the day's next snapshot leave out the lost captures, though a publication waits for them."""
+        if (failure := self._failures[day]).salvage != lost:
             if running := self._running.pop(day, None):
                 running.task.cancel()
-            failure.salvage, failure.retry_s = True, 0
+            failure.salvage, failure.retry_s = lost, 0
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -131,7 +131,7 @@ class Rounds:
                 days = [] if self._state.halted else [*self._index.days.values()]
                 ready = {need.day: need for day in days if (need := self._consider(day))}
                 for name in choose(ready.values(), [running.need for running in self._running.values()]):
-                    day, salvage = self._index.day(name), self.failure(name).salvage
+                    day, salvage = self._index.day(name), self.failure(name).salvage is not None
                     task, awaited = group.create_task(self._attempt(name)), day.awaited and not salvage
                     self._running[name] = _Running(task, day, ready[name], awaited, salvage, monotonic())
                 # Python 3.11's `wait_for` loses a cancellation that comes together with the event.
@@ -160,7 +160,7 @@ class Rounds:
             self._running.pop(name).task.cancel()
         if now_s < failure.retry_s:
             return None
-        if not day.awaited and not failure.salvage:
+        if not day.awaited and failure.salvage is None:
             if not day.is_behind and not failure.damaged:
                 return None
             # Progress reports aren't worth the room that a full cluster keeps for publishing.
@@ -228,9 +228,10 @@ class Rounds:
                 day,
                 ledger,
                 start=base.cutoff,
+                owed=[number - 1 for number in base.left_out],
                 prefix=round_.prefix,
                 distrusts=distrusts,
-                may_leave_out=running.salvage,
+                may_leave_out=failure.salvage if running.salvage else None,
                 recounted=recounted,
             )
             round_.note("counted")
@@ -276,12 +277,12 @@ class Rounds:
         if state.halted:
             raise Unavailable(state.halted)
         # Then this snapshot is the only place of something.
-        if index.day(name).archived or index.archives(name, pointer, new.receipts):
+        if index.day(name).archived or index.archives(name, pointer, round_.listed):
             refs = pointer.manifest.ref, *contents.refs()
             state.require_all_copies(
                 ref for ref in refs if owner_of(ref.blob) in (round_.id, *round_.resumes)
             )
-        index.point(name, pointer, new.receipts)
+        index.point(name, pointer, round_.listed)
         self._contents.pop(name, None)
         self._contents[name] = pointer.manifest, contents
         if len(self._contents) > CACHED_DAYS:
@@ -308,12 +309,12 @@ class Rounds:
         return [Worker(member.id, member.cores * (member.id in able)) for member in state.layout.ring]
 
     async def _base(self, day: Day) -> Contents:
-        if not day.base:
+        if not day.newest:
             return Contents()
         root, contents = self._contents.get(day.day, (None, None))
-        if contents is not None and root == day.base.manifest:
+        if contents is not None and root == day.newest.manifest:
             return contents
-        return await read_contents(self._state.storage, day.base.manifest)
+        return await read_contents(self._state.storage, day.newest.manifest)
 
     async def _lead(self, band: Band) -> BandResult:
         state = self._state

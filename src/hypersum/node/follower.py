@@ -21,7 +21,7 @@ from hypersum.node.transport import Peers, first_answer
 from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig
 from hypersum.protocol.messages import CountInService, Echo, GetView, Heartbeat, HeartbeatTeam, Join, Refusal
-from hypersum.protocol.placement import Layout
+from hypersum.protocol.placement import SPARE_CONTROL_FROM, Layout
 from hypersum.protocol.view import View
 from hypersum.protocol.witness import Witness
 from hypersum.work.site import all_of
@@ -66,7 +66,7 @@ class Follower:
         self._grants: dict[bytes, api.Token] = {}
         self._fetched: View | None = None
         self._heard_s = self._saved_s = -TRUST_VIEW_S
-        self._saving, self._new_term = asyncio.Lock(), asyncio.Event()
+        self._saving, self._save_now = asyncio.Lock(), asyncio.Event()
         self._joined_s: float | None = None
         self._warn_s = 0.0
         self._crowds: dict[str, int] = {}  # How many nodes each control node last said were asking.
@@ -120,8 +120,11 @@ class Follower:
         ahead = not view.lineage.includes(seen, witness.term_id)
         if not ahead and (witness.term_id != seen.term_id or witness.commit > seen.commit):
             self.disk = replace(self.disk, witness=witness, journalled=heartbeat.journalled)
-            if witness.term_id != seen.term_id:  # Or a restore would take this disk for a new or old one.
-                self._new_term.set()
+            # Or a restore would take this disk for a new or old one. Control nodes stop with their catalog.
+            if witness.term_id != seen.term_id or (
+                self.me.control and len(view.members) < SPARE_CONTROL_FROM
+            ):
+                self._save_now.set()
         if not ahead or heartbeat.halted:
             self._follow(heartbeat, view, ahead=ahead)
         return Echo(self._report(), seen.commit if ahead else 0, self.disk.journalled)
@@ -198,11 +201,11 @@ class Follower:
 
     async def _keep_saving(self) -> None:
         while True:
-            self._new_term.clear()
+            self._save_now.clear()
             await self.save()
             with suppress(TimeoutError):
                 async with asyncio.timeout(SAVE_WITNESS_S):
-                    await self._new_term.wait()
+                    await self._save_now.wait()
 
     async def _stay_joined(self) -> None:
         """Join, and join again whenever the heartbeats stop."""

@@ -50,11 +50,6 @@ class Day(Struct, frozen=True, omit_defaults=True):
         return self.snapshots[-1] if self.snapshots else None
 
     @property
-    def base(self) -> Snapshot | None:
-        """The snapshot that the next round adds to. A salvage isn't one, since it lacks some receipts."""
-        return next((snapshot for snapshot in reversed(self.snapshots) if not snapshot.left_out), None)
-
-    @property
     def publication(self) -> Snapshot | None:
         return self.newest if self.newest and self.newest.version else None
 
@@ -185,7 +180,6 @@ class Day(Struct, frozen=True, omit_defaults=True):
             snapshot
             for snapshot, successor in zip(self.snapshots, self.snapshots[1:], strict=False)
             if successor.cutoff > replaceable
-            or snapshot is self.base
             or now_s - successor.committed_s < (keep_versions_s if snapshot.version else keep_snapshots_s)
         ]
         return replace(self, snapshots=(*kept, *self.snapshots[-1:]))

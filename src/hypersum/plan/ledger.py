@@ -91,15 +91,17 @@ class Ledger:
                 first = max(first, packets)
         return first
 
-    def share_out(self, start: int, cutoff: int, last: Collection[int], *, adds_last: bool) -> dict[int, int]:
+    def share_out(
+        self, start: int, cutoff: int, last: Collection[int], *, adds_last: bool, owed: Collection[int] = ()
+    ) -> dict[int, int]:
         """Return, by index, the first packet that each receipt from `start` adds to those before `start`.
 
         Those in `last` come last, with the appends that may continue them. Unless it `adds_last`, each of
-        these is judged as if the others weren't there.
+        these is judged as if the others weren't there. The `owed` are below `start`, and yet to be added.
         """
-        counted, firsts = _Counted(start), dict[int, int]()
+        counted, firsts = _Counted(start, owed), dict[int, int]()
         late = self.with_appends(last, cutoff)
-        for index in sorted(range(start, cutoff), key=late.__contains__):
+        for index in sorted((*owed, *range(start, cutoff)), key=late.__contains__):
             segment = self.receipts[index].segment
             firsts[index] = self._first_new(segment, self._shared.get(segment.key, {}), counted)
             if adds_last or index not in late:
@@ -129,10 +131,10 @@ class Ledger:
 
 
 class _Counted:
-    """The indexes below `start`, and some more."""
+    """The indexes below `start` but for the `owed`, and some more."""
 
-    def __init__(self, start: int) -> None:
-        self._start, self.more = start, set[int]()
+    def __init__(self, start: int, owed: Iterable[int]) -> None:
+        self._start, self._owed, self.more = start, set(owed), set[int]()
 
     def __contains__(self, index: object) -> bool:
-        return index in range(self._start) or index in self.more
+        return (index in range(self._start) and index not in self._owed) or index in self.more

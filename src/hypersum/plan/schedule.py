@@ -4,6 +4,7 @@ One result is taken for each task, however many attempts finish. A slow task get
 on an idle worker, without waiting for anyone to be declared dead.
 """
 
+from bisect import insort
 from collections import Counter, defaultdict, deque
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
@@ -104,7 +105,7 @@ class Schedule:
         if result.lost is None:
             self.results[task.id], self._makers[task.id] = result, attempt.worker
             self._producers.update({tile.ref.blob: task.id for tile in result.tiles if not task.kept})
-            self._took_s[task.level].append(now_s - attempt.started_s)
+            insort(self._took_s[task.level], now_s - attempt.started_s)
             blocked, self._blocked = self._blocked, []
             for waiting in blocked:
                 self._requeue(waiting)
@@ -173,8 +174,7 @@ class Schedule:
 
     def _slow(self, now_s: float) -> list[Task]:
         limit_s = {
-            level: max(SLOW_S, SLOW_FACTOR * sorted(took)[len(took) // 2])
-            for level, took in self._took_s.items()
+            level: max(SLOW_S, SLOW_FACTOR * took[len(took) // 2]) for level, took in self._took_s.items()
         }
         return [
             task

@@ -4,7 +4,7 @@ Receipts are taken in their order, so shared packets go to the tap that was ackn
 can't be read is taken last instead, and then costs nothing if the others hold all its packets.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 
 from hypersum.errors import Corrupt, InvariantError, Unavailable
@@ -42,22 +42,26 @@ async def gather(
     start: int,
     prefix: str,
     distrusts: Callable[[Ref], bool],
-    may_leave_out: bool = False,
+    owed: Sequence[int] = (),
+    may_leave_out: Collection[str] | None = None,
     recounted: dict[tuple[int, int, int], Piece] | None = None,
 ) -> Gathered:
     """Gather the day's receipts after the first `start`. Leaves that it `distrusts` are made again.
 
+    The `owed` come first: the indexes below `start` that a salvage left out. A salvage `may_leave_out` those
+    again, and the receipts with the given ids.
     `recounted` has the pieces that were made again for an earlier try, and gains those of this one.
     """
     recounted = {} if recounted is None else recounted
-    receipts = dict(enumerate(ledger.receipts[start : day.receipts], start))
+    receipts = {at: ledger.receipts[at] for at in (*owed, *range(start, day.receipts))}
+    salvages = may_leave_out is not None
     counted: dict[tuple[int, int, int], Piece | None] = {
         **recounted
     }  # By receipt, piece, skip. None if lost.
     lost: set[int] = set()
     while True:
-        firsts = ledger.share_out(start, day.receipts, lost, adds_last=not may_leave_out)
-        left = ledger.with_appends(lost, day.receipts) if may_leave_out else set()
+        firsts = ledger.share_out(start, day.receipts, lost, adds_last=not salvages, owed=owed)
+        left = ledger.with_appends(lost, day.receipts) if salvages else set()
         wanted, jobs = dict[int, list[tuple[int, int, int]]](), dict[tuple[int, int, int], Recount]()
         async for at, receipt in paced(receipts.items()):
             wanted[at] = [(at, *pair) for pair in receipt.segment.added_from(firsts[at])]
@@ -79,7 +83,12 @@ async def gather(
         if missing <= lost | left:
             break
         lost |= missing
-    if missing and not may_leave_out:
+    gone = (
+        [at for at, receipt in receipts.items() if at in owed or receipt.id in may_leave_out]
+        if may_leave_out is not None
+        else []
+    )
+    if missing - ledger.with_appends(gone, day.receipts):  # Those may only be on silent nodes.
         raise CapturesMissing([receipts[at] for at in sorted(missing)])
     added, leaves = list[Receipt](), list[LeafEntry]()
     async for at, receipt in paced(receipts.items()):

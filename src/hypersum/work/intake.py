@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from hypersum.capture.old_digest import digest_head
-from hypersum.errors import Unavailable
+from hypersum.errors import Refused, Unavailable
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import CAPTURES, Ack, Segment
 from hypersum.work.comparing import compare
@@ -16,6 +16,7 @@ from hypersum.work.site import all_of
 async def admit(segment: Segment, pieces: Pieces, offer: Callable[[Offer], Awaitable[Verdict]]) -> Ack:
     """Offer a segment, and find out whatever its days ask, until they have taken it."""
     whole, old_head = dict[str, bool](), b""
+    unreadable: tuple[Segment, ...] = ()
     lost = Unavailable("the upload has lost some of its pieces: send it again")
     while not (verdict := await offer(Offer(segment, whole, old_head))).ack:
         if verdict.wants_old_head:
@@ -25,7 +26,14 @@ async def admit(segment: Segment, pieces: Pieces, offer: Callable[[Offer], Await
         # Its bytes will stand in for theirs, and an upload that was held up may have lost its own.
         if not all(found) and not await pieces.is_whole(segment):
             raise lost
-        facts = await compare(pieces, segment, verdict.relatives)
+        try:
+            facts = await compare(pieces, segment, verdict.relatives)
+        except Refused:
+            # A relative's bytes also go when a re-send replaces them, or its day is deleted.
+            if verdict.relatives == unreadable:
+                raise
+            unreadable = verdict.relatives
+            continue
         jobs = [Recount(segment, index, skip) for index, skip in verdict.recounts]
         trimmed = await pieces.count(jobs, f"{CAPTURES}/{segment.upload}") if jobs else []
         if None in trimmed:

@@ -8,6 +8,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from itertools import chain, count
 
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records, snapshot
@@ -72,6 +73,7 @@ class Round:
         self.site, self.day, self.id, self.shape = site, day, round_id, shape
         self.prefix = f"{day}/{round_id}"  # Of the names of its blobs.
         self.bands: list[BandResult] = []
+        self.listed: Sequence[Receipt] = ()  # The last receipts of its snapshot, as far as it wrote them.
         self._timeline: dict[str, float] = {}
         self._clock = asyncio.get_running_loop().time
         self.started_s = self._clock()
@@ -95,19 +97,27 @@ class Round:
 
         With `merge` it also merges some old additions, which only a round that nobody awaits should do.
         """
-        listing = asyncio.ensure_future(self._list(base.lists, earlier, new.receipts))
+        numbered = dict(zip(chain(base.left_out, count(base.cutoff + 1)), new.receipts, strict=False))
+        self.listed, kept = new.receipts, base.lists
+        if base.left_out:  # The receipts that a salvage left out take their places, so all are listed again.
+            runs = await all_of(self.site.part(run.part) for run in base.lists)
+            before = (receipt for data in runs for receipt in records.decode(data, list[Receipt]))
+            self.listed, kept = list((dict(enumerate(before, 1)) | numbered).values()), ()
+        listing = asyncio.ensure_future(self._list(kept, earlier, self.listed))
         try:
             changed = await self._add_leaves(base, new, workers, lead, homes, merge)
             lists = await listing
         finally:
             listing.cancel()
-        numbered = enumerate(new.receipts, base.cutoff + 1)
-        added, pages = [r for number, r in numbered if number not in new.left_out], {**base.pages, **changed}
+        added, pages = (
+            [r for number, r in numbered.items() if number not in new.left_out],
+            {**base.pages, **changed},
+        )
         await self.site.compute(lambda: snapshot.check(self.day, pages, added, base.pages))
         self.note("checked")
         overlaps = (Overlap(r.tap, r.name, other) for r in added for other in r.overlaps)
         return Contents(
-            cutoff=base.cutoff + len(new.receipts),
+            cutoff=base.cutoff + len(new.receipts) - len(base.left_out),
             pages=pages,
             parts={period: part for period, part in base.parts.items() if period not in changed},
             lists=lists,
