@@ -8,6 +8,7 @@ import random
 import time
 from collections import Counter, defaultdict
 from functools import partial
+from itertools import groupby
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -24,7 +25,7 @@ from hypersum.node.transport import peer_route
 from hypersum.periods import WHOLE_DAY, start_s
 from hypersum.plan import records, snapshot
 from hypersum.plan.admission import Offer
-from hypersum.plan.bands import Shape
+from hypersum.plan.bands import Band, Shape
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import CAPTURES, LeafEntry, Piece, Ref, Segment, Stored, Stripe
 from hypersum.plan.task import Result
@@ -42,6 +43,7 @@ LEAF_CELLS_A_PACKET = 0.4  # Both orientations.
 KEPT_SHARE = 0.62  # Four levels then leave about 2 billion cells in each orientation.
 CELLS_A_SECOND = 10**7
 DISK_BYTES = 2**39
+MANY_LEAVES = 10_000  # With more, only the first band reads each by itself. All would take an hour.
 SPACE = 2**64
 REPORT = api.NodeReport("", "0" * 16, 0, DISK_BYTES, False, (), 0, 2e9, 2**29, 100.0, spare_bytes=DISK_BYTES)
 _RANKING = tuple((rank.to_bytes(4), 10**6 - rank) for rank in range(TOP))
@@ -59,6 +61,15 @@ def _place(key: bytes) -> int:
 
 def _marks(lo: int, hi: int, cells: int) -> list[bytes]:
     return sorted(_key(random.randrange(lo, hi)) for _ in range(max(1, cells // Shape().sample_stride)))
+
+
+async def _with_joined_leaves(band: Band) -> Band:
+    leaves = []
+    for hour, own in groupby(band.leaves, lambda leaf: leaf.epoch_hour):
+        own = list(own)
+        cells, samples = sum(leaf.cells for leaf in own), sorted(key for leaf in own for key in leaf.samples)
+        leaves.append(LeafEntry(hour, replace(own[0].ref, size=cells), cells, tuple(samples)))
+    return replace(band, leaves=tuple(leaves), origins=bytes(len(leaves)))
 
 
 def _follower(fleet: "Fleet", me: api.Member, handlers: dict) -> Follower:
@@ -265,7 +276,9 @@ class Fleet:
             self.network.note(me.address, node.address, "add", len(encoded) + len(reply))
             return records.decode(reply, Result)
 
-        result = await drive(band := call.band, dispatch, frozenset)
+        if (band := call.band).lo != FIRST and len(band.leaves) > MANY_LEAVES:
+            band = await self._free.spawn(_with_joined_leaves(band))
+        result = await drive(band, dispatch, frozenset)
         if band.lo != FIRST:
             return result
         totals, pages = await self._free.spawn(self._totals(band)), {}

@@ -123,8 +123,8 @@ class Judge:
         if day.deleted == before.deleted:
             self._check_receipts(name, had)
             self.require(day.published >= before.published, "P3", f"{name} has lost its publication")
-            if before.base and not self._may_lose_coverage(before):
-                covered = self._snapshots[before.base.manifest][0]
+            if before.newest and not self._may_lose_coverage(before):
+                covered = self._snapshots[before.newest.manifest][0]
                 self.require(not self.lacking(name, covered), "P3", f"{name} lost coverage")
 
     def _check_receipts(self, name, had):

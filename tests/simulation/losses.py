@@ -51,7 +51,7 @@ class LossJudge(Judge):
         return day.archived and not {ref.blob for ref in self.lists_of(day.newest)} <= self.held()
 
     def _is_sound(self, day):
-        return day.base and self.blobs_of(day.base) <= self.held()
+        return day.newest and self.blobs_of(day.newest) <= self.held()
 
     def is_hopeless(self, name):
         """Nothing heals lost receipts, or a lost matrix whose captures are no longer kept."""
@@ -86,7 +86,10 @@ class LossJudge(Judge):
             return
         self.tally["days given up"] += 1
         sound, held = self._is_sound(before), self.held()
-        gone = [*had[: 0 if sound else before.expired], *self.lost(had[before.base.cutoff if sound else 0 :])]
+        needed = [
+            r for n, r in enumerate(had, 1) if not sound or n > before.included or n in before.newest.left_out
+        ]
+        gone = [*had[: 0 if sound else before.expired], *self.lost(needed)]
         lacking = [r for r in gone if not _leaves(r) <= held or r in had[: before.expired] or r.first]
         stuck = lacking or self._is_unlisted(before)
         self.require(stuck, "P1", f"{day.day} was given up, though it could be published")

@@ -11,7 +11,6 @@ from hypersum.control.coordinator import ADVISORY, ALWAYS
 from hypersum.control.recovery import COMMIT_MARGIN, RESTORING
 from hypersum.control.state import HALTED
 from hypersum.errors import HypersumError, InvariantError
-from hypersum.node.label import read_label
 from hypersum.plan import records
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
@@ -19,7 +18,6 @@ from hypersum.store import layout
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import decode_head
 from tests.simulation.captures import FORMS, draw_files, draw_forks
-from tests.simulation.judge import now_s
 from tests.simulation.losses import LossJudge, Operated
 from tests.simulation.whole_nodes import RECOVERY_S, draw_piece_bytes, judged
 
@@ -75,7 +73,7 @@ class Restored(Operated):
     def __init__(self, *arguments, judge=RestoreJudge, **options):
         super().__init__(*arguments, judge=judge, **options)
         logging.getLogger("hypersum.control.heartbeat").addFilter(_is_unexpected)
-        self.may_be_absent, self.recent = 0, False
+        self.may_be_absent = 0
         self.deleted = Counter()  # The least tombstone that each day must have, by the operator's knowledge.
 
     async def ask_once(self, call):
@@ -98,15 +96,8 @@ class Restored(Operated):
                 self.deleted[call.day] = max(self.deleted[call.day], before.deleted + 1)
 
     async def restore(self, backup=None):
-        """Disks save their labels every few seconds, so after a rollback as short as that they seem old.
-
-        The operator then overrides the refusal, and the judge still asks for everything.
-        """
-        judge, began_s = self.judge, now_s()
+        judge = self.judge
         while judge.restoring:
-            if self.recent and now_s() > began_s + 2 * LOAD_S:
-                self.may_be_absent = len(self.disks)
-                judge.tally["restores overridden"] += 1
             try:
                 await self.ask(api.Restore(backup or {}, without=self.may_be_absent))
                 judge.require(not judge.restoring, "restore", "it left the cluster halted")
@@ -115,7 +106,6 @@ class Restored(Operated):
                 raise
             except HypersumError:
                 await asyncio.sleep(1)
-        self.may_be_absent = 0
         for day, least in self.deleted.items():
             judge.require(judge.day(day).deleted >= least, "deletion", f"the deleted {day} is back")
 
@@ -125,9 +115,6 @@ class Restored(Operated):
         await asyncio.sleep(5)  # Until no commit is on its way.
         self.judge.on_loss()
         self.stored.sealed = left
-        old = self.stored.get(HEAD)
-        labels = (read_label(self.disks[member], self.config.name) for member in self.members[:3])
-        self.recent = old and any(label.witness.commit <= decode_head(old).commit for label in labels)
         for member in self.members[:3]:
             change_disk(self.disks[member])
             self.start(member)

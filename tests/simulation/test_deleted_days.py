@@ -103,6 +103,25 @@ def test_a_resend_heals_a_growing_file_whose_next_day_was_deleted():
     simulate(scenario(), 0)
 
 
+def test_an_early_copy_is_not_refused_because_its_longer_self_is_deleted_while_they_are_compared(monkeypatch):
+    async def scenario():
+        cluster, offer = Cluster(list(GROWING.values()), "abc", Settings(), judge=LossJudge), Ingest._offer
+
+        async def delete_afterwards(ingest, call):
+            if (verdict := await offer(ingest, call)).relatives:
+                await cluster.ask(api.Delete(DAY))
+                cluster.lose_everywhere(verdict.relatives[0].upload)
+            return verdict
+
+        await cluster.start_all()
+        await cluster.send(GROWING[4])
+        await cluster.publish(api.Publish, DAY)
+        monkeypatch.setattr(Ingest, "_offer", delete_afterwards)
+        assert (await cluster.send(GROWING[2])).new_packets == 2
+
+    simulate(scenario(), 0)
+
+
 def test_an_upload_counts_whole_if_its_shorter_self_is_deleted_between_its_two_offers(monkeypatch):
     async def scenario():
         cluster, offer = Cluster(list(GROWING.values()), "abc", Settings(), judge=LossJudge), Ingest._offer

@@ -8,6 +8,7 @@ import pytest
 from hypersum.control.rounds import Rounds
 from hypersum.control.state import State
 from hypersum.errors import HypersumError, Unavailable
+from hypersum.node.captures import Captures
 from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
@@ -59,20 +60,45 @@ def test_salvage_publishes_nothing_even_if_it_reaches_an_earlier_request():
     simulate(scenario(), 0)
 
 
-def test_a_salvage_does_not_cost_the_lost_captures_that_a_snapshot_had_added():
+@pytest.mark.parametrize("added_by", ["snapshot", "salvage"])
+def test_a_salvage_does_not_cost_the_lost_captures_that_had_been_added(added_by):
     async def scenario():
         cluster = await started(keep_snapshots_s=0)
-        await cluster.send(FILES[0])
+        with failing_rounds():
+            await cluster.send(FILES[0])
+            if added_by == "salvage":
+                await cluster.send(FILES[1])
+                await lose_the_last_file(cluster)
+        if added_by == "salvage":
+            await cluster.ask(api.Salvage(DAY))
         while not cluster.judge.day(DAY).included:
             await asyncio.sleep(1)
         with failing_rounds():
-            await cluster.send(FILES[1])
+            await cluster.send(FILES[2])
             await lose(cluster, CAPTURES)
+            await asyncio.sleep(5)
         assert (await cluster.ask(api.Salvage(DAY))).included == 1
         await asyncio.sleep(30)
-        await cluster.send(FILES[1])
+        await asyncio.gather(*map(cluster.send, FILES[1:]))
         await asyncio.wait_for(cluster.publish(api.Publish, DAY), 60)
-        assert not cluster.judge.broken and cluster.judge.covered(DAY) == FILES[:2]
+        assert not cluster.judge.broken and set(cluster.judge.covered(DAY)) == set(FILES)
+
+    simulate(scenario(), 0)
+
+
+def test_a_salvage_leaves_out_no_capture_whose_nodes_are_only_silent():
+    async def scenario():
+        cluster = Cluster(FILES, "abcabc", Settings(audit_every_s=1))
+        await cluster.start_all()
+        with failing_rounds():
+            for file in FILES:
+                await cluster.send(file)
+            await lose_the_last_file(cluster)
+            cluster.lose_everywhere(".leaves-")
+        silent = patch.object(Captures, "open_shard", side_effect=Unavailable("no holder answers"))
+        with silent, pytest.raises(TimeoutError):
+            await asyncio.wait_for(cluster.ask(api.Salvage(DAY)), 20)
+        assert [lost.file for lost in (await cluster.ask(api.Salvage(DAY))).left_out] == [FILES[-1].name]
 
     simulate(scenario(), 0)
 
@@ -80,7 +106,7 @@ def test_a_salvage_does_not_cost_the_lost_captures_that_a_snapshot_had_added():
 def test_a_crowded_cluster_salvages_and_then_publishes():
     async def scenario():
         cluster = await started()
-        with patch.object(State, "crowded", True):
+        with patch.object(State, "crowded", property(lambda _: True, lambda *_: None), create=True):
             for file in FILES:
                 await cluster.send(file)
             await lose_the_last_file(cluster)

@@ -254,6 +254,19 @@ def test_a_restore_after_all_control_disks_were_emptied_is_refused_or_says_that_
     simulate(scenario(), seed)
 
 
+def test_a_catalog_that_has_gone_back_only_a_moment_is_restored_unaided():
+    async def scenario():
+        await publish(cluster := await started("abcabc"), FILES[:1])
+        old = dict(cluster.stored.sealed)
+        await cluster.send(FILES[1])
+        await asyncio.sleep(1)
+        await cluster.lose_the_catalog(old)
+        await restored(cluster)
+        await is_whole(cluster, 10)
+
+    simulate(scenario(), 0)
+
+
 def test_a_node_may_join_while_a_restore_reads_the_journal():
     async def scenario():
         cluster, take = await started(), recovery._list_journal
