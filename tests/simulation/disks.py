@@ -119,6 +119,9 @@ class MemoryBlobs(Blobs):
         if disk.blobs.pop(name, None):
             disk.judge.copies.taken(disk.node, [name]) if destination else disk.judge.deleted(disk.node, name)
 
+    def evict(self, name):
+        pass
+
     def folders(self):
         return sorted(set(map(folder_of, self.root.blobs)))
 

@@ -15,6 +15,8 @@ from hypersum.protocol.api import Member
 from hypersum.store.blobs import CHUNK_BYTES, Draft, Payload, trailer
 from hypersum.work.site import all_of
 
+EVICT_BYTES = 2**19
+
 
 class Captures:
     def __init__(self, storage: Storage) -> None:
@@ -28,6 +30,12 @@ class Captures:
             payload.close()
             raise Corrupt(f"{blob} is not the blob that its record names")
         return payload
+
+    def evict(self, blob: str, size: int, after_s: float = 0) -> None:
+        """On a virtual machine, writing shards to fresh pages cost more than decompressing them."""
+        if size >= EVICT_BYTES:
+            loop = asyncio.get_running_loop()
+            loop.call_later(after_s, loop.run_in_executor, None, self._blobs.evict, blob)
 
     async def chunks_from(self, source: Member, blob: str) -> AsyncGenerator[bytes, None]:
         """Yield another node's blob, and then its trailer."""

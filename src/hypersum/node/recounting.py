@@ -121,6 +121,8 @@ class NodePieces:
                 counted = await self._counting.count(
                     stream, carry, call.prefix, last=source.last, skip=call.skip
                 )
+            ref, _ = self._holder(source)
+            self._captures.evict(ref.blob, ref.size)
             return Piece(0, 0, *counted)
         return None
 

@@ -36,6 +36,7 @@ log = logging.getLogger(__name__)
 
 SENDER_SILENCE_S = 60.0
 WRITE_BYTES = 2**20
+UNCOUNTED_CACHED_S, COUNTED_CACHED_S = 10.0, 1.0  # Another node may yet fetch it, for the parity.
 PARITY_JOBS = 3  # Each holds two shards in memory.
 
 
@@ -98,6 +99,7 @@ class Shards:
                 raise HypersumError(f"{blob} doesn't have the {head.size:,} bytes that were announced")
             times.append(time.time())
             sums = await asyncio.to_thread(commit)
+            self._captures.evict(blob, size, UNCOUNTED_CACHED_S * (head.index < head.pieces))
             _trace("kept", blob, times, "received_s", "synced_s", size=size)
             return self._seals.seal(
                 Kept(blob, me.id, me.disk, size, draft.checksum, sums, times[0]), ticket.upload
@@ -173,6 +175,9 @@ class Shards:
         both: list[Any] = [count(), pass_on()]
         (carry, piece), passed = await all_of(both)
         self._counting.on_leaves(piece.leaves)
+        self._captures.evict(kept.blob, kept.size, COUNTED_CACHED_S)
+        if piece.carry:
+            self._captures.evict(piece.carry.blob, piece.carry.size)
         _trace("counted", kept.blob, times, "carry_came_s", "done_s", **trace)
         carry_in, carry_out = carry_digest(carry), carry_digest(None if last else made.result())
         sealed = self._seals.seal(Counted(kept.checksum, carry_in, carry_out, piece), upload)

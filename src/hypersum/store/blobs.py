@@ -219,6 +219,11 @@ class Blobs:
                 f"{name} is not here: its version may have expired, so open the day again"
             ) from None
 
+    def evict(self, name: str) -> None:
+        """Drop a synced blob from the page cache, so that the next write recycles its pages."""
+        with suppress(FileNotFoundError), self.path(name).open("rb", buffering=0) as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
     def read(self, ref: Ref) -> bytes:
         with self.open(ref.blob) as payload:
             return payload.at(ref.offset, ref.size)
