@@ -119,7 +119,7 @@ class Disks:
         left += [str(path) for machine in self.machines for path in machine.disk.glob("drafts/*")]
         if left:
             return f"{len(left)} files outlive every day, such as {left[:5]}"
-        checkpoints = [size for name, size in journal.items() if name.endswith(".checkpoint")]
+        checkpoints = [size for name, size in journal.items() if ".checkpoint" in name]
         room = sum(checkpoints) + max([JOURNAL_BYTES, *checkpoints])
         if len(checkpoints) != 1 or len(journal) > JOURNAL_BATCHES or sum(journal.values()) > room:
             return f"the journal has {len(journal)} blobs, {sum(journal.values())} bytes, {checkpoints=}"

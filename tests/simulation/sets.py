@@ -13,17 +13,18 @@ from hypersum.periods import WHOLE_DAY
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.captures import FORMS, draw_files, draw_forks, truth
-from tests.simulation.judge import BY_SOURCE, names
+from tests.simulation.judge import BY_SOURCE, names, now_s
 from tests.simulation.restores import Restored
 from tests.simulation.whole_nodes import RECOVERY_S, draw_piece_bytes, judged
 
 STEPS = 14
+UNSEEN_S = 2  # A heartbeat, and the slowest write of a label.
 
 
 class History(Restored):
     def __init__(self, *arguments, **options):
         super().__init__(*arguments, **options)
-        self.forms, self.backups, self.catalogs = FORMS, [{}], [{}]
+        self.forms, self.backups, self.catalogs = FORMS, [{}], [(0, {})]
         self.sets = {day: {} for day in self.days}  # What the taps and the operator know each day to have.
         self.versions = dict.fromkeys(self.days, 0)
 
@@ -65,14 +66,18 @@ class History(Restored):
     async def save(self):
         self.backups.append(await self.ask(api.Backup()))
         await self.send_some()
-        self.catalogs.append(dict(self.stored.sealed))
+        self.catalogs.append((now_s(), dict(self.stored.sealed)))
 
     async def fail_over(self):
         await self.crash(await self.coordinator(), random.choice([0.1, 4]))
 
     async def lose_and_restore(self):
         await asyncio.sleep(random.choice([0, 1, 6]))
-        await self.lose_the_catalog(dict(random.choice(self.catalogs)))
+        saved_s, catalog = random.choice(self.catalogs)
+        # Disks that have had no heartbeat since can't be told from ones that went back with the catalog.
+        # The operator overrides that refusal, and the judge still asks for everything.
+        self.may_be_absent = len(self.members) * (now_s() - saved_s < UNSEEN_S)
+        await self.lose_the_catalog(dict(catalog))
         ambushed = self.judge.restoring and random.random() < 0.4
         crashes = [self.crash_in_restore(random.randint(1, 6), 3)] if ambushed else []
         await asyncio.gather(self.restore(random.choice(self.backups)), *crashes)

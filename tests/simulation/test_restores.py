@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.control import recovery
+from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.rounds import Rounds
 from hypersum.errors import Busy, HypersumError, Unavailable
 from hypersum.node.ingest import Ingest
@@ -263,6 +264,20 @@ def test_a_catalog_that_has_gone_back_only_a_moment_is_restored_unaided():
         await cluster.lose_the_catalog(old)
         await restored(cluster)
         await is_whole(cluster, 10)
+
+    simulate(scenario(), 0)
+
+
+def test_a_catalog_that_lacks_only_a_publication_since_the_last_heartbeat_is_noticed():
+    async def scenario():
+        await publish(cluster := await started(), FILES[:1])
+        coordinator = cluster.host(await cluster.coordinator()).node.election.coordinator
+        await coordinator.heartbeats.reach(coordinator.heartbeats.beats + 1)
+        old = dict(cluster.stored.sealed)
+        with patch.object(Heartbeats, "_beat", lambda _: asyncio.sleep(10)):
+            await publish(cluster, [], DAY)
+        await cluster.lose_the_catalog(old)
+        assert (await restored(cluster)).day(DAY).last_version == 1
 
     simulate(scenario(), 0)
 

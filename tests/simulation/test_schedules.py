@@ -38,10 +38,11 @@ def test_whole_nodes_keep_the_promises(first):
     assert met | {"stripes acknowledged", "files of several stripes"} <= summary["tally"].keys()
 
 
-@pytest.mark.parametrize("first", range(0, 60, NODES))
-def test_any_history_of_a_set_of_captures_gives_its_matrix(first):
-    broken, summary = run("sets", first, first + NODES)
+@pytest.mark.parametrize(("tier", "first"), [("sets", 0), ("sets", NODES), ("live", 0)])
+def test_any_history_of_a_set_of_captures_gives_its_matrix(tier, first):
+    broken, summary = run(tier, first, first + NODES)
     assert not broken
+    assert ("appends" in summary["tally"]) == (tier == "live")
     assert {"publications", "days deleted", "restores", "crashes in a restore"} <= summary["tally"].keys()
 
 

@@ -29,7 +29,7 @@ from hypersum.protocol import api
 from hypersum.protocol.messages import Admit, Admitted, AllJoined, Join, Place, Release, ReserveFrom
 from hypersum.protocol.placement import COPIES
 from hypersum.protocol.uploads import Lease
-from hypersum.store.blobs import JOURNAL
+from hypersum.protocol.witness import journal_blob
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex
 from hypersum.store.journal import Journal
@@ -170,7 +170,8 @@ class Coordinator:
         if self.state.halted not in ("", MIGRATING):  # A history that is known to be false leaves no trace.
             raise Busy(self.state.halted)
         with self.state.owner() as owner:
-            ref = await self.state.storage.save(f"{JOURNAL}/{owner}.{part}", data, durable=True)
+            blob = journal_blob(owner, part, self.state.witness.term_id)
+            ref = await self.state.storage.save(blob, data, durable=True)
         # Only where two nodes that are down leave fewer than three may it have fewer copies.
         if sum(member.state == "in" for member in self.state.members.values()) >= COPIES + 2:
             self.state.require_all_copies([ref])

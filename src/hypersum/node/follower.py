@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 import logging
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from heapq import nsmallest
@@ -23,7 +23,7 @@ from hypersum.protocol.config import ClusterConfig
 from hypersum.protocol.messages import CountInService, Echo, GetView, Heartbeat, HeartbeatTeam, Join, Refusal
 from hypersum.protocol.placement import SPARE_CONTROL_FROM, Layout
 from hypersum.protocol.view import View
-from hypersum.protocol.witness import Witness
+from hypersum.protocol.witness import Witness, witness_of
 from hypersum.work.site import all_of
 
 T = TypeVar("T")
@@ -56,6 +56,7 @@ class Follower:
             raise copy_refusal(folder, me.id)
         self.me, self.peers = replace(me, disk=self.disk.label(me.id)), peers
         peers.disk = self.me.disk
+        self.journal_blobs: Callable[[], Iterable[str]] = list  # Those on its disk.
         self.control_count = len(config.control)
         self.layout = Layout([self.me])
         self.down: frozenset[str] = frozenset()
@@ -114,6 +115,12 @@ class Follower:
 
     async def on_heartbeat(self, heartbeat: Heartbeat) -> Echo:
         view, witness = await self._fetch_view(heartbeat), heartbeat.witness
+        if witness.term_id != self.disk.witness.term_id:
+            written = map(witness_of, self.journal_blobs())
+            lost = [one for one in written if not view.lineage.includes(one, witness.term_id)]
+            self.disk = replace(
+                self.disk, witness=max([self.disk.witness, *lost], key=lambda one: one.commit)
+            )
         seen = self.disk.witness
         # A deposed coordinator looks the same as a catalog that has gone backwards. It finds out
         # which it is when it tries to commit the halt.

@@ -2,12 +2,23 @@
 
 from msgspec import Struct
 
+from hypersum.store.blobs import JOURNAL, epoch_of, owner_of
+
 KEPT_TERMS = 64
 
 
 class Witness(Struct, frozen=True, array_like=True):
     term_id: str
     commit: int
+
+
+def journal_blob(owner: str, part: str, term_id: str) -> str:
+    """Its name tells its holders of a commit, which the next heartbeat may never come to tell them."""
+    return f"{JOURNAL}/{owner}.{part}-{term_id}"
+
+
+def witness_of(blob: str) -> Witness:
+    return Witness(blob.rpartition("-")[2], epoch_of(owner_of(blob)))
 
 
 class Lineage(Struct, frozen=True):

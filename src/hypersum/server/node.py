@@ -42,7 +42,7 @@ from hypersum.plan.task import Order, Result
 from hypersum.protocol import api, messages, repairs, uploads
 from hypersum.protocol.config import ClusterConfig, host_of
 from hypersum.protocol.tls import Identity
-from hypersum.store.blobs import Blobs
+from hypersum.store.blobs import JOURNAL, Blobs
 from hypersum.work.adding import perform
 from hypersum.work.band import Finished, drive
 
@@ -102,6 +102,7 @@ class Node:
         self.follower = follower(config, me, folder, self.peers, self.report)
         self.blobs = (blobs or Blobs)(folder)
         self.blobs.prepare()
+        self.follower.journal_blobs = partial(self.blobs.inventory, JOURNAL)
         self.storage = Storage(self.blobs, self.follower, config.settings)
         self.captures = Captures(self.storage)
         self.counting = Counting(self.storage, shape_of(config.settings).sample_stride)
