@@ -66,13 +66,13 @@ cluster's own status, and only reading the disks showed them.
 ## Method
 
 - **Load.** 40 taps send about 5 files a second in all with their own pcap writer: new, re-sent, recompressed, growing, late, crossing
-  midnight, corrupt and cut in transit. Three relays add forks, versions of one file from different taps, pcapng conversions, and files of up to 130 MB, both piece by piece and by a plain PUT.
+  midnight, corrupt and cut in transit. Three relays add forks, versions of one file from different taps, pcapng conversions, and files of up to 130 MB, both piece by piece and by a plain PUT. One more tap sends files while they grow.
   Readers export, query, verify and read progress. An operator publishes, rebuilds and deletes.
   A day lasts about 12 s, tiles hold 3,000 cells, and everything expires within seconds, so a minute sees every step many times.
 - **History.** Each request is recorded with its start, its end and its whole answer.
 - **Checker.** It takes only the order of each day's receipts and their taps from the cluster, and a file's id from one plain pass of the product's counter. It works out every cell from the packets that were
-  written. A read must equal one snapshot, no older than the last publication that had returned. Eight planted errors must each be
-  caught under the right promise: a double count, one moved packet, a shared beginning added twice, a lost capture, a mixed read, a version that goes back, false progress and an incomplete publication.
+  written. A read must equal one snapshot, no older than the last publication that had returned. Nine planted errors must each be
+  caught under the right promise: a double count, one moved packet, a shared beginning or an append added twice, a lost capture, a mixed read, a version that goes back, false progress and an incomplete publication.
 - **Faults.** Nine nodes in three zones, on etcd. Each cluster has its own network, mount and process namespaces. A node's group id
   lets one firewall cut it off in either direction although all use loopback. Its disk is a tmpfs that can be shrunk. `strace` delays or
   fails its fsyncs, or kills it on entering one. The product has no hooks: faults are timed by files appearing and disappearing.

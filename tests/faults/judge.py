@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 from typing import NamedTuple
 
-from tests.faults import judge_losses, model, service
+from tests.faults import judge_live, judge_losses, model, service
 
 WINDOW = 100_000
 READS = ("manifest", "cells", "top", "stats", "host", "diff", "verify", "windows")
@@ -46,7 +46,7 @@ def judge(history):
             checker.refusals()
             checker.completeness()
             checker.gaps()
-            checker.lost_days()
+            checker.other_days()
         violations.update(checker.violations)
     return sorted(violations, key=lambda violation: violation.at_s)
 
@@ -448,8 +448,8 @@ class Judge:
         for from_s, text in service.stoppages(self.history):
             self.report("service", {"start": from_s}, text)
 
-    def lost_days(self):
-        for violation in judge_losses.violations(self.history):
+    def other_days(self):
+        for violation in (*judge_losses.violations(self.history), *judge_live.violations(self.history)):
             self.report(*violation)
 
     def completeness(self):

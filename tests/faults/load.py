@@ -11,6 +11,7 @@ from datetime import UTC, date, datetime, timedelta
 
 from hypersum.client.cluster import Cluster
 from tests.faults.history import Failed
+from tests.faults.live import Live
 from tests.faults.readers import Reader
 from tests.faults.relays import Bulk, Relay
 from tests.faults.taps import Calendar, Tap
@@ -31,6 +32,7 @@ class Shape:
     spread: int = 5000  # About how many distinct cells of each kind a day has.
     deletes: bool = True
     large_files: bool = True
+    live: bool = True
     relay_s: float = 6  # Between the steps of each of three relays.
     bulk_s: float = 15  # Between files of whole stripes.
 
@@ -105,6 +107,8 @@ class Load:
             self._repeat(relay.step, shape.relay_s)
         if shape.large_files:
             self._repeat(Bulk("relay0", self).step, shape.bulk_s)
+        if shape.deletes and shape.live:
+            self._repeat(Live("live", self).step, 1)
         for number in range(shape.readers):
             self._repeat(Reader(number, self).step, shape.readers / shape.reads_per_s)
         self._repeat(self._publish_something, 1.5)
@@ -124,11 +128,11 @@ class Load:
         self._threads.append(thread := threading.Thread(target=loop, daemon=True))
         thread.start()
 
-    def publish(self, day, kind="publish", timeout_s=10):
+    def publish(self, day, kind="publish", timeout_s=10, route=None):
         """Ask once, then only watch: the request must outlive its coordinator."""
         self.publishing.set()
         with self.record.request(kind, day=day) as event:
-            goal, give_up_s = self.wire.call(kind, day=day), time.monotonic() + timeout_s
+            goal, give_up_s = self.wire.call(route or kind, day=day), time.monotonic() + timeout_s
             cause = "no status"
             while "reply" not in event:
                 try:
@@ -141,7 +145,8 @@ class Load:
                     time.sleep(0.2)
                 if time.monotonic() > give_up_s:
                     raise Failed(f"{day} isn't published after {timeout_s} s: {cause}")
-        self.published_s = max(self.published_s, event["start"])
+        if not route:  # The tap of a live file can't vouch for the others' service.
+            self.published_s = max(self.published_s, event["start"])
 
     def _publish_something(self):
         """Even days are left to their taps' sign-offs."""

@@ -111,7 +111,15 @@ def version_goes_back(history):
     raise LookupError("the history has no progress report after a publication")
 
 
+def append_counted_twice(history):
+    """A growing file's day has its first packets again."""
+    event = next(event for event in history.answered("live-read") if event["published"])
+    matrix = model.parse_csv(history.body(event["reply"]))
+    _answer(history, event, matrix + Counter(dict(matrix.most_common(1))))
+    return "P2"
+
+
 PLANTS = (
-    *(double_count, moved_packet, shared_start_counted_twice, lost_capture),
+    *(double_count, moved_packet, shared_start_counted_twice, append_counted_twice, lost_capture),
     *(mixed_read, version_goes_back, false_progress, incomplete_publication),
 )

@@ -110,9 +110,12 @@ class Reader:
             as_failure(),
         ):
             part = (opened if hour is None else opened.hour(hour))[src or slice(None), dst or slice(None)]
-            lines = [f"{row},{column},{count}\n" for row, column, count in part]
-            lines += [f"unaddressed,{reason},{count}\n" for reason, count in part.unaddressed.items()]
-            event["reply"] = self.record.keep("src,dst,packets\n" + "".join(lines))
+            event["reply"] = self.keep_cells(part)
+
+    def keep_cells(self, matrix):
+        lines = [f"{row},{column},{count}\n" for row, column, count in matrix]
+        lines += [f"unaddressed,{reason},{count}\n" for reason, count in matrix.unaddressed.items()]
+        return self.record.keep("src,dst,packets\n" + "".join(lines))
 
     def export(self, day, **chosen):
         chosen = chosen or self.selection() | {"so_far": self.rng.random() < 0.4}

@@ -20,7 +20,17 @@ def summary(histories):
         timelines += [timeline(history, load) for load in history.of("load")]
         faults += [event for event in history.of("fault") if "nodes" in event]
         for event in history.of(
-            *ANSWERS, "verify", "capture", "delete", "host", "diff", "salvage", "give-up", "lost-read"
+            *ANSWERS,
+            "verify",
+            "capture",
+            "delete",
+            "host",
+            "diff",
+            "salvage",
+            "give-up",
+            "lost-read",
+            "live-append",
+            "live-read",
         ):
             (answered if "reply" in event else failed)[event["kind"]] += 1
         dropped += sum(event["files"] for event in history.of("dropped"))

@@ -258,5 +258,5 @@ def rounds(folder, seed, count, isolated):
             "flat", last <= 1.25 * middle, f"blobs take {middle} bytes, then {last}, less the receipts"
         )
 
-    shape = replace(Shape(), day_s=10**6, spread=200, large_files=False)
+    shape = replace(Shape(), day_s=10**6, spread=200, large_files=False, live=False)
     return local(folder, seed, script, shape=shape, isolated=isolated)

@@ -1,0 +1,84 @@
+"""A tap that sends a file while it grows, as `send --watch` does, on days of its own.
+
+Rounds may join its appends into one receipt, so its reads are judged as prefixes, by `judge_live`.
+"""
+
+import json
+import time
+from contextlib import closing, suppress
+from datetime import date, timedelta
+
+import hypersum
+from hypersum.client.chain import Chain
+from tests.faults import captures
+from tests.faults.history import Failed
+from tests.faults.taps import UPLOAD_S, Tap
+from tests.faults.wire import as_failure
+
+DAYS_BACK = 3500
+
+
+class Live(Tap):
+    def __init__(self, name, load):
+        super().__init__(name, load)
+        self.day = date.fromisoformat(load.first) - timedelta(DAYS_BACK)
+        self.store = hypersum.open(load.wire.client_file)
+
+    def step(self):
+        """One file from its first packet to its deletion. Another tap may send copies of it meanwhile."""
+        self.day += timedelta(2)
+        start_s = self.rng.choice((9 * 3600, 86400 - 4500))
+        segments = [self.runs(str(self.day), start_s=start_s + 1800 * n) for n in range(6)]
+        files, truth = captures.write_stream(self.rng, self.name, segments)
+        self.record.note("live-file", days=files[-1].days, cells=[segment["cells"] for segment in truth])
+        (path := self.load.scratch / self.name).touch()
+        with closing(Chain(path)) as chain, path.open("ab", buffering=0) as file:
+            for count, capture in enumerate(files, 1):
+                file.write(capture.data[file.tell() :])
+                copied = self.rng.choices(("", "before", "after"), (6, 1, 1))[0]
+                if copied == "before":
+                    self.copy(capture)
+                while append := chain.cut(closed=False):
+                    chain.advance(append, self.load.insist(lambda append=append: self.append(append)))
+                if copied == "after":
+                    self.copy(capture)
+                time.sleep(self.rng.uniform(0, 3))
+                with suppress(Failed):
+                    self.read(self.rng.choice(capture.days), count, publish=self.rng.random() < 0.3)
+        path.unlink()
+        for day in files[-1].days:
+            self.load.insist(lambda day=day: self.read(day, len(files), publish=True))
+            with suppress(Failed):  # Its first appends may have expired.
+                self.load.publish(day, "live-publish", route="rebuild")
+                self.read(day, len(files), publish=True)
+        for day in files[-1].days:
+            self.load.insist(lambda day=day: self.delete(day))
+
+    def append(self, append):
+        with self.record.request("live-append") as event, as_failure():
+            client = self.load.client
+            ack = client.upload(self.name, "live.pcap", append.body, parent=append.parent, timeout_s=UPLOAD_S)
+            event["reply"] = ack.packets
+        return ack
+
+    def copy(self, capture):
+        def attempt():
+            with self.record.request("live-append") as event:
+                reply = self.load.wire.request("PUT", "/v1/captures/relay0/copy", self.encode(capture)[1])
+                event["reply"] = json.loads(reply)["packets"]
+
+        self.load.insist(attempt)
+
+    def read(self, day, written, publish):
+        if publish:
+            self.load.publish(day, "live-publish", route="publish")
+        fields = {"of": day, "written": written, "published": publish}
+        with self.record.request("live-read", **fields) as event, as_failure():
+            event["reply"] = self.load.reader.keep_cells(self.store.day(day, so_far=not publish))
+
+    def delete(self, day):
+        try:
+            self.load.wire.call("delete", day=day)
+        except Failed as error:
+            if error.status != 404:  # Otherwise an earlier attempt worked.
+                raise
