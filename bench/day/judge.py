@@ -163,5 +163,5 @@ class Judge:
             return {}
         self._expect(step, "cells in the manifest", {share.manifest_cells for share in shares}, {cells})
         stored = sum((Counter(share.stored_bytes) for share in shares), Counter())
-        disk = {name: size / self._sent_bytes for name, size in stored.items()}
+        disk = {name: size / max(1, self._sent_bytes) for name, size in stored.items()}
         return {"verified": {"packets": sum(truth.packets), "cells": cells}, "disk_over_sent": disk}

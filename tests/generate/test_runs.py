@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -29,16 +30,24 @@ def test_the_demo_finds_the_scanner_and_leaves_nothing(tmp_path):
 @pytest.fixture(scope="module")
 def benchmark(tmp_path_factory):
     folder = tmp_path_factory.mktemp("bench")
-    small = "--machines", "2", "--packets-each", "5e4", "--file-packets", "2e4", "--closes", "1"
-    output = run("bench.day", "local", *small, "--every-cell", "--keep", "--json", "--dir", folder, cwd=ROOT)
-    return json.loads(output), [path.read_text() for path in folder.glob("*/reports/*")]
+    sizes = "--packets-each=5e4", "--file-packets=2e4", "--largest-mixed=3e4"
+    steps = "--steps=start floor:equal backlog close:equal close:mixed rebuild verify"
+    machines = "--nodes=2", "--controls=1", "--taps=2"
+    output = run(
+        "bench.day", "local", *machines, *sizes, steps, "--keep", "--json", "--dir", folder, cwd=ROOT
+    )
+    (reports,) = (path.read_text() for path in folder.glob("*/*/reports.jsonl"))
+    shutil.rmtree(folder)
+    return json.loads(output), reports
 
 
 def test_the_benchmark_times_and_checks_each_step(benchmark):
     found, _ = benchmark
-    assert [row["what"] for row in found["times"]] == ["day offered", "close after backlog", "rebuild"]
-    assert [verified["packets"] for verified in found["verified"]] == [140_000, 140_000]
-    assert found["build"]["packets"] == 100_000 and found["problems"] == []
+    rows = {row["step"]: row for row in found["steps"]}
+    assert [rows[step]["packets"] for step in ("backlog", "close:equal")] == [100_000, 40_000]
+    assert rows["close:equal"]["floor_s"] == min(r["seconds"] for r in found["steps"] if r["step"][0] == "f")
+    assert rows["verify"]["verified"]["packets"] == 140_000 + rows["close:mixed"]["packets"]
+    assert found["problems"] == []
 
 
 @pytest.mark.parametrize(
@@ -46,15 +55,15 @@ def test_the_benchmark_times_and_checks_each_step(benchmark):
     [
         ("Published", lambda report: report["answers"].update(packets=139_999)),
         ("Published", lambda report: report["answers"]["top_fan_in"].__setitem__(1, 7)),
-        ("Verified", lambda report: report["sums"].pop()),
+        ("Verified", lambda report: report.update(sums=report["sums"][1:])),
         ("Verified", lambda report: report.update(manifest_cells=1)),
-        ("Sent", lambda report: report.update(close=-1)),
+        ("Sent", lambda report: report.update(type="Faulted")),
     ],
 )
 def test_the_judge_notices_a_wrong_report(benchmark, tmp_path, kind, spoil):
-    found = [json.loads(line) for text in benchmark[1] for line in text.splitlines()]
+    found = [report for line in benchmark[1].splitlines() for report in json.loads(line)]
     for report in found:
         if report["type"] == kind:
             spoil(report)
-    (tmp_path / "machine-0.jsonl").write_text("\n".join(map(json.dumps, found)))
-    assert judge.results(tmp_path)["problems"]
+    (path := tmp_path / "reports.jsonl").write_text(json.dumps(found))
+    assert judge.Judge(judge.read_steps(path)).problems
