@@ -25,7 +25,7 @@ from hypersum.node.transport import peer_route
 from hypersum.periods import WHOLE_DAY, start_s
 from hypersum.plan import records, snapshot
 from hypersum.plan.admission import Offer
-from hypersum.plan.bands import Band, Shape
+from hypersum.plan.bands import Band, Shape, pack_leaves
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import CAPTURES, LeafEntry, Piece, Ref, Segment, Stored, Stripe
 from hypersum.plan.task import Result
@@ -65,11 +65,12 @@ def _marks(lo: int, hi: int, cells: int) -> list[bytes]:
 
 async def _with_joined_leaves(band: Band) -> Band:
     leaves = []
-    for hour, own in groupby(band.leaves, lambda leaf: leaf.epoch_hour):
+    for hour, own in groupby(replace(band).leaves, lambda leaf: leaf.epoch_hour):
         own = list(own)
         cells, samples = sum(leaf.cells for leaf in own), sorted(key for leaf in own for key in leaf.samples)
         leaves.append(LeafEntry(hour, replace(own[0].ref, size=cells), cells, tuple(samples)))
-    return replace(band, leaves=tuple(leaves), origins=bytes(len(leaves)))
+    packed, samples = pack_leaves(leaves)
+    return replace(band, packed_leaves=packed, samples=tuple(samples), origins=bytes(len(leaves)))
 
 
 def _follower(fleet: "Fleet", me: api.Member, handlers: dict) -> Follower:
@@ -276,7 +277,7 @@ class Fleet:
             self.network.note(me.address, node.address, "add", len(encoded) + len(reply))
             return records.decode(reply, Result)
 
-        if (band := call.band).lo != FIRST and len(band.leaves) > MANY_LEAVES:
+        if (band := call.band).lo != FIRST and len(band.origins) > MANY_LEAVES:
             band = await self._free.spawn(_with_joined_leaves(band))
         result = await drive(band, dispatch, frozenset)
         if band.lo != FIRST:

@@ -5,15 +5,20 @@ A band needs nothing from any other, so its lead plans and drives the rest alone
 
 from bisect import bisect_left
 from collections.abc import Mapping, Sequence
+from functools import cached_property
 from itertools import pairwise
 from math import isqrt
+from operator import itemgetter
 from types import MappingProxyType
 from typing import TypeVar
 
+import zstandard
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.periods import WHOLE_DAY
+from hypersum.plan import records
 from hypersum.plan.cuts import READ_SHARE, Mark, marks_within, overlapping, split, tile_weight, weight
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import LeafEntry, Ref
@@ -55,13 +60,14 @@ class Worker(Struct, frozen=True, array_like=True):
 Team = Sequence[Worker]
 
 
-class Band(Struct, frozen=True):
+class Band(Struct, frozen=True, dict=True):
     day: str
     round_id: str
     lo: bytes
     hi: bytes
     old: dict[int, tuple[TileEntry, ...]]  # By period, for those that gain cells.
-    leaves: tuple[LeafEntry, ...]  # With only the samples in the band; neighbours' holders are near.
+    packed_leaves: bytes  # The same for every band: see `pack_leaves`. Neighbours' holders are near.
+    samples: tuple[tuple[bytes, int], ...]  # Those in the band, in order, each with its leaf's index.
     team: tuple[Worker, ...]
     shape: Shape
     task_weight: int = field(name="task_cells")
@@ -72,6 +78,21 @@ class Band(Struct, frozen=True):
     homes: dict[str, str] = {}  # The node of each holder of an old tile, where their names differ.
     resumes: tuple[str, ...] = ()  # Failed rounds whose blobs are still spared, so their results may be used.
     merge: bool = False  # Nobody waits for this round, so it may merge old additions.
+
+    @cached_property
+    def leaves(self) -> list[LeafEntry]:
+        """With only the samples in the band."""
+        leaves = records.decode(zstandard.decompress(self.packed_leaves), list[LeafEntry])
+        for key, at in self.samples:
+            leaves[at] = replace(leaves[at], samples=(*leaves[at].samples, key))
+        return leaves
+
+
+def pack_leaves(leaves: Sequence[LeafEntry]) -> tuple[bytes, list[tuple[bytes, int]]]:
+    """Return them without their samples, and those in order. A day's take seconds, so it is done once."""
+    bare = [LeafEntry(leaf.epoch_hour, leaf.ref, leaf.cells, ()) for leaf in leaves]
+    samples = [(key, at) for at, leaf in enumerate(leaves) for key in leaf.samples]
+    return zstandard.compress(records.encode(bare), 1), sorted(samples, key=itemgetter(0))
 
 
 def nodes_of(ref: Ref, homes: Mapping[str, str]) -> list[str]:
@@ -145,6 +166,7 @@ def plan_bands(
 
     leaves = sorted(leaves, key=lambda leaf: (leaf.epoch_hour, origin(leaf)))
     origins = bytes(origin_of(origin(leaf), len(workers)) for leaf in leaves)
+    packed, samples = pack_leaves(leaves)
 
     def band(lo: bytes, hi: bytes, team: Team) -> Band:
         own = {period: tuple(overlapping(run, lo, hi)) for period, run in tiles.items()}
@@ -157,7 +179,8 @@ def plan_bands(
             lo=lo,
             hi=hi,
             old=own,
-            leaves=tuple(_sampled_within(leaf, lo, hi) for leaf in leaves),
+            packed_leaves=packed,
+            samples=tuple(samples[bisect_left(samples, (lo,)) : bisect_left(samples, (hi,))]),
             team=tuple(worker for worker in team if worker.cores),
             shape=shape,
             task_weight=task_weight,
@@ -187,8 +210,3 @@ def _afresh(tiles: Sequence[TileEntry], marks: Sequence[Mark], count: int) -> tu
 def _are_even(starts: Sequence[bytes], marks: Sequence[Mark], count: int) -> bool:
     weights = [weight(marks_within(marks, lo, hi)) for lo, hi in pairwise([*starts, LAST])]
     return bool(starts) and max(weights) <= MAX_KEPT_SHARE * weight(marks) / count
-
-
-def _sampled_within(leaf: LeafEntry, lo: bytes, hi: bytes) -> LeafEntry:
-    samples = leaf.samples[bisect_left(leaf.samples, lo) : bisect_left(leaf.samples, hi)]
-    return LeafEntry(leaf.epoch_hour, leaf.ref, leaf.cells, samples)
