@@ -35,3 +35,7 @@ The independent fault check found two windows in which a false catalog answered.
 came back to halt it. An old one, started while the workers were still off, served for 22 s, and a reader saw a publication go back.
 So a coordinator that has followed no other now waits for most nodes, or for all but a tolerated loss, and a new catalog waits 8 s for any.
 The same run showed the journal written to two nodes because seven were down. It now needs three wherever a cluster has five.
+
+Two limits are left. A disk saves its last commit every five seconds, so after a crash and a rollback of less than that, sound disks look like old ones.
+The restore then refuses, and overriding it marks days as doubtful though nothing was lost. 0.4.0 went on unaided there, without proof.
+And a cluster of three or four nodes answers with two unheard, as it must to outlast two losses, so an old catalog beside only old disks answers until another node returns.
