@@ -14,7 +14,7 @@ from concurrent.futures import Executor, Future
 from contextlib import ExitStack
 from unittest.mock import patch
 
-from hypersum.node import transport
+from hypersum.node import counting, transport
 from hypersum.periods import start_s
 
 DAY = "2027-01-04"
@@ -157,6 +157,8 @@ def simulate(main, seed, loop=None):
         stack.enter_context(patch("time.process_time", lambda: 0.0))
         stack.enter_context(patch("os.urandom", random.randbytes))
         stack.enter_context(patch("asyncio.run_coroutine_threadsafe", _wait_in_thread))
+        # A simulated thread is the loop itself, so it may neither wait for that nor change its priority.
+        stack.enter_context(patch.multiple(counting, PASS_S=0, WALK_NICENESS=0))
         stack.enter_context(patch.object(transport.Line, "__hash__", lambda line: hash(line.address)))
         stack.enter_context(patch.object(Process, "__init__", remembered))
         stack.callback(random.setstate, random.getstate())
