@@ -251,7 +251,9 @@ class Episodes:
                         "service", False, f"node {machine.id} stopped by itself: see {machine.log}"
                     )
                     machine.start()
-            return self.load.unsettled(owed) or self.disks.shortfall()
+            if text := self.load.unsettled(owed) or self.disks.shortfall():
+                self.record.note("recovering", text=text[:300])  # So that a slow recovery can be explained.
+            return text
 
         text = wait_until_clear(problem)
         if not self.load.expect("redundancy", not text, text):
