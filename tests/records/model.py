@@ -72,6 +72,7 @@ class MemoryCatalog:
 class MemoryPieces:
     def __init__(self):
         self.contents, self.lost, self._uploads = {}, set(), count(1)
+        self.deleted = set()  # Compacted appends, which nothing may need again.
 
     def segment(self, packets, cuts, *, parent=None, tap="a"):
         """Store a capture from its parent's end on, in pieces that end at `cuts`."""
@@ -102,11 +103,13 @@ class MemoryPieces:
             piece = self._piece(job.segment.upload, before.offset, census.first, census.end, job.skip)
             return replace(piece, carry=before.carry)
 
+        assert self.deleted.isdisjoint(job.segment.upload for job in jobs)
         return [None if job.segment.upload in self.lost else again(job) for job in jobs]
 
     async def identities(self, segment, index, after):
         census = segment.pieces[index].census
         assert all(census.first <= packets <= census.end for packets in after)
+        assert segment.upload not in self.deleted
         if segment.upload in self.lost:
             raise NotFound("lost")
         return [identity(self.contents[segment.upload][:packets]) for packets in after]

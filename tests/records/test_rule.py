@@ -1,4 +1,4 @@
-"""Whatever is sent, appended, repeated, lost, expired, deleted or restored, a day is the rule's sum."""
+"""Whatever is sent, appended, compacted, lost, expired, deleted or restored, a day is the rule's sum."""
 
 import asyncio
 import random
@@ -9,10 +9,11 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.control.merging import histories, merge
-from hypersum.errors import ChainEnded, Refused
+from hypersum.errors import ChainEnded, Refused, Unavailable
 from hypersum.plan import records
+from hypersum.plan.compaction import compaction, runs
 from hypersum.plan.day import Snapshot
-from hypersum.plan.manifest import Manifest, Part, ReceiptList
+from hypersum.plan.manifest import Manifest, Part
 from hypersum.plan.receipt import Ref
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store.catalog import HEAD
@@ -21,14 +22,19 @@ from hypersum.store.index import DayIndex
 from hypersum.store.journal import Batch, Journal
 from hypersum.work.gathering import CapturesMissing, gather
 from hypersum.work.intake import admit
+from hypersum.work.round import write_lists
 from tests.records.model import DAYS, MemoryCatalog, MemoryPieces, oracle, packets_of, parent_after
 
 
 class World:
+    taps = "ab"
+    meddles = 0.3  # How often a capture comes while a round is listing a compaction.
+
     def __init__(self, seed):
         self.random, self.pieces, self.catalog = random.Random(seed), MemoryPieces(), MemoryCatalog()
         self.blobs, self.journalled, self.tasks, self.lineage = {}, [], [], Lineage()
         self.truth, self.cells = [set(), set()], [Counter(), Counter()]
+        self.lists, self.stored, self.compacted = [(), ()], [{}, {}], set()
         self.acknowledged = []  # Contents, each with its Parent and the days not deleted since.
 
     async def take_over(self):
@@ -39,10 +45,15 @@ class World:
             self.lineage = self.lineage.after(Witness(decode_head(old).term_id, decode_head(old).commit))
         self.commits = await Commits.take_over(self.catalog, old, "", {})
         self.journal = await Journal.attach(self.commits, records.encode(self.lineage))
+        self.stored = [{}, {}]
         self.index = await DayIndex.load(self.commits, self.read)
-        self.tasks = list(map(asyncio.create_task, (self.commits.run(), self.journal.run(self.save))))
+        self.tasks = list(map(asyncio.create_task, (self.commits.run(), self.journal.run(self.save_batch))))
 
-    async def save(self, part, data):
+    async def save(self, blob, data, durable):
+        self.blobs[records.digest(data)] = data
+        return Ref(blob, (), 0, len(data))
+
+    async def save_batch(self, part, data):
         self.journalled.append(Batch.decode(data))
         return Ref(part, (), 0, len(data))
 
@@ -64,7 +75,7 @@ class World:
     async def upload(self, packets, parent=None):
         first = parent.packets if parent else 0
         cuts = [self.random.randint(0, len(packets)) for _ in range(self.random.randint(0, 3))]
-        segment = self.pieces.segment(packets, cuts, parent=parent, tap=self.random.choice("ab"))
+        segment = self.pieces.segment(packets, cuts, parent=parent, tap=self.random.choice(self.taps))
         try:
             await admit(segment, self.pieces, self.index.offer)
         except ChainEnded:
@@ -89,6 +100,7 @@ class World:
             return
         packets, parent, days = self.random.choice(self.acknowledged)
         is_open = len(packets) >= 100 and days == {day for day, _ in packets}
+        is_open &= self.compacted.isdisjoint(identity for _, identity in parent.days)
         if self.random.random() < 0.1:
             parent, is_open = parent_after(packets := self.draw(packets), parent), False
         try:
@@ -98,10 +110,10 @@ class World:
         else:
             assert len(packets) >= 100
 
-    async def round(self, number=None):
+    async def round(self, number=None, afresh=False):
         number = self.random.randrange(2) if number is None else number
         day, ledger = self.index.day(name := DAYS[number]), await self.index.ledger(name)
-        start = 0 if not day.expired and self.random.random() < 0.2 else day.included
+        start = 0 if not day.expired and (afresh or self.random.random() < 0.2) else day.included
         lost = self.pieces.lost
         try:
             new = await gather(
@@ -110,13 +122,37 @@ class World:
         except CapturesMissing:
             assert any(receipt.segment.upload in lost for receipt in ledger.receipts[start:])
             return
+        cells_before = self.cells[number]
         self.cells[number] = (self.cells[number] if start else Counter()) + packets_of(new.leaves)
         assert self.cells[number] == oracle(self.truth[number], number)
-        if day.receipts:
-            listed = ReceiptList(self.part([*ledger.receipts[:start], *new.receipts]), day.receipts)
-            root = self.part(Manifest(name, 0, day.receipts, 0, {}, (listed,), {}, (), {}))
-            self.index.point(name, Snapshot(root, day.last_version + 1, day.receipts, 0, 0.0), new.receipts)
-            assert self.index.day(name).packets == self.cells[number].total()
+        if not day.receipts:
+            return
+        stored, self.stored[number] = self.stored[number].values(), {}
+        found = (compaction(ledger, day, *one) for one in stored if one[1].upload not in lost)
+        compactions, base = [one for one in found if one and start], self.lists[number] if start else ()
+        lists = await write_lists(self, "", base, ledger.receipts[:start], new.receipts, compactions)
+        root = self.part(Manifest(name, 0, day.receipts, 0, {}, lists, {}, (), {}))
+        members = [ledger.receipts[index].segment for one in compactions for index in one.indexes]
+        if compactions and self.random.random() < self.meddles:
+            await self.send()
+        pointer = Snapshot(root, day.last_version + 1, day.receipts, 0, 0.0)
+        try:
+            self.index.point(name, pointer, new.receipts, compactions)
+        except Unavailable:
+            self.cells[number] = cells_before
+            return
+        self.lists[number] = lists
+        self.compacted |= {member.identity for member in members} - {
+            one.receipt.segment.identity for one in compactions
+        }
+        self.pieces.deleted |= {member.upload for member in members}
+        listed = [receipt for run in lists for receipt in records.each_listed(await self.read(run.part))]
+        assert sum(receipt.packets for receipt in listed) == self.cells[number].total()
+        assert self.index.day(name).packets == sum(receipt.packets for receipt in ledger.receipts)
+        assert (
+            self.index.day(name).packets == oracle(self.truth[number], number).total()
+            or self.index.day(name).is_behind
+        )
 
     async def expire(self):
         day = self.index.day(self.random.choice(DAYS))
@@ -154,15 +190,21 @@ class World:
         await self.commits.flush()  # Committed, and perhaps not yet journalled.
         await self.take_over()
 
+    def steps(self):
+        steps = [self.send] * 7 + [self.append] * 3 + [self.round] * 4
+        return [*steps, self.expire, self.lose, self.delete, self.restore, self.fail_over]
+
     async def run(self):
         await self.take_over()
-        steps = [self.send] * 7 + [self.append] * 5 + [self.round] * 4
-        steps += [self.expire, self.lose, self.delete, self.restore, self.fail_over]
+        steps = self.steps()
         try:
             for _ in range(16):
                 await self.random.choice(steps)()
             for number in 0, 1:
                 await self.round(number)
+                if self.pieces.deleted:  # What was compacted must load, and count again, as it was.
+                    self.index.evict(DAYS[number])
+                    await self.round(number, afresh=True)
         finally:
             for task in self.tasks:
                 task.cancel()
@@ -170,10 +212,61 @@ class World:
                     await task
 
 
-@pytest.mark.parametrize("first_seed", range(0, 2000, 250))
-def test_any_history_gives_the_rules_matrix_or_a_refusal(first_seed):
-    for seed in range(first_seed, first_seed + 250):
+class LiveWorld(World):
+    """The same among long chains, which are compacted."""
+
+    taps = "a" * 30 + "b"
+
+    def steps(self):
+        return [*super().steps(), *[self.append, self.lose, self.follow] * 2, *[self.compact] * 8]
+
+    async def follow(self):
+        """A few appends in a row, mostly within one day."""
+        if not self.acknowledged or self.random.random() < 0.3:
+            await self.upload(((self.random.randrange(2), "a"),) * 100 + self.draw())
+        for _ in range(self.random.randint(1, 4)) if self.acknowledged else ():
+            packets, parent, _ = self.acknowledged[-1]
+            with suppress(ChainEnded):
+                await self.upload(packets + packets[-1:] * self.random.randint(1, 60), parent)
+
+    async def compact(self):
+        """Store runs again. Anything may happen before a round lists them, and the coordinator may die."""
+        for number, name in enumerate(DAYS):
+            await self.round(number)
+            ledger = await self.index.ledger(name)
+            for head in sorted(ledger.chains):
+                for run, _ in runs(ledger, head, self.index.day(name), ()):
+                    run = run[: self.random.choice([2, 99])]
+                    members = [ledger.receipts[index].segment for index in run]
+                    if self.pieces.lost.isdisjoint(member.upload for member in members):
+                        packets = self.pieces.contents[members[-1].upload]
+                        cuts = [self.random.randint(0, len(packets))]
+                        self.stored[number][head] = (
+                            run,
+                            self.pieces.segment(packets, cuts, parent=members[0].parent),
+                        )
+
+    async def take_over(self):
+        await super().take_over()
+        await self.follow()
+
+
+def run_each(world, seeds):
+    for seed in seeds:
         try:
-            asyncio.run(World(seed).run())
+            asyncio.run((one := world(seed)).run())
         except Exception as error:
             raise AssertionError(f"seed {seed}") from error
+        yield one
+
+
+@pytest.mark.parametrize("first_seed", range(0, 2000, 250))
+def test_any_history_gives_the_rules_matrix_or_a_refusal(first_seed):
+    worlds = run_each(World, range(first_seed, first_seed + 250))
+    assert sum(bool(world.acknowledged) for world in worlds) > 200
+
+
+@pytest.mark.parametrize("first_seed", range(0, 240, 60))
+def test_compaction_changes_no_matrix(first_seed):
+    worlds = run_each(LiveWorld, range(first_seed, first_seed + 60))
+    assert sum(bool(world.pieces.deleted) for world in worlds) > 25

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.plan import records
 from hypersum.plan.manifest import Manifest
-from hypersum.plan.receipt import Receipt
+from hypersum.plan.receipt import VOID, Receipt
 from hypersum.store.source import Source
 
 T = TypeVar("T")
@@ -28,10 +28,12 @@ class Receipts:
         self._source, self._day, self._lock = source, manifest.day, threading.Lock()
         self._known: dict[str, Receipt] = {}
         self._listed_s = -math.inf
-        listed = [r for run in manifest.lists for r in records.decode(source.part(run.part), list[Receipt])]
+        listed = [r for run in manifest.lists for r in records.each_listed(source.part(run.part))]
         if len(listed) != manifest.cutoff:
             raise Corrupt(f"{self._day}: its manifest lists {len(listed)} receipts, not {manifest.cutoff}")
-        self.included = [r for number, r in enumerate(listed, 1) if number not in manifest.left_out]
+        self.included = [
+            r for number, r in enumerate(listed, 1) if r is not VOID and number not in manifest.left_out
+        ]
 
     def use(self, receipt: Receipt, action: Callable[[Receipt], T]) -> T:
         """Act on a capture. A re-send replaces its copies, and expiry ends them, at any moment."""
@@ -46,6 +48,9 @@ class Receipts:
                     raise (NotKept(str(error)) if isinstance(error, NotFound) else error) from None
                 current = self._current(receipt, since_s=monotonic())
                 if current.stored == receipt.stored:
+                    if isinstance(error, NotFound) and receipt.segment.key not in self._known:
+                        cause = "its appends have since been compacted: read the newest snapshot"
+                        raise NotKept(f"{receipt.segment.origin}: {cause}") from None
                     raise
                 receipt = current
 

@@ -107,9 +107,7 @@ class View:
         for day, manifest in self.manifests.items():
             if self.selection.so_far:
                 taken = datetime.fromtimestamp(manifest.created_s, UTC)
-                notes.append(
-                    f"{day} so far: a snapshot of {manifest.cutoff:,} files, taken {taken:%F %T} UTC"
-                )
+                notes.append(f"{day} so far: a snapshot of {manifest.files:,} files, taken {taken:%F %T} UTC")
             elif note := published_early(manifest):
                 notes.append(note)
             if manifest.left_out:

@@ -87,7 +87,7 @@ def _print_nodes(cluster: "ClusterStatus") -> None:
 
 def _print_days(days: "tuple[DayStatus, ...]") -> None:
     print_table(
-        ["day", "files", "included", "published", "version", "packets", "included packets"],
+        ["day", "receipts", "included", "published", "version", "packets", "included packets"],
         [
             (d.day, d.receipts, d.included, d.published, d.version, d.packets, d.included_packets)
             for d in days

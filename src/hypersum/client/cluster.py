@@ -29,7 +29,7 @@ from hypersum.forks import per_process
 from hypersum.periods import parse_day
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Manifest, Part
-from hypersum.plan.receipt import Ack, Parent, Receipt, Ref, Stored
+from hypersum.plan.receipt import VOID, Ack, Parent, Receipt, Ref, Stored
 from hypersum.protocol import api
 from hypersum.protocol.config import ClientConfig, load
 
@@ -178,9 +178,17 @@ class Cluster:
         return b"".join(self._transport.stream(address, "/v1/metrics", None, CALL_SILENCE_S, lambda: None))
 
     def receipts(self, day: str) -> list[Receipt]:
-        receipts: list[Receipt] = []
-        while page := self.call(api.ListReceipts(day, len(receipts))):
-            receipts += (listed.record for listed in page)
+        return self._more_receipts(day, [])
+
+    def _more_receipts(self, day: str, receipts: list[Receipt]) -> list[Receipt]:
+        while page := self.call(api.ListReceipts(day, after=len(receipts))):
+            known = len(receipts)
+            for listed in page:
+                # Appends of the pages before may have been compacted into it since.
+                for at in range((listed.record.compacts_from or known + 1) - 1, known):
+                    if receipts[at] is not VOID and receipts[at].segment.head == listed.record.segment.head:
+                        receipts[at] = VOID
+                receipts += [*[VOID] * (listed.number - 1 - len(receipts)), listed.record]
         return receipts
 
     def capture(self, receipt: Receipt) -> BinaryIO:

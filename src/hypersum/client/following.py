@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from xxhash import xxh3_128
 
 from hypersum.capture import names
+from hypersum.capture.census import SHARED_START
 from hypersum.capture.compression import Content
 from hypersum.capture.files import uncompressed_name
 from hypersum.client import tapfiles
@@ -21,7 +22,7 @@ from hypersum.client.bodies import Overwritten
 from hypersum.client.chain import Append, Chain, Mark
 from hypersum.client.sending import Sender
 from hypersum.client.sent_log import SentLog
-from hypersum.client.tapfiles import RETRY_S, SETTLE_S, Stamp, day_at
+from hypersum.client.tapfiles import IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.client.transport import Untrusted
 from hypersum.errors import ChainEnded, Denied, HypersumError, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
@@ -39,6 +40,8 @@ class _Track:
     due_s: float
     closed: bool = False
     read_s: float = 0  # All that the file held at this time is acknowledged.
+    sent_s: float = 0
+    pause_s: float = 0
     unanswered: Append | None = None  # Sent again as it is, so that the cluster finds it equal.
 
 
@@ -165,7 +168,8 @@ class Following:
         chain, cluster, timeout_s = track.chain, self._sender.cluster, self._sender.timeout_s
         try:
             again = bool(track.unanswered)
-            if append := track.unanswered or chain.cut(closed=track.closed):
+            append = track.unanswered or chain.cut(closed=track.closed)
+            if append and (again or self._is_worth_sending(track, append)):
                 track.unanswered, name = append, names.name_of(track.path)
                 ack = cluster.upload(track.tap, name, append.body, timeout_s=timeout_s, parent=append.parent)
                 chain.advance(append, ack)
@@ -174,6 +178,15 @@ class Following:
         except (HypersumError, OSError) as error:
             return error
         return None
+
+    def _is_worth_sending(self, track: _Track, append: Append) -> bool:
+        """A file that is too short to be continued costs a receipt each time, so those times grow apart."""
+        position, now_s = append.records.position, self._clock()
+        same_day = day_at(position.latest_s) == day_at(track.chain.latest_s)
+        if position.packets < SHARED_START and same_day and now_s < track.sent_s + track.pause_s:
+            return False
+        track.sent_s, track.pause_s = now_s, min(2 * track.pause_s or APPEND_S, IDLE_S)
+        return True
 
     def _on_progress(self, track: _Track, read_s: float) -> None:
         chain = track.chain

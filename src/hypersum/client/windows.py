@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from hypersum.capture.census import WINDOW_PACKETS
 from hypersum.client.cluster import Cluster
-from hypersum.plan.receipt import Receipt
+from hypersum.plan.receipt import VOID, Receipt
 from hypersum.protocol import api
 from hypersum.store.source import Source
 
@@ -47,8 +47,11 @@ class Progress(Struct, frozen=True):
 
 def progress(source: Source, day: str) -> Progress:
     # Cutoffs only grow, so reading them before the receipts means that each names receipts we have.
-    version, published, included, left_out = _cutoffs(source, day)
-    listed = source.receipts(day)
+    while True:
+        version, published, included, left_out = _cutoffs(source, day)
+        listed = source.receipts(day)
+        if not any(0 < receipt.compacts_from <= included for receipt in listed[included:]):
+            break
     # By the identity that they continue, the first window of appends that begin within one.
     continued = {
         parent.identity: window
@@ -66,6 +69,7 @@ def progress(source: Source, day: str) -> Progress:
             published=number <= published,
         )
         for number, receipt in enumerate(listed, 1)
+        if receipt is not VOID
     ]
     inside, outside = [r for r in receipts if r.included], [r for r in receipts if not r.included]
     return Progress(

@@ -1,6 +1,7 @@
 """The day as it fills: what each tap has sent, what the newest snapshot includes, and the nodes."""
 
 from collections import defaultdict
+from time import monotonic
 
 from hypersum.client.cluster import Cluster
 from hypersum.client.health import check
@@ -14,24 +15,22 @@ from hypersum.protocol import api
 from hypersum.store.source import Source
 
 FILES_SHOWN = 50
+KEEP_RECEIPTS_S = 300  # Then all are read again, since appends among them have been compacted.
 
 
 class FollowedCluster(Cluster):
     """Asks only for new receipts, since listing a full day at every reload would slow the coordinator."""
 
-    _known: tuple[str, tuple[Receipt, ...]] = ("", ())
+    _known: tuple[str, float, tuple[Receipt, ...]] = ("", 0, ())
 
     def receipts(self, day: str) -> list[Receipt]:
-        known_day, known = self._known
-        receipts = list(known) if known_day == day else []
+        known_day, stale_s, known = self._known
         # The last one is read again, to see that the day has not been deleted and begun anew.
-        page = self.call(api.ListReceipts(day, max(len(receipts) - 1, 0)))
-        if receipts and not (page and page[0].record.epoch == receipts.pop().epoch):
-            receipts, page = [], self.call(api.ListReceipts(day))
-        while page:
-            receipts += (listed.record for listed in page)
-            page = self.call(api.ListReceipts(day, len(receipts)))
-        self._known = day, tuple(receipts)
+        page = self.call(api.ListReceipts(day, after=len(known) - 1)) if known and known_day == day else []
+        if not (page and page[0].record.epoch == known[-1].epoch and monotonic() < stale_s):
+            known, stale_s = (), monotonic() + KEEP_RECEIPTS_S
+        receipts = self._more_receipts(day, list(known))
+        self._known = day, stale_s, tuple(receipts)
         return receipts
 
 
@@ -73,7 +72,7 @@ def filling(source: Source, day: str) -> object:
     return {
         "version": published.version if published else 0,
         "close": _close(source, published),
-        "published_files": published.cutoff if published else 0,
+        "published_files": published.files if published else 0,
         "snapshot_s": snapshot.created_s if snapshot else None,
         "totals": totals,
         "waiting_for": state.waiting_for if state else "",

@@ -96,7 +96,7 @@ class Console:
         ]
         manifests = [manifest for view in views for manifest in view.manifests.values()]
         if name == "pin":
-            shown = {"day": manifests[0].day, "version": manifests[0].version, "files": manifests[0].cutoff}
+            shown = {"day": manifests[0].day, "version": manifests[0].version, "files": manifests[0].files}
             return msgspec.json.encode(
                 shown | {"snapshot": _snapshot_id(manifests[0]), "caveats": views[0].caveats()}
             )

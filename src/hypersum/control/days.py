@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from hypersum.control.state import State
 from hypersum.errors import NotFound
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo
+from hypersum.plan.receipt import VOID
 from hypersum.protocol import api
 from hypersum.store.index import DayIndex
 
@@ -56,13 +58,16 @@ class Days:
         return api.Found(part.ref, part.digest, self.doubt.covers(day))
 
     async def list_receipts(self, call: api.ListReceipts) -> list[api.Listed]:
-        if call.start >= self._index.day(call.day).receipts:
+        if call.start + call.after >= self._index.day(call.day).receipts:
             return []
-        page = (await self._index.ledger(call.day)).receipts[call.start : call.start + RECEIPTS_PAGE]
+        numbered = enumerate((await self._index.ledger(call.day)).receipts[call.after :], call.after + 1)
+        page = islice(((n, r) for n, r in numbered if r is not VOID), call.start, call.start + RECEIPTS_PAGE)
         expired = self._index.day(call.day).expired
         return [
-            api.Listed.of(replace(receipt, segment=receipt.segment.expired()) if index < expired else receipt)
-            for index, receipt in enumerate(page, call.start)
+            api.Listed.of(
+                replace(receipt, segment=receipt.segment.expired()) if number <= expired else receipt, number
+            )
+            for number, receipt in page
         ]
 
     async def get_day(self, call: api.GetDay) -> api.DayStatus:

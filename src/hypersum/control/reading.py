@@ -94,8 +94,7 @@ class Reader:
     async def _read_captures(self, name: str, changed: set[str]) -> None:
         index, loaded = self._index, self._index.is_loaded(name)
         try:
-            keeps = index.day(name).expired < index.day(name).receipts
-            receipts = (await index.ledger(name)).receipts[index.day(name).expired :] if keeps else []
+            receipts = await index.kept(name)
         except UNREADABLE as error:
             log.warning("can't read the receipts of %s: %s", name, error)
             self.unread_ledgers.add(name)

@@ -7,6 +7,7 @@ No count, version or deletion is decided again.
 
 import asyncio
 import logging
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -25,7 +26,7 @@ from hypersum.node.relay import ask_each
 from hypersum.periods import start_s
 from hypersum.plan import records
 from hypersum.plan.day import Day
-from hypersum.plan.receipt import Receipt, Ref
+from hypersum.plan.receipt import VOID, Receipt, Ref, Segment
 from hypersum.protocol import api
 from hypersum.protocol.messages import Inventory, ListFolders, Read
 from hypersum.protocol.placement import COPIES, SPARE_CONTROL_FROM
@@ -36,6 +37,7 @@ from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex, read_lists
 from hypersum.store.journal import PENDING, UNJOURNALLED, Batch
+from hypersum.work.comparing import compare
 from hypersum.work.intake import admit
 from hypersum.work.pieces import Pieces
 from hypersum.work.site import all_of
@@ -188,9 +190,9 @@ async def finish_restore(state: State, index: DayIndex, pieces: Pieces, doubt: D
     for day in (records.decode(value, Day) for value in (await catalog.read(ORPHAN_DAYS)).values()):
         with suppress(NotFound, Corrupt, Unavailable):  # The main history has let that snapshot go.
             for data in await read_lists(day, state.storage.part):
-                orphans += records.decode(data, list[Receipt])
+                orphans += (receipt for receipt in records.each_listed(data) if receipt is not VOID)
     orphans += (records.decode(value, Receipt) for value in (await catalog.read(ORPHAN_RECEIPTS)).values())
-    for receipt in orphans:
+    for receipt in await _uncompacted(index, pieces, orphans):
         if not await _take_in(index, pieces, receipt):
             log.error("%s (receipt %s) can't be compared or read, and is left out", receipt.name, receipt.id)
             state.commits.stage({DOUBT: (doubt := Doubt(state.now_s(), state.commits.head.commit))})
@@ -199,6 +201,23 @@ async def finish_restore(state: State, index: DayIndex, pieces: Pieces, doubt: D
             index.put(day.request(state.now_s()))
     state.commits.stage({}, [ORPHAN_RECEIPTS, ORPHAN_DAYS])
     return doubt
+
+
+async def _uncompacted(index: DayIndex, pieces: Pieces, orphans: Sequence[Receipt]) -> list[Receipt]:
+    """Leave out the appends that the main history has compacted, whose own bytes and parents are gone."""
+    within = defaultdict[tuple[str, int], list[Segment]](list)
+    for segment in (receipt.segment for receipt in orphans):
+        with suppress(NotFound, Corrupt, Unavailable):
+            ledger = await index.ledger(day := segment.days[0])
+            for at in ledger.relatives(segment):
+                if (run := ledger.receipts[at]).compacts_from and segment.end <= run.segment.end:
+                    within[day, at].append(segment)
+    covered = set[tuple[str, str]]()
+    for (day, at), segments in within.items():
+        with suppress(Refused, NotFound, Corrupt, Unavailable):
+            facts = await compare(pieces, (await index.ledger(day)).receipts[at].segment, segments)
+            covered |= {(day, s.key) for s, fact in zip(segments, facts, strict=True) if fact.shared == s.end}
+    return [receipt for receipt in orphans if (receipt.segment.days[0], receipt.segment.key) not in covered]
 
 
 async def _take_in(index: DayIndex, pieces: Pieces, receipt: Receipt) -> bool:

@@ -13,6 +13,7 @@ from time import monotonic
 from msgspec.structs import replace
 
 from hypersum.capture.census import COUNTING_RULE
+from hypersum.control.compactor import Compactor
 from hypersum.control.round_order import Need, choose
 from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.state import State, shape_of
@@ -20,6 +21,7 @@ from hypersum.errors import Corrupt, InvariantError, NotFound, Unavailable
 from hypersum.node.transport import as_error, first_answer
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan.bands import Band, Worker
+from hypersum.plan.compaction import Compaction
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Piece, Ref
@@ -67,6 +69,7 @@ class _Running:
     awaited: bool
     salvage: bool
     started_s: float
+    compactions: list[Compaction] = field(default_factory=list)
 
 
 def _may_merge(running: _Running, new: Gathered, tile_cells: int) -> bool:
@@ -81,6 +84,7 @@ class Rounds:
         self.wake = asyncio.Event()
         self.swapped = asyncio.Event()  # Set and cleared at once, whenever a pointer has been swapped.
         self._state, self._index, self._pieces = state, index, pieces
+        self.compactor = Compactor(state, index)
         self._failures: dict[str, Failure] = defaultdict(Failure)
         self._running: dict[str, _Running] = {}
         self._asked: set[str] = set()
@@ -161,7 +165,7 @@ class Rounds:
         if now_s < failure.retry_s:
             return None
         if not day.awaited and failure.salvage is None:
-            if not day.is_behind and not failure.damaged:
+            if not (day.is_behind or failure.damaged or self.compactor.has_ready(name)):
                 return None
             # Progress reports aren't worth the room that a full cluster keeps for publishing.
             if now_s < self._due_s.setdefault(name, now_s + GATHER_S) or (
@@ -237,8 +241,19 @@ class Rounds:
             round_.note("counted")
             earlier, homes = ledger.receipts[: base.cutoff], state.layout.homes
             merge = _may_merge(running, new, shape.tile_cells)
+            if not (running.awaited or base.left_out) and running.salvage is None:
+                running.compactions = self.compactor.ready(day.day, ledger, base.cutoff)
             try:
-                added = round_.add(base, earlier, new, self._workers(), self._lead, homes=homes, merge=merge)
+                added = round_.add(
+                    base,
+                    earlier,
+                    new,
+                    self._workers(),
+                    self._lead,
+                    homes=homes,
+                    merge=merge,
+                    compactions=running.compactions,
+                )
                 return round_, new, await added
             except Unavailable as error:
                 if isinstance(error, InputLost):
@@ -277,12 +292,13 @@ class Rounds:
         if state.halted:
             raise Unavailable(state.halted)
         # Then this snapshot is the only place of something.
-        if index.day(name).archived or index.archives(name, pointer, round_.listed):
+        if index.day(name).archived or running.compactions or index.archives(name, pointer, round_.listed):
             refs = pointer.manifest.ref, *contents.refs()
             state.require_all_copies(
                 ref for ref in refs if owner_of(ref.blob) in (round_.id, *round_.resumes)
             )
-        index.point(name, pointer, round_.listed)
+        self.compactor.take(name, running.compactions)
+        index.point(name, pointer, round_.listed, running.compactions)
         self._contents.pop(name, None)
         self._contents[name] = pointer.manifest, contents
         if len(self._contents) > CACHED_DAYS:

@@ -140,9 +140,9 @@ class State:
         ]
 
     @contextmanager
-    def owner(self) -> Iterator[str]:
-        """Yield an id whose blobs are spared until the block ends."""
-        self._running.add(owner := new_owner(self.commits.head.commit))
+    def owner(self, known: str = "") -> Iterator[str]:
+        """Yield an id, by default a new one, whose blobs are spared until the block ends."""
+        self._running.add(owner := known or new_owner(self.commits.head.commit))
         try:
             yield owner
         finally:

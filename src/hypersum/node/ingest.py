@@ -26,7 +26,7 @@ from hypersum.node.storage import Storage
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import CAPTURES, Ack, Parent, Piece, Segment, Stored
 from hypersum.protocol import api, uploads
-from hypersum.protocol.messages import Admit, Place, Release
+from hypersum.protocol.messages import Admit, Compact, Place, Release
 from hypersum.protocol.placement import COPIES
 from hypersum.protocol.stripes import Bytes
 from hypersum.work.intake import admit
@@ -41,6 +41,7 @@ MAX_SETBACKS = 12  # Then the tap had better ask another node.
 TICK_S = 0.5
 
 ReadBody = Callable[[], Awaitable[bytes]]
+Record = Callable[[Segment], Ack]  # Takes a segment instead of the coordinator.
 
 
 class Ingest:
@@ -63,7 +64,7 @@ class Ingest:
     async def drop(self, call: uploads.DropUpload) -> None:
         await self.follower.ask(Release(self.seals.open(call.ticket, Ticket).upload), patience_s=0)
 
-    async def on_end_upload(self, call: uploads.EndUpload) -> uploads.Ending:
+    async def on_end_upload(self, call: uploads.EndUpload, record: Record | None = None) -> uploads.Ending:
         with self.shards.working_on(call.ticket) as ticket:
             began_s, upload, follower = time.time(), ticket.upload, self.follower
             sent = [[(slot, self.seals.open(kept, Kept, upload)) for slot, kept in s] for s in call.stripes]
@@ -79,6 +80,8 @@ class Ingest:
                 pieces = (await self._count_whole(upload, stored, call.parent),)
             times_s, checked_s = [kept.stored_s for pairs in sent for _, kept in pairs], time.time()
             segment = Segment(upload, ticket.tap, call.name, max(times_s), pieces, stored, parent=call.parent)
+            if record:
+                return uploads.Ending(record(segment))
             ack = await admit(segment, self._pieces, self._offer)
         self.acknowledged_packets += ack.new_packets
         fields = {"tap": ticket.tap, "file": call.name, "receipt": ack.receipt, "upload": upload}
@@ -127,11 +130,31 @@ class Ingest:
             spreading = Spreading(head.tap, head.name, head.size, arrived=head.size, parent=head.parent)
             return await _Relay(self, spreading, spool, read).run()
 
+    async def on_compact(self, call: Compact) -> Segment:
+        shards = ((stripe, index) for stripe in call.stripes for index in range(len(stripe.sizes)))
+        spreading = Spreading(uploads.COMPACTION, call.name, Stored(call.stripes).size, parent=call.parent)
+        made: list[Segment] = []
+
+        async def read() -> bytes:
+            return await self._captures.rebuild_shard(*shard) if (shard := next(shards, None)) else b""
+
+        def record(segment: Segment) -> Ack:
+            made.append(segment)
+            return Ack.of(segment, 0)
+
+        self.storage.require_room()
+        with Spool(str(self.storage.blobs.root)) as spool:
+            await _Relay(self, spreading, spool, read, record).run()
+        return made[-1]
+
 
 class _Relay:
     """Drives a sender's jobs on the event loop."""
 
-    def __init__(self, ingest: Ingest, spreading: Spreading, spool: Spool, read: ReadBody) -> None:
+    def __init__(
+        self, ingest: Ingest, spreading: Spreading, spool: Spool, read: ReadBody, record: Record | None = None
+    ) -> None:
+        self._record = record
         self._ingest, self._spreading, self._spool, self._read = ingest, spreading, spool, read
         spreading.own_node = ingest.follower.me.id
         self._running: dict[Job, asyncio.Task[Any]] = {}
@@ -180,6 +203,8 @@ class _Relay:
             return await _fill(self._spool, self._read, job.end, self._ingest.storage)
         if isinstance(job, Put):
             return await self._ingest.shards.send(job.endpoint, job.head, self._chunks(job))
+        if isinstance(job, Ask) and isinstance(job.call, uploads.EndUpload) and self._record:
+            return await self._ingest.on_end_upload(job.call, self._record)
         if isinstance(job, Ask):
             call: api.Call[Any] = job.call
             return await self._ingest.follower.peers.call(job.endpoint, call)

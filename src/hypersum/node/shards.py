@@ -27,7 +27,7 @@ from hypersum.plan import records
 from hypersum.plan.receipt import CAPTURES, LeafEntry, Piece
 from hypersum.protocol import api
 from hypersum.protocol.stripes import DATA_SHARDS, ROWS, Bytes, Sketch
-from hypersum.protocol.uploads import CountPiece, PieceCount, Protect, PutShard
+from hypersum.protocol.uploads import COMPACTION, CountPiece, PieceCount, Protect, PutShard
 from hypersum.store.blobs import CHUNK_BYTES
 from hypersum.work.pieces import first_carry
 from hypersum.work.site import all_of
@@ -174,7 +174,8 @@ class Shards:
 
         both: list[Any] = [count(), pass_on()]
         (carry, piece), passed = await all_of(both)
-        self._counting.on_leaves(piece.leaves)
+        if self._seals.open(call.ticket, Ticket).tap != COMPACTION:  # No round will add those.
+            self._counting.on_leaves(piece.leaves)
         self._captures.evict(kept.blob, kept.size, COUNTED_CACHED_S)
         if piece.carry:
             self._captures.evict(piece.carry.blob, piece.carry.size)

@@ -7,11 +7,12 @@ Whatever order captures are taken in, each adds its packets from some first one 
 rule's. So nothing is ever subtracted, and a round may choose the order that needs no lost capture.
 """
 
+from bisect import insort
 from collections import defaultdict
-from collections.abc import Collection, Container, Iterable, Mapping
+from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 
 from hypersum.capture.pieces import SHARED_START
-from hypersum.plan.receipt import Receipt, Segment
+from hypersum.plan.receipt import VOID, Receipt, Segment
 
 ROTATION_S = 2  # A tap's consecutive files may share this much time.
 MAX_OVERLAPS = 3  # Named in one receipt.
@@ -23,8 +24,8 @@ class Ledger:
     def __init__(self, receipts: Iterable[Receipt] = ()) -> None:
         self.receipts: list[Receipt] = []
         self.has_old = False  # Some have only the digest of format 1.
+        self.chains: set[bytes] = set()  # The heads of captures whose appends may yet be compacted.
         self._indexes: dict[str, int] = {}
-        self._ends: dict[bytes, int] = {}  # By identity, the first receipt that ends with it.
         self._families: dict[bytes, list[int]] = defaultdict(list)
         self._shared: dict[str, dict[str, int]] = {}  # The comparisons, by key and both ways round.
         self._by_hour: dict[tuple[str, int], list[tuple[int, int, int]]] = defaultdict(list)
@@ -32,11 +33,16 @@ class Ledger:
             self.append(receipt)
 
     def append(self, receipt: Receipt) -> None:
-        segment, index = receipt.segment, len(self.receipts)
         self.receipts.append(receipt)
+        if receipt is not VOID:
+            self._note(len(self.receipts) - 1)
+
+    def _note(self, index: int) -> None:
+        segment = (receipt := self.receipts[index]).segment
+        if segment.parent:
+            self.chains.add(segment.head)
         self._indexes[key := segment.key] = index
-        self._ends.setdefault(segment.identity, index)
-        self._families[segment.head].append(index)
+        insort(self._families[segment.head], index)
         self.has_old |= bool(segment.old and segment.head)
         for fact in segment.comparisons:
             if fact.shared and fact.other != key:
@@ -45,12 +51,36 @@ class Ledger:
         for hour in receipt.hours:
             self._by_hour[segment.tap, hour.epoch_hour].append((hour.first_s, hour.last_s, index))
 
+    def compact(self, indexes: Sequence[int], receipt: Receipt) -> None:
+        """Put one receipt in the place of a run's last, and leave the others' void."""
+        gone, head = set(indexes), receipt.segment.head
+        for index in indexes:
+            del self._indexes[key := self.receipts[index].segment.key]
+            for other in self._shared.pop(key, ()):
+                self._shared[other].pop(key)
+            self.receipts[index] = VOID
+        self._families[head] = [index for index in self._families[head] if index not in gone]
+        for hour in receipt.hours:
+            spans = self._by_hour[receipt.tap, hour.epoch_hour]
+            spans[:] = [span for span in spans if span[2] not in gone]
+        self.receipts[indexes[-1]] = receipt
+        self._note(indexes[-1])
+
+    def family(self, head: bytes) -> Sequence[int]:
+        """Return the indexes of the receipts whose captures have one first packet."""
+        return self._families.get(head, ())
+
+    def shared_with(self, key: str) -> list[tuple[str, int]]:
+        """Return the key of each receipt that has packets in common with one, and how many."""
+        return [fact for fact in self._shared.get(key, {}).items() if fact[0] in self._indexes]
+
     def index_of(self, key: str) -> int | None:
         return self._indexes.get(key)
 
-    def ending_with(self, identity: bytes) -> Receipt | None:
+    def ending_with(self, head: bytes, identity: bytes) -> Receipt | None:
         """If there is one, the day has all its own packets of the capture up to there."""
-        return None if (index := self._ends.get(identity)) is None else self.receipts[index]
+        family = (self.receipts[index] for index in reversed(self.family(head)))
+        return next((receipt for receipt in family if receipt.segment.identity == identity), None)
 
     def relatives(self, segment: Segment, old_head: bytes = b"") -> list[int]:
         """Return the indexes of the receipts that may hold some of a segment's packets."""
@@ -101,7 +131,8 @@ class Ledger:
         """
         counted, firsts = _Counted(start, owed), dict[int, int]()
         late = self.with_appends(last, cutoff)
-        for index in sorted((*owed, *range(start, cutoff)), key=late.__contains__):
+        indexes = [index for index in (*owed, *range(start, cutoff)) if self.receipts[index] is not VOID]
+        for index in sorted(indexes, key=late.__contains__):
             segment = self.receipts[index].segment
             firsts[index] = self._first_new(segment, self._shared.get(segment.key, {}), counted)
             if adds_last or index not in late:
@@ -112,9 +143,10 @@ class Ledger:
         """An append counts as evidence of all the packets before it, so it can't precede its parent."""
         found = set(indexes)
         for index in indexes:
-            segment = self.receipts[index].segment
-            family = (other for other in self._families[segment.head] if index < other < cutoff)
-            found.update(other for other in family if self.receipts[other].segment.first >= segment.end)
+            segment = (receipt := self.receipts[index]).segment
+            first_end = segment.first + 1 if receipt.compacts_from else segment.end
+            family = (other for other in self.family(segment.head) if index < other < cutoff)
+            found.update(other for other in family if self.receipts[other].segment.first >= first_end)
         return found
 
     def overlaps(self, receipt: Receipt) -> tuple[str, ...]:

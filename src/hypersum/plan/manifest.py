@@ -88,6 +88,10 @@ class Manifest(Struct, frozen=True):
     doubtful: bool = False  # Never stored: a cluster's reader sets it after a restore that was overridden.
     format: int = FORMAT_VERSION
 
+    @property
+    def files(self) -> int:
+        return sum(tap.files for tap in self.taps.values())
+
 
 class DayInfo(Struct, frozen=True):
     """A day's newest publication."""

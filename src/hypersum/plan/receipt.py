@@ -230,6 +230,7 @@ class Receipt(Struct, frozen=True, gc=False):
     rules: tuple[int, ...]  # The counting rules that gave those.
     other_days: tuple[str, ...] = ()
     overlaps: tuple[str, ...] = ()  # The tap's earlier files that cover the same time with other packets.
+    compacts_from: int = 0  # It stands for the receipts of its capture from this number up to its own.
 
     @property
     def id(self) -> str:
@@ -261,6 +262,11 @@ class Receipt(Struct, frozen=True, gc=False):
         own = self.segment
         labels = {"tap": own.tap, "name": own.name, "received_s": own.received_s}
         return replace(self, segment=replace(copy, comparisons=own.comparisons, **labels))
+
+
+_NO_PACKETS = PieceCensus(0, 0, b"", b"", b"", (), {}, False, {})
+# Holds the number of an append that has been compacted into a later receipt. It adds nothing.
+VOID = Receipt(Segment("", "", "", 0, (Piece(0, 0, _NO_PACKETS, ()),)), 0, 0, (), ())
 
 
 class Ack(Struct, frozen=True):

@@ -1,5 +1,7 @@
 """How records are encoded for storage, and checked when they come back."""
 
+from collections.abc import Iterable, Iterator
+from itertools import groupby
 from typing import TypeVar
 
 import msgspec
@@ -7,10 +9,12 @@ import xxhash
 
 from hypersum.errors import Corrupt, HypersumError
 from hypersum.plan.manifest import FORMAT_VERSION, Manifest, Part
+from hypersum.plan.receipt import VOID, Receipt
 
 T = TypeVar("T")
 
 encode = msgspec.msgpack.encode
+_decode_item = msgspec.msgpack.Decoder(Receipt | int).decode
 
 
 def decode(data: bytes, kind: type[T]) -> T:
@@ -25,6 +29,18 @@ def decode_manifest(data: bytes) -> Manifest:
     if (found := decode(data, Versioned).format) > FORMAT_VERSION:
         raise HypersumError(f"the manifest has format {found}, from a newer hypersum: upgrade this one")
     return decode(data, Manifest)
+
+
+def encode_receipts(receipts: Iterable[Receipt]) -> bytes:
+    """A number in the list stands for so many void receipts."""
+    groups = groupby(receipts, lambda receipt: receipt is VOID)
+    return encode([item for void, some in groups for item in ([len(list(some))] if void else some)])
+
+
+def each_listed(data: bytes) -> Iterator[Receipt]:
+    for raw in decode(data, list[msgspec.Raw]):
+        item = _decode_item(raw)
+        yield from [VOID] * item if isinstance(item, int) else [item]
 
 
 def digest(data: bytes) -> bytes:

@@ -10,7 +10,7 @@ from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.summary import merge
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan.manifest import Page, TapHours
-from hypersum.plan.receipt import Receipt, Ref
+from hypersum.plan.receipt import VOID, Receipt, Ref
 
 
 class Level(Struct, frozen=True):
@@ -73,7 +73,7 @@ def check(
 def tap_hours(receipts: Iterable[Receipt], base: Mapping[str, TapHours] = {}) -> dict[str, TapHours]:
     packets = defaultdict(lambda: [0] * 24, {tap: list(hours.packets) for tap, hours in base.items()})
     files = Counter({tap: hours.files for tap, hours in base.items()})
-    for receipt in receipts:
+    for receipt in (receipt for receipt in receipts if receipt is not VOID):
         files[receipt.tap] += receipt.segment.parent is None
         hours = packets[receipt.tap]
         for hour in receipt.hours:

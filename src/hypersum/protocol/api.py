@@ -169,13 +169,16 @@ class Listed(Struct, frozen=True):
     stored: Stored | None
     days: tuple[str, ...]
     record: Receipt
+    number: int = 0
 
     @classmethod
-    def of(cls, receipt: Receipt) -> "Listed":
+    def of(cls, receipt: Receipt, number: int = 0) -> "Listed":
         segment = receipt.segment
         census = Census(segment.identity, segment.end, segment.cut_short, receipt.first, receipt.hours)
         days = tuple(sorted((*segment.days, *receipt.other_days)))
-        return cls(segment.tap, segment.name, segment.received_s, census, segment.stored, days, receipt)
+        return cls(
+            segment.tap, segment.name, segment.received_s, census, segment.stored, days, receipt, number
+        )
 
 
 class Upkeep(Struct, frozen=True):
@@ -301,11 +304,12 @@ class FindManifest(Call[Found], frozen=True):
 
 
 class ListReceipts(Call[list[Listed]], frozen=True):
-    """Return up to 2,000 receipts after the first `start`."""
+    """Return up to 2,000 receipts with numbers above `after`, without the first `start` of those."""
 
     role = "read"
     day: Day
     start: Annotated[int, Meta(ge=0)] = 0
+    after: Annotated[int, Meta(ge=0)] = 0
 
 
 class ListTaps(Call[list[Tap]], frozen=True):

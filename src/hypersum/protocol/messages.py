@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.bands import Band
-from hypersum.plan.receipt import Parent, Piece, Ref, Stored
+from hypersum.plan.receipt import Parent, Piece, Ref, Segment, Stored, Stripe
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.task import Order, Result
 from hypersum.protocol.api import Call, Member, NodeReport
@@ -188,6 +188,14 @@ class Inventory(Call[dict[str, int]], frozen=True):
     """Return the size of each blob in one of a node's folders. It needs no coordinator."""
 
     folder: str
+
+
+class Compact(Call[Segment], frozen=True):
+    """Store and count the bytes of consecutive appends as one upload, and return it without offering it."""
+
+    name: str
+    stripes: tuple[Stripe, ...]
+    parent: Parent | None
 
 
 class ImportCapture(Call[None], frozen=True):

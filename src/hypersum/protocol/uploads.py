@@ -15,6 +15,7 @@ from hypersum.protocol.api import Call, Day, Name
 from hypersum.protocol.stripes import DATA_SHARDS
 
 MAX_SHARD_BYTES = 2**26
+COMPACTION = "(compaction)"  # Stands for the tap, when a node stores appends again as one.
 MAX_PLACED = 16  # Stripes in one call.
 # An upload that isn't heard of for this long is given up. Until then its blobs stay, and a drain waits.
 LEASE_S, RESUMABLE_LEASE_S = 30.0, 120.0

@@ -135,6 +135,7 @@ class Node:
                 uploads.CountPiece: self.ingest.shards.on_count_piece,
                 uploads.Protect: self.ingest.shards.on_protect,
                 uploads.EndUpload: self.ingest.on_end_upload,
+                messages.Compact: self.ingest.on_compact,
                 messages.CountStored: self.pieces.on_count_stored,
                 messages.HelpCount: self.pieces.on_help_count,
                 messages.CountPieces: self.pieces.on_count_pieces,

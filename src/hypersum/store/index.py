@@ -11,12 +11,14 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec.structs import replace
 
+from hypersum.errors import Unavailable
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict, judge, require_parent
+from hypersum.plan.compaction import Compaction, compaction
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Receipt
+from hypersum.plan.receipt import VOID, Receipt
 from hypersum.store import layout
 from hypersum.store.commits import Commits
 from hypersum.store.pacing import paced
@@ -39,6 +41,8 @@ class DayIndex:
         self.commits, self.days, self._read_part = commits, days, read_part
         self.edits: dict[str, int] = defaultdict(int)  # Changes to each day's receipts in this term.
         self._ledgers: dict[str, Ledger] = {}
+        # Compacted appends, by day and with the time. Readers of the snapshot before may still need them.
+        self._superseded: dict[str, list[tuple[float, list[Receipt]]]] = {}
         self._loading: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     @classmethod
@@ -48,14 +52,14 @@ class DayIndex:
     def day(self, day: str) -> Day:
         return self.days.get(day) or Day(day)
 
-    def put(self, day: Day) -> None:
+    def put(self, day: Day, stale_keys: Sequence[str] = ()) -> None:
         """Replace a day's record. Receipts leave the catalog with their captures, if not before."""
         name, before = day.day, self.day(day.day)
         if (day := replace(day, archived=max(day.archived, day.expired))) != before:
             self.days[name] = day
             deletes = layout.prefixes_up_to(name, day.archived) if day.archived > before.archived else []
             deletes += [layout.resent_prefix(name)] * (before.expired < day.expired == day.receipts)
-            self.commits.stage({layout.day_key(name): day}, deletes)
+            self.commits.stage({layout.day_key(name): day}, [*deletes, *stale_keys])
 
     def is_loaded(self, day: str) -> bool:
         return day in self._ledgers
@@ -67,7 +71,7 @@ class DayIndex:
         self._ledgers.pop(day, None)
 
     async def ledger(self, name: str) -> Ledger:
-        """Return a day's ledger. It only grows, until the day is deleted or the ledger is evicted."""
+        """Return a day's ledger. It keeps its numbers, until the day is deleted or the ledger is evicted."""
         while name not in self._ledgers:
             async with self._loading[name]:
                 if name not in self._ledgers:
@@ -90,6 +94,23 @@ class DayIndex:
                 ledger.append(receipt)
         if stamp() == before:
             self._ledgers[name] = ledger
+
+    async def kept(self, name: str) -> list[Receipt]:
+        """Return the receipts whose captures must stay on the nodes."""
+        if self.day(name).expired == self.day(name).receipts:
+            return []
+        receipts = (await self.ledger(name)).receipts[self.day(name).expired :]
+        superseded = (receipt for _, run in self._superseded.get(name, ()) for receipt in run)
+        return [*(receipt for receipt in receipts if receipt is not VOID), *superseded]
+
+    def release(self, *, before_s: float) -> None:
+        """Let go of the appends that were compacted before a time."""
+        for name, runs in list(self._superseded.items()):
+            if runs[0][0] < before_s:
+                self._superseded[name] = [run for run in runs if run[0] >= before_s]
+                self.edits[name] += 1
+            if not self._superseded[name]:
+                del self._superseded[name]
 
     async def offer(
         self, offer: Offer, check: Callable[[], None] = lambda: None, now_s: float = 0
@@ -127,16 +148,28 @@ class DayIndex:
             many or bool(_changed(self._ledgers[name].receipts, snapshot, added))
         )
 
-    def point(self, name: str, snapshot: Snapshot, added: Sequence[Receipt]) -> None:
+    def point(
+        self, name: str, snapshot: Snapshot, added: Sequence[Receipt], compactions: Sequence[Compaction] = ()
+    ) -> None:
         """Swap a day's pointer. `added` are the snapshot's last receipts, and the ledger must be loaded."""
-        day, receipts = self.day(name).pointed_at(snapshot), self._ledgers[name].receipts
-        if self.archives(name, snapshot, added):
+        before, ledger = self.day(name), self._ledgers[name]
+        if any(one != compaction(ledger, before, one.indexes, one.receipt.segment) for one in compactions):
+            raise Unavailable(
+                "a capture has come that shares packets with appends which were being compacted"
+            )
+        day, receipts = before.pointed_at(snapshot), ledger.receipts
+        if compactions or self.archives(name, snapshot, added):
             changed = _changed(receipts, snapshot, added)
             more = sum(receipt.packets - receipts[index].packets for index, receipt in changed.items())
             day = replace(day, archived=snapshot.cutoff, packets=day.packets + more)
             for index, receipt in changed.items():
                 receipts[index] = receipt
-        self.put(day)
+        for one in compactions:
+            run = [receipts[index] for index in one.indexes]
+            self._superseded.setdefault(name, []).append((snapshot.committed_s, run))
+            ledger.compact(one.indexes, one.receipt)
+            self.edits[name] += 1
+        self.put(day, [layout.resent_key(name, one.indexes[-1] + 1) for one in compactions])
 
     def delete(self, name: str) -> None:
         """Leave only the tombstone, and the last version's number."""
@@ -145,6 +178,7 @@ class DayIndex:
         day = self.days[name] = Day(name, last_version=before.last_version, deleted=epoch)
         self.edits[name] += 1
         self.evict(name)
+        self._superseded.pop(name, None)
         prefixes = [layout.receipts_prefix(name), layout.resent_prefix(name)]
         self.commits.stage({layout.day_key(name): day}, prefixes)
 
@@ -154,5 +188,6 @@ def _changed(receipts: Sequence[Receipt], snapshot: Snapshot, added: Sequence[Re
     return {
         index: replace(new, segment=old.segment)
         for index, new in enumerate(added, snapshot.cutoff - len(added))
+        if new is not VOID
         if (new.first, new.hours, new.rules) != ((old := receipts[index]).first, old.hours, old.rules)
     }

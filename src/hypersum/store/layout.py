@@ -1,13 +1,12 @@
 """Where days and receipts are in the catalog."""
 
 from collections.abc import Iterator, Mapping, Sequence
-
-import msgspec
+from itertools import chain, islice
 
 from hypersum.errors import InvariantError
 from hypersum.plan import records
 from hypersum.plan.day import Day
-from hypersum.plan.receipt import Receipt, Segment
+from hypersum.plan.receipt import VOID, Receipt, Segment
 
 DAYS, RECEIPTS = "day/", "receipt/"
 RESENT = "resent/"  # The bytes of a re-send that stand in for a receipt's own, until the day has let them go.
@@ -46,10 +45,14 @@ def days(entries: Mapping[str, bytes]) -> dict[str, Day]:
 
 def each_receipt(day: Day, lists: Sequence[bytes], entries: Mapping[str, bytes]) -> Iterator[Receipt]:
     """Decode a day's receipts one by one: the archived from its snapshot's `lists`, then the catalog's."""
-    listed = [raw for data in lists for raw in records.decode(data, list[msgspec.Raw])][: day.archived]
+    listed = islice(chain.from_iterable(map(records.each_listed, lists)), day.archived)
     for number in range(1, day.receipts + 1):
-        data = listed[number - 1] if number <= len(listed) else entries.get(receipt_key(day.day, number))
-        if data is None:
-            raise InvariantError(f"{day.day}: the catalog has lost receipt {number}")
-        receipt, resent = records.decode(data, Receipt), entries.get(resent_key(day.day, number))
+        if (receipt := next(listed, None)) is VOID:
+            yield VOID
+            continue
+        if receipt is None:
+            if (data := entries.get(receipt_key(day.day, number))) is None:
+                raise InvariantError(f"{day.day}: the catalog has lost receipt {number}")
+            receipt = records.decode(data, Receipt)
+        resent = entries.get(resent_key(day.day, number))
         yield receipt.relocated(records.decode(resent, Segment)) if resent else receipt

@@ -29,7 +29,7 @@ class Source(Protocol):
         """Run the `Scanner` on a holder of `near`."""
 
     def receipts(self, day: str) -> list[Receipt]:
-        """Return the day's receipts. Number n is at index n - 1."""
+        """Return the day's receipts. Number n is at index n - 1, and is `VOID` once it is compacted."""
 
     def capture(self, receipt: Receipt) -> BinaryIO:
         """Open a capture as it was sent. Raises NotFound once it is no longer kept."""

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from hypersum.errors import Corrupt, InvariantError, Unavailable
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.receipt import LeafEntry, Piece, Receipt, Ref
+from hypersum.plan.receipt import VOID, LeafEntry, Piece, Receipt, Ref
 from hypersum.store.pacing import paced
 from hypersum.work.pieces import Pieces, Recount
 
@@ -53,7 +53,8 @@ async def gather(
     `recounted` has the pieces that were made again for an earlier try, and gains those of this one.
     """
     recounted = {} if recounted is None else recounted
-    receipts = {at: ledger.receipts[at] for at in (*owed, *range(start, day.receipts))}
+    indexes = [*owed, *range(start, day.receipts)]
+    receipts = {at: receipt for at in indexes if (receipt := ledger.receipts[at]) is not VOID}
     salvages = may_leave_out is not None
     counted: dict[tuple[int, int, int], Piece | None] = {
         **recounted
@@ -90,12 +91,12 @@ async def gather(
     )
     if missing - ledger.with_appends(gone, day.receipts):  # Those may only be on silent nodes.
         raise CapturesMissing([receipts[at] for at in sorted(missing)])
-    added, leaves = list[Receipt](), list[LeafEntry]()
+    added, leaves = dict[int, Receipt](), list[LeafEntry]()
     async for at, receipt in paced(receipts.items()):
         own = [] if at in missing else [piece for key in wanted[at] if (piece := counted[key])]
-        added.append(receipt if at in missing else receipt.adding(firsts[at], own))
+        added[at] = receipt if at in missing else receipt.adding(firsts[at], own)
         leaves += (leaf for piece in own for leaf in piece.leaves)
-    return Gathered(added, leaves, tuple(at + 1 for at in sorted(missing)))
+    return Gathered([added.get(at, VOID) for at in indexes], leaves, tuple(at + 1 for at in sorted(missing)))
 
 
 def checked(job: Recount, again: Piece) -> Piece:

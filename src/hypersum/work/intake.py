@@ -29,7 +29,7 @@ async def admit(segment: Segment, pieces: Pieces, offer: Callable[[Offer], Await
         try:
             facts = await compare(pieces, segment, verdict.relatives)
         except Refused:
-            # A relative's bytes also go when a re-send replaces them, or its day is deleted.
+            # A relative's bytes also go when a re-send replaces them, it is compacted, or its day is deleted.
             if verdict.relatives == unreadable:
                 raise
             unreadable = verdict.relatives

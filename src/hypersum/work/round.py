@@ -8,20 +8,22 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from itertools import chain, count
+from itertools import chain, count, pairwise
 
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records, snapshot
 from hypersum.plan.bands import NO_HOMES, Band, Shape, Worker, plan_bands
+from hypersum.plan.compaction import Compaction
 from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Manifest, Overlap, Page, Part, Period, ReceiptList, TapHours
-from hypersum.plan.receipt import Receipt, Ref
+from hypersum.plan.receipt import VOID, Receipt, Ref
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
 from hypersum.work.gathering import Gathered
 from hypersum.work.site import Site, all_of
 
 LIST_RECEIPTS = 256  # Shorter lists are joined, and a round writes no more old receipts than this again.
+LISTS_AT_ONCE = 4
 MAX_OVERLAPS = 100
 
 
@@ -64,6 +66,40 @@ async def save_parts(site: Site, blob: str, encoded: Sequence[bytes]) -> list[Pa
     return parts
 
 
+async def write_lists(
+    site: Site,
+    prefix: str,
+    lists: Sequence[ReceiptList],
+    earlier: Sequence[Receipt],
+    new: Sequence[Receipt],
+    compactions: Sequence[Compaction] = (),
+) -> tuple[ReceiptList, ...]:
+    """Store the new receipts, with those of the last lists if they are few or a compaction changes them."""
+    lists, kept = list(lists), len(earlier)
+    changed = min((one.indexes[0] for one in compactions), default=kept)
+    while lists and (
+        kept > changed
+        or lists[-1].count <= min(2 * ((again := len(earlier) - kept) + len(new)), LIST_RECEIPTS - again)
+    ):
+        kept -= lists.pop().count
+    receipts = [*earlier[kept:], *new]
+    for one in compactions:
+        for index in one.indexes:
+            receipts[index - kept] = one.receipt if index == one.indexes[-1] else VOID
+    # The next compaction writes a list again until none of its appends is left, so those are kept short.
+    step = LIST_RECEIPTS if compactions else 8 * LIST_RECEIPTS
+    cuts = [at for at, receipt in enumerate(receipts) if receipt is not VOID][step::step]
+    runs = [receipts[lo:hi] for lo, hi in pairwise([0, *cuts, len(receipts)]) if lo < hi]
+
+    async def write(number: int, run: list[Receipt]) -> ReceiptList:
+        [part] = await save_parts(site, f"{prefix}.receipts-{number}", [records.encode_receipts(run)])
+        return ReceiptList(part, len(run))
+
+    for first in range(0, len(runs), LISTS_AT_ONCE):
+        lists += await all_of(write(*job) for job in enumerate(runs[first : first + LISTS_AT_ONCE], first))
+    return tuple(lists)
+
+
 class Round:
     def __init__(
         self, site: Site, *, day: str, round_id: str, shape: Shape, resumes: Sequence[str] = ()
@@ -92,6 +128,7 @@ class Round:
         *,
         homes: Mapping[str, str] = NO_HOMES,
         merge: bool = False,
+        compactions: Sequence[Compaction] = (),
     ) -> Contents:
         """Return `base`, whose receipts are the `earlier`, plus the `new` ones.
 
@@ -101,9 +138,11 @@ class Round:
         self.listed, kept = new.receipts, base.lists
         if base.left_out:  # The receipts that a salvage left out take their places, so all are listed again.
             runs = await all_of(self.site.part(run.part) for run in base.lists)
-            before = (receipt for data in runs for receipt in records.decode(data, list[Receipt]))
+            before = (receipt for data in runs for receipt in records.each_listed(data))
             self.listed, kept = list((dict(enumerate(before, 1)) | numbered).values()), ()
-        listing = asyncio.ensure_future(self._list(kept, earlier, self.listed))
+        listing = asyncio.ensure_future(
+            write_lists(self.site, self.prefix, kept, earlier if kept else (), self.listed, compactions)
+        )
         try:
             changed = await self._add_leaves(base, new, workers, lead, homes, merge)
             lists = await listing
@@ -126,20 +165,6 @@ class Round:
             overlaps=(*base.overlaps, *overlaps)[:MAX_OVERLAPS],
             left_out=new.left_out,
         )
-
-    async def _list(
-        self, lists: Sequence[ReceiptList], earlier: Sequence[Receipt], new: Sequence[Receipt]
-    ) -> tuple[ReceiptList, ...]:
-        """Store the new receipts, with those of the last lists if they are few."""
-        lists, again = list(lists), 0
-        while lists and lists[-1].count <= min(2 * (again + len(new)), LIST_RECEIPTS - again):
-            again += lists.pop().count
-        receipts = [*earlier[len(earlier) - again :], *new]
-        runs = [receipts[at : at + 8 * LIST_RECEIPTS] for at in range(0, len(receipts), 8 * LIST_RECEIPTS)]
-        for number, run in enumerate(runs):
-            [part] = await save_parts(self.site, f"{self.prefix}.receipts-{number}", [records.encode(run)])
-            lists.append(ReceiptList(part, len(run)))
-        return tuple(lists)
 
     async def _add_leaves(
         self,

@@ -1,0 +1,78 @@
+"""Histories of compacted appends that random ones seldom reach."""
+
+import asyncio
+from contextlib import asynccontextmanager
+
+import pytest
+
+from hypersum.plan.compaction import RUN_APPENDS, runs
+from hypersum.plan.receipt import VOID
+from hypersum.work.gathering import CapturesMissing, gather
+from tests.records.model import DAYS
+from tests.records.test_rule import World
+
+PACKETS = ((0, "a"),) * 1000
+
+
+@asynccontextmanager
+async def chain_of(*ends):
+    world = World(0)
+    world.taps, world.meddles = "a", 0
+    await world.take_over()
+    for end in ends:
+        await world.upload(PACKETS[:end], world.acknowledged[-1][1] if world.acknowledged else None)
+    await world.round(0)
+    yield world
+    for task in world.tasks:
+        task.cancel()
+
+
+async def compact(world):
+    """Compact the first run, and return the day's receipts."""
+    ledger = await world.index.ledger(DAYS[0])
+    run, _ = next(runs(ledger, ledger.receipts[-1].segment.head, world.index.day(DAYS[0]), ()))
+    first, last = ledger.receipts[run[0]].segment, ledger.receipts[run[-1]].segment
+    while ledger.receipts[run[0]] is not VOID:  # A round that starts afresh lists no compaction.
+        world.stored[0][first.head] = run, world.pieces.segment(PACKETS[: last.end], [], parent=first.parent)
+        await world.round(0)
+    return ledger.receipts
+
+
+def test_a_fork_from_within_a_lost_run_is_no_proof_of_the_packets_before_it():
+    async def history():
+        async with chain_of(100, 200, 300) as world:
+            await world.upload(PACKETS[:200] + ((0, "b"),) * 50, world.acknowledged[1][1])
+            await world.round(0)
+            world.pieces.lost.add((await compact(world))[2].segment.upload)
+            day, ledger = world.index.day(DAYS[0]), await world.index.ledger(DAYS[0])
+            options = {"start": 0, "prefix": "", "distrusts": lambda _: True}
+            with pytest.raises(CapturesMissing):
+                await gather(world.pieces, day, ledger, **options)
+            assert (await gather(world.pieces, day, ledger, may_leave_out=True, **options)).left_out == (3, 4)
+
+    asyncio.run(history())
+
+
+def test_the_new_bytes_of_a_runs_last_append_do_not_stand_in_for_the_whole_run():
+    async def history():
+        async with chain_of(100, 200, 300) as world:
+            world.pieces.lost.add((await world.index.ledger(DAYS[0])).receipts[2].segment.upload)
+            await world.upload(PACKETS[:300], world.acknowledged[1][1])
+            before = list(await compact(world))
+            await world.fail_over()
+            assert (await world.index.ledger(DAYS[0])).receipts == before
+            assert [receipt.packets for receipt in before] == [0, 0, 300]
+
+    asyncio.run(history())
+
+
+def test_a_quiet_taps_file_ends_as_one_receipt_however_many_appends_it_had():
+    async def history():
+        async with chain_of(*range(100, 100 + 3 * RUN_APPENDS)) as world:
+            for _ in range(4):
+                receipts = await compact(world)
+            [receipt] = [receipt for receipt in receipts if receipt is not VOID]
+            assert (receipt.packets, receipt.compacts_from) == (99 + 3 * RUN_APPENDS, 1)
+            assert sum(run.part.ref.size for run in world.lists[0]) < 2 * receipt.packets + 1000
+
+    asyncio.run(history())
