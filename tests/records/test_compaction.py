@@ -5,6 +5,7 @@ from contextlib import asynccontextmanager
 
 import pytest
 
+from hypersum.plan import records
 from hypersum.plan.compaction import RUN_APPENDS, runs
 from hypersum.plan.receipt import VOID
 from hypersum.work.gathering import CapturesMissing, gather
@@ -43,12 +44,16 @@ def test_a_fork_from_within_a_lost_run_is_no_proof_of_the_packets_before_it():
         async with chain_of(100, 200, 300) as world:
             await world.upload(PACKETS[:200] + ((0, "b"),) * 50, world.acknowledged[1][1])
             await world.round(0)
-            world.pieces.lost.add((await compact(world))[2].segment.upload)
+            lost = (await compact(world))[2]
+            world.pieces.lost.add(lost.segment.upload)
             day, ledger = world.index.day(DAYS[0]), await world.index.ledger(DAYS[0])
             options = {"start": 0, "prefix": "", "distrusts": lambda _: True}
             with pytest.raises(CapturesMissing):
                 await gather(world.pieces, day, ledger, **options)
-            assert (await gather(world.pieces, day, ledger, may_leave_out=True, **options)).left_out == (3, 4)
+            assert (await gather(world.pieces, day, ledger, may_leave_out={lost.id}, **options)).left_out == (
+                3,
+                4,
+            )
 
     asyncio.run(history())
 
@@ -73,6 +78,7 @@ def test_a_quiet_taps_file_ends_as_one_receipt_however_many_appends_it_had():
                 receipts = await compact(world)
             [receipt] = [receipt for receipt in receipts if receipt is not VOID]
             assert (receipt.packets, receipt.compacts_from) == (99 + 3 * RUN_APPENDS, 1)
-            assert sum(run.part.ref.size for run in world.lists[0]) < 2 * receipt.packets + 1000
+            [listed] = world.lists[0]
+            assert await world.read(listed.part) == records.encode([3 * RUN_APPENDS - 1, receipt])
 
     asyncio.run(history())

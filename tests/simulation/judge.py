@@ -13,7 +13,6 @@ from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Page
-from hypersum.plan.receipt import Receipt
 from hypersum.store import layout
 from tests.matrix.oracle import summed
 from tests.simulation.captures import truth
@@ -148,7 +147,7 @@ class Judge:
     def _check_snapshot(self, name, snapshot):
         self.tally["publications" if snapshot.version else "snapshots"] += 1
         manifest, lists = records.decode_manifest(self._read(snapshot.manifest.ref)), self.lists_of(snapshot)
-        listed = [receipt for ref in lists for receipt in records.decode(self._read(ref), list[Receipt])]
+        listed = [receipt for ref in lists for receipt in records.each_listed(self._read(ref))]
         self._check_listed(name, listed, snapshot.cutoff)
         self.require(not (snapshot.version and manifest.left_out), "P5", f"{name} is published with a gap")
         files = self.files_of(r for n, r in enumerate(listed, 1) if n not in manifest.left_out)

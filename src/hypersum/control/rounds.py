@@ -241,7 +241,7 @@ class Rounds:
             round_.note("counted")
             earlier, homes = ledger.receipts[: base.cutoff], state.layout.homes
             merge = _may_merge(running, new, shape.tile_cells)
-            if not (running.awaited or base.left_out) and running.salvage is None:
+            if not (running.awaited or running.salvage or base.left_out):
                 running.compactions = self.compactor.ready(day.day, ledger, base.cutoff)
             try:
                 added = round_.add(

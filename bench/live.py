@@ -1,0 +1,309 @@
+"""Taps that write in real time under `send --watch`: how old `--so-far` is, and how soon a day closes.
+
+    python -m bench.live local --nodes 8 --taps 40 --seconds 60
+    python -m bench.live growth --files 4
+
+On separate machines, run `observe` on one and `tap` on the others, with the same options and `--at`.
+A writer keeps to a timetable, so the observer knows when each packet reached its file without being told.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from hypersum.cli.generate import parse_count
+from hypersum.client.chain import Chain
+from hypersum.client.cluster import Cluster
+from hypersum.client.following import APPEND_S
+from hypersum.deploy import local
+from hypersum.errors import NotFound, Unavailable
+from hypersum.generate.check import compare_sums, sum_tiles
+from hypersum.generate.flows import Network
+from hypersum.generate.records import Compression, stream
+from hypersum.generate.traffic import File, Traffic, late_files, plan_files
+from hypersum.generate.truth import Truth, truth_of
+from hypersum.periods import DAY_S, start_s
+from hypersum.plan.receipt import VOID
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+
+TICK_S = 0.1  # Of a writer, and of the observer.
+WARM_S = 10  # The watcher's start is left out of its cost.
+GIVE_UP_S = 300
+
+
+class Plan:
+    """Every machine works out the same files from the options."""
+
+    def __init__(self, args: argparse.Namespace) -> None:
+        self.args, self.day, self.rate = args, args.day, args.rate / args.taps
+        self.traffic = Traffic(args.day, args.backlog or 60 * 10**9)
+        self.network = Network(self.traffic)
+        shapes = [(int(self.rate * args.seconds), min(60, -(-args.seconds // 60)))] * args.taps
+        self.stretches = [file.stretches[0] for file in late_files(self.traffic, shapes)]
+
+    def name(self, tap: int) -> str:
+        return f"live{tap:03}"
+
+    def files(self, tap: int) -> list[File]:
+        whole = self.stretches[tap]
+        edges = [*range(0, whole.packets, int(self.rate * self.args.rotate)), whole.packets]
+        return [File(self.name(tap), f"{a:012}", (whole.cut(a, b),)) for a, b in pairwise(edges)]
+
+    def backlog(self, tap: int) -> list[File]:
+        return plan_files(self.traffic, tap, self.args.taps) if self.args.backlog else []
+
+    def truth(self, tap: int) -> Truth:
+        return truth_of(self.network, [*self.backlog(tap), *self.files(tap)])
+
+    def slices(self, file: File, packets: float) -> Iterator[tuple[bytes, float]]:
+        """Yield a file in parts of about so many packets, cut at any byte, and the packets in each."""
+        chunks = stream(self.network, file, Compression.NONE)
+        yield next(chunks), 0
+        for batch, chunk in zip(file.batches(), chunks, strict=True):
+            parts = max(1, round(batch.packets / packets))
+            for part in range(parts):
+                yield (
+                    chunk[len(chunk) * part // parts : len(chunk) * (part + 1) // parts],
+                    batch.packets / parts,
+                )
+
+
+def cpu_s(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return sum(map(int, fields[11:13])) / os.sysconf("SC_CLK_TCK")
+
+
+def peak_mib(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) // 1024
+
+
+def write(plan: Plan, tap: int, folder: Path) -> Iterator[float]:
+    """Write a tap's files and then the next day's first packet. Yield when each write is due."""
+    written = 0.0
+    for file in plan.files(tap):
+        with (folder / f"{file.stem}.pcap").open("wb", buffering=0) as out:
+            for data, packets in plan.slices(file, plan.rate * TICK_S):
+                yield plan.args.at + (written := written + packets) / plan.rate
+                out.write(data)
+    header, batch, *_ = stream(plan.network, File("", "", (plan.stretches[tap].cut(0, 1),)), Compression.NONE)
+    with (folder / "next-day.pcap").open("wb", buffering=0) as out:
+        out.write(header + (start_s(plan.day) + DAY_S).to_bytes(4, "little") + batch[4:])
+        yield time.time() + 10
+
+
+def send_backlog(args: argparse.Namespace) -> None:
+    plan = Plan(args)
+    with Cluster(args.store) as cluster:
+        for file in (file for tap in range(args.index, args.taps, args.of) for file in plan.backlog(tap)):
+            cluster.upload(file.tap, file.stem, lambda file=file: stream(plan.network, file))  # type: ignore[misc]
+
+
+def run_taps(args: argparse.Namespace) -> dict[str, Any]:
+    """Run every `--of`th tap, each with a watcher of its own."""
+    plan, watchers, due, late_s, used = Plan(args), [], {}, 0.0, dict[int, float]()
+    with ExitStack() as stack:
+        root = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=args.dir)))
+        for tap in range(args.index, args.taps, args.of):
+            (folder := root / plan.name(tap)).mkdir()
+            words = [sys.executable, "-m", "hypersum", "send", "--watch", "--remove-sent", folder]
+            environment = os.environ | {"XDG_STATE_HOME": str(root)}
+            watcher = subprocess.Popen(
+                [*words, "--store", args.store], env=environment, stdout=subprocess.DEVNULL
+            )
+            stack.enter_context(watcher)
+            stack.callback(watcher.kill)
+            watchers.append(watcher.pid)
+            writer = write(plan, tap, folder)
+            due[writer] = next(writer)
+        while due:
+            writer = min(due, key=due.__getitem__)
+            time.sleep(max(0, due[writer] - time.time()))
+            late_s = max(late_s, time.time() - due[writer])
+            if not used and due[writer] >= args.at + WARM_S:
+                used = {pid: cpu_s(pid) for pid in watchers}
+            due[writer] = next(writer, 0)
+            due = {writer: at_s for writer, at_s in due.items() if at_s}
+        shares = [(cpu_s(pid) - before) / (args.seconds - WARM_S) for pid, before in used.items()]
+        with Cluster(args.store) as cluster:
+            while (
+                not cluster.call(api.GetDay(args.day)).version
+                and time.time() < args.at + args.seconds + GIVE_UP_S
+            ):
+                time.sleep(1)
+        peak = max(map(peak_mib, watchers))
+    return {"watcher_cpu": round(max(shares), 4), "watcher_mib": peak, "writer_late_s": round(late_s, 2)}
+
+
+def observe(args: argparse.Namespace) -> dict[str, Any]:
+    plan, ages, end_s = Plan(args), list[tuple[float, float]](), args.at + args.seconds
+    seen, manifest = dict.fromkeys(map(plan.name, range(args.taps)), 0), None
+    with Cluster(args.store) as cluster:
+        for name in seen:
+            cluster.call(api.SetTap(name, listed=True))
+        while not (manifest and manifest.version):
+            if time.time() > end_s + GIVE_UP_S:
+                raise SystemExit(f"{args.day} was not published: the cluster has fallen behind")
+            time.sleep(TICK_S if time.time() < end_s else TICK_S / 5)
+            with suppress(NotFound, Unavailable):
+                manifest, now_s = cluster.manifest(args.day, so_far=True), time.time()
+                for name in seen.keys() & manifest.taps.keys():
+                    before, seen[name] = seen[name], sum(manifest.taps[name].packets)
+                    step = max(1, int(plan.rate * TICK_S))
+                    written_s = args.at + np.arange(-(-before // step) * step, seen[name], step) / plan.rate
+                    ages += zip(written_s, now_s - written_s, strict=True)
+        close_s = time.time() - end_s
+        with ProcessPoolExecutor(args.jobs) as pool:
+            truth, *others = pool.map(plan.truth, range(args.taps))
+        for other in others:
+            truth.add(other)
+        cells = compare_sums(truth, sum_tiles(cluster, manifest))
+        receipts = cluster.receipts(args.day)
+    # The close hurries the last packets, which would flatter the rest.
+    steady = np.array([age for written_s, age in sorted(ages) if written_s < end_s - WARM_S])
+    percentiles = {f"age_{share}_s": round(np.percentile(steady, share), 2) for share in (50, 99, 100)}
+    return percentiles | {
+        "age_99_last_quarter_s": round(np.percentile(steady[-len(steady) // 4 :], 99), 2),
+        "close_s": round(close_s, 2),
+        "packets": sum(truth.packets),
+        "cells_checked": cells,
+        "uploads": len(receipts),
+        "receipts": sum(receipt is not VOID for receipt in receipts),
+    }
+
+
+@contextmanager
+def local_cluster(args: argparse.Namespace, settings: Settings | None = None) -> Iterator[local.LocalCluster]:
+    with tempfile.TemporaryDirectory(prefix="hypersum-live-", dir=args.dir) as folder:
+        try:
+            yield local.up(Path(folder), args.nodes, settings=settings)
+        finally:
+            local.down(Path(folder))
+
+
+def run_local(args: argparse.Namespace) -> dict[str, Any]:
+    with local_cluster(args) as cluster, ProcessPoolExecutor(args.jobs) as pool:
+        args.store, args.of = cluster.client_file, min(args.jobs, args.taps)
+        list(
+            pool.map(
+                send_backlog, (argparse.Namespace(**vars(args) | {"index": at}) for at in range(args.of))
+            )
+        )
+        args.at = time.time() + 3 + args.taps / 5
+        taps = pool.map(run_taps, [argparse.Namespace(**vars(args) | {"index": at}) for at in range(args.of)])
+        with ProcessPoolExecutor(1) as observer:
+            observed = observer.submit(observe, args)
+            time.sleep(args.at + WARM_S - time.time())
+            before = [cpu_s(node.pid) for node in cluster.nodes]
+            time.sleep(args.seconds - WARM_S)
+            cores = [
+                (cpu_s(n.pid) - then) / (args.seconds - WARM_S)
+                for n, then in zip(cluster.nodes, before, strict=True)
+            ]
+            found, results = observed.result(), list(taps)
+    found |= {key: max(result[key] for result in results) for key in results[0]}
+    return found | {"node_cores": round(sum(cores), 2), "busiest_node": round(max(cores), 2)}
+
+
+def growth(args: argparse.Namespace) -> dict[str, Any]:
+    """Send the same files whole and as appends, as fast as they go, and see what each leaves once at rest."""
+    args.seconds, found = args.files * args.rotate, {}
+    plan, settings = Plan(args), Settings(keep_snapshots_s=2, audit_every_s=2)
+    files = [file for tap in range(args.taps) for file in plan.files(tap)]
+    for way in "whole", "appends":
+        with local_cluster(args, settings) as cluster, Cluster(cluster.client_file) as client:
+            for file in files:
+                if way == "whole":
+                    client.upload(file.tap, file.stem, b"".join(stream(plan.network, file)))
+                else:
+                    _append(plan, client, file, cluster.directory / "open.pcap")
+            found[way], still_s = _kept(cluster, client, args.day), time.time()
+            found[f"{way}, at once"] = found[way]
+            while time.time() < still_s + 40:  # Longer than a run lies idle.
+                time.sleep(2)
+                if (now := _kept(cluster, client, args.day))["blobs"] != found[way]["blobs"]:
+                    still_s = time.time()
+                found[way] = now
+            client.publish(args.day)
+            compare_sums(truth_of(plan.network, files), sum_tiles(client, client.manifest(args.day)))
+    return found
+
+
+def _append(plan: Plan, client: Cluster, file: File, path: Path) -> None:
+    with path.open("wb", buffering=0) as out:
+        chain, waiting = Chain(path), 0.0
+        for data, packets in [*plan.slices(file, plan.rate * TICK_S), (b"", plan.rate * APPEND_S)]:
+            out.write(data)
+            if (waiting := waiting + packets) >= plan.rate * APPEND_S and (append := chain.cut(closed=False)):
+                chain.advance(append, client.upload(file.tap, file.stem, append.body, parent=append.parent))
+                waiting = 0
+        chain.close()
+    path.unlink()
+
+
+def _kept(cluster: local.LocalCluster, client: Cluster, day: str) -> dict[str, int]:
+    receipts = [receipt for receipt in client.receipts(day) if receipt is not VOID]
+    sizes, lists = Counter[str](), 0
+    for path in cluster.directory.glob("nodes/*/**/captures/**/*.*"):
+        with suppress(FileNotFoundError):
+            sizes.update(blobs=1, capture_bytes=path.stat().st_blocks * 512)
+    with suppress(NotFound):
+        lists = sum(run.part.ref.size for run in client.manifest(day, so_far=True).lists)
+    leaves = sum(len(piece.leaves) for receipt in receipts for piece in receipt.segment.pieces)
+    catalog = sum(map(len, client.call(api.Backup()).values()))
+    return {
+        "receipts": len(receipts),
+        "leaves": leaves,
+        **sizes,
+        "list_bytes": lists,
+        "catalog_bytes": catalog,
+    }
+
+
+def main() -> None:
+    commands = {
+        "local": run_local,
+        "growth": growth,
+        "backlog": send_backlog,
+        "tap": run_taps,
+        "observe": observe,
+    }
+    parser = argparse.ArgumentParser(prog="python -m bench.live", description=__doc__)
+    parser.add_argument("command", choices=commands)
+    parser.add_argument("--taps", type=int, default=40)
+    parser.add_argument("--rate", type=parse_count, default=700_000, help="packets a second, in all")
+    parser.add_argument("--seconds", type=int, default=60)
+    parser.add_argument("--rotate", type=int, default=300, help="seconds in a file")
+    parser.add_argument(
+        "--backlog", type=parse_count, default=None, help="packets that the day holds already"
+    )
+    parser.add_argument("--day", default="2026-01-05", help="one that has ended, and that the cluster lacks")
+    parser.add_argument("--nodes", type=int, default=8)
+    parser.add_argument("--files", type=int, default=4, help="of each tap, for `growth`")
+    parser.add_argument(
+        "--jobs", type=int, default=2, help="processes that write, and that work out the truth"
+    )
+    parser.add_argument("--dir", type=Path, help="for the taps' files, and a local cluster")
+    parser.add_argument("--store", type=Path, help="the client file")
+    parser.add_argument("--at", type=float, help="when the writing starts, in seconds since 1970")
+    parser.add_argument("--of", type=int, default=1, help="how many machines run taps")
+    parser.add_argument("--index", type=int, default=0, help="which of those this is")
+    args = parser.parse_args()
+    print(json.dumps(commands[args.command](args)))
+
+
+if __name__ == "__main__":
+    main()
