@@ -45,6 +45,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [node-cores](node-cores.md) | A node on several cores |
 | [node-memory](node-memory.md) | A node's memory under many readers |
 | [one-key-space](one-key-space.md) | One key space, one kind of task |
+| [placement-groups](placement-groups.md) | Records name slots of stored groups, and one loop moves data; no one clock, file or disk decides a deletion |
 | [quiet-nodes](quiet-nodes.md) | What a close waits for when a node is paused or slow |
 | [reading](reading.md) | Reading: one kind of scan, run beside the tiles |
 | [rebuild-against-peers](rebuild-against-peers.md) | A cluster's rebuild against Dask and Spark |

@@ -206,6 +206,19 @@ def test_moves_keep_to_their_rate_and_hold_back_for_a_close(tmp_path):
     run(scenario, tmp_path, repair_bytes_per_s=20_000)
 
 
+def test_captures_expire_during_a_long_move(tmp_path):
+    async def scenario(site):
+        await site.found("aaa")
+        await site.fill(range(-15, 0))
+        await site.add("a")
+        await asyncio.sleep(20)
+        assert (await site.health()).keys() == {"moving"}
+        await site.fill([0])
+        await no_captures_are_left(site, 120)
+
+    run(scenario, tmp_path, repair_bytes_per_s=2000, keep_captures_s=90)
+
+
 def test_tiles_go_round_full_control_disks_and_keep_within_quotas(tmp_path):
     async def scenario(site):
         control = (await site.found(NINE))[:3]

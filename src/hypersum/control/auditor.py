@@ -102,8 +102,7 @@ class Auditor:
                 pending.add(section_of(blob))
         await self._remove(garbage)
         self._note_strays(audit.strays)
-        # A trouble that was found before may have been of a blob that has been let go since.
-        redundancy.owed_groups |= audit.troubles.keys() | redundancy.troubles.keys()
+        redundancy.note_troubles(audit.troubles)
         for section in sections:
             redundancy.record_section(section, sizes[section])
         return count, pending

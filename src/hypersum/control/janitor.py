@@ -43,6 +43,7 @@ REST_FACTOR = 10  # Routine audits take at most a tenth of a large cluster's coo
 YIELD_TO_CLOSE_S = 30.0
 CROWDED_S = 10.0  # Captures go early only if pruning and the deletion of garbage make no room in this time.
 BATCH_BLOBS, BATCH_SECTIONS, BATCH_GROUPS, BATCH_NODES = 50_000, 64, 64, 48
+GROUPS_A_TURN = 100  # With more than this waiting, each is looked at less often.
 BATCHES_A_PASS = 16  # So that a newer and more urgent audit is never far back in the queue.
 
 
@@ -227,7 +228,7 @@ class Janitor:
         self._waiting.pop(group, None)
         if trouble or (group in state.groups and state.groups[group].leaving):
             eager = bool(trouble.orders) and trouble != before if trouble else not settled
-            due_s = monotonic() + state.settings.audit_every_s
+            due_s = monotonic() + state.settings.audit_every_s * max(1, len(self._waiting) / GROUPS_A_TURN)
             self._waiting[group] = _Waiting(due_s, self._heartbeats.beats, eager)
         lost = Counter((kept.kind, kept.days) for kept in (trouble.lost if trouble else ()))
         # With strays yet to be looked for, it may only be somewhere else.

@@ -68,6 +68,20 @@ class Redundancy:
             self.troubles.pop(group, None)
         vars(self).pop("_totals", None)
 
+    def note_troubles(self, found: Mapping[str, Trouble]) -> None:
+        """Take in what an audit of sections has seen. Only a group's own audit can clear or mend it.
+
+        One that is being mended owes no other, or a long move would keep everything else waiting.
+        """
+        for group, trouble in found.items():
+            if (known := self.troubles.get(group)) and not trouble.lost:
+                known.weak |= trouble.weak
+                known.missing |= trouble.missing
+            else:
+                self.owed_groups.add(group)
+        # What was lost may have been let go since, or sent again.
+        self.owed_groups.update(group for group, trouble in self.troubles.items() if trouble.lost)
+
     def record_section(self, section: str, sizes: Mapping[str, int]) -> None:
         self.owed_sections.discard(section)
         self._sizes[section] = sizes
