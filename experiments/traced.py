@@ -74,9 +74,9 @@ def name_of(order):
     return f"{kind_of(order)} {order.lo.hex()}-{order.hi.hex()}-{order.inputs[0].ref.blob[-12:]}"
 
 
-def describe_task(site, order):
-    task.set(name_of(order))
-    return kind_of(order), len(order.inputs), len(order.old)
+def describe_task(site, orders):
+    task.set(name_of(orders[0]))
+    return kind_of(orders[0]), len(orders[0].inputs), [len(order.old) for order in orders]
 
 
 def describe_call(peers, address, call):
@@ -85,7 +85,7 @@ def describe_call(peers, address, call):
     kind = type(call).__name__
     if isinstance(call, messages.Read):
         kind += f" {'here' if address.endswith(peers._address) else 'for'} {task.get().partition(' ')[0]}"
-    return kind, address, name_of(call.order) if isinstance(call, messages.Add) else ""
+    return kind, address, name_of(call.orders[0]) if isinstance(call, messages.Add) else ""
 
 
 async def compute(self, function, compute=storage.Storage.compute):
@@ -112,7 +112,7 @@ def sample(path):
 
 
 if __name__ == "__main__":
-    trace(node, "perform", describe_task)
+    trace(node, "perform_together", describe_task, "perform")
     trace(transport.Peers, "call", describe_call)
     trace(storage.Storage, "read_local", lambda *_: (), "read")
     trace(

@@ -17,8 +17,9 @@ from hypersum.plan.bands import Shape, Worker, plan_bands
 from hypersum.plan.merging import HARD
 from hypersum.plan.receipt import LeafEntry, Ref
 from hypersum.plan.snapshot import join_pages
-from hypersum.work.adding import perform
+from hypersum.work.adding import perform_together
 from hypersum.work.band import drive
+from hypersum.work.batching import Batching
 from tests.matrix.oracle import summed
 
 SHAPE = Shape(tile_cells=4000, fan_in=3)
@@ -51,6 +52,7 @@ class Day:
 
     def __init__(self, seed=0):
         self.blobs, self.pages, self.truth, self.orders = {}, {}, Counter(), []
+        self.calls = 0
         self._random = random.Random(seed)
 
     @property
@@ -78,16 +80,17 @@ class Day:
             **options,
         )
 
-    def dispatch(self, worker, order):
-        self.orders.append(order)
-        return perform(Site(self.blobs, worker), order)
+    def send(self, worker, orders):
+        self.orders += orders
+        self.calls += 1
+        return perform_together(Site(self.blobs, worker), orders)
 
     def run(self, bands, wrap=lambda band, dispatch: dispatch):
         """Return the inputs that were lost. With none, the day has the bands' result."""
 
         async def drive_all():
             return await asyncio.gather(
-                *(drive(band, wrap(band, self.dispatch), frozenset) for band in bands)
+                *(drive(band, wrap(band, Batching(self.send)), frozenset) for band in bands)
             )
 
         results = asyncio.run(drive_all())

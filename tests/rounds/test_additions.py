@@ -84,3 +84,11 @@ def test_a_merge_that_is_killed_leaves_the_day_as_it_was(tasks):
     day.run(day.plan(leaves, merge=True))
     day.check()
     assert min(len(tile.additions) for tile in day.tiles) < SOFT.additions
+
+
+def test_each_worker_adds_a_close_to_the_hour_and_the_day_in_one_call():
+    (day := Day()).add(60_000, merge=False)
+    leaves, before = [day.leaf(400, holder=holder) for holder in "abcdef"], day.calls
+    day.run(day.plan(leaves))
+    assert day.calls - before == 6 + 6  # To gather the leaves, and to add them.
+    day.check()

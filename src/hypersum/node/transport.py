@@ -35,6 +35,7 @@ SILENCE_S = 10.0
 SILENCE_IF_DOWN_S = 1.5
 BUFFER_BYTES = 2**20  # aiohttp holds up to twice this for each stream.
 POOLED_BYTES = 2**19  # Moving this much costs more than a new handshake.
+POOLED_COPY_BYTES = 2**23
 PROTOCOL_HEADER = "Hypersum-Protocol"
 
 
@@ -155,7 +156,9 @@ class Peers:
 
 def unpooled_if_large(request: web.Request, response: R) -> R:
     """An idle connection keeps TLS buffers as large as its largest message, and a node has hundreds."""
-    if max(request.content.total_bytes, response.content_length or 0) > POOLED_BYTES:
+    # Copies come in small chunks, and from the same few nodes in every round.
+    most = POOLED_COPY_BYTES if request.path.startswith("/peer/blobs/") else POOLED_BYTES
+    if max(request.content.total_bytes, response.content_length or 0) > most:
         response.force_close()
     return response
 

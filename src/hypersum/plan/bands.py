@@ -112,7 +112,7 @@ def shares_of(starts: Sequence[bytes], teams: Sequence[T]) -> list[tuple[bytes, 
 
 
 def origin_of(position: int, workers: int) -> int:
-    return 256 * position // workers
+    return (256 * position + 128) // workers
 
 
 def seat_of(origin: int, team: Sequence[T]) -> T:

@@ -15,7 +15,7 @@ from hypersum.plan.receipt import Ref
 from hypersum.plan.task import Result
 from hypersum.plan.tree import Task
 
-TASKS_PER_CORE = 2  # One computes while the other waits for the network or the disk.
+TASKS_PER_CORE = 4  # Some compute while others wait, and those that start together share their inputs.
 SLOW_S = 0.7  # No attempt is slow before this,
 SLOW_FACTOR = 3  # nor before this many times the median of its level.
 MAX_ATTEMPTS_AT_ONCE = 3
@@ -68,11 +68,9 @@ class Schedule:
         """Queue each task near its inputs, unless that would overload a worker."""
         load = dict.fromkeys(self._cores, 0.0)
         fair = sum(task.stretch.weight for task in tasks) / sum(map(self._cores.__getitem__, self._team))
-        # Fetching the tiles that a task keeps would cost several times the task, so those are placed first.
-        for task in sorted(tasks, key=lambda task: (not task.kept, -task.stretch.weight)):
-            near = [w for w in task.near if self._may(w, task) and (task.kept or load[w] <= fair)]
-            spare = near[:1] if near and task.kept and load[near[0]] <= fair else near
-            worker = min(spare or self._team, key=load.__getitem__)
+        for task in sorted(tasks, key=lambda task: (not task.pinned, -task.stretch.weight)):
+            near = [w for w in task.near if self._may(w, task) and (task.pinned or load[w] <= fair)]
+            worker = near[0] if near and task.pinned else min(near or self._team, key=load.__getitem__)
             load[worker] += (task.stretch.weight + 1) / self._cores[worker]
             self.tasks[task.id] = task
             self._queues[worker].append(task)
@@ -163,19 +161,26 @@ class Schedule:
     def _steal(self, worker: str, now_s: float, *, far: bool) -> Task | None:
         """Take from the end of the longest queue. A task with an old tile leaves it only if kept waiting."""
         for owner, queue in sorted(self._queues.items(), key=lambda pair: -len(pair[1])):
-            stuck = now_s - self._progressed_s.get(owner, 0) > SLOW_S or len(queue) > LONG_QUEUE
+            waited_s = now_s - self._progressed_s.get(owner, 0)
             for task in list(reversed(queue)):
+                stuck = (
+                    waited_s > (self._limit_s(task.level) if task.pinned else SLOW_S)
+                    or len(queue) > LONG_QUEUE
+                )
+                near = worker in task.near and (stuck or not task.pinned or owner != task.near[0])
                 movable = far and (stuck or owner not in task.near or task.period is None)
-                if (worker in task.near or movable) and self._may(worker, task):
+                if (near or movable) and self._may(worker, task):
                     queue.remove(task)
                     if self._take(task):
                         return task
         return None
 
+    def _limit_s(self, level: int) -> float:
+        took = self._took_s.get(level)
+        return max(SLOW_S, SLOW_FACTOR * took[len(took) // 2]) if took else 2 * SLOW_S
+
     def _slow(self, now_s: float) -> list[Task]:
-        limit_s = {
-            level: max(SLOW_S, SLOW_FACTOR * took[len(took) // 2]) for level, took in self._took_s.items()
-        }
+        limit_s = {level: self._limit_s(level) for level in self._took_s}
         return [
             task
             for attempts in self._running.values()

@@ -1,15 +1,16 @@
 """What a round does with one period's tiles in a band: which it keeps and adds to, and which it writes.
 
 A worker is given neighbouring tiles to write. So in later rounds one task adds to all of them, however
-many they are, and fetches and stores once.
+many they are, and fetches and stores once. The hour that is growing is cut where the day changes hands.
 """
 
 from bisect import bisect_right
-from collections import Counter
 from collections.abc import Iterator, Sequence
 from itertools import accumulate, groupby
+from operator import itemgetter
 from typing import NamedTuple
 
+from hypersum.periods import WHOLE_DAY
 from hypersum.plan.bands import Band, nodes_of
 from hypersum.plan.cuts import (
     READ_SHARE,
@@ -38,33 +39,50 @@ class Cut(NamedTuple):
     old: tuple[TileEntry, ...] = ()
     kept: tuple[int, ...] = ()  # As in `Order`.
     most_cells: int = 0  # For each tile that it makes, if that is fewer than usual.
+    pinned: bool = False  # It goes to the first of `near` even if that is busy, or later rounds would suffer.
+
+
+def _parts(cut: Cut) -> list[tuple[bytes, int]]:
+    """Return the low key and the weight of each tile that it leaves."""
+    return [(tile.lo, tile_weight(tile)) for tile in cut.old] if cut.kept else [cut.stretch[::2]]
 
 
 class Tiling:
-    def __init__(self, band: Band, period: int, marks: Sequence[Mark], *, growing: bool) -> None:
-        """`marks` are of the new cells. A period that is `growing` is cut so that every core gets a share."""
+    def __init__(self, band: Band, period: int, marks: Sequence[Mark], day: Sequence[Cut] = ()) -> None:
+        """`marks` are of the new cells. What is written goes to the workers that have the `day` there."""
         self._band, self._old, self._marks = band, band.old[period], marks
         self._workers = {worker.id for worker in (*band.team, *band.guests)}
         self._cores = sum(worker.cores for worker in band.team)
         self._total = weight(marks) + sum(map(tile_weight, self._old))
         share = max(band.shape.least_task_weight, self._total // self._cores)
-        self._target = min(band.task_weight, share) if growing else band.task_weight
+        self._target = min(band.task_weight, share) if period == WHOLE_DAY else band.task_weight
+        # A close must spread its work, whatever that does to later rounds.
+        self._pins = band.merge or not band.old[WHOLE_DAY]
+        self._owners = self._owners_of(day)
 
     def cuts(self) -> list[Cut]:
-        band, old = self._band, self._old
-        if not old:
-            return self._placed(
-                [Cut(part) for part in recut(band.lo, band.hi, (), self._marks, self._target)]
-            )
-        layers = self._layers_kept()
-        longest = max(self._target, LONG_TASK * sum(map(self._cost, old, layers)) / self._cores)
-        cuts = list[Cut]()
+        old, layers = self._old, self._layers_kept()
+        longest = max(self._band.task_weight, LONG_TASK * sum(map(self._cost, old, layers)) / self._cores)
+        cuts = [] if old else list(self._written(self._band.lo, self._band.hi))
         for near, group in groupby(
-            zip(old, layers, strict=True), lambda pair: self._holders(pair[0]) if pair[1] else None
+            zip(old, layers, strict=True), lambda pair: self._holders(pair[0])[:1] if pair[1] else None
         ):
             tiles, kept = zip(*group, strict=True)
-            cuts += self._written(tiles) if near is None else self._appended(tiles, kept, near, longest)
-        return self._placed(cuts)
+            if near is None:
+                cuts += self._written(max(self._band.lo, tiles[0].lo), min(self._band.hi, tiles[-1].hi))
+            else:
+                cuts += self._appended(tiles, kept, longest)
+        return cuts if self._owners else self._placed(cuts)
+
+    def _owners_of(self, day: Sequence[Cut]) -> list[tuple[bytes, tuple[str, ...]]]:
+        """Return where each worker's share of the day starts, and who now holds the middle of it.
+
+        The shares go by weight alone, so that no cut depends on which attempt at an earlier task won.
+        """
+        parts = [(*part, cut.near[:1]) for cut in day for part in _parts(cut)]
+        placed = zip(self._places([size for _, size, _ in parts]), parts, strict=True)
+        shares = ([part for _, part in share] for _, share in groupby(placed, itemgetter(0)))
+        return [(share[0][0], share[len(share) // 2][2]) for share in shares]
 
     def _new(self, tile: TileEntry) -> int:
         return weight(marks_within(self._marks, tile.lo, tile.hi))
@@ -88,30 +106,35 @@ class Tiling:
             kept = paced_merges(old, new_bytes, [tile_weight(tile) > most for tile in old])
         return [0 if self._must_be_cut(tile) else layers for tile, layers in zip(old, kept, strict=True)]
 
-    def _appended(
-        self, tiles: Sequence[TileEntry], kept: tuple[int, ...], near: tuple[str, ...], longest: float
-    ) -> Iterator[Cut]:
+    def _appended(self, tiles: tuple[TileEntry, ...], kept: tuple[int, ...], longest: float) -> Iterator[Cut]:
+        """Fetching these tiles would cost several times the task, so it is pinned."""
         start = cost = new = 0
         for end, tile in enumerate(tiles, 1):
             cost, new = cost + self._cost(tile, kept[end - 1]), new + self._new(tile)
             if end == len(tiles) or cost >= longest or new >= self._band.shape.tile_cells:
-                yield Cut(
-                    Stretch(tiles[start].lo, tile.hi, cost), near, tuple(tiles[start:end]), kept[start:end]
-                )
+                stretch = Stretch(tiles[start].lo, tile.hi, cost)
+                yield Cut(stretch, self._holders(tile), tiles[start:end], kept[start:end], pinned=True)
                 start, cost, new = end, 0, 0
 
-    def _written(self, tiles: Sequence[TileEntry]) -> Iterator[Cut]:
-        band, target = self._band, self._target
+    def _written(self, lo: bytes, hi: bytes) -> Iterator[Cut]:
+        owners = self._owners or [(lo, ())]
+        for (start, owner), end in zip(owners, [*(start for start, _ in owners[1:]), hi], strict=True):
+            for cut in self._recut(max(lo, start), min(hi, end)) if max(lo, start) < min(hi, end) else ():
+                yield cut._replace(near=owner, pinned=self._pins) if owner else cut
 
+    def _recut(self, lo: bytes, hi: bytes) -> Iterator[Cut]:
         def has_outgrown(tile: TileEntry) -> bool:
-            return tile_weight(tile) > (1 + SLACK) * target and not self._must_be_cut(tile)
+            whole = lo <= tile.lo and tile.hi <= hi and not self._must_be_cut(tile)
+            return whole and tile_weight(tile) > (1 + SLACK) * self._target
 
-        for outgrown, group in groupby(tiles, has_outgrown):
+        if not self._old:
+            yield from map(Cut, recut(lo, hi, (), self._marks, self._target))
+        for outgrown, group in groupby(overlapping(self._old, lo, hi), has_outgrown):
             run = list(group)
             if outgrown:
                 yield from map(self._split_evenly, run)
                 continue
-            for part in recut(max(band.lo, run[0].lo), min(band.hi, run[-1].hi), run, self._marks, target):
+            for part in recut(max(lo, run[0].lo), min(hi, run[-1].hi), run, self._marks, self._target):
                 own = tuple(overlapping(run, part.lo, part.hi))
                 yield Cut(part, self._holders(max(own, key=tile_weight)), own)
 
@@ -124,19 +147,21 @@ class Tiling:
 
     def _placed(self, cuts: list[Cut]) -> list[Cut]:
         """Give what is written to the worker at the same place in the team, unless there is too little."""
-        team = self._band.team
-        if 2 * self._total < len(team) * self._target:
+        if 2 * self._total < len(self._band.team) * self._target:
             return cuts
-        sizes = [sum(map(tile_weight, cut.old)) if cut.kept else cut.stretch.weight for cut in cuts]
-        ends, total, placed = list(accumulate(worker.cores for worker in team)), sum(sizes) + 1, []
-        for cut, size, passed in zip(cuts, sizes, accumulate(sizes), strict=True):
-            worker = team[bisect_right(ends, (passed - size // 2) * self._cores // total)]
-            placed.append(cut if cut.kept else cut._replace(near=(worker.id,)))
-        return placed
+        workers = self._places([sum(size for _, size in _parts(cut)) for cut in cuts])
+        return [
+            cut if cut.kept else cut._replace(near=(worker,), pinned=self._pins)
+            for cut, worker in zip(cuts, workers, strict=True)
+        ]
+
+    def _places(self, sizes: Sequence[int]) -> Iterator[str]:
+        """Share neighbouring ranges out among the team, in order and by cores."""
+        team, total = self._band.team, sum(sizes) + 1
+        ends = list(accumulate(worker.cores for worker in team))
+        for size, passed in zip(sizes, accumulate(sizes), strict=True):
+            yield team[bisect_right(ends, (passed - size // 2) * self._cores // total)].id
 
     def _holders(self, tile: TileEntry) -> tuple[str, ...]:
-        """Return the workers that hold the most of it."""
-        held = Counter[str]()
-        for ref in tile.refs:
-            held.update({node: ref.size for node in nodes_of(ref, self._band.homes) if node in self._workers})
-        return tuple(node for node, size in held.items() if size == max(held.values()))
+        """Return the workers that hold its base, its maker first."""
+        return tuple(node for node in nodes_of(tile.ref, self._band.homes) if node in self._workers)

@@ -33,6 +33,7 @@ class Task:
     old: tuple[TileEntry, ...] = ()
     kept: tuple[int, ...] = ()  # As in `Order`.
     most_cells: int = 0  # For each tile that it makes, if that is fewer than usual.
+    pinned: bool = False  # As in `Cut`.
 
     def order(self, band: Band, results: Mapping[int, Result]) -> Order:
         lo, hi, _ = self.stretch
@@ -112,7 +113,7 @@ class _Tree:
         self.ids, self.level = count(), 1
         self.planned: list[Task] = []
         self.team = [worker.id for worker in band.team]
-        self.growing = {WHOLE_DAY, max(leaf.epoch_hour for leaf in band.leaves) % 24}
+        self.last_hour = max(leaf.epoch_hour for leaf in band.leaves) % 24
 
     def flush(self) -> Generator[list[Task], None, None]:
         if self.planned:
@@ -155,7 +156,10 @@ class _Tree:
         return self._plan(runs, period, self._cuts(runs, period))
 
     def _cuts(self, runs: list[_Run], period: int) -> list[Cut]:
-        return Tiling(self.band, period, self._marks(runs), growing=period in self.growing).cuts()
+        """The hour that is growing follows the day, so that a worker adds the same new cells to both."""
+        marks = self._marks(runs)
+        day = Tiling(self.band, WHOLE_DAY, marks).cuts() if period == self.last_hour else ()
+        return Tiling(self.band, period, marks, day).cuts()
 
     def _marks(self, runs: list[_Run]) -> list[Mark]:
         marks = [mark for run in runs for mark in run.leaf_marks]
@@ -175,6 +179,7 @@ class _Tree:
                 old=cut.old,
                 kept=cut.kept,
                 most_cells=cut.most_cells,
+                pinned=cut.pinned,
             )
             for cut in cuts
         ]

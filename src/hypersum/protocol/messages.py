@@ -98,8 +98,10 @@ class Lead(Call[BandResult], frozen=True):
     band: Band
 
 
-class Add(Call[Result], frozen=True):
-    order: Order
+class Add(Call[list[Result]], frozen=True):
+    """Several orders add the same new cells, over ranges that overlap."""
+
+    orders: tuple[Order, ...]
 
 
 class PushSlice(Call[None], frozen=True):

@@ -12,7 +12,7 @@ import statistics
 import time
 import zlib
 from collections import deque
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -43,8 +43,9 @@ from hypersum.protocol import api, messages, repairs, uploads
 from hypersum.protocol.config import ClusterConfig, host_of
 from hypersum.protocol.tls import Identity
 from hypersum.store.blobs import JOURNAL, Blobs
-from hypersum.work.adding import perform
+from hypersum.work.adding import perform_together
 from hypersum.work.band import Finished, drive
+from hypersum.work.batching import Batching
 
 log = logging.getLogger(__name__)
 
@@ -182,17 +183,17 @@ class Node:
     async def acknowledged_packets(self) -> int:
         return self.ingest.acknowledged_packets
 
-    async def _on_add(self, call: messages.Add) -> Result:
+    async def _on_add(self, call: messages.Add) -> list[Result]:
         with self.storage.precedence.working():
-            return await perform(self.pushing, call.order)
+            return await perform_together(self.pushing, call.orders)
 
     async def _on_lead(self, call: messages.Lead) -> BandResult:
-        async def dispatch(worker: str, order: Order) -> Result:
+        async def send(worker: str, orders: Sequence[Order]) -> list[Result]:
             if not (member := self.follower.layout.members.get(worker)):
                 raise Unavailable(f"node {self.me.id} hasn't heard of node {worker} yet")
-            return await self.peers.call(member.endpoint, messages.Add(order))
+            return await self.peers.call(member.endpoint, messages.Add(tuple(orders)))
 
-        remembering = self._finished.remembering(call.band, dispatch)
+        remembering = self._finished.remembering(call.band, Batching(send))
         return await drive(call.band, remembering, lambda: self.follower.down | self.follower.quiet)
 
     async def _routine(self) -> None:
