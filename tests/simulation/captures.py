@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from datetime import UTC, datetime
 from functools import cached_property
 from ipaddress import ip_address
+from itertools import accumulate
 from typing import NamedTuple
 
 import xxhash
@@ -56,6 +57,13 @@ class File:
     def name(self):
         """It is sent under this name, by which the judge knows what a receipt holds."""
         return f"{len(self.packets)}-{xxhash.xxh32_hexdigest(self.records)}"
+
+    @cached_property
+    def by_identity(self):
+        """A packet is the same in two files if they agree up to it, and up to the hundredth."""
+        ends = list(accumulate(len(packet.record) for packet in self.packets))
+        least = ends[:SHARED_START][-1]
+        return {(end, self.records[: max(end, least)]): p for end, p in zip(ends, self.packets, strict=True)}
 
     @property
     def start_s(self):
@@ -129,9 +137,7 @@ def truth(files, day):
     own, added = {file.records: file for file in files if day in file.days}, {}
     for records, file in own.items():
         if not any(other != records and other.startswith(records) for other in own):
-            # A packet is the same in two files if they agree up to it, and up to the hundredth.
-            for at, packet in enumerate(file.packets):
-                added[at, file.packets[: max(at + 1, SHARED_START)]] = packet
+            added |= file.by_identity
     matrices = defaultdict(Counter)
     for packet in added.values():
         for period in (packet.hour, periods.WHOLE_DAY) if packet.day == day else ():

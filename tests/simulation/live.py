@@ -38,7 +38,8 @@ class LiveJudge(RestoreJudge):
 
     def lacking(self, name, files):
         covered = self.covered(name)
-        return [file for file in files if truth([*covered, file], name) != truth(covered, name)]
+        unseen = (file for file in files if not any(c.records.startswith(file.records) for c in covered))
+        return [file for file in unseen if truth([*covered, file], name) != truth(covered, name)]
 
     def on_ack(self, file, ack, began_s, days):
         self.tally["acknowledgements"] += 1

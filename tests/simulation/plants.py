@@ -1,5 +1,6 @@
 """Bugs to plant in the product, to show that the simulation would notice them."""
 
+import asyncio
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -120,7 +121,8 @@ def _salvage_drops_receipts():
     def without_the_last(self, name, pointer, added):
         point(self, name, pointer, added)
         if pointer.left_out:
-            self.put(replace(day := self.day(name), receipts=day.receipts - 1))
+            shorter = replace(self.day(name), receipts=self.day(name).receipts - 1)
+            asyncio.get_running_loop().call_later(0.2, self.put, shorter)
 
     return [patch.object(DayIndex, "point", without_the_last)]
 

@@ -138,6 +138,7 @@ class Commits:
                 or (prefixes and len(deletes) + len(prefixes) > MAX_JOINED_DELETES)
                 or _matches(more, deletes)
                 or _matches(puts, prefixes)
+                or (prefixes and not puts.keys().isdisjoint(more))  # A day's last state before its deletion.
             ):
                 return puts, deletes, count
             self._staged.popleft()
