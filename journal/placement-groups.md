@@ -42,6 +42,9 @@ Nothing moves a slot only to reunite a set, which would be the next thing to try
 - **The journal took fewer copies when few nodes were up**, as tiles may. It can't be made again, so now only a tiny cluster allows that.
 - **A day fell due by the clocks of the nodes that took its first file.** It now goes by the agreed time.
 
+Of about 250 random storms, one failed: a parity shard was absent at the moment that all was first safe. It didn't repeat, since its hash seed wasn't fixed.
+A directed run showed that state, for a moment, where a stripe's data shards get full copies before its parity is made again. The check now gives the parity ten seconds.
+
 ## The audit
 
 The old audit listed one day's folder on every node, and did so for every day after any disturbance. Now the coordinator keeps an index of

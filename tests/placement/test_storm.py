@@ -1,4 +1,7 @@
-"""Years of an operator's troubles, drawn at random. For more: STORM_SEEDS=0-200 pytest -n 4 <this file>."""
+"""Years of an operator's troubles, drawn at random.
+
+For more, and so that a failure repeats: PYTHONHASHSEED=0 STORM_SEEDS=0-200 pytest -n 4 <this file>.
+"""
 
 import asyncio
 import os
@@ -7,7 +10,7 @@ import random
 import pytest
 
 from hypersum.protocol import api
-from tests.placement.disks import at_risk, kept_captures, promised, until_exact, until_safe
+from tests.placement.disks import at_risk, kept_captures, promised, until, until_exact, until_safe
 from tests.placement.site import day_after, run
 
 STEPS = 6
@@ -98,7 +101,12 @@ def test_the_tolerated_losses_lose_nothing_after_any_troubles(tmp_path, seed):
             await site.drain(machine)
             site.destroy(machine)
         await until_exact(site, counts=None)
-        assert first <= kept_captures(site)
+
+        async def absent():
+            # Where data shards have full copies, a stripe is safe before its parity is made again.
+            return first - kept_captures(site)
+
+        await until(absent, 10)
         site.destroy(*random.sample([machine for machine in site.running if not machine.control], 2))
         for day in -30, -1:
             await site.publish(day_after(day), api.Rebuild)
