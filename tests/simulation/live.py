@@ -11,14 +11,15 @@ from pathlib import Path
 from unittest.mock import patch
 
 from hypersum.client.chain import Chain
-from hypersum.client.spreading import Spreading
 from hypersum.errors import ChainEnded, Refused, Unavailable
+from hypersum.plan import compaction
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import ReserveFrom
+from hypersum.protocol.uploads import PutFile
 from tests.faults.captures import as_pcapng
 from tests.simulation.captures import File, draw_forks, file_of, spliced, truth
 from tests.simulation.copies import Thing
-from tests.simulation.judge import now_s
+from tests.simulation.judge import names, now_s
 from tests.simulation.restores import RestoreJudge
 from tests.simulation.sets import History
 from tests.simulation.whole_nodes import draw_piece_bytes, judged
@@ -34,6 +35,7 @@ class LiveJudge(RestoreJudge):
         self.require(len(had) <= len(self.receipts(name)), "P1", f"{name} has lost receipts")
 
     def _check_listed(self, name, listed, cutoff):
+        self.tally["snapshots with compacted appends"] += not all(names(listed))
         self.require(len(listed) == cutoff, "P4", f"{name} doesn't cover the receipts that it says")
 
     def lacking(self, name, files):
@@ -69,16 +71,13 @@ class Tap:
 class Followed(History):
     def __init__(self, followed, folder, *arguments, **options):
         super().__init__(*arguments, judge=LiveJudge, **options)
-        self.taps, self._parents = [Tap(file, folder) for file in followed], {}
-
-        def spreading(tap, name, size):
-            return Spreading(tap, name, size, parent=self._parents.get(tap))
-
-        asyncio.get_running_loop().patches.enter_context(patch("hypersum.node.ingest.Spreading", spreading))
+        self.taps = [Tap(file, folder) for file in followed]
 
     async def send_some(self):
         following = (self.follow(tap, f"live{n}") for n, tap in enumerate(self.taps))
-        await asyncio.gather(*following, *([super().send_some()] if random.random() < 0.4 else []))
+        others = [super().send_some()] if random.random() < 0.4 else []
+        others += [self.strike(random.uniform(0, 6))] if random.random() < 0.3 else []
+        await asyncio.gather(*following, *others)
 
     async def follow(self, tap, label):
         for _ in range(random.randrange(5)):
@@ -104,9 +103,8 @@ class Followed(History):
 
     async def append(self, label, name, append, prefix):
         host, chunks = self.network.hosts[await self.ask(ReserveFrom(()))], [b"", append.body]
-        self._parents[label], began_s = append.parent, now_s()
-        read = partial(_next, chunks)
-        ack = await self.on(host, host.node.ingest.upload(label, name, read, len(append.body)))
+        head, began_s = PutFile(tap=label, name=name, size=len(append.body), parent=append.parent), now_s()
+        ack = await self.on(host, host.node.ingest.upload_small(head, partial(_next, chunks)))
         self.judge.on_ack(prefix, ack, began_s, None)
         return ack
 
@@ -125,7 +123,10 @@ async def run():
     followed = [spliced(first, min(len(first.packets), random.choice([50, 105, 130])), f) for f in longer]
     files += [File("whole", file.packets[: random.choice([140, 200, 260])]) for file in followed]
     settings = Settings(keep_versions_s=random.choice([0, 3600]), audit_every_s=2, tile_cells=64)
-    with tempfile.TemporaryDirectory() as folder:
+    compacting = patch.multiple(
+        compaction, RUN_APPENDS=random.choice([2, 3, 128]), IDLE_S=random.choice([3, 30])
+    )
+    with compacting, tempfile.TemporaryDirectory() as folder:
         zones, piece_bytes = random.choice(["abca", "abcabc"]), draw_piece_bytes(files)
         cluster = Followed(followed, folder, files + followed, zones, settings, piece_bytes=piece_bytes)
         try:

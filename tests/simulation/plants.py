@@ -118,8 +118,8 @@ def _give_up_unchecked():
 def _salvage_drops_receipts():
     point = DayIndex.point
 
-    def without_the_last(self, name, pointer, added):
-        point(self, name, pointer, added)
+    def without_the_last(self, name, pointer, *rest):
+        point(self, name, pointer, *rest)
         if pointer.left_out:
             shorter = replace(self.day(name), receipts=self.day(name).receipts - 1)
             asyncio.get_running_loop().call_later(0.2, self.put, shorter)

@@ -42,7 +42,7 @@ def test_whole_nodes_keep_the_promises(first):
 def test_any_history_of_a_set_of_captures_gives_its_matrix(tier, first):
     broken, summary = run(tier, first, first + NODES)
     assert not broken
-    assert ("appends" in summary["tally"]) == (tier == "live")
+    assert tier == "sets" or {"appends", "snapshots with compacted appends"} <= summary["tally"].keys()
     assert {"publications", "days deleted", "restores", "crashes in a restore"} <= summary["tally"].keys()
 
 
