@@ -15,6 +15,8 @@ import time
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from itertools import count
+from multiprocessing import Process
 from pathlib import Path
 from statistics import median
 from typing import Any
@@ -24,6 +26,9 @@ from msgspec.structs import replace
 
 from bench import queries_day as day
 from bench.queries import ask_hypersum, source_of
+from hypersum.analysis.query.top import top
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.view import View
 from hypersum.client import progress
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import stop
@@ -55,6 +60,24 @@ def start(folder: Path, nodes: int, changes: list[str]) -> local.LocalCluster:
     os.environ["PYTHONPATH"] = str(Path.cwd())
     with patch.object(local, "_describe", traced):
         return local.up(folder / "cluster", nodes)
+
+
+def read_heavily(client: Path, number: int) -> None:
+    """Each question differs from the others, so that no answer is remembered."""
+    for turn in count():
+        chosen = Selection.parse(day.DAY, exclude=[f"0.{number}.{turn >> 8}.{turn & 255}"])
+        top(View.open(source_of(client), chosen), "fan-out")
+
+
+def start_readers(cluster: local.LocalCluster, readers: int) -> list[Process]:
+    for node, core in zip(cluster.nodes, sorted(os.sched_getaffinity(0)), strict=False):
+        for thread in Path(f"/proc/{node.pid}/task").iterdir():
+            os.sched_setaffinity(int(thread.name), [core])
+    started = [Process(target=read_heavily, args=[cluster.client_file, n]) for n in range(readers)]
+    for process in started:
+        process.start()
+    time.sleep(3)
+    return started
 
 
 def cpu_s(cluster: local.LocalCluster) -> list[float]:
@@ -94,9 +117,11 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=67)
     parser.add_argument("--cells-each", type=float, default=1e6)
     parser.add_argument("--closes", type=int, default=3)
+    parser.add_argument("--readers", type=int, help="who scan the whole day. Even 0 pins each node to a core")
     parser.add_argument("--set", action="append", default=[])
     options = parser.parse_args()
     cluster, files = start(options.folder, options.nodes, options.set), options.nodes // 3
+    readers = list[Process]()
     try:
         with ProcessPoolExecutor(6) as pool:
             client = source_of(cluster.client_file)
@@ -106,9 +131,10 @@ def main() -> None:
                     pool.map(send, *zip(*((cluster.client_file, cells, *f) for f in day.FILES), strict=True))
                 )
                 send_last_files(pool, cluster, range(day.TAPS, day.TAPS + 3 * files // 2))
-                client.rebuild(day.DAY)
+                client.publish(day.DAY)
+            readers += [] if options.readers is None else start_readers(cluster, options.readers)
             for _ in range(options.closes):
-                before = client.publish(day.DAY)
+                before, began_s = client.publish(day.DAY), time.time()
                 packets = send_last_files(pool, cluster, range(before.receipts, before.receipts + files))
                 used_s, start_s = cpu_s(cluster), time.time()
                 client.publish(day.DAY)
@@ -116,14 +142,16 @@ def main() -> None:
                 answers = [ask_hypersum(cluster.client_file, query, 1 << 27) for query in ("stats", "row")]
                 end_s, used = time.time(), [b - a for a, b in zip(used_s, cpu_s(cluster), strict=True)]
                 assert answers[0][0] == before.packets + packets
-                print(
-                    f"published {published_s:.2f} s, answers {end_s - start_s:.2f} s; CPU ms for each node: "
-                    f"median {1000 * median(used):.0f}, worst {1000 * max(used):.0f}",
-                    client.manifest(day.DAY).timeline,
+                times = (
+                    f"{start_s - began_s:.2f} s, published {published_s:.2f}, answers {end_s - start_s:.2f}"
                 )
+                cpu = f"median {1000 * median(used):.0f}, worst {1000 * max(used):.0f}"
+                print(f"sent in {times}; CPU ms for each node: {cpu}", client.manifest(day.DAY).timeline)
                 spans = spans_of(options.folder, start_s, end_s)
             report(spans, start_s, options.nodes)
     finally:
+        for reader in readers:
+            reader.kill()
         stop([node.pid for node in cluster.nodes])
 
 

@@ -74,8 +74,9 @@ def sum_tiles(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Iterator[Cells]:
 def summarize_sum(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Summary:
     """Summarize the sum over [lo, hi) without writing it."""
     outlines = Outlines()
-    for cells in sum_tiles(inputs, lo, hi):
-        outlines.take(cells)
+    for span in _spans(inputs, lo, hi, ENCODED_SPAN_BLOCKS):
+        addends = Addends(span.inputs)
+        addends.outline_sum(span.lo, span.hi, outlines[addends.section])
     return outlines.summary()
 
 

@@ -106,6 +106,12 @@ class Addends:
         out = Cells.allocate(self.section, self._cells)
         return out[: self._add(lo, hi, out, _NOTHING, _NOTHING, _NOTHING)]
 
+    def outline_sum(self, lo: bytes, hi: bytes, outline: Records) -> None:
+        """Take the sum into `outline` while it is in cache, and keep none of it."""
+        self._add(
+            lo, hi, Cells.allocate(self.section, self._step_cells + BLOCK_CELLS), _NOTHING, _NOTHING, outline
+        )
+
     def encode_sum(
         self, lo: bytes, hi: bytes, max_cells: int, outline: Records | None
     ) -> tuple[list[StoredBlock], bytes | None]:

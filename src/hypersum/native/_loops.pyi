@@ -63,8 +63,8 @@ def sum_blocks(
 
     8 spare bytes end the bits. Blocks in key order form one input, and `windows` and `spare` hold a
     block of each input. `outputs` are a plan, room and an outline, as for `pack` and `outline`. With an
-    empty plan, the sum is left in `out` and its size returned. Otherwise `out` needs only a block more
-    than `windows`. The outline may be empty too.
+    empty plan and an empty outline, the sum is left in `out` and its size returned. Otherwise `out`
+    needs only a block more than `windows`.
     """
 
 def use_vectors(most_bits: int, /) -> int:

@@ -127,7 +127,7 @@ static PyObject *py_sum_blocks(PyObject *module, PyObject *args) {
     PyObject *result = NULL;
     if (ready == count && count > BLOCKS && runs[WINDOWS].size >= input_count * largest &&
         (input_count == 1 || job.spare.size >= step) &&
-        job.sum.size >= (out.plan ? least(cells, step + BLOCK_CELLS) : cells)) {
+        job.sum.size >= (out.plan || job.summary ? least(cells, step + BLOCK_CELLS) : cells)) {
         int64_t value, words = calls->words;
         for (size_t i = 0; i < input_count; i++)
             inputs[i].window = slice(words, runs[WINDOWS], i * largest, (i + 1) * largest);

@@ -59,8 +59,10 @@ int64_t sum_blocks(int words, const Summing *job, Input *inputs, size_t count, P
         if (filled > 1) added = add_parts(words, parts, filled, end, job->spare);
         if (added == OVERFLOWED) return OVERFLOWED;
         held += added, ended = !filled;
-        if (!out) continue;
         Run cells = slice(words, job->sum, 0, held);
+        if (!out && job->summary && !outline(words, cells, job->summary)) return TOTAL_OVERFLOWED;
+        if (!out && job->summary) held = 0;
+        if (!out) continue;
         int64_t stopped = pack_planned(words, &cells, ended, out, job->summary);
         if (stopped) return stopped;
         if (cells.size < held) held = copy(words, cells, job->sum);

@@ -17,7 +17,8 @@ from hypersum.plan.tree import Task
 
 TASKS_PER_CORE = 4  # Some compute while others wait, and those that start together share their inputs.
 SLOW_S = 0.7  # No attempt is slow before this,
-SLOW_FACTOR = 3  # nor before this many times the median of its level.
+SLOW_FACTOR = 3  # nor before this many times the median of its level,
+SLOW_S_EACH = 6e-7  # nor before this for each unit of its weight, unless its worker is down.
 MAX_ATTEMPTS_AT_ONCE = 3
 MAX_FAILURES = 8
 LONG_QUEUE = 6  # A task this far back is done sooner elsewhere, though its old tile must then travel.
@@ -50,6 +51,7 @@ class Schedule:
         self._cores = {worker.id: worker.cores for worker in (*team, *guests)}
         self._free = {worker: TASKS_PER_CORE * cores for worker, cores in self._cores.items()}
         self._queues: dict[str, deque[Task]] = {worker: deque() for worker in self._cores}
+        self._down: Collection[str] = ()
         self._blocked: list[Task] = []  # Waiting for a lost partial to be made again.
         self._running: dict[int, list[Attempt]] = defaultdict(list)
         self._took_s: dict[int, list[float]] = defaultdict(list)
@@ -68,7 +70,10 @@ class Schedule:
         """Queue each task near its inputs, unless that would overload a worker."""
         load = dict.fromkeys(self._cores, 0.0)
         fair = sum(task.stretch.weight for task in tasks) / sum(map(self._cores.__getitem__, self._team))
-        for task in sorted(tasks, key=lambda task: (not task.pinned, -task.stretch.weight)):
+        # Pinned tasks stay in key order, so that those which are stolen are neighbours too.
+        for task in sorted(
+            tasks, key=lambda task: (not task.pinned, 0 if task.pinned else -task.stretch.weight)
+        ):
             near = [w for w in task.near if self._may(w, task) and (task.pinned or load[w] <= fair)]
             worker = near[0] if near and task.pinned else min(near or self._team, key=load.__getitem__)
             load[worker] += (task.stretch.weight + 1) / self._cores[worker]
@@ -77,6 +82,7 @@ class Schedule:
 
     def start(self, now_s: float, down: Collection[str]) -> list[Attempt]:
         """Return the attempts to start now."""
+        self._down = down
         usable = [w for w in self._free if w not in down and self._rests_until_s.get(w, 0) <= now_s]
         if all(worker in down for worker in self._team):
             raise Unavailable(f"no worker of {', '.join(self._team)} answers")
@@ -159,14 +165,15 @@ class Schedule:
         return task.id not in self.results
 
     def _steal(self, worker: str, now_s: float, *, far: bool) -> Task | None:
-        """Take from the end of the longest queue. A task with an old tile leaves it only if kept waiting."""
+        """Take from the end of the longest queue. A pinned task leaves its owner only if kept waiting."""
         for owner, queue in sorted(self._queues.items(), key=lambda pair: -len(pair[1])):
             waited_s = now_s - self._progressed_s.get(owner, 0)
             for task in list(reversed(queue)):
-                stuck = (
-                    waited_s > (self._limit_s(task.level) if task.pinned else SLOW_S)
-                    or len(queue) > LONG_QUEUE
-                )
+                if task.pinned and owner not in self._down:
+                    stuck = waited_s > self._limit_s(task.level) * (1 if worker in task.near else 2)
+                else:
+                    stuck = waited_s > SLOW_S
+                stuck |= len(queue) > LONG_QUEUE and not task.kept
                 near = worker in task.near and (stuck or not task.pinned or owner != task.near[0])
                 movable = far and (stuck or owner not in task.near or task.period is None)
                 if (near or movable) and self._may(worker, task):
@@ -179,14 +186,18 @@ class Schedule:
         took = self._took_s.get(level)
         return max(SLOW_S, SLOW_FACTOR * took[len(took) // 2]) if took else 2 * SLOW_S
 
+    def _is_slow(self, attempts: Sequence[Attempt], now_s: float) -> bool:
+        task = attempts[0].task
+        limit_s = max(self._limit_s(task.level), SLOW_S_EACH * task.stretch.weight)
+        absent = all(attempt.worker in self._down for attempt in attempts)
+        return now_s - attempts[-1].started_s > (SLOW_S if absent else len(attempts) * limit_s)
+
     def _slow(self, now_s: float) -> list[Task]:
-        limit_s = {level: self._limit_s(level) for level in self._took_s}
         return [
             task
             for attempts in self._running.values()
             if 0 < len(attempts) < MAX_ATTEMPTS_AT_ONCE and (task := attempts[0].task).id not in self.results
-            if now_s - attempts[-1].started_s > len(attempts) * limit_s.get(task.level, 2 * SLOW_S)
-            if self._is_ready(task)
+            if self._is_slow(attempts, now_s) and self._is_ready(task)
         ]
 
     def _begin(self, task: Task, worker: str, now_s: float) -> Attempt:
