@@ -92,11 +92,11 @@ class Judge:
             row |= {"seconds": max(times), "median_s": median(times)}
         if step.all(Sent) and (packets := sum(self._truth.packets) - before):
             row |= self._sent(step, packets)
-        if step.name in ("close", "publish", "rebuild"):
+        if step.name in ("close", "live", "publish", "rebuild"):
             self._expect(step, "publications", len(step.all(Published)), 1)
         for published in step.all(Published):
             row |= self._published(step, published)
-        if step.name == "close":
+        if step.name in ("close", "live"):
             row |= self._close(step)
         return row | (self._verified(step) if step.name == "verify" else {})
 
@@ -108,7 +108,8 @@ class Judge:
         if step.name == "backlog":
             row |= {"seconds": times[-1], "Mpps_a_node": packets / times[-1] / len(step.job.nodes) / 1e6}
         slowest = f"machine {sent[-1].machine}, {sent[-1].file}, {sent[-1].size / 1e6:.0f} MB"
-        return row | {"slowest": slowest, "slowest_file": sent[-1].file, "costs": _costs(step, packets)}
+        costs = {} if step.name == "live" else _costs(step, packets)  # Most of those came before the step.
+        return row | {"slowest": slowest, "slowest_file": sent[-1].file, "costs": costs}
 
     def _published(self, step: Step, published: Published) -> Row:
         if self._truth.fan_out:

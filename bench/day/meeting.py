@@ -26,6 +26,10 @@ class Go(msgspec.Struct, frozen=True):
     coordinator: int  # Its machine, if the step needs to know.
 
 
+def sleep_until(at_s: float) -> None:
+    time.sleep(max(0, at_s - time.time()))
+
+
 def _lines(connection: socket.socket) -> BinaryIO:
     connection.settimeout(PATIENCE_S)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

@@ -21,14 +21,11 @@ class Began(Struct, tag=True):
 
 class Sent(Struct, tag=True):
     machine: int
-    tap: str
     file: str  # The last that was acknowledged.
-    files: int
     size: int
     acknowledged_s: float
-    ended_s: float  # The command has signed off, and ended.
-    cpu_s: float
-    memory_bytes: int
+    cpu_s: float = 0
+    memory_bytes: int = 0
 
 
 class Offered(Struct, tag=True):

@@ -3,8 +3,6 @@
 import json
 import os
 import random
-import subprocess
-import sys
 import threading
 import time
 from collections import Counter
@@ -12,9 +10,9 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from bench.day import files, floor, reports
+from bench.day import files, floor, reports, senders
 from bench.day.job import MIXES, ZONES, Capture, Job, Machine
-from bench.day.meeting import Go, Meeting
+from bench.day.meeting import Go, Meeting, sleep_until
 from bench.day.node import Meter, OwnNode
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
@@ -29,6 +27,7 @@ STEPS = (
     "floor",
     "backlog",
     "close",
+    "live",
     "publish",
     "rebuild",
     "verify",
@@ -38,7 +37,7 @@ STEPS = (
 CONDITIONS = ("", "kill", "pause", "zone", "slow", "readers")
 FLOOR_TRIES = 3
 FAULT_AFTER_S = 1.5  # Into a close, when its uploads are under way.
-AHEAD_S = {"slow": 10.0, "readers": 3.0}  # These begin before the close.
+AHEAD_S = {"slow": 10.0, "readers": 3.0, "live": 10.0}  # These begin before the close.
 SLOW_MACHINES = 3
 READERS = 30
 READER_PAUSE_S = 0.25
@@ -50,10 +49,6 @@ def parse(step: str) -> tuple[str, str, str]:
     if name not in STEPS or (name in ("floor", "close") and (first not in MIXES or second not in CONDITIONS)):
         raise HypersumError(f"{step!r} is not a step: bench/README.md lists them")
     return name, first, second
-
-
-def sleep_until(at_s: float) -> None:
-    time.sleep(max(0, at_s - time.time()))
 
 
 def failing(job: Job, condition: str, coordinator: int, close: int) -> Sequence[int]:
@@ -90,6 +85,8 @@ class Run:
         for name, mix, _ in steps:
             if name == "start":
                 closes.clear()
+            if name == "live":
+                name, mix = "close", "equal"
             wanted = self._own if name == "backlog" else []
             if name in ("floor", "close") and self._machine.is_tap:
                 wanted = [self._job.last_file(self._machine.index, mix, closes[mix] * (name == "close"))]
@@ -188,21 +185,32 @@ class Run:
                         self._reports.append(reports.Probed(machine.index, time.time() - go.at_s))
 
     def _send(self, captures: Sequence[Capture], at_s: float, *options: str) -> None:
-        """Run the real command, start-up included."""
-        machine, paths = self._machine, [files.path(self._machine, capture) for capture in captures]
-        command = [sys.executable, "-m", "hypersum", "send", "--store", machine.client_file, "--json"]
-        command += ["--timeout", str(self._timeout_s), *options, *paths]
-        sleep_until(at_s)
-        with self._recording_failure(), subprocess.Popen(command, stdout=subprocess.PIPE) as process:
-            acks = [(time.time(), json.loads(line)) for line in process.stdout or ()]
-            _, status, usage = os.wait4(process.pid, 0)
-            got = status, sum(ack["packets"] for _, ack in acks)
-            if got != (0, sum(capture.file.packets for capture in captures)):
-                raise HypersumError(f"`send` ended with status {got[0]}, and {got[1]} packets acknowledged")
-            (acknowledged_s, last), size = acks[-1], sum(path.stat().st_size for path in paths)
-            what = captures[-1].file.tap, Path(last["file"]).name, len(acks), size
-            used = usage.ru_utime + usage.ru_stime, usage.ru_maxrss * 1024
-            self._reports.append(reports.Sent(machine.index, *what, acknowledged_s, time.time(), *used))
+        with self._recording_failure():
+            self._reports.append(senders.send(self._machine, captures, at_s, self._timeout_s, options))
+
+    def _live(self) -> None:
+        """Close files that `send --watch` has followed while they were written."""
+        machine, job, number = self._machine, self._job, self._closes["equal"]
+        self._closes["equal"] += 1
+        with ExitStack() as stack, self._cluster() as cluster:
+            before = cluster.call(api.GetDay(self._day)).packets if machine.is_client else 0
+            self._meeting.release()
+            if machine.is_tap:
+                capture = job.last_file(machine.index, "equal", number)
+                close_file = stack.enter_context(senders.watching(machine, capture))
+            written = before + len(job.taps) * (job.traffic.file_packets - senders.HELD_PACKETS)
+            give_up_s = time.time() + self._timeout_s
+            while machine.is_client and cluster.call(api.GetDay(self._day)).packets < written:
+                if time.time() > give_up_s:
+                    raise HypersumError(f"the open files are not counted after {self._timeout_s:g} s")
+                time.sleep(0.5)
+            with self._together(AHEAD_S["live"]) as go:
+                if machine.is_tap:
+                    with self._recording_failure():
+                        self._reports.append(close_file(go.at_s))
+                self._publish_after(job.taps, go.at_s)
+                if machine.is_tap:
+                    self._reports.append(reports.Offered(files.truth(machine, [capture])))
 
     def _backlog(self) -> None:
         offered = [reports.Offered(files.truth(self._machine, self._own))] if self._own else []
@@ -243,13 +251,13 @@ class Run:
         view = View.open(cluster, Selection((self._day,)))
         return view, check.ask(view, self._job.traffic, samples)
 
-    def _publish_after(self, senders: range, at_s: float, *, rebuild: bool = False) -> None:
-        """Have the day published once the senders have ended, and read the answers with a new client."""
+    def _publish_after(self, taps: range, at_s: float, *, rebuild: bool = False) -> None:
+        """Have the day published once those taps have ended, and read the answers with a new client."""
         if not self._machine.is_client:
-            return self._meeting.gather(among=senders)
+            return self._meeting.gather(among=taps)
         with self._cluster() as cluster, self._recording_failure():
             sleep_until(at_s)
-            self._meeting.gather(among=senders)
+            self._meeting.gather(among=taps)
             requested_s = time.time()
             (cluster.rebuild if rebuild else cluster.publish)(self._day, self._timeout_s)
             published_s = time.time()
