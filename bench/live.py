@@ -91,6 +91,10 @@ def peak_mib(pid: int) -> int:
     return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) // 1024
 
 
+def written_bytes(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/io").read_text().partition("\nwrite_bytes:")[2].split()[0])
+
+
 def write(plan: Plan, tap: int, folder: Path) -> Iterator[float]:
     """Write a tap's files and then the next day's first packet. Yield when each write is due."""
     written = 0.0
@@ -214,6 +218,9 @@ def run_local(args: argparse.Namespace) -> dict[str, Any]:
                 for n, then in zip(cluster.nodes, before, strict=True)
             ]
             found, results = observed.result(), list(taps)
+        found["written_bytes_a_packet"] = round(
+            sum(written_bytes(n.pid) for n in cluster.nodes) / found["packets"]
+        )
     found |= {key: max(result[key] for result in results) for key in results[0]}
     return found | {"node_cores": round(sum(cores), 2), "busiest_node": round(max(cores), 2)}
 

@@ -23,7 +23,7 @@ from hypersum.errors import InvariantError, Refused
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.work.pieces import first_carry
 
-READ_BYTES = 2**20
+READ_BYTES = 2**17
 APPEND_BYTES = 12 * 2**20  # Compressed. It is held in memory, and one node counts it.
 APPEND_CONTENT_BYTES = 2**27  # However well it compresses.
 
