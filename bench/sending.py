@@ -233,8 +233,8 @@ def drops(options):
             time.sleep(5)
             subprocess.run(["nft", "delete table ip cut"], check=True)
 
-    def counted(exchange, method, route, size, chunks, on_written):
-        return run(exchange, method, route, size, (sent.append(len(c)) or c for c in chunks), on_written)
+    def counted(exchange, method, route, size, chunks):
+        return run(exchange, method, route, size, (sent.append(len(c)) or c for c in chunks))
 
     def connect(address, timeout_s, _, connect=socket.create_connection):
         return connect(address, timeout_s, (TAP_HOST, 0))

@@ -222,7 +222,7 @@ def test_an_acknowledged_shard_cannot_be_replaced(client, day, monkeypatch):
     for put in (job for job in puts if isinstance(job, spreading.Put)):
         exchange = upload.Exchange(client._transport, put.endpoint, 60)
         with pytest.raises(Corrupt, match="other bytes"):
-            exchange.run("PUT", put.head.path("/v1"), len(data), [data[::-1]], lambda: None)
+            exchange.run("PUT", put.head.path("/v1"), len(data), [data[::-1]])
     assert client.capture(client.receipts(day)[0]).read() == data
 
 

@@ -24,7 +24,7 @@ def put(fakes):  # noqa: F811
     def put(route, silence_s=30, on_exchange=lambda _: None):
         node = fakes.node(upload=route)
         on_exchange(exchange := Exchange(fakes.client(node)._transport, f"disk@{node.address}", silence_s))
-        return msgspec.msgpack.decode(exchange.run("PUT", "/v1/shards/00", len(DATA), [DATA], lambda: None))
+        return msgspec.msgpack.decode(exchange.run("PUT", "/v1/shards/00", len(DATA), [DATA]))
 
     return put
 

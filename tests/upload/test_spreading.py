@@ -10,7 +10,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from hypersum.client import spreading
+from hypersum.client import link
 from hypersum.client.progress import PIECE_BYTES, Progress, cut
 from hypersum.client.spreading import Ask, Put, Reach, Spreading
 from hypersum.errors import Busy, Corrupt, Refused, Unavailable
@@ -109,7 +109,6 @@ class World:
         if isinstance(job, Put):
             self.sent += job.head.size
             yield from self.work(job.node, PUT_S * job.head.size / PIECE_BYTES)
-            self.sender.on_written(job)
             return f"{job.node} {job.head.blob(job.head.ticket.decode())}".encode()
         if isinstance(job.call, CountPiece):
             return (yield from self.count(job))
@@ -207,7 +206,8 @@ def test_a_file_that_is_too_large_is_refused_before_anything_is_sent():
         Spreading("tap", "name", 2**37 + 1).jobs(0)
 
 
-def test_idle_nodes_make_all_parity_but_that_of_the_last_runs():
+def test_idle_nodes_make_all_parity_but_that_of_the_last_runs(monkeypatch):
+    monkeypatch.setitem(globals(), "COUNT_S", PUT_S / 20)  # The counting keeps up with the link.
     world = World(size := 960 * MIB, idle=True)
     assert world.run() == ACK and world.sent == size + 2 * sum(map(max, cut(size)[-2:]))
 
@@ -242,10 +242,10 @@ def test_ten_gigabytes_get_through_a_link_that_keeps_dropping():
     assert world.run() == ACK and world.sent < 1.15 * 1.5 * size
 
 
-@pytest.mark.parametrize("streams", [3, spreading.STREAMS])
+@pytest.mark.parametrize("streams", [3, link.STREAMS])
 def test_a_restarted_sender_goes_on_from_its_progress(monkeypatch, streams):
     """It repeats the shards that were on their way, which in so large a file are twice the usual size."""
-    monkeypatch.setattr(spreading, "STREAMS", streams)
+    monkeypatch.setattr(link, "STREAMS", streams)
     world = World(size := 2000 * MIB)
     assert not world.run(until_s=45 / streams)
     saved = records.decode(records.encode(world.sender.progress), Progress)

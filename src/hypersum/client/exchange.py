@@ -9,7 +9,7 @@ import select
 import socket
 import ssl
 import termios
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from contextlib import suppress
 from http.client import HTTPSConnection
 from time import monotonic
@@ -41,16 +41,11 @@ class Exchange:
             with suppress(OSError):
                 socket.socket.shutdown(link, socket.SHUT_RDWR)  # Beneath TLS, which is another thread's.
 
-    def run(
-        self,
-        method: str,
-        path: str,
-        size: int,
-        chunks: Iterable[Bytes],
-        on_written: Callable[[], None] = lambda: None,
-    ) -> msgspec.Raw:
-        connection = self._connection = self._transport.take(self._address, self._silence_s)
+    def run(self, method: str, path: str, size: int, chunks: Iterable[Bytes]) -> msgspec.Raw:
+        link, heard_s = self._transport.link, monotonic()
         try:
+            connection = self._connection = self._transport.take(self._address, self._silence_s)
+            link.note_gap(monotonic() - heard_s, monotonic())
             if self._cancelled:
                 raise Unreachable(f"{self._address}: no longer wanted")
             headers = {**self._transport.headers, "Content-Length": str(size), DISK_HEADER: self._disk}
@@ -68,11 +63,17 @@ class Exchange:
             with network_errors(self._address):
                 connection.sock.settimeout(self._silence_s)
                 connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
-                on_written()
+                heard_s, parts = monotonic(), []
                 check(response := connection.getresponse())
-                value = unwrap(b"".join(read_body(response)))
-        except BaseException:
-            connection.close()
+                for part in read_body(response):
+                    link.note_gap(monotonic() - heard_s, heard_s := monotonic())
+                    parts.append(part)
+                value = unwrap(b"".join(parts))
+        except BaseException as error:
+            if isinstance(error.__cause__, TimeoutError):  # The next to fall silent gets a little longer.
+                link.note_gap(0.7 * self._silence_s, monotonic())
+            if self._connection:
+                self._connection.close()
             raise
         self._connection = None
         if self._cancelled:

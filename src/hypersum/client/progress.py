@@ -12,6 +12,7 @@ from hypersum.protocol.uploads import Placement, Target
 
 PIECE_BYTES = 2**24
 LATE_RUNS = 2  # A node needs a second or more for a stripe's parity, so the sender makes that of the last.
+SHORT_RUNS = 4  # And all of a shorter file's, which spends less time being sent than being counted.
 MAX_FILE_BYTES = 2**37  # Its receipt then has about 2 MiB, which any catalog can hold.
 
 
@@ -107,6 +108,7 @@ class Progress(Struct):
 
     def place(self, placements: Iterable[Sequence[Placement]]) -> None:
         """Give the first runs that have no place one each."""
+        late = self.runs if len(self.runs) <= SHORT_RUNS else self.runs[-LATE_RUNS:]
         left, runs = iter(placements), list[Run]()
         for run in self.runs:
             offered = () if run.shards else next(left, ())
@@ -114,7 +116,7 @@ class Progress(Struct):
             if sum(placement.pieces for placement in offered) != len(run.sizes):
                 runs.append(run)
             else:
-                runs += run.placed(offered, is_late=self.all_cut and run in self.runs[-LATE_RUNS:])
+                runs += run.placed(offered, is_late=self.all_cut and run in late)
         self.runs, self.settled = runs, 0
 
     def run_of(self, piece: int) -> Run:

@@ -6,13 +6,15 @@ whatever `jobs` returns, cancels what it no longer returns, and reports each out
 
 import os
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from itertools import islice
 from math import inf
 from typing import Any
 
 from msgspec import Struct
 
-from hypersum.client.progress import Progress, Run
+from hypersum.client.link import MAX_SILENCE_S, Link
+from hypersum.client.progress import Progress, Run, Shard
 from hypersum.client.stragglers import Stragglers
 from hypersum.errors import Busy, Corrupt, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.plan.receipt import Ack, Parent
@@ -20,15 +22,13 @@ from hypersum.protocol import uploads
 from hypersum.protocol.stripes import shard_size
 from hypersum.protocol.uploads import CountPiece, EndUpload, OpenUpload, Protect, PutShard, Target
 
-STREAMS = 6  # Shards on their way at once. A busy node takes only 20 MB/s of one.
 AHEAD_PIECES = 8  # Stored but not counted, beyond which a sender has time to spare.
-# A shard takes about ten round trips to connect and to reach full speed, so a far sender needs more.
-ROUND_TRIP_A_STREAM_S, MAX_STREAMS = 0.01, 16
+COUNTS_AHEAD = 4  # Calls that wait for a carry.
+OVERTAKE_EVERY = 16  # Shards. In a crowded cluster many nodes look slow, and more would make it worse.
 OPEN_RUNS = 8  # How far sending may run ahead of counting.
 RUNS_AT_ONCE = 4  # In one call for places. A tap's usual file then needs no coordinator until its end.
 RENEW_S = uploads.LEASE_S / 4
 IDLE_RENEW_S = 1.5  # While no node is at work on an upload, only this shows that it is under way.
-SILENCE_S, MAX_SILENCE_S = 1.25, 15.0  # A node that is at work says so twice a second.
 PROOF_S = 1.0  # A reply this soon after a failure shows that the link was up.
 NODE_FAULTS = 3  # Failures of one upload that no outage explains, such as a bad disk's.
 
@@ -78,7 +78,7 @@ class Spreading:
         """`size` is None while it is unknown. The first `arrived` bytes can be read already."""
         self.progress = progress or Progress()
         self.ack: Ack | None = None
-        self.round_trip_s = 0.0
+        self.link = Link()  # A driver of several uploads gives them the same.
         self.own_node = ""  # The sender, if it is a node.
         self.resumable = False  # Its driver has saved the progress.
         self.setbacks = 0  # Failures since a shard was last stored.
@@ -86,26 +86,18 @@ class Spreading:
         self._opening: OpenUpload | None = None
         self._reaching: Reach | None = None
         self._renewed_s = -inf
-        self._sending: dict[Put, bool] = {}  # Whether its bytes have all been handed to the network.
+        self._sending: list[Put] = []
         self._stragglers = Stragglers[Put | Ask]()
         self._failures: Counter[str] = Counter()
         # When each of these failed. It may be our own link that is down, until something else answers.
         self._doubted: dict[str, float] = {}
-        self._faults, self._doubts = 0, 0.0
-
-    @property
-    def _streams(self) -> int:
-        return min(MAX_STREAMS, STREAMS + int(self.round_trip_s / ROUND_TRIP_A_STREAM_S))
+        self._faults, self._may_overtake, self._now_s = 0, 1.0, 0.0
 
     def silence_s(self, node: str) -> float:
-        """Return how long to bear a node's silence. Where many fall silent, the cause is load or the link."""
-        return min(
-            MAX_SILENCE_S,
-            (SILENCE_S + 2 * self.round_trip_s) * (1 + self._doubts / 8) * 2 ** min(self._failures[node], 4),
-        )
+        return min(MAX_SILENCE_S, self.link.silence_s(self._now_s) * 2.0 ** min(self._failures[node], 4))
 
     def jobs(self, now_s: float) -> list[Job]:
-        progress = self.progress
+        progress, self._now_s = self.progress, now_s
         # Silence is noticed first: a stopped node holds up the count before its own too.
         for job in self._stragglers.late(now_s, self.silence_s("")):
             self._overtake(job, now_s)
@@ -119,11 +111,12 @@ class Spreading:
         puts = sorted(
             (put for at in window for put in self._puts(progress.runs[at])), key=lambda put: put.rank
         )
-        self._sending = {put: self._sending[put] for put in puts if put in self._sending}
-        for put in puts:
-            if list(self._sending.values()).count(False) < self._streams and put.node not in self._doubted:
-                self._sending.setdefault(put, False)
-        asks = [ask for at in window for ask in self._asks(at)]
+        self.link.sending.add(self) if puts else self.link.sending.discard(self)
+        self._sending = [put for put in puts if put in self._sending]
+        waiting = [put for put in puts if put not in self._sending and put.node not in self._doubted]
+        self._sending += waiting[: max(0, self.link.streams() - len(self._sending))]
+        uncounted = (entry for at in window for entry in progress.uncounted(at))
+        asks = [*self._counts(islice(uncounted, COUNTS_AHEAD)), *self._protections(window)]
         if progress.all_cut and progress.settled == len(progress.runs):
             asks.append(self._ending())
         asks = [ask for ask in asks if ask.node not in self._doubted]
@@ -152,7 +145,7 @@ class Spreading:
         unplaced = tuple(len(run.sizes) for run in ahead if not run.shards)
         unsent = sum(bool(run.shards) and not run.shards[0].kept for run in ahead)
         needs_places = unplaced and (
-            4 * unsent <= self._streams + 1 or not all(run.shards for run in ahead[:2])
+            4 * unsent <= self.link.streams() + 1 or not all(run.shards for run in ahead[:2])
         )
         wait_s = IDLE_RENEW_S if self._reaching else RENEW_S
         if not (needs_places or self._doubted or now_s - self._renewed_s > wait_s):
@@ -182,16 +175,21 @@ class Spreading:
                     run.is_late and index >= len(run.sizes),
                 )
 
-    def _asks(self, at: int) -> Iterator[Ask]:
-        run, ticket = self.progress.runs[at], self.progress.ticket
-        for index, piece, after in self.progress.uncounted(at):
+    def _counts(self, uncounted: Iterable[tuple[int, Shard, Shard | None]]) -> Iterator[Ask]:
+        for index, piece, after in uncounted:
             next_node = after.target.node if after else None
             if piece.kept and not (piece.count and next_node in self._doubted):
-                count = CountPiece(ticket, index, piece.kept, next_node, self._parent)
+                count = CountPiece(self.progress.ticket, index, piece.kept, next_node, self._parent)
                 yield Ask(piece.target.endpoint, piece.target.node, count)
-        if run.delegated and all(kept := tuple(piece.kept for piece in run.pieces)):
+
+    def _protections(self, window: range) -> Iterator[Ask]:
+        for run in (self.progress.runs[at] for at in window):
+            if not (run.delegated and all(kept := tuple(piece.kept for piece in run.pieces))):
+                continue
             targets = [shard.target for shard in run.shards[len(kept) :]]
-            call = Protect(ticket, run.first_piece, kept, tuple(target.node for target in targets))
+            call = Protect(
+                self.progress.ticket, run.first_piece, kept, tuple(target.node for target in targets)
+            )
             yield Ask(targets[0].endpoint, targets[0].node, call)
 
     def _ending(self) -> Ask:
@@ -223,17 +221,15 @@ class Spreading:
 
     def _overtake(self, job: Put | Ask, now_s: float) -> None:
         """Give a slow node's job to a spare, if there is one."""
+        if self._may_overtake < 1:
+            return
+        self._may_overtake -= 1
         self._stragglers.end(job, now_s)
         if isinstance(job, Ask) and isinstance(job.call, Protect):
             self.progress.run_of(job.call.first_piece).delegated = False
         else:
             self._failures[job.node] = max(1, self._failures[job.node])
             self._move_from(job.node)
-
-    def on_written(self, put: Put) -> None:
-        """Its bytes have left, so the next may start while its node syncs them."""
-        if put in self._sending:
-            self._sending[put] = True
 
     def on_reply(self, job: Job, reply: Any, now_s: float) -> None:
         if isinstance(job, Reach):
@@ -260,7 +256,7 @@ class Spreading:
         if isinstance(job, Put):
             self.progress.run_of(job.head.first_piece).shards[job.head.index].kept = reply
             self._failures[job.node] = self.setbacks = 0
-            self._doubts *= 0.9
+            self._may_overtake = min(2, self._may_overtake + 1 / OVERTAKE_EVERY)
         elif isinstance(job.call, CountPiece):
             self._on_count(job.call, reply, now_s)
         elif isinstance(job.call, Protect):
@@ -294,8 +290,8 @@ class Spreading:
         progress.place(lease.placements)
         for node in call.doubted:
             del self._doubted[node]
-        for node in lease.down:
-            self._give_up_on(node)
+        for node in lease.down:  # What it has finished stands for now, since it may soon be back.
+            self._failures[node] = max(2, self._failures[node])
         for node in call.doubted | lease.down:
             if self._failures[node] > 1:
                 self._move_from(node)
@@ -318,7 +314,7 @@ class Spreading:
         progress = self.progress
         self._stragglers.drop(job)
         if isinstance(job, Put):
-            self._sending.pop(job, None)
+            self._sending = [put for put in self._sending if put != job]
         elif isinstance(job.call, Protect):
             progress.run_of(job.call.first_piece).delegated = False  # Any of six nodes may be the cause.
             return
@@ -338,7 +334,6 @@ class Spreading:
         if node not in self._doubted:
             self._doubted[node] = now_s
             self._failures[node] += 1
-            self._doubts += 1
             self.setbacks += 1
         self._move_from(node, kept_too=False)
 

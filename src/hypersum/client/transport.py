@@ -11,6 +11,7 @@ from http.client import HTTPException, HTTPResponse, HTTPSConnection, Incomplete
 
 import msgspec
 
+from hypersum.client.link import Link
 from hypersum.errors import Denied, HypersumError, Unavailable, from_status
 from hypersum.forks import per_process
 from hypersum.protocol.config import ClientConfig, host_of
@@ -74,7 +75,7 @@ class Transport:
         if not re.fullmatch(r"[!-~]+", config.token):
             raise Denied("the token is malformed: give it as `hypersum token create` printed it")
         self.cluster = config.ca_certificate  # No two clusters have the same.
-        self.round_trip_s = 0.0  # The least that any connection has had.
+        self.link = Link()
         self.headers = {"Authorization": f"Bearer {config.token}"}
         self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         # Some systems prefer P-384, which makes a handshake five times dearer at both ends.
@@ -95,7 +96,7 @@ class Transport:
             connection.connect()
             info = connection.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RTT_AT + 4)
         round_trip_s = int.from_bytes(info[_RTT_AT:], sys.byteorder) / 1e6
-        self.round_trip_s = min(self.round_trip_s or round_trip_s, round_trip_s)
+        self.link.round_trip_s = min(self.link.round_trip_s or round_trip_s, round_trip_s)
         return connection
 
     def take(self, address: str, timeout_s: float) -> HTTPSConnection:

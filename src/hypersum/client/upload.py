@@ -6,7 +6,6 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
-from functools import partial
 from queue import Empty, SimpleQueue
 from time import monotonic
 from typing import Any, Protocol, TypeVar
@@ -18,7 +17,7 @@ from hypersum.client.exchange import Exchange
 from hypersum.client.progress import is_small
 from hypersum.client.race import pause_s
 from hypersum.client.resuming import Bookmark
-from hypersum.client.spreading import SILENCE_S, Ask, Job, Put, Reach, Spreading
+from hypersum.client.spreading import Ask, Job, Put, Reach, Spreading
 from hypersum.client.transport import Transport, Untrusted
 from hypersum.client.turns import Queue, Turn
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable
@@ -32,7 +31,6 @@ TICK_S = 0.25
 USUAL_S = 15.0
 WHOLE_S = 60.0  # How long a node may keep trying with a whole file.
 DROP_PATIENCE_S = 1.0
-_WRITTEN = object()
 
 
 class Caller(Protocol):
@@ -82,7 +80,7 @@ class Upload:
                 spreading = Spreading(
                     tap, name, body.size, arrived=body.size, parent=parent, progress=bookmark.load()
                 )
-            self._spreading = spreading
+            self._spreading, spreading.link = spreading, self.transport.link
             try:
                 ack = self._drive(bookmark)
             except Exception as error:
@@ -90,6 +88,7 @@ class Upload:
                     self._drop(bookmark)
                 raise
             finally:
+                spreading.link.sending.discard(spreading)
                 self._cancel(set(self._running))
         if bookmark:
             bookmark.remove()
@@ -107,7 +106,7 @@ class Upload:
         chunks = shard_chunks(self._source, 0, [head.size], 0)
         try:
             exchange = Exchange(
-                self.transport, random.choice(endpoints), SILENCE_S + 2 * self.transport.round_trip_s
+                self.transport, random.choice(endpoints), self.transport.link.silence_s(monotonic())
             )
             return msgspec.msgpack.decode(exchange.run("PUT", head.path("/v1"), head.size, chunks), type=Ack)
         except (Unavailable, Untrusted, Corrupt, InvariantError, NotFound):
@@ -133,7 +132,6 @@ class Upload:
     def _drive(self, bookmark: Bookmark | None) -> Ack:
         spreading, told, settled = self._spreading, 0, 0
         while not spreading.ack:
-            spreading.round_trip_s = self.transport.round_trip_s
             wanted = spreading.jobs(monotonic())
             self._cancel(self._running.keys() - set(wanted))
             for job in (job for job in wanted if job not in self._running):
@@ -170,8 +168,6 @@ class Upload:
                 exchange.cancel()
 
     def _report(self, job: Job, outcome: Any) -> None:
-        if outcome is _WRITTEN and isinstance(job, Put):
-            return self._spreading.on_written(job)
         del self._running[job]
         if not isinstance(outcome, Exception):
             return self._spreading.on_reply(job, outcome, monotonic())
@@ -215,8 +211,7 @@ class Upload:
             )
         assert exchange
         if isinstance(job, Put):
-            written = partial(self._events.put, (attempt, _WRITTEN))
-            reply = exchange.run("PUT", job.head.path("/v1"), job.head.size, self._shard(job), written)
+            reply = exchange.run("PUT", job.head.path("/v1"), job.head.size, self._shard(job))
             return msgspec.msgpack.decode(reply, type=bytes)
         request = msgspec.msgpack.encode(job.call)
         reply = exchange.run("POST", job.call.route(), len(request), [request])

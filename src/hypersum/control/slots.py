@@ -22,7 +22,7 @@ USUAL_STEPS = 50
 CHOICES = 4  # Groups to compare. Looking at all would cost nodes times stripes.
 # Work, in units of receiving one shard.
 PIECE_WORK, CODING_WORK, CONTROL_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 3.0, 0.5, 10.0, 100.0
-IDLE_UPLOADS = 4  # Nodes that are at work on fewer, for each core, have time to make parity.
+IDLE_UPLOADS = 1.5  # Nodes that are at work on fewer, for each core, have time to make parity.
 
 
 class _Choice(NamedTuple):

@@ -7,6 +7,7 @@ from collections.abc import Awaitable
 from contextlib import suppress
 
 from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.node.counting import Counting
 from hypersum.node.storage import MAX_READ_BYTES, Storage
 from hypersum.plan.receipt import CAPTURES, Ref
 from hypersum.protocol.api import Member
@@ -31,7 +32,8 @@ def _names(upload: str, index: int) -> tuple[str, str]:
 
 
 class Carries:
-    def __init__(self, storage: Storage) -> None:
+    def __init__(self, storage: Storage, counting: Counting) -> None:
+        self._counting = counting
         self._storage, self._blobs, self._follower = storage, storage.blobs, storage.follower
         self._waiting: dict[tuple[str, int], list[asyncio.Future[bytes]]] = defaultdict(list)
 
@@ -39,7 +41,9 @@ class Carries:
         """Return whether the next node took it. The connection is made while the carry is."""
         try:
             await self._follower.peers.call(target.endpoint, HasBlobs(()))
-            await self._follower.peers.call(target.endpoint, PassCarry(upload, index, await carry))
+            call = PassCarry(upload, index, await carry)
+            with self._counting.first():
+                await self._follower.peers.call(target.endpoint, call)
         except Unavailable:
             await carry
             return False

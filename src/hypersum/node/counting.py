@@ -3,9 +3,9 @@
 import asyncio
 import os
 import threading
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, asynccontextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, contextmanager, suppress
 from typing import BinaryIO, TypeVar
 
 from hypersum.capture.census import PieceCensus
@@ -15,17 +15,16 @@ from hypersum.plan.receipt import LeafEntry, Ref
 from hypersum.work.pieces import Packer
 
 T = TypeVar("T")
-GIVE_WAY_S = 0.1  # About one walk. So a shard gets a few megabytes a second, however many there are.
-WALK_NICENESS = (
-    -10
-)  # Nine times another thread's share. Without it, a busy node's walks took 3 to 8 times as long.
+GIVE_WAY_S = 0.05  # For each megabyte or two of shards, so that they move however many walks there are.
+MOVERS = 2  # Shards that are read at once. With twenty, a turn of the event loop took over a second.
+WALK_NICENESS = -5  # Three times another thread's share.
 WALK_S = 0.4  # A longer one, of a flood that compresses well, mustn't starve heartbeats or other walks.
 PASS_S = 0.05  # How long the sorting waits for the carry to leave.
 COUNTS_PER_CORE = 3  # Each may hold 150 MB.
 
 
 def _set_niceness(thread: int, niceness: int) -> None:
-    with suppress(PermissionError):  # The systemd unit allows it. Without that, only `give_way` helps.
+    with suppress(PermissionError):  # The systemd unit allows it. Without that, only `moving` helps.
         os.setpriority(os.PRIO_PROCESS, thread, niceness)
 
 
@@ -60,7 +59,8 @@ class Counting:
     def __init__(self, storage: Storage, sample_stride: int) -> None:
         self._storage, self._sample_stride = storage, sample_stride
         self.on_leaves: Callable[[Sequence[LeafEntry]], None] = lambda _: None  # Of an upload's piece.
-        self._walks: set[asyncio.Future[None]] = set()  # Those that an upload's next piece waits for.
+        self._walks: set[asyncio.Future[None]] = set()  # And carries on their way.
+        self._moving = asyncio.Semaphore(MOVERS)
         self.use_cores(storage.follower.me.cores)
 
     def use_cores(self, cores: int) -> None:
@@ -72,11 +72,27 @@ class Counting:
         with self._storage.precedence.working():
             return await asyncio.wrap_future(self._threads.submit(work))
 
-    async def give_way(self) -> None:
-        """Let the walks under way have the core. Meanwhile a connection's bytes wait in the kernel."""
+    @asynccontextmanager
+    async def moving(self) -> AsyncIterator[None]:
+        """Take a turn with some of a shard's bytes, after the walks. The rest wait in their senders."""
         self._storage.precedence.note_work()
-        if self._walks:
-            await asyncio.wait(self._walks, timeout=GIVE_WAY_S)
+        async with self._moving:
+            if self._walks:
+                await asyncio.wait(self._walks, timeout=GIVE_WAY_S)
+            yield
+
+    @contextmanager
+    def first(self) -> Iterator[None]:
+        """Have shards give way to a carry, unless its other end holds it up."""
+        loop = asyncio.get_running_loop()
+        self._walks.add(urgent := loop.create_future())
+        urgent.add_done_callback(self._walks.remove)
+        timer = loop.call_later(2 * PASS_S, urgent.cancel)
+        try:
+            yield
+        finally:
+            timer.cancel()
+            urgent.cancel()
 
     @asynccontextmanager
     async def walk(self, passed: threading.Event) -> AsyncIterator[Walk]:

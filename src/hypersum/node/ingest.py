@@ -14,6 +14,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from hypersum.client.bodies import SPOOL_MEMORY_BYTES, Spool, shard_chunks
+from hypersum.client.link import Link
 from hypersum.client.race import pause_s
 from hypersum.client.spreading import Ask, Job, Put, Reach, Spreading
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
@@ -50,7 +51,7 @@ class Ingest:
     ) -> None:
         self.storage, self.follower, self.seals = storage, storage.follower, Seals(secret)
         self.shards = Shards(storage, captures, counting, self.seals)
-        self.acknowledged_packets = 0
+        self.acknowledged_packets, self.link = 0, Link()
         self._captures, self._counting, self._pieces = captures, counting, pieces
         self._long_counts = asyncio.Semaphore(LONG_COUNTS)
         self._counts: dict[tuple[Stored, Parent | None], asyncio.Future[Piece]] = {}
@@ -156,7 +157,7 @@ class _Relay:
     ) -> None:
         self._record = record
         self._ingest, self._spreading, self._spool, self._read = ingest, spreading, spool, read
-        spreading.own_node = ingest.follower.me.id
+        spreading.own_node, spreading.link = ingest.follower.me.id, ingest.link
         self._running: dict[Job, asyncio.Task[Any]] = {}
         self._changed = asyncio.Event()
 
@@ -180,6 +181,7 @@ class _Relay:
                         await self._changed.wait()
             return spreading.ack
         finally:
+            spreading.link.sending.discard(spreading)
             for task in self._running.values():
                 task.cancel()
             if spreading.progress.ticket and not spreading.ack:
@@ -220,8 +222,6 @@ class _Relay:
             else await asyncio.to_thread(next, chunks, b"")
         ):
             yield chunk
-        self._spreading.on_written(put)
-        self._changed.set()
 
 
 async def _fill(spool: Spool, read: ReadBody, end: int, storage: Storage) -> int:

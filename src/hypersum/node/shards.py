@@ -44,7 +44,7 @@ class Shards:
     def __init__(self, storage: Storage, captures: Captures, counting: Counting, seals: Seals) -> None:
         self._storage, self._captures, self._counting, self._seals = storage, captures, counting, seals
         self._blobs, self._follower = storage.blobs, storage.follower
-        self.carries = Carries(storage)
+        self.carries = Carries(storage, counting)
         self._calls: Counter[Ticket] = Counter()
         self._coding = asyncio.Semaphore(PARITY_JOBS)
 
@@ -92,8 +92,8 @@ class Shards:
                     if (size := size + len(chunk)) > head.size:
                         break
                     if size - draft.size >= WRITE_BYTES:
-                        await asyncio.to_thread(write)
-                        await self._counting.give_way()
+                        async with self._counting.moving():
+                            await asyncio.to_thread(write)
                     silence.reschedule(asyncio.get_running_loop().time() + SENDER_SILENCE_S)
             if size != head.size:
                 raise HypersumError(f"{blob} doesn't have the {head.size:,} bytes that were announced")
@@ -211,10 +211,10 @@ class Shards:
         async with aclosing(self._captures.chunks_from(self._member(kept.node), kept.blob)) as chunks:
             async for chunk in chunks:
                 data = memoryview(chunk)[: kept.size - offset]
-                for row, total in made.items():
-                    _loops.add_scaled(total[offset:], data, row[index])
+                async with self._counting.moving():
+                    for row, total in made.items():
+                        _loops.add_scaled(total[offset:], data, row[index])
                 offset += len(data)
-                await self._counting.give_way()
         if offset < kept.size:
             raise Unavailable(f"{kept.blob} was cut on its way")
 

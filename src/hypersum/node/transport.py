@@ -33,9 +33,10 @@ log = logging.getLogger(__name__)
 KEEPALIVE_S = 0.5
 SILENCE_S = 10.0
 SILENCE_IF_DOWN_S = 1.5
-BUFFER_BYTES = 2**20  # aiohttp holds up to twice this for each stream.
+BUFFER_BYTES = 2**19  # aiohttp holds up to twice this for each stream.
 POOLED_BYTES = 2**19  # Moving this much costs more than a new handshake.
 POOLED_COPY_BYTES = 2**23
+STAYS_POOLED = web.RequestKey("stays_pooled", bool)
 PROTOCOL_HEADER = "Hypersum-Protocol"
 
 
@@ -158,7 +159,10 @@ def unpooled_if_large(request: web.Request, response: R) -> R:
     """An idle connection keeps TLS buffers as large as its largest message, and a node has hundreds."""
     # Copies come in small chunks, and from the same few nodes in every round.
     most = POOLED_COPY_BYTES if request.path.startswith("/peer/blobs/") else POOLED_BYTES
-    if max(request.content.total_bytes, response.content_length or 0) > most:
+    if (
+        not request.get(STAYS_POOLED)
+        and max(request.content.total_bytes, response.content_length or 0) > most
+    ):
         response.force_close()
     return response
 

@@ -3,7 +3,7 @@
 import asyncio
 import hmac
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from typing import Any
 
@@ -15,12 +15,12 @@ from hypersum.control import coordinator
 from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Refused, Unavailable
 from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.node.storage import receive
-from hypersum.node.transport import PROTOCOL_HEADER, as_error, keep_alive, peer_route, respond
+from hypersum.node.transport import PROTOCOL_HEADER, STAYS_POOLED, as_error, keep_alive, peer_route, respond
 from hypersum.periods import parse_day
 from hypersum.plan import records
 from hypersum.plan.receipt import Ref, Stored
 from hypersum.protocol import api, uploads
-from hypersum.protocol.messages import PROTOCOL, Read, ReserveFrom
+from hypersum.protocol.messages import PROTOCOL, PassCarry, Read, ReserveFrom
 from hypersum.server import metrics
 from hypersum.server.node import Node
 from hypersum.server.replies import Replies
@@ -153,7 +153,8 @@ class Routes:
     async def _peer_call(
         self, kind: type[api.Call[Any]], handler: Callable[[Any], Awaitable[Any]], request: web.Request
     ) -> web.StreamResponse:
-        call = records.decode(await self._body(request), kind)
+        with self._node.counting.first() if kind is PassCarry else nullcontext():
+            call = records.decode(await self._body(request), kind)
         return await respond(request, partial(handler, call))
 
     async def _put_blob(self, request: web.Request) -> web.StreamResponse:
@@ -169,9 +170,10 @@ class Routes:
             trailer, response = payload.recorded_trailer(), web.StreamResponse()
             response.content_length = max(0, payload.size) + len(trailer)
             await response.prepare(request)
-            while chunk := await asyncio.to_thread(payload.read, SEND_BYTES):
+            for _ in range(0, payload.size, SEND_BYTES):
+                async with self._node.counting.moving():
+                    chunk = await asyncio.to_thread(payload.read, SEND_BYTES)
                 await response.write(chunk)
-                await self._node.counting.give_way()
             await response.write_eof(trailer)
         return response
 
@@ -210,6 +212,7 @@ class Routes:
 
     async def _put_shard(self, request: web.Request) -> web.StreamResponse:
         head = uploads.PutShard.parse(request.match_info["head"])
+        request[STAYS_POOLED] = head.index < head.pieces  # The call to count it follows.
         return await respond(
             request, partial(self._node.ingest.shards.keep, head, request.content.iter_any())
         )
