@@ -40,6 +40,7 @@ log = logging.getLogger(__name__)
 TICK_S = 0.25
 ABORT_AFTER_S = 3.0  # An upload's id is leased, or in its nodes' reports, well within this.
 REST_FACTOR = 10  # Routine audits take at most a tenth of a large cluster's coordinator.
+MAX_BACKOFF_S = 3.0
 YIELD_TO_CLOSE_S = 30.0
 CROWDED_S = 10.0  # Captures go early only if pruning and the deletion of garbage make no room in this time.
 BATCH_BLOBS, BATCH_SECTIONS, BATCH_GROUPS, BATCH_NODES = 50_000, 64, 64, 48
@@ -69,6 +70,7 @@ class Janitor:
         self.drain = Draining(state, heartbeats, self.redundancy).drain
         self._waiting: dict[str, _Waiting] = {}
         self._moved_at: dict[str, int] = {}  # By group, a commit by which every node knew its placement.
+        self._runs: dict[str, tuple[str, int]] = {}  # How each node was when last searched for strays.
         self._rotation: deque[str] = deque()
         self._pending: set[str] = set()  # Sections with blobs that may yet become garbage.
         self._sections_due: list[str] = []
@@ -88,11 +90,15 @@ class Janitor:
                 await asyncio.sleep(TICK_S)
                 yielding = self._state.closing and monotonic() < self._passed_s + YIELD_TO_CLOSE_S
                 if not yielding and not self._state.halted:
+                    started_s = monotonic()
                     try:
                         await self._pass()
                     except Exception as error:
                         log.warning("housekeeping failed: %s", as_error(error))
                     self._passed_s = monotonic()
+                    # Slow surveys mean busy nodes, which also miss heartbeats and so owe more surveys.
+                    if not any(trouble.orders for trouble in self.redundancy.troubles.values()):
+                        await asyncio.sleep(min(MAX_BACKOFF_S, self._passed_s - started_s))
 
     async def _watch_rounds(self) -> None:
         while True:
@@ -147,7 +153,11 @@ class Janitor:
         if redundancy.has_begun:  # Until then, the sections' first audits will see it all.
             # A node that joins may bring a second zone, or a third copy, to every group.
             small = len(state.members) <= BATCH_NODES
-            redundancy.owed_nodes |= {n for n in nodes if n in state.reports and state.reports[n].used_bytes}
+            # A node that only missed some heartbeats has no copies that it hadn't before.
+            runs = {n: (r.boot, state.members[n].changed) for n in nodes if (r := state.reports.get(n))}
+            changed = (node for node, run in runs.items() if self._runs.get(node) != run)
+            redundancy.owed_nodes.update(node for node in changed if state.reports[node].used_bytes)
+            self._runs |= {node: run for node, run in runs.items() if node not in state.down}
             redundancy.owed_groups |= {
                 group.id
                 for group in state.groups.values()
