@@ -91,7 +91,8 @@ class Spreading:
         self._failures: Counter[str] = Counter()
         # When each of these failed. It may be our own link that is down, until something else answers.
         self._doubted: dict[str, float] = {}
-        self._faults, self._may_overtake, self._now_s = 0, 1.0, 0.0
+        self._faults = self._stored = 0
+        self._may_overtake, self._now_s = 1.0, 0.0
 
     def silence_s(self, node: str) -> float:
         return min(MAX_SILENCE_S, self.link.silence_s(self._now_s) * 2.0 ** min(self._failures[node], 4))
@@ -114,7 +115,7 @@ class Spreading:
         self.link.sending.add(self) if puts else self.link.sending.discard(self)
         self._sending = [put for put in puts if put in self._sending]
         waiting = [put for put in puts if put not in self._sending and put.node not in self._doubted]
-        self._sending += waiting[: max(0, self.link.streams() - len(self._sending))]
+        self._sending += waiting[: max(0, self._streams() - len(self._sending))]
         uncounted = (entry for at in window for entry in progress.uncounted(at))
         asks = [*self._counts(islice(uncounted, COUNTS_AHEAD)), *self._protections(window)]
         if progress.all_cut and progress.settled == len(progress.runs):
@@ -124,6 +125,11 @@ class Spreading:
         self._stragglers.watch({job: kind for job in on_nodes if (kind := self._kind_if_ready(job))}, now_s)
         others: list[Job | None] = [self._reaching, self._opening]
         return [*filter(None, others), *on_nodes]
+
+    def _streams(self) -> int:
+        """Few at first, since the counting can't begin until the first piece has arrived."""
+        share = self.link.streams()
+        return share if self.progress.counted_whole else min(share, max(2, share // 4) + 2 * self._stored)
 
     def _use_slack(self, window: range) -> None:
         """A sender that is ahead of the counting has time for the parity, which halves the nodes' traffic."""
@@ -256,6 +262,7 @@ class Spreading:
         if isinstance(job, Put):
             self.progress.run_of(job.head.first_piece).shards[job.head.index].kept = reply
             self._failures[job.node] = self.setbacks = 0
+            self._stored += 1
             self._may_overtake = min(2, self._may_overtake + 1 / OVERTAKE_EVERY)
         elif isinstance(job.call, CountPiece):
             self._on_count(job.call, reply, now_s)
