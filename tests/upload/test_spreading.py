@@ -255,6 +255,36 @@ def test_a_restarted_sender_goes_on_from_its_progress(monkeypatch, streams):
     )
 
 
+def test_a_taps_files_share_its_streams():
+    worlds, shared = [World(999 * MIB) for _ in range(4)], link.Link()
+    for until_s in 0.1, 3:
+        for world in worlds:
+            world.sender.link = shared
+            world.run(until_s)
+    assert [sum(isinstance(job, Put) for job in world.sender.jobs(3)) for world in worlds] == [2] * 4
+
+
+def test_a_node_that_is_called_down_for_a_moment_keeps_what_it_has_finished():
+    healthy, world = World(999 * MIB, nodes=900), World(999 * MIB, nodes=900)
+
+    def miss_the_first_holder():
+        world.stopped[node := world.holder(0)] = -FOUND_DOWN_S
+        world.sender._doubt(node, world.now_s)
+        world.at(world.now_s + 0.5, lambda: world.restart(node))
+
+    world.at(4, miss_the_first_holder)
+    assert healthy.run() == world.run() == ACK and world.sent == healthy.sent
+
+
+def test_patience_follows_the_silences_that_have_lately_ended_well():
+    shared = link.Link()
+    shared.note_gap(0.5, now_s=0)
+    assert shared.silence_s(0) == link.SILENCE_S
+    shared.note_gap(4, now_s=1)
+    shared.note_gap(0.5, now_s=1)
+    assert (shared.silence_s(1), shared.silence_s(100)) == (8, link.SILENCE_S)
+
+
 def test_a_file_that_allows_no_carry_is_left_to_one_node():
     world = World(200 * MIB)
     world.uncuttable = True

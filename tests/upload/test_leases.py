@@ -1,0 +1,60 @@
+"""Which uploads the coordinator spares, and for how long."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from hypersum.control import leases
+from hypersum.control.leases import Leases
+from hypersum.plan import records
+from hypersum.protocol.api import Upload
+from hypersum.protocol.uploads import LEASE_S, RESUMABLE_LEASE_S, OpenUpload
+
+
+class Catalog(dict):
+    head = SimpleNamespace(commit=7)
+
+    def stage(self, values, deleted=()):
+        self.update({key: records.encode(value) for key, value in values.items()})
+        for key in deleted:
+            del self[key]
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    monkeypatch.setattr(leases, "monotonic", lambda: clock.now_s)
+    return (clock := SimpleNamespace(now_s=0))
+
+
+def opened(held, nonce=b"a", **fields):
+    held.renew(upload := held.begin(request := OpenUpload("tap", (), nonce=nonce, **fields)), request)
+    return upload
+
+
+@pytest.mark.parametrize(("resumable", "term_s"), [(False, LEASE_S), (True, RESUMABLE_LEASE_S)])
+def test_a_new_coordinator_gives_each_lease_one_more_term(clock, resumable, term_s):
+    upload = opened(Leases(catalog := Catalog(), {}), resumable=resumable)
+    clock.now_s += term_s - 1
+    successor = Leases(catalog, catalog)
+    clock.now_s += term_s - 1
+    assert successor.open_ids() == [upload]
+    clock.now_s += 2
+    assert successor.open_ids() == [] and catalog == {}
+
+
+def test_a_repeated_call_or_a_late_renewal_leaves_no_lease_behind(clock):
+    held = Leases(catalog := Catalog(), {})
+    upload = opened(held)
+    assert opened(held) == upload
+    held.end(upload)
+    held.renew(upload, OpenUpload("tap", ()))
+    assert held.open_ids() == [] and catalog == {}
+
+
+def test_an_upload_is_under_way_while_its_sender_asks_or_a_node_works_on_it(clock):
+    upload = opened(held := Leases(Catalog(), {}), day="2027-01-04")
+    asked = [("tap", "2027-01-04"), ("tap", "2027-01-05"), ("tap", "2027-01-03"), ("other", "2027-01-04")]
+    assert [held.is_under_way(tap, day, []) for tap, day in asked] == [True, True, False, False]
+    clock.now_s += leases.UNDER_WAY_S + 1
+    assert not held.is_under_way("tap", "2027-01-04", [Upload("another", "tap")])
+    assert held.is_under_way("tap", "2027-01-04", [Upload(upload, "tap")])
