@@ -25,6 +25,7 @@ from hypersum.protocol.messages import AllJoined, Join
 from tests.simulation.loop import DAY, Loop, process_of, simulate
 from tests.simulation.network import CATALOG, Network
 
+EARLIER_BYTES = 30 * 10**12  # Six days. On empty disks, one day would be uneven enough to move.
 TAPS, FILE_PACKETS = 40, 5_200_000
 COLUMNS = (
     *("Step", "Virtual s", "Messages", "Peers", "MB", "Loop s", "Thread s", "Stall s"),
@@ -144,6 +145,7 @@ async def measure(meter: Meter, nodes: int, files: int) -> None:
         await ask(Join(fleet.add_worker(), True))
         await asyncio.sleep(1)
     await asyncio.sleep(10)
+    fleet.fill(EARLIER_BYTES)
     with step("A day's files are placed and recorded"), patch("hypersum.control.rounds.GATHER_S", 10**6):
         await spread(files, 20, lambda number: fleet.upload(FILE_PACKETS, 24 * number // files))
     with step("The whole day in one round"):

@@ -144,6 +144,10 @@ class Fleet:
         while not (self.coordinator and self.coordinator.heartbeats.beats):
             await asyncio.sleep(0.01)
 
+    def fill(self, size: int) -> None:
+        """Count so many bytes of earlier days, evenly spread. They are in no record."""
+        self._used.update(dict.fromkeys(self.members, size // len(self.members)))
+
     def kill(self, members) -> None:
         for member in members:
             self.dead.add(member.id)

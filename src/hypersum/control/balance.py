@@ -5,7 +5,7 @@ But a disk can be evened out only by whole slots. So groups are made in sets of 
 nodes, and a slot that moves prefers a node that already shares a group with its new neighbours.
 """
 
-from bisect import insort
+from bisect import bisect_left, insort
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -80,6 +80,10 @@ class _Table:
         orders = (order for zone, order in self._orders.items() if zones is None or zone in zones)
         return (node for _, _, node in merge(*orders))
 
+    def fullest(self, zones: Collection[str] | None = None) -> Iterator[str]:
+        orders = (reversed(order) for zone, order in self._orders.items() if zones is None or zone in zones)
+        return (node for _, _, node in merge(*orders, reverse=True))
+
     def kinship(self, node: str, name: str) -> float:
         """Return the most that any other group of a node has in common with this one, from 0 to 1."""
         nodes = set(self.group(name).nodes) - {node, ""}
@@ -114,7 +118,7 @@ class _Table:
     def _account(self, node: str, group: str, size: int, *, joins: bool) -> None:
         if node in self.disks:
             order = self._orders[self.zone(node)]
-            order.remove(self._key(node))
+            del order[bisect_left(order, self._key(node))]
             self.used[node] += size if joins else -size
             if joins:
                 self.groups_of[node][group] = None
@@ -248,9 +252,6 @@ def evened_by_count(layout: Layout, nodes: Collection[str]) -> Plan:
 def evened(layout: Layout, disks: Mapping[str, Space], sizes: Sizes) -> Plan:
     """Move and swap slots of the groups in `sizes`, until each disk is near its share or can't get nearer."""
     table = _Table(layout, disks, sizes)
-    by_zone = defaultdict(list)
-    for node in disks:
-        by_zone[table.zone(node)].append(node)
     mean, progress = table.mean, True
     while progress:
         progress = False
@@ -263,9 +264,9 @@ def evened(layout: Layout, disks: Mapping[str, Space], sizes: Sizes) -> Plan:
                     near += nsmallest(CHOICES, sorted(kin), key=table.fill)
                     pairs = [(node, other) for other in {*near, *islice(table.emptiest(), CHOICES)}]
                 else:
-                    near = nlargest(CHOICES, by_zone[table.zone(node)], key=table.fill)
+                    near = list(islice(table.fullest([table.zone(node)]), CHOICES))
                     near += nlargest(CHOICES, sorted(kin), key=table.fill)
-                    pairs = [(other, node) for other in {*near, *nlargest(CHOICES, disks, key=table.fill)}]
+                    pairs = [(other, node) for other in {*near, *islice(table.fullest(), CHOICES)}]
                 moved = _move_one(table, sorted(pairs), mean)
                 yield table.changed
                 if not moved:

@@ -28,6 +28,7 @@ from hypersum.plan.receipt import Piece, Ref
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
 from hypersum.protocol.messages import Lead
+from hypersum.protocol.placement import COPIES
 from hypersum.store.blobs import owner_of
 from hypersum.store.index import DayIndex
 from hypersum.work.gathering import CapturesMissing, Gathered, gather
@@ -293,7 +294,7 @@ class Rounds:
             raise Unavailable(state.halted)
         # Then this snapshot is the only place of something.
         if index.day(name).archived or running.compactions or index.archives(name, pointer, round_.listed):
-            refs = pointer.manifest.ref, *contents.refs()
+            refs = (ref for ref in (pointer.manifest.ref, *contents.refs()) if len(ref.holders) < COPIES)
             state.require_all_copies(
                 ref for ref in refs if owner_of(ref.blob) in (round_.id, *round_.resumes)
             )
