@@ -49,7 +49,8 @@ class Cluster:
 
     async def push(self, leaf):
         self.nodes[leaf.ref.holders[0]].push([leaf])
-        await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+        while tasks := asyncio.all_tasks() - {asyncio.current_task()}:
+            await asyncio.gather(*tasks)
 
 
 @pytest.fixture

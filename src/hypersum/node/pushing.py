@@ -5,8 +5,9 @@ and one that is missing is fetched. journal/pushing-slices.md says what it gains
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
+from math import inf
 from time import monotonic
 from typing import TypeVar
 
@@ -29,6 +30,7 @@ MAX_PUSHING = 4  # Leaves. A node with more under way is too busy to gain by it.
 PUSH_S = 3.0
 HELD_BYTES = 2**25  # Eight times a close's share for each of 120 nodes.
 HELD_S = 60.0
+GREET_S = 120.0  # Idle connections last for 300.
 
 
 class Pushing:
@@ -38,14 +40,17 @@ class Pushing:
         self._storage, self._follower, self._shape = storage, storage.follower, shape
         self._pushing: set[asyncio.Task[None]] = set()
         self._held: dict[Ref, tuple[float, PushSlice]] = {}  # The oldest first.
-        self._held_bytes = 0
+        self._held_bytes, self._greeted_s = 0, -inf
 
     def push(self, leaves: Sequence[LeafEntry]) -> None:
         """Return at once. Each push ends by itself within PUSH_S."""
         for leaf in leaves:
             if len(self._pushing) < MAX_PUSHING and (targets := self._targets(leaf)):
-                self._pushing.add(task := asyncio.create_task(self._push(leaf.ref, targets)))
-                task.add_done_callback(self._pushing.remove)
+                self._start(self._push(leaf.ref, targets))
+
+    def _start(self, work: Coroutine[None, None, None]) -> None:
+        self._pushing.add(task := asyncio.create_task(work))
+        task.add_done_callback(self._pushing.remove)
 
     def _targets(self, leaf: LeafEntry) -> list[tuple[bytes, bytes, Member]]:
         """Return who gathers each slice, if the day's next round has the bands of its last."""
@@ -81,6 +86,18 @@ class Pushing:
             self._held[call.ref] = monotonic(), call
             self._held_bytes += len(call.data)
         self.forget_old()
+        if monotonic() > self._greeted_s + GREET_S:
+            self._greeted_s = monotonic()
+            self._start(self._greet_team(call.ref))
+
+    async def _greet_team(self, ref: Ref) -> None:
+        """Open now the connections on which the next level will fetch. Small rounds use few of them."""
+        follower = self._follower
+        for team in teams_of(follower.layout.ring, self._shape.fan_in):
+            for member in team if any(member.id == follower.me.id for member in team) else ():
+                with suppress(HypersumError, TimeoutError):
+                    async with asyncio.timeout(PUSH_S):
+                        await follower.peers.call(member.endpoint, ReadPushed(ref, b"", b""))
 
     def forget_old(self) -> None:
         for ref, (came_s, call) in list(self._held.items()):
