@@ -16,6 +16,7 @@ from tests.faults.taps import UPLOAD_S, Tap
 from tests.faults.wire import as_failure
 
 DAYS_BACK = 3500
+FEW, MANY = 6, 200  # Appends of one file. Many are enough to be compacted while it grows.
 
 
 class Live(Tap):
@@ -28,20 +29,25 @@ class Live(Tap):
         """One file from its first packet to its deletion. Another tap may send copies of it meanwhile."""
         self.day += timedelta(2)
         start_s = self.rng.choice((9 * 3600, 86400 - 4500))
-        segments = [self.runs(str(self.day), start_s=start_s + 1800 * n) for n in range(6)]
+        appends = self.rng.choice((FEW, FEW, MANY))
+        shape = {} if appends == FEW else {"runs": 10}
+        starts_s = (start_s + 10800 * n // appends for n in range(appends))
+        segments = [self.runs(str(self.day), start_s=at_s, **shape) for at_s in starts_s]
         files, truth = captures.write_stream(self.rng, self.name, segments)
         self.record.note("live-file", days=files[-1].days, cells=[segment["cells"] for segment in truth])
         (path := self.load.scratch / self.name).touch()
         with closing(Chain(path)) as chain, path.open("ab", buffering=0) as file:
             for count, capture in enumerate(files, 1):
                 file.write(capture.data[file.tell() :])
-                copied = self.rng.choices(("", "before", "after"), (6, 1, 1))[0]
+                copied = self.rng.choices(("", "before", "after"), (appends, 1, 1))[0]
                 if copied == "before":
                     self.copy(capture)
                 while append := chain.cut(closed=False):
                     chain.advance(append, self.load.insist(lambda append=append: self.append(append)))
                 if copied == "after":
                     self.copy(capture)
+                if appends == MANY and self.rng.random() > 2 * FEW / MANY:
+                    continue
                 time.sleep(self.rng.uniform(0, 3))
                 with suppress(Failed):
                     self.read(self.rng.choice(capture.days), count, publish=self.rng.random() < 0.3)
