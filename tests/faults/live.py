@@ -46,18 +46,20 @@ class Live(Tap):
                     chain.advance(append, self.load.insist(lambda append=append: self.append(append)))
                 if copied == "after":
                     self.copy(capture)
+                if self.load.stopping.is_set():
+                    break
                 if appends == MANY and self.rng.random() > 2 * FEW / MANY:
                     continue
                 time.sleep(self.rng.uniform(0, 3))
                 with suppress(Failed):
                     self.read(self.rng.choice(capture.days), count, publish=self.rng.random() < 0.3)
         path.unlink()
-        for day in files[-1].days:
-            self.load.insist(lambda day=day: self.read(day, len(files), publish=True))
+        for day in capture.days:
+            self.load.insist(lambda day=day: self.read(day, count, publish=True))
             with suppress(Failed):  # Its first appends may have expired.
                 self.load.publish(day, "live-publish", route="rebuild")
-                self.read(day, len(files), publish=True)
-        for day in files[-1].days:
+                self.read(day, count, publish=True)
+        for day in capture.days:
             self.load.insist(lambda day=day: self.delete(day))
 
     def append(self, append):

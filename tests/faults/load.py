@@ -55,7 +55,7 @@ class Load:
         self.offered = {}  # Every capture, if no day is deleted, so that all can be sent again.
         self.publishing = threading.Event()  # Set just before each request to publish.
         self.published_s = self.acknowledged_s = 0  # When the newest that succeeded was asked for.
-        self._stopping = threading.Event()
+        self.stopping = threading.Event()
         self._deadline = time.monotonic() + SETTLE_S
         self._threads = []
         scratch.mkdir()
@@ -116,7 +116,7 @@ class Load:
 
     def _repeat(self, step, mean_gap_s):
         def loop():
-            while not self._stopping.wait(mean_gap_s * random.uniform(0.2, 1.8)):
+            while not self.stopping.wait(mean_gap_s * random.uniform(0.2, 1.8)):
                 try:
                     with suppress(Failed):
                         step()
@@ -208,7 +208,7 @@ class Load:
 
     def stop(self):
         """Let every client finish what it began."""
-        self._stopping.set()
+        self.stopping.set()
         self._deadline = time.monotonic() + SETTLE_S
         for thread in self._threads:
             thread.join(max(0, self._deadline + 60 - time.monotonic()))
