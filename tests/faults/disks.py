@@ -4,10 +4,12 @@ import base64
 import contextlib
 import itertools
 from collections import defaultdict
+from functools import lru_cache
 
 import msgspec
 import xxhash
 
+from hypersum.plan.records import decode_manifest
 from hypersum.protocol.api import FindManifest
 from tests.faults.history import Failed
 from tests.faults.wire import as_failure
@@ -19,6 +21,18 @@ JOURNAL_BATCHES, JOURNAL_BYTES = 500, 4 << 20  # Past either, a checkpoint repla
 
 def _whole(blob):
     return ((blob, None),), 1
+
+
+@lru_cache(256)
+def _snapshot(client, found):
+    """Return a snapshot's blobs. It never changes, and reading it at every probe would outlast the limits."""
+    manifest = decode_manifest(client.part(found))
+    blobs = {found.ref.blob, *(run.part.ref.blob for run in manifest.lists)}
+    for period in manifest.periods.values():
+        blobs.add(period.page.ref.blob)
+        for _, _, base, _, additions in msgspec.msgpack.decode(client.part(period.page))["tiles"]:
+            blobs.update(ref[0] for ref in (base, *additions))
+    return set(map(_whole, blobs))
 
 
 class Disks:
@@ -53,15 +67,7 @@ class Disks:
                         shards = {(stripe.shard(index), sum) for index, sum in enumerate(stripe.checksums)}
                         items.add((tuple(sorted(shards)), len(stripe.sizes)))
                 if day["included"]:
-                    manifest = client.manifest(day["day"], so_far=True)
-                    items.add(_whole(client.call(FindManifest(day["day"], so_far=True)).ref.blob))
-                    items.update(_whole(run.part.ref.blob) for run in manifest.lists)
-                    for period in manifest.periods.values():
-                        items.add(_whole(period.page.ref.blob))
-                        for _, _, base, _, additions in msgspec.msgpack.decode(client.part(period.page))[
-                            "tiles"
-                        ]:
-                            items.update(_whole(ref[0]) for ref in (base, *additions))
+                    items |= _snapshot(client, client.call(FindManifest(day["day"], so_far=True)))
         return items
 
     def survey(self):
