@@ -1,4 +1,4 @@
-"""Draw a day's five distributions with their fits, and how the quantities grow with the packets added.
+"""Draw a day's five distributions with their fits, and how the quantities grow with the size of a window.
 
 Run it as `python examples/distributions.py STORE DAY FILE.png`. It needs matplotlib.
 """
@@ -6,6 +6,7 @@ Run it as `python examples/distributions.py STORE DAY FILE.png`. It needs matplo
 import sys
 
 import matplotlib.pyplot as plt
+import numpy as np
 
 import hypersum
 
@@ -24,10 +25,16 @@ for panel, (name, found) in zip(panels.flat, day.distributions().items(), strict
         print(f"{name}: alpha {found.alpha}, KS {found.ks}, truncated at {found.truncated_at:,}")
     panel.legend()
 
-sums = [day.hour(range(hours)).stats() for hours in (1, 2, 4, 8, 16, 24)]
+# Windows of 2^10, 2^11 ... packets. Only the last eleven sizes that the busiest tap fills are drawn.
+busiest = max(sum(tap.packets) for tap in day.manifest.taps.values())
+windows = day.windows([2**power for power in range(10, min(busiest.bit_length(), 28))][-11:])
+sizes = sorted({window.window for window in windows})
 panel = panels.flat[-1]
 for name in "n_links", "n_sources", "n_destinations", "max_fan_out", "max_fan_in":
-    panel.loglog([each.n_packets for each in sums], [getattr(each, name) for each in sums], "o-", label=name)
-panel.set(title="the first 1 to 24 hours", xlabel="packets")
+    means = [np.mean([getattr(w.stats, name) for w in windows if w.window == size]) for size in sizes]
+    exponent = np.polyfit(np.log(sizes), np.log(means), 1)[0]
+    panel.loglog(sizes, means, "o-", label=f"{name} ~ N^{exponent:.2f}")
+    print(f"{name} grows as N^{exponent:.2f}, to {means[-1]:,.0f} in {sizes[-1]:,} packets")
+panel.set(title="mean of constant-packet windows", xlabel="packets in a window, N")
 panel.legend()
 figure.savefig(sys.argv[3])

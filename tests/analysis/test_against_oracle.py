@@ -10,11 +10,11 @@ import pytest
 from msgspec.structs import asdict, astuple, replace
 
 from hypersum.analysis.addresses import ends_of, packed
+from hypersum.analysis.kept.packets import write_packets
 from hypersum.analysis.lists import entries
 from hypersum.analysis.query import diff, listing, stats
 from hypersum.analysis.query.distributions import NAMES, distributions
 from hypersum.analysis.query.host import host
-from hypersum.analysis.query.packets import write_packets
 from hypersum.analysis.query.seen import seen
 from hypersum.analysis.query.top import top
 from hypersum.analysis.query.verify import verify
@@ -207,7 +207,7 @@ def test_a_sound_day_verifies(source, files):
 def test_packets_are_read_from_the_one_capture_that_has_them(source):
     options = {"days": DAYS[0], "src": [SCANNER], "dst": ["172.16.0.0/16"], "hour": "9"}
     evidence = write_packets(View.open(source, Selection.parse(**options)), io.BytesIO())
-    assert (evidence.packets, evidence.captures) == (sum(oracle.select(TRAFFIC, **options).values()), 1)
+    assert (evidence.chosen, len(evidence.captures)) == (sum(oracle.select(TRAFFIC, **options).values()), 1)
 
 
 @pytest.mark.parametrize("source", ["cluster"], indirect=True)
@@ -234,7 +234,7 @@ def test_a_capture_whose_copies_go_after_its_receipt_was_listed(source, monkeypa
     )
     list_stale_once()
     evidence = write_packets(view, io.BytesIO())
-    assert evidence.expected - evidence.packets == (0 if later is first else first.packets)
+    assert evidence.expected - evidence.chosen == (0 if later is first else first.packets)
 
 
 def test_answers_stay_exact_when_a_holder_is_killed(start_cluster, tmp_path):

@@ -13,7 +13,7 @@ from typer.testing import CliRunner
 
 from hypersum.analysis.query.taps import taps
 from hypersum.analysis.query.verify import verify
-from hypersum.analysis.selection import Selection
+from hypersum.analysis.selection import Selection, hours_text
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.build import build
@@ -99,12 +99,14 @@ def test_a_finding_s_command_shows_it(store):
     (finding,) = (f for f in read(store, f"hunt {DAY}") if f["kind"] == "scan")
     assert finding.keys() >= {"kind", "address", "hours", "value", "baseline", "why", "command"}
     shown = read(store, finding["command"].removeprefix("hypersum "))
-    assert (shown["address"], shown["hours"][10]["destinations"]) == (SCANNER, finding["value"])
+    cells = oracle.select(TRAFFIC, DAY, hours_text(finding["hours"]), src=[SCANNER])
+    assert [(row["src"], row["proto"], row["dport"]) for row in shown] == [(SCANNER, "253", None)]
+    assert (shown[0]["packets"], shown[0]["bytes"]) == (sum(cells.values()), 34 * sum(cells.values()))
     for narrower in f"--ignore {SCANNER}", "--hour 11-23", "--dst 10.0.0.0/8":
         assert not [f for f in read(store, f"hunt {DAY} {narrower}") if f["kind"] == "scan"]
     (part,) = (f for f in read(store, f"hunt {DAY} --dst 172.17.0.0/25") if f["kind"] == "scan")
     shown = read(store, part["command"].removeprefix("hypersum "))
-    assert shown["total"]["destinations"] == part["value"] == 128
+    assert shown[0]["packets"] == part["value"] == 128
 
 
 def test_diff_lists_new_links(store):

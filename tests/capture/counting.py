@@ -6,7 +6,11 @@ from collections import Counter
 from dataclasses import dataclass
 from itertools import pairwise
 
+import numpy as np
+
 from hypersum.capture.census import PieceCensus
+from hypersum.capture.cursor import read_packets
+from hypersum.capture.evidence import Copies
 from hypersum.capture.pieces import count_piece
 from hypersum.errors import Refused
 from hypersum.matrix.cells import fingerprint
@@ -134,3 +138,13 @@ def checked_cells(census, leaves):
         (hour, packets[hour], fingerprints[hour] % 2**64) for hour in sorted(packets)
     ]
     return cells
+
+
+def copy_piece(stream, carry, *, last, skip, end, writer, capture=0):
+    """Write a piece's packets in the file's order, and return how many."""
+    copied = 0
+    for packets in read_packets(stream, carry, last=last, skip=skip, end=end):
+        indexes = packets.first + np.arange(len(packets.details))
+        writer.write(Copies.of(packets.data, packets.details, capture, indexes))
+        copied += len(indexes)
+    return copied

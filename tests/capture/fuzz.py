@@ -25,13 +25,13 @@ import numpy as np
 
 import hypersum
 from hypersum.capture import parallel
-from hypersum.capture.evidence import PcapngWriter, copy_piece
+from hypersum.capture.evidence import PcapngWriter
 from hypersum.capture.pieces import NoHandOver, count_piece
 from hypersum.capture.records import DETAIL
 from hypersum.errors import Refused
 from hypersum.native import _loops
 from tests.capture import counting, forms
-from tests.capture.counting import Trickle
+from tests.capture.counting import Trickle, copy_piece
 
 WORDS = [0, 1, 2, 3, 6, 12, 16, 20, 28, 32, 197, 0xFFFF, 2**24, 2**31 - 1, 2**31, 2**32 - 4, 2**32 - 1]
 TOKENS = [struct.pack(order + "I", word) for word in WORDS for order in "<>"] + [
@@ -159,16 +159,8 @@ def read_whole(rng, files):
     if census is None:
         return "refused"
     assert sum(hour.packets for hour in census.hours) == census.end
-    writer = PcapngWriter(copy := io.BytesIO())
-    copy_piece(
-        io.BytesIO(data),
-        None,
-        last=True,
-        skip=0,
-        end=census.end,
-        writer=writer,
-        wanted=lambda _, keys, hours: hours >= 0,
-    )
+    writer = PcapngWriter(copy := io.BytesIO(), [""])
+    copy_piece(io.BytesIO(data), None, last=True, skip=0, end=census.end, writer=writer)
     again = outcome(io.BytesIO(copy.getvalue()))
     assert [(hour.epoch_hour, hour.packets, hour.fingerprint) for hour in again.hours] == [
         (hour.epoch_hour, hour.packets, hour.fingerprint) for hour in census.hours

@@ -8,10 +8,9 @@ from collections import Counter
 
 import pytest
 
-from hypersum.capture.evidence import PcapngWriter, copy_piece
-from hypersum.matrix.keys import Section
+from hypersum.capture.evidence import PcapngWriter
 from tests.capture import forms
-from tests.capture.counting import count
+from tests.capture.counting import copy_piece, count
 from tests.capture.forms import FORMATS, HOUR, LINKS, NOON, V4, V6, Ng, ethernet, ip
 
 PACKETS, KEYS = forms.traffic(300)
@@ -20,15 +19,10 @@ NG = Ng()
 needs_tshark = pytest.mark.skipif(not shutil.which("tshark"), reason="tshark is not installed")
 
 
-def everything(section, keys, hours):
-    return hours >= 0
-
-
 def evidence(*captures):
-    writer = PcapngWriter(out := io.BytesIO())
+    writer = PcapngWriter(out := io.BytesIO(), ["tap7/ü\udcff.pcap"])
     for data in captures:
-        options = {"writer": writer, "wanted": everything, "comment": "tap7/ü\udcff.pcap"}
-        copy_piece(io.BytesIO(data), None, last=True, skip=0, end=count(data).census.end, **options)
+        copy_piece(io.BytesIO(data), None, last=True, skip=0, end=count(data).census.end, writer=writer)
     return out.getvalue()
 
 
@@ -39,14 +33,11 @@ def tshark(data, *fields):
 
 
 @pytest.mark.parametrize("name", FORMATS)
-def test_only_wanted_packets_in_the_range(name):
-    def wanted(section, keys, hours):
-        return (hours == HOUR) & (section == Section.SRC4) & (keys[:, 0] >> 32 == 0x0A000001)
-
+def test_only_packets_in_the_range(name):
     grown = io.BytesIO(forms.members(forms.COMPRESSORS["gzip"], FORMATS[name](PACKETS), 999))
-    writer = PcapngWriter(out := io.BytesIO())
-    copied = copy_piece(grown, None, last=True, skip=40, end=250, writer=writer, wanted=wanted)
-    expected = Counter(key for key in KEYS[40:250] if key[:2] == (HOUR, "10.0.0.1"))
+    writer = PcapngWriter(out := io.BytesIO(), [""])
+    copied = copy_piece(grown, None, last=True, skip=40, end=250, writer=writer)
+    expected = Counter(KEYS[40:250])
     assert count(out.getvalue()).cells == expected
     assert copied == expected.total() > 10
 

@@ -12,11 +12,11 @@ from hypothesis import strategies as st
 
 from hypersum.capture import cutting, pieces
 from hypersum.capture.cursor import read_packets
-from hypersum.capture.evidence import PcapngWriter, copy_piece
+from hypersum.capture.evidence import PcapngWriter
 from hypersum.capture.pieces import NoHandOver, can_hand_over, count_piece, identities, resumed
 from hypersum.errors import InvariantError
 from tests.capture import forms
-from tests.capture.counting import Trickle, count_pieces, outcome, summed
+from tests.capture.counting import Trickle, copy_piece, count_pieces, outcome, summed
 from tests.capture.forms import COMPRESSORS, FORMATS, HOUR, NOON, V4, Ng, bulk, bulk_cells, ethernet, ip
 
 PACKETS, KEYS = forms.traffic(130)
@@ -157,12 +157,7 @@ def test_live_appends_in_any_form_continue_a_capture(threads):
 @pytest.mark.parametrize("packing", PACKINGS)
 def test_evidence_from_pieces_is_the_range_that_was_asked_for(packing):
     data, copy = PACKINGS[packing](forms.pcap(PACKETS)), io.BytesIO()
-    options = {
-        "skip": 9,
-        "end": 120,
-        "writer": PcapngWriter(copy),
-        "wanted": lambda _, keys, hours: hours > 0,
-    }
+    options = {"skip": 9, "end": 120, "writer": PcapngWriter(copy, [""])}
     copied = [
         copy_piece(io.BytesIO(piece.data), piece.carry, last=piece.last, **options)
         for piece in count_pieces(data, [300, 900, 901, 2500])

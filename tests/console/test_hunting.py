@@ -211,3 +211,20 @@ def test_600_findings_are_counted_and_filtered_and_show_their_hours(browser, tmp
         browser.refresh()
         wait_for(browser, ".findings .count", "200 findings")
         assert [row[0] for row in download(browser, ".findings", tmp_path)] == ["kind", *["flood"] * 200]
+
+
+def test_an_address_leads_to_its_ports_and_bytes(browser, running):
+    sign_in(browser, running, "view=host&address=10.0.0.3")
+    click(browser, ".peers a", "Ports and bytes")
+    found = [[*row[:3], *row[-2:]] for row in rows(browser, ".drill")]
+    assert found == [[OTHER, "253", "\u2013", "3,400", "100"], [SERVER, "253", "\u2013", "1,802", "53"]]
+    assert texts(browser, ".drill tbody a") == [OTHER, SERVER]
+    enter(browser, "by", "hour,tap")
+    wait_for(browser, ".drill tbody", "T09tap")
+    assert [(*row[:2], row[-1]) for row in rows(browser, ".drill")] == [
+        (f"{TUESDAY}T07", "tap", "103"),
+        (f"{TUESDAY}T09", "tap", "50"),
+    ]
+    enter(browser, "port", "99999")
+    wait_for(browser, ".drill-by .mistake", "0 to 65535")
+    assert link(browser).items() >= {"src": "10.0.0.3", "by": "hour,tap"}.items()

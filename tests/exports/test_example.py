@@ -31,5 +31,11 @@ def test_the_distributions_of_a_generated_day_are_drawn(tmp_path):
     command = [sys.executable, script, tmp_path / "store", DAY, tmp_path / "day.png"]
     lines = subprocess.check_output(command, text=True).splitlines()
     stats = json.loads(hypersum("stats", DAY, "--store", tmp_path / "store", "--json").stdout)
-    assert [line.split()[-1] for line in lines] == [f"{stats[name]:,}" for name in stats if "max" in name]
+    assert [line.split()[-1] for line in lines[:5]] == [f"{stats[n]:,}" for n in stats if "max" in n]
+    found = hypersum("stats", DAY, "--store", tmp_path / "store", "--window", "2^17", "--json")
+    (window,) = json.loads(found.stdout)
+    assert [line.split(", to ")[1] for line in lines[5:]] == [
+        f"{window[line.split()[0]]:,} in 131,072 packets" for line in lines[5:10]
+    ]
+    assert 0.5 < float(lines[5].split("^")[1][:4]) <= 1  # Links can't grow faster than packets.
     assert (tmp_path / "day.png").read_bytes().startswith(b"\x89PNG")

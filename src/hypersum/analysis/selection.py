@@ -106,6 +106,7 @@ class Selection(Struct, frozen=True):
     min_packets: int = 1
     so_far: bool = False
     version: int | None = None
+    taps: tuple[str, ...] = ()  # Only the packets credited to these, if any are given.
 
     def __post_init__(self) -> None:
         if self.version is not None and (self.so_far or len(self.days) > 1):
@@ -133,6 +134,7 @@ class Selection(Struct, frozen=True):
         min_packets: int = 1,
         so_far: bool = False,
         version: int | None = None,
+        tap: Sequence[str] | None = None,
         files: bool = False,
     ) -> "Selection":
         """Read a selection as users type it. `files` allows `@FILE`."""
@@ -148,6 +150,7 @@ class Selection(Struct, frozen=True):
             min_packets=min_packets,
             so_far=so_far,
             version=version,
+            taps=tuple(sorted(set(tap or ()))),
         )
 
     @property

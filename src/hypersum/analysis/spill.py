@@ -36,15 +36,14 @@ class Spill:
         with self._lock:
             return Ref("", (), self._file.seek(0, 2), self._file.write(tile))
 
+    def read(self, offset: int, size: int) -> bytes:
+        with self._lock:
+            self._file.seek(offset)
+            return self._file.read(size)
+
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         """A `Slicer`."""
-
-        def read(at: int, size: int) -> bytes:
-            with self._lock:
-                self._file.seek(ref.offset + at)
-                return self._file.read(size)
-
-        return slice_tile(read, ref.size, lo, hi)
+        return slice_tile(lambda at, size: self.read(ref.offset + at, size), ref.size, lo, hi)
 
     def clear(self) -> None:
         self._file.truncate(0)

@@ -36,7 +36,7 @@ from hypersum.analysis.sites import Clustered, choose_sites, nodes_of, paralleli
 from hypersum.analysis.spill import Spill
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import concatenate, transpose
-from hypersum.matrix.keys import Section, addressed_sections
+from hypersum.matrix.keys import Section
 from hypersum.matrix.tile import encode
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.receipt import Ref
@@ -101,20 +101,6 @@ def sweep_together(source: Source, node: str, jobs: Sequence[Job]) -> list[list[
     return [list(done[n] if n in done else sweep(source, job)) for n, job in enumerate(jobs)]
 
 
-def any_selected(source: Source, tiles: Sequence[Ref], by: Filter) -> bool:
-    """Whether any of these tiles, such as a capture's leaves, has a cell that passes the filter."""
-    parts = [by] if by.either is None else [by.within(src=by.either), by.within(dst=by.either)]
-    for part in parts:
-        for section in (Section.UNADDRESSED, *addressed_sections(part.src is None)):
-            if spans := _spans(section, part):
-                spans = spans if len(spans) <= MAX_SPANS else [(spans[0][0], spans[-1][1])]
-                scans = [Scan(section, tuple(spans), ((tile,),), Take(1), part) for tile in tiles]
-                answers = _in_order(lambda scan: _send(source, scan.layers[0][0], scan), scans, workers=2)
-                if any(answer.result for answer in answers):
-                    return True
-    return False
-
-
 def by_holder(source: Source, layers: Layers, keys: Sequence[bytes]) -> list[Group]:
     """Share each layer's tile at each key among a few nodes. What no node holds comes last."""
     node_of = nodes_of(source)
@@ -138,7 +124,7 @@ def by_holder(source: Source, layers: Layers, keys: Sequence[bytes]) -> list[Gro
     return [(node, group[at : at + step]) for node, group in groups for at in range(0, len(group), step)]
 
 
-def _spans(section: Section, by: Filter) -> list[Span]:
+def spans_of(section: Section, by: Filter) -> list[Span]:
     """Return the key ranges outside which no cell passes the filter."""
     whole = [(section.prefix, section_end(section))]
     if section is Section.UNADDRESSED:
@@ -168,7 +154,7 @@ def _clip(spans: Sequence[Span], lo: bytes, hi: bytes) -> tuple[Span, ...]:
 
 def _cost(layers: Layers, section: Section, by: Filter) -> int:
     """Estimate the cells read. A tile that is read only in part counts as a narrow slice."""
-    spans, cost = _spans(section, by), 0
+    spans, cost = spans_of(section, by), 0
     for page in (page for layer in layers for page in layer if section in page.cells):
         whole = page.cells[section]
         if spans == [(section.prefix, section_end(section))]:
@@ -250,7 +236,7 @@ def _plan(layers: Layers, model: Scan) -> list[Scan]:
     section = model.section
     layers = [[page for page in layer if section in page.cells] for layer in layers]
     pages = [page for layer in layers for page in layer]
-    spans = _spans(section, model.filter)
+    spans = spans_of(section, model.filter)
     if not spans or not pages:
         return []
     end_name = "dst" if section.by_destination else "src"

@@ -77,7 +77,20 @@ class View:
                 raise first
             rest = f". The other days are {days_text(list(manifests))}" if manifests else ""
             raise NotFound(f"the range lacks {days_text(list(errors))}: {first}{rest}")
-        return cls(source, selection, manifests)
+        view = cls(source, selection, manifests)
+        return view.of_taps(selection.taps) if selection.taps and not hasattr(source, "all_taps") else view
+
+    def of_taps(self, taps: Iterable[str]) -> "View":
+        """Keep the packets of these taps. Reading them raises NotFound once their captures have expired."""
+        from hypersum.analysis.kept.tap import OfTaps  # It is built on views.
+
+        known = {tap for m in self.manifests.values() for tap in (*m.taps, *m.unsigned_taps, *m.signed_off)}
+        if not (chosen := tuple(sorted(set(taps)))) or not known.issuperset(chosen):
+            name, days = min(set(chosen) - known, default=""), days_text(self.selection.days)
+            raise NotFound(f"{days} has no tap {name!r}: the taps are {', '.join(sorted(known)) or 'none'}")
+        source = OfTaps(self.source, chosen)
+        manifests = {day: source.narrowed(manifest) for day, manifest in self.manifests.items()}
+        return View(source, replace(self.selection, taps=chosen), manifests)
 
     def where(self, **changes: Any) -> "View":
         """Replace fields of the selection. `days` may only be narrowed."""

@@ -16,8 +16,12 @@ from hypersum.capture.records import DETAIL, NO_DETAILS, Records
 from hypersum.capture.window import UNTIMED, Window
 from hypersum.matrix.cells import Words
 from hypersum.matrix.keys import Section
+from hypersum.native import _loops
 
 _SPOOL_BYTES = 32 << 20
+# Where each field starts in a word from `describe`. It holds one more than its value, or 0 for none.
+TRANSPORT_SHIFTS = {"proto": 34, "sport": 17, "dport": 0}
+TRANSPORT_MASK = 2**17 - 1
 
 
 class Cursor:
@@ -47,6 +51,7 @@ class Packets:
     data: Chunk
     details: npt.NDArray[np.void]  # A `records.DETAIL` for each, with offsets in `data`.
     keys: dict[Section, Words]  # For each section, the keys of those whose `section` it is.
+    identity: bytes  # The capture's, after these.
 
 
 def read_packets(
@@ -62,11 +67,11 @@ def read_packets(
             stop = min(edge for edge in (skip, end, first + WINDOW_PACKETS) if edge > first)
             if not cursor.step(stop - first, room):
                 return
-            details, wanted = room[: len(window)], skip <= first < end
+            details, wanted, identity = room[: len(window)], skip <= first < end, window.position.identity
             if window.latest_s == UNTIMED:
                 if wanted:
                     data = bytes(cursor.records.data[: cursor.records.at])
-                    pickle.dump(Packets(first, data, details, window.keys()), spool)
+                    pickle.dump(Packets(first, data, details, window.keys(), identity), spool)
                     waiting += 1
                 continue
             if waiting or window.seconds[0] == UNTIMED:
@@ -78,4 +83,14 @@ def read_packets(
                     yield early
                 waiting = 0
             if wanted:
-                yield Packets(first, cursor.records.data, details, window.keys())
+                yield Packets(first, cursor.records.data, details, window.keys(), identity)
+
+
+def describe(data: Chunk, details: npt.NDArray[np.void]) -> tuple[Words, Words]:
+    """Return a word with each packet's protocol and ports, and the nanoseconds past its second.
+
+    The protocol is what follows any extension or authentication headers, as far as they were captured.
+    Only TCP, UDP, UDP-Lite, SCTP and DCCP have ports, and of a fragmented packet only the first fragment.
+    """
+    _loops.describe(data, details, out := np.empty((2, len(details)), np.uint64))
+    return out[0], out[1]

@@ -1,85 +1,110 @@
-"""Copy chosen packets out of captures into one pcapng file.
-
-Packets are found by the same walk that counted them, so a selection copies exactly the packets
-that the matrix holds for it.
-"""
+"""Copies of chosen packets, and the pcapng file that they are written to."""
 
 import struct
-from collections.abc import Callable
+from collections.abc import Sequence
 from typing import BinaryIO
 
 import numpy as np
 import numpy.typing as npt
+from msgspec import Struct
 
-from hypersum.capture.compression import Chunk, Stream
-from hypersum.capture.cursor import read_packets
+from hypersum.capture.compression import Chunk
+from hypersum.capture.cursor import describe
 from hypersum.capture.records import USUAL_SNAP_LENGTH
-from hypersum.matrix.cells import Words
-from hypersum.matrix.keys import Section
+from hypersum.native import _loops
 
-# Given one section's keys and epoch hours, one of each for every packet, say which packets to copy.
-Wanted = Callable[[Section, Words, npt.NDArray[np.int64]], npt.NDArray[np.bool_]]
+Numbers = npt.NDArray[np.int64]
 
 APPLICATION = b"hypersum packets"  # Marks a file as a copy, which may be written over.
+# The columns of `Copies.table`. The first four put packets in order: by time, and then as they were captured.
+SECOND, NANOSECOND, CAPTURE, INDEX, LINK, WIRE, SIZE, OFFSET = range(COLUMNS := 8)
 _END_OF_NANOSECONDS = 2**64 // 10**9  # The year 2554. Later times are written in microseconds.
 
 
-class PcapngWriter:
-    """Writes one section, with an interface for each link type and comment."""
+class Copies(Struct, frozen=True):
+    table: Numbers  # A row for each packet.
+    frames: Chunk
 
-    def __init__(self, file: BinaryIO) -> None:
-        self._file = file
+    @classmethod
+    def of(cls, data: Chunk, details: npt.NDArray[np.void], capture: int, indexes: Numbers) -> "Copies":
+        """`capture` is any number that tells captures apart, and `indexes` are the packets' places in it."""
+        size, wire = details["captured"], details["wire"]
+        nanoseconds = describe(data, details)[1].view(np.int64)
+        columns = (details["second"], nanoseconds, capture, indexes, details["link"], np.maximum(wire, size))
+        # Wireshark won't open a file with a longer frame.
+        frames = np.minimum(size, USUAL_SNAP_LENGTH), details["frame"]
+        return cls(np.column_stack(np.broadcast_arrays(*columns, *frames)), data)[:]
+
+    @classmethod
+    def in_order(cls, parts: Sequence["Copies"]) -> "Copies":
+        table = np.concatenate([part.table for part in parts])
+        starts = np.cumsum([0, *(len(part.frames) for part in parts[:-1])])
+        table[:, OFFSET] += np.repeat(starts, list(map(len, parts)))
+        order = np.lexsort(table[:, INDEX::-1].T)
+        return cls(table.take(order, axis=0), b"".join(part.frames for part in parts))
+
+    def __len__(self) -> int:
+        return len(self.table)
+
+    def __getitem__(self, which: slice) -> "Copies":
+        """Return these packets, with only their own frames."""
+        table = self.table[which].copy()
+        places = np.cumsum(table[:, SIZE]) - table[:, SIZE]
+        _copy_frames(self.frames, table, places, frames := bytearray(int(table[:, SIZE].sum())))
+        table[:, OFFSET] = places
+        return Copies(table, memoryview(frames))
+
+    def to_bytes(self) -> bytes:
+        return b"".join([struct.pack("<q", len(self)), self.table.astype("<i8").tobytes(), self.frames])
+
+    @classmethod
+    def from_bytes(cls, data: bytes) -> "Copies":
+        table = np.frombuffer(data, "<i8", COLUMNS * struct.unpack_from("<q", data)[0], 8)
+        return cls(table.reshape(-1, COLUMNS), memoryview(data)[8 + table.nbytes :])
+
+
+class PcapngWriter:
+    """Writes one section, with an interface for each link type and capture."""
+
+    def __init__(self, file: BinaryIO, names: Sequence[str]) -> None:
+        """Wireshark shows a capture's name as that of its interface."""
+        self._file, self._names = file, names
         self._interfaces: dict[tuple[int, str, int], int] = {}
         self._block(
             0x0A0D0D0A, struct.pack("<IHHq", 0x1A2B3C4D, 1, 0, -1) + _option(4, APPLICATION) + _option(0, b"")
         )
 
-    def write(self, frame: Chunk, *, link: int, comment: str, time_ns: int, wire_length: int) -> None:
-        digits = 9 if time_ns // 10**9 < _END_OF_NANOSECONDS else 6
-        if (key := (link, comment, digits)) not in self._interfaces:
+    def write(self, copies: Copies) -> None:
+        table = copies.table
+        distant = table[:, SECOND] >= _END_OF_NANOSECONDS
+        kinds, kind = np.unique(table[:, CAPTURE] << 17 | table[:, LINK] << 1 | distant, return_inverse=True)
+        known = [self._interface(k >> 1 & 0xFFFF, k >> 17, 6 if k & 1 else 9) for k in kinds.tolist()]
+        seconds, nanoseconds = table[:, [SECOND, NANOSECOND]].astype(np.uint64).T
+        ticks = np.where(distant, seconds * 10**6 + nanoseconds // 1000, seconds * 10**9 + nanoseconds)
+        words = 8 + (table[:, SIZE] + 3) // 4
+        starts, blocks = np.cumsum(words) - words, bytearray(4 * int(words.sum()))
+        out, lengths = np.frombuffer(blocks, "<u4"), table[:, [SIZE, WIRE]].T
+        for at, field in enumerate([6, 4 * words, np.take(known, kind), ticks >> 32, ticks, *lengths]):
+            out[starts + at] = field
+        out[starts + words - 1] = 4 * words
+        _copy_frames(copies.frames, table, 4 * starts + 28, blocks)
+        self._file.write(blocks)
+
+    def _interface(self, link: int, capture: int, digits: int) -> int:
+        if (key := (link, self._names[capture], digits)) not in self._interfaces:
             self._interfaces[key] = len(self._interfaces)
-            name = comment.encode(errors="replace")[:4096].decode(errors="ignore").encode()
+            name = key[1].encode(errors="replace")[:4096].decode(errors="ignore").encode()
             options = (_option(2, name) if name else b"") + _option(9, bytes([digits])) + _option(0, b"")
             self._block(1, struct.pack("<H2xI", link, 0) + options)
-        high, low = divmod(time_ns // 10 ** (9 - digits), 2**32)
-        kept = frame[:USUAL_SNAP_LENGTH]  # Wireshark won't open a file with a longer one.
-        fields = self._interfaces[key], high, low, len(kept), max(wire_length, len(frame))
-        self._block(6, struct.pack("<5I", *fields) + kept + bytes(-len(kept) % 4))
+        return self._interfaces[key]
 
     def _block(self, kind: int, body: bytes) -> None:
         size = struct.pack("<I", len(body) + 12)
         self._file.write(struct.pack("<I", kind) + size + body + size)
 
 
-def copy_piece(
-    stream: Stream,
-    carry: bytes | None,
-    *,
-    last: bool,
-    skip: int,
-    end: int,
-    writer: PcapngWriter,
-    wanted: Wanted,
-    comment: str = "",
-) -> int:
-    """Copy a piece's wanted packets with indexes from `skip` up to `end`, in order, and return how many.
-
-    Wireshark shows `comment` as the interface's name.
-    """
-    copied = 0
-    for packets in read_packets(stream, carry, last=last, skip=skip, end=end):
-        details = packets.details
-        chosen = np.empty(len(details), np.bool_)
-        for section, keys in packets.keys.items():
-            within = details["section"] == section
-            chosen[within] = wanted(section, keys, details["second"][within] // 3600)
-        for _, frame, captured, wire, link, second, ticks, ticks_per_s, *_ in details[chosen].tolist():
-            # A pcap's fraction can be a whole second or more. It must not move a packet out of its hour.
-            time_ns = second * 10**9 + min(ticks * 10**9 // ticks_per_s, 10**9 - 1)
-            data = packets.data[frame : frame + captured]
-            writer.write(data, link=link, comment=comment, time_ns=time_ns, wire_length=wire)
-            copied += 1
-    return copied
+def _copy_frames(frames: Chunk, table: Numbers, places: Numbers, out: bytearray) -> None:
+    _loops.gather(frames, np.column_stack([table[:, OFFSET], places, table[:, SIZE]]), out)
 
 
 def _option(code: int, value: bytes) -> bytes:

@@ -63,6 +63,15 @@ def print_json(value: object) -> None:
     sys.stdout.flush()
 
 
+def print_json_list(batches: Iterable[Sequence[object]]) -> None:
+    """Print one list that may not fit in memory. No batch may be empty."""
+    before = b"["
+    for batch in batches:
+        sys.stdout.buffer.write(before + msgspec.json.encode(batch)[1:-1])
+        before = b","
+    sys.stdout.buffer.write(b"]\n" if before == b"," else b"[]\n")
+
+
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Print aligned columns, never cut or wrapped. Numbers get separators and go to the right."""
     values = list(rows)

@@ -1,4 +1,4 @@
-"""Commands for following a lead: host, diff, seen, hunt, taps and packets."""
+"""Commands for following a lead: host, diff, seen, hunt and taps."""
 
 import dataclasses
 import os
@@ -8,11 +8,18 @@ import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
-import msgspec
 import typer
 from msgspec.structs import astuple, replace
 
-from hypersum.cli.common import Json, note, output_path, overlap_text, print_json, print_table, printable
+from hypersum.cli.common import (
+    Json,
+    note,
+    overlap_text,
+    print_json,
+    print_json_list,
+    print_table,
+    printable,
+)
 from hypersum.cli.reading import print_cells
 from hypersum.cli.selection import (
     CELL_OPTIONS,
@@ -25,7 +32,6 @@ from hypersum.cli.selection import (
     print_rows,
     selects,
 )
-from hypersum.errors import NotFound
 
 if TYPE_CHECKING:
     from hypersum.analysis.hunt.follow import Search
@@ -33,7 +39,7 @@ if TYPE_CHECKING:
 
 
 def register(app: typer.Typer) -> None:
-    for command in (host, diff, seen, hunt, taps, packets):
+    for command in (host, diff, seen, hunt, taps):
         app.command()(command)
 
 
@@ -124,11 +130,7 @@ def seen(choice: Choice, labels: LabelFiles = None, as_json: Json = False) -> No
         print_rows(found, ("address", "first", "last", "packets", "peers"), names, as_json=False)
         note(f"{len(found):,} of the {sum(len(firsts) for firsts, _ in listed):,} listed were seen")
         return
-    before = b"["
-    for batch in batches:  # A million of them would not fit in memory as objects.
-        sys.stdout.buffer.write(before + msgspec.json.encode(names.added_to(batch) if names else batch)[1:-1])
-        before = b","
-    sys.stdout.buffer.write(b"]\n" if before == b"," else b"[]\n")
+    print_json_list(names.added_to(batch) if names else batch for batch in batches)
 
 
 @selects(without=SUM_OPTIONS, needs_day=False)
@@ -159,7 +161,7 @@ def hunt(
         raise typer.BadParameter("give a DAY, or --follow")
     choice = dataclasses.replace(choice, exclude=[*(choice.exclude or ()), *(ignore or ())])
     # A finding's command must work when pasted, and read the same cells.
-    sets = ("src", "dst", "either", "exclude")
+    sets = ("src", "dst", "either", "exclude", "tap")
     options = [word for name in sets for item in getattr(choice, name) or () for word in (f"--{name}", item)]
     named = any(word.startswith("--store") for word in sys.argv)
     ending = f" --store {shlex.quote(str(choice.store))}" if named else ""
@@ -253,22 +255,3 @@ def taps(view: "View", as_json: Json = False) -> None:
 
 def _clock(seconds: int) -> str:
     return f"{seconds // 3600:02}:{seconds // 60 % 60:02}"
-
-
-@selects(without=SUM_OPTIONS)
-def packets(
-    view: "View",
-    out: Annotated[str, typer.Option(metavar="FILE.pcapng", help="Or FILE.pcap, or - for standard output.")],
-) -> None:
-    """Write the selected packets themselves, while their captures are kept."""
-    from hypersum.analysis.export.pcap import packet_file
-    from hypersum.analysis.query.packets import write_packets
-
-    with packet_file(output_path(out), view.source) as file:
-        evidence = write_packets(view, file)
-    if evidence.packets < evidence.expected:
-        raise NotFound(
-            f"{out} has only {evidence.packets:,} of the {evidence.expected:,} selected packets: "
-            f"{evidence.missing[0]} (1 of {len(evidence.missing):,} such captures)"
-        )
-    note(f"{evidence.packets:,} packets from {evidence.captures:,} captures")

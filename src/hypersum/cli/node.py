@@ -28,6 +28,7 @@ def node(
 
     import uvloop
 
+    from hypersum.analysis.kept.requests import run_job
     from hypersum.analysis.scan import RememberingScanner
     from hypersum.deploy.addresses import member_at
     from hypersum.deploy.service import notify_ready
@@ -49,7 +50,7 @@ def node(
     # A coordinator has a connection from every sender, which passes the usual soft limit.
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     node = (Front if cores > 1 else Node)(cluster, config.parent, folder, me)
-    scanner = RememberingScanner()
+    scanner, node.run_job = RememberingScanner(), run_job
     gc.freeze()
     if isinstance(node, Front):
         node.fork(scanner)

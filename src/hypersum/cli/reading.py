@@ -8,7 +8,16 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 from msgspec.structs import asdict, astuple
 
-from hypersum.cli.common import Json, Store, note, overlap_text, print_json, print_table, printable
+from hypersum.cli.common import (
+    Json,
+    Store,
+    note,
+    overlap_text,
+    print_json,
+    print_json_list,
+    print_table,
+    printable,
+)
 from hypersum.cli.selection import CELL_OPTIONS, LabelFiles, Length, open_labels, print_rows, selects
 from hypersum.errors import Corrupt, HypersumError
 from hypersum.periods import parse_day
@@ -73,7 +82,7 @@ def manifest(view: "View", as_json: Json = False) -> None:
             note(f"{overlap.tap}: {overlap_text(overlap.file, overlap.other)}")
 
 
-@selects(without=("hour", *CELL_OPTIONS))
+@selects(without=("hour", "tap", *CELL_OPTIONS))
 def verify(
     view: "View",
     deep: Annotated[bool, typer.Option("--deep", help="Also count each kept capture again.")] = False,
@@ -154,6 +163,10 @@ def stats(
     ] = None,
     degrees: Annotated[bool, typer.Option("--degrees", help="Add the five distributions.")] = False,
     each: Annotated[Literal["hour", "day"] | None, typer.Option(help="One row for each of these.")] = None,
+    window: Annotated[
+        list[str] | None,
+        typer.Option(metavar="N", help="One row for each N addressed packets of a tap, as in 2^17..2^27."),
+    ] = None,
     tsv: Annotated[bool, typer.Option("--tsv", help="Print the Graph Challenge's stats.tsv.")] = False,
     as_json: Json = False,
 ) -> None:
@@ -165,6 +178,10 @@ def stats(
 
     if tsv and (as_json or degrees):
         raise HypersumError("stats.tsv has a fixed form: use --tsv without --json and --degrees")
+    if window and (zone or each):
+        raise HypersumError("--window makes its own rows: drop --each, and for a zone use --src and --dst")
+    if window:
+        return _print_windows(view, window, degrees=degrees, tsv=tsv, as_json=as_json)
     zones = measures.parse_zones(zone, files=True) if zone else {}
     parts = view.split(each) if each else {(days_text(view.selection.days), None): view}
     pages_of(list(parts.values()))
@@ -179,6 +196,25 @@ def stats(
         print_json(found[0].as_json())
     else:
         _print_reports(dict(zip(names, found, strict=True)), each)
+
+
+def _print_windows(view: "View", sizes: list[str], *, degrees: bool, tsv: bool, as_json: bool) -> None:
+    from hypersum.analysis.kept.windows import parse_sizes, windows
+    from hypersum.analysis.query import stats as measures
+
+    found = windows(view, parse_sizes(sizes), degrees=degrees)
+    if as_json:
+        return print_json_list([window.as_json()] for window in found)
+    if not (rows := list(found)):
+        return note("no tap has a whole window of selected, addressed packets")
+    reports = {f"{w.tap}/{w.window}/{w.index}": measures.Report(w.stats, w.degrees, {}) for w in rows}
+    if tsv:
+        return print(measures.tsv(reports), end="")
+    headers = ["tap", "window", "index", "first", *asdict(rows[0].stats)]
+    print_table(headers, ([w.tap, w.window, w.index, w.first, *astuple(w.stats)] for w in rows))
+    for title, report in reports.items():
+        for name, distribution in report.degrees.items():
+            _print_distribution(f"{name} {printable(title)}", distribution)
 
 
 def _print_reports(reports: "dict[str, Report]", each: str | None) -> None:

@@ -57,6 +57,10 @@ class Choice:
     rollup_src: Annotated[str | None, _lengths("The same for sources alone.")] = None
     rollup_dst: Annotated[str | None, _lengths("The same for destinations alone.")] = None
     min_packets: Annotated[int, typer.Option(metavar="N", help="Drop smaller cells, after adding up.")] = 1
+    tap: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME", help="Only this tap, while its captures are kept. May be repeated."),
+    ] = None
     so_far: Annotated[bool, typer.Option("--so-far", help="Read the newest snapshot.")] = False
     version: Annotated[int | None, typer.Option(metavar="N", help="Read an older publication.")] = None
 

@@ -44,6 +44,7 @@ PUBLISH_PATIENCE_S = 600.0
 # How long a connected node may be silent before another is asked too.
 READ_SILENCE_S = 0.5
 SCAN_SILENCE_S = 1.5
+JOB_SILENCE_S = 3.0
 CALL_SILENCE_S = 1.25  # GetDay may wait a second for its goal.
 SLOW_SILENCE_S = api.CALL_S + 1
 ROSTER_AGE_S = 0.5  # Threads that want a newer roster within this time share one.
@@ -166,6 +167,17 @@ class Cluster:
 
     def scan(self, near: Ref, request: bytes) -> bytes:
         return self._read(near, self._asker("/v1/scan", request), SCAN_SILENCE_S)
+
+    def read(self, ref: Ref) -> bytes:
+        return self._read(ref, self._asker(_blob_path(ref), None))
+
+    def run_job(self, near: Ref, query: str, job: bytes, *, any_node: bool = True) -> bytes:
+        """Return the reply of a holder of `near`, or failing that of any node. See `protocol.jobs`."""
+        return self._read(near, self._asker(f"/v1/jobs/{query}", job), JOB_SILENCE_S, any_node)
+
+    def live_cores(self) -> dict[str, int]:
+        layout, down = self._get_map(True)
+        return {member.id: member.cores for member in layout.members.values() if member.id not in down}
 
     def node_of(self, holder: str) -> str:
         member = self._get_map(False).layout.member(holder)

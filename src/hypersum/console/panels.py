@@ -1,4 +1,4 @@
-"""What each part of the hunt, host and comparison pages shows, as a function of a pinned view."""
+"""What each part of the hunt, host, drill and comparison pages shows, as a function of a pinned view."""
 
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
@@ -9,6 +9,8 @@ from msgspec import to_builtins
 from msgspec.structs import asdict
 
 from hypersum.analysis.hunt import search as hunt
+from hypersum.analysis.kept.conditions import Conditions
+from hypersum.analysis.kept.drill import drill, parse_fields
 from hypersum.analysis.labels import LABEL_FIELDS, Labels
 from hypersum.analysis.query import host, stats, top
 from hypersum.analysis.query.diff import largest_changes
@@ -80,6 +82,16 @@ def one_host(view: View, query: Query) -> object:
     return asdict(found) | {"selected": selected}
 
 
+def drilled(view: View, query: Query) -> object:
+    days, by = view.selection.days, read(query, "by", parse_fields) or parse_fields("")
+    options = {"proto": "proto", "port": "port", "from": "start", "to": "end"}
+    for field, option in options.items():  # One by one first, so that a mistake names its field.
+        read(query, field, lambda text: Conditions.parse(days, **{option: text}))  # noqa: B023
+    conditions = Conditions.parse(days, **{option: read(query, f, str) for f, option in options.items()})
+    with drill(view, by, conditions, "bytes" if query.get("sort") == "bytes" else "packets", _length(query)) as found:
+        return {"fields": by, "entries": list(found.rows), "matched": found.count}
+
+
 def changes(view: View, against: View, query: Query) -> object:
     only = query.get("only")
     entries, matched = largest_changes(view, against, _length(query), new=only == "new", gone=only == "gone")
@@ -115,4 +127,5 @@ PANELS: dict[str, Callable[[View, Query], object]] = {
     "top": ranking,
     "findings": findings,
     "host": one_host,
+    "drill": drilled,
 }

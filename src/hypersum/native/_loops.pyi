@@ -109,3 +109,15 @@ def add_scaled(out: bytearray | memoryview, data: _Bytes, factor: int, /) -> Non
 
 def scatter(buckets: bytearray, blocks: _Bytes, seed: int, first: int, /) -> None:
     """Add each block of 64 bytes to one bucket of each table, chosen by the seed and the block's number."""
+
+def describe(data: _Bytes | bytearray, details: _Records, out: _Words, /) -> int:
+    """Write each packet's protocol and ports in one word, and after all of those, each one's nanoseconds."""
+
+def group(rows: _Words, table: _Words, slots: npt.NDArray[np.uint32], words: int, /) -> int:
+    """Add rows of a key, two sums, a least and a greatest value to a hash table, and return its size.
+
+    The table's first row holds its size and a seed. `slots` starts as zeros, and outnumbers the table's rows.
+    """
+
+def gather(data: _Bytes | bytearray, copies: npt.NDArray[np.int64], out: bytearray, /) -> int:
+    """Make each copy, which is an offset in `data`, an offset in `out` and a size."""

@@ -3,7 +3,7 @@
 #include <Python.h>
 
 extern PyMethodDef matrix_methods[], walk_methods[], repeats_methods[], text_methods[], handover_methods[];
-extern PyMethodDef parity_methods[];
+extern PyMethodDef parity_methods[], packets_methods[];
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_loops", NULL, -1, matrix_methods};
 
@@ -14,5 +14,6 @@ PyMODINIT_FUNC PyInit__loops(void) {
     if (module && PyModule_AddFunctions(module, text_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, handover_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, parity_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, packets_methods) < 0) Py_CLEAR(module);
     return module;
 }

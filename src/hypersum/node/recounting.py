@@ -20,6 +20,7 @@ from hypersum.node.storage import Storage
 from hypersum.node.transport import first_answer
 from hypersum.plan.receipt import Piece, Recount, Ref, Segment, Stored
 from hypersum.protocol.api import Member
+from hypersum.protocol.jobs import source_of
 from hypersum.protocol.messages import (
     CountPieces,
     CountStored,
@@ -38,23 +39,6 @@ ASK_S = 0.3  # How often a busy neighbour is offered a piece.
 FETCH_FACTOR = 2  # Fetching and counting a piece takes about this many times as long as counting it.
 STUCK_S = 2.0  # A node that has finished no piece for this long offers even those that it has begun.
 TRIES = 3  # Nodes that are asked for one piece. Any of them can fetch it, or make it from parity.
-
-
-def source_of(segment: Segment, index: int, *, with_earlier: bool = True) -> PieceSource:
-    """Return what a node needs to read one piece. With the earlier ones, it can make a lost carry again."""
-    if segment.stored is None:
-        raise NotFound(f"{segment.origin} is no longer kept")
-    piece, last = segment.pieces[index], index == len(segment.pieces) - 1
-    pieces = segment.pieces[: index + 1] if with_earlier else (piece,)
-    stripes, start, offset = [], 0, 0
-    for stripe in segment.stored.stripes:
-        if (end := offset + sum(stripe.sizes)) <= pieces[0].offset and end < segment.stored.size:
-            start = end
-        elif offset <= piece.offset + piece.size:
-            stripes.append(stripe)
-        offset = end
-    stretches = tuple((p.offset - start, p.size, p.carry) for p in pieces)
-    return PieceSource(Stored(tuple(stripes)), stretches, with_earlier or not index, last, segment.parent)
 
 
 class NodePieces:

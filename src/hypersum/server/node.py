@@ -41,6 +41,7 @@ from hypersum.plan.snapshot import BandResult
 from hypersum.plan.task import Order, Result
 from hypersum.protocol import api, messages, repairs, uploads
 from hypersum.protocol.config import ClusterConfig, host_of
+from hypersum.protocol.jobs import JobRunner
 from hypersum.protocol.tls import Identity
 from hypersum.store.blobs import JOURNAL, Blobs
 from hypersum.work.adding import perform_together
@@ -97,6 +98,7 @@ class Node:
             raise HypersumError(f"{folder} is in use by another node: stop that one first") from None
         self._probes_s = deque([_time_a_probe()], maxlen=5)
         self._failing = False
+        self.run_job: JobRunner | None = None  # Readers' jobs are of a higher layer, which sets this.
         self._boot = os.urandom(8).hex()
         self.handlers: dict[type[api.Call[Any]], Callable[[Any], Awaitable[Any]]] = {}
         self.peers = Peers(me.address, config.secret, self.identity.peer_context, self.handlers)

@@ -22,6 +22,7 @@ from hypersum.plan.receipt import Ref, Stored
 from hypersum.protocol import api, uploads
 from hypersum.protocol.messages import PROTOCOL, PassCarry, Read, ReserveFrom
 from hypersum.server import metrics
+from hypersum.server.jobs import Jobs
 from hypersum.server.node import Node
 from hypersum.server.replies import Replies
 from hypersum.server.requests import decode_call, unless_stripped
@@ -57,6 +58,7 @@ class Routes:
     def __init__(self, node: Node, scanner: Scanner) -> None:
         self._node, self._scanner = node, scanner
         self._replies = Replies(node.storage, node.me.cores)
+        self._jobs = Jobs(node)
 
     def application(self) -> web.Application:
         app, node = web.Application(), self._node
@@ -87,6 +89,7 @@ class Routes:
         add("POST", "/v1/captures", "read", self._download)
         add("GET", "/v1/blobs/{day}/{name}", "read", self._read)
         add("POST", "/v1/scan", "read", self._scan)
+        add("POST", "/v1/jobs/{query:[0-9a-f]{16}}", "read", self._job)
         add("GET", "/v1/metrics", "read", self._metrics)
         add("*", "/{anything:.*}", "read", self._unknown)
         return app
@@ -275,6 +278,10 @@ class Routes:
             return asyncio.run_coroutine_threadsafe(storage.slice(ref, lo, hi), loop).result()
 
         return await self._replies.scan(request, partial(self._scanner, await self._body(request)), slicer)
+
+    async def _job(self, request: web.Request) -> web.StreamResponse:
+        job = await self._body(request)
+        return await respond(request, partial(self._jobs.run, request.match_info["query"], job))
 
     async def _metrics(self, _: web.Request) -> web.Response:
         return web.Response(body=await metrics.render(self._node), content_type="text/plain")

@@ -30,8 +30,9 @@ DRAFT_SUFFIX = ".hypersum-draft"  # The root may be a folder of the user's, with
 PARTIAL = "partial"  # Starts the part of a blob that has one copy, and lasts only for its round.
 SECTION_EPOCHS = 4096  # Half an hour of an idle cluster's commits.
 JOURNAL = "journal"
+SCRATCH = "scratch"  # Readers' passing results. It is no part of `folders`, so nothing audits or moves it.
 _FOLDER = re.compile(rf"[0-9]{{4}}-[0-9]{{2}}-[0-9]{{2}}|{CAPTURES}|{JOURNAL}")
-_NAME = re.compile(f"(?:{_FOLDER.pattern})" r"/[0-9]{1,19}-[0-9a-f]{16}\.[a-z0-9-]{1,40}")
+_NAME = re.compile(f"(?:{_FOLDER.pattern}|{SCRATCH})" r"/[0-9]{1,19}-[0-9a-f]{16}\.[a-z0-9-]{1,40}")
 
 
 def new_owner(epoch: int) -> str:

@@ -2,16 +2,20 @@
 
 import warnings
 from collections.abc import Iterable
-from datetime import date
+from datetime import date, datetime
 from operator import index
 from os import PathLike
 from pathlib import Path
-from typing import Self
+from typing import Any, Self, get_args
 
 from hypersum.analysis.algebra.assoc import Assoc
 from hypersum.analysis.algebra.terms import Stored, Term
 from hypersum.analysis.hunt import search as hunt
 from hypersum.analysis.hunt.findings import Finding
+from hypersum.analysis.kept.conditions import Conditions, Items
+from hypersum.analysis.kept.drill import drill, parse_fields
+from hypersum.analysis.kept.groups import Sort
+from hypersum.analysis.kept.windows import Window, parse_sizes, windows
 from hypersum.analysis.query import host
 from hypersum.analysis.selection import Selection, days_text, parse_hours
 from hypersum.analysis.store import open_source
@@ -20,6 +24,7 @@ from hypersum.errors import HypersumError
 from hypersum.plan.manifest import DayInfo, Manifest
 
 Days = str | date | DayInfo
+_CELLS_A_ROW = 8  # A row of a drill takes as much memory as so many cells.
 
 
 class Day(Assoc):
@@ -55,11 +60,42 @@ class Day(Assoc):
         kept = tuple(hour for hour in self._view.selection.hours if hour in wanted)
         return Day(self._view.where(hours=kept), self._max_cells)
 
+    def tap(self, *names: str) -> "Day":
+        """Keep the packets of these taps, while their captures are kept."""
+        return Day(self._view.of_taps(names), self._max_cells)
+
+    def windows(self, sizes: int | str | Iterable[int | str], *, degrees: bool = False) -> list[Window]:
+        """Measure every so many consecutive addressed packets of each tap, as `stats --window` does."""
+        return list(windows(self._view, parse_sizes(sizes), degrees=degrees))
+
     def host(self, address: str) -> host.Host:
         return host.host(self._view, str(address))
 
+    def drill(
+        self,
+        by: str | Iterable[str],
+        *,
+        sort: Sort = "packets",
+        n: int | None = None,
+        proto: Items = None,
+        port: Items = None,
+        start: str | datetime | None = None,
+        end: str | datetime | None = None,
+    ) -> list[dict[str, Any]]:
+        """Count the kept captures again by these fields, as `hypersum drill` does."""
+        if sort not in get_args(Sort):
+            raise HypersumError(f"sort={sort!r}: sort by 'packets' or by 'bytes'")
+        conditions = Conditions.parse(self._view.selection.days, proto=proto, port=port, start=start, end=end)
+        with drill(self._view, parse_fields(by), conditions, sort, n and index(n)) as found:
+            if min(found.count, n or found.count) > (most := self._max_cells // _CELLS_A_ROW):
+                raise HypersumError(
+                    f"{found.count:,} rows are over the limit of {most:,}: give n, or max_cells"
+                )
+            return list(found.rows)
+
     def hunt(self, baseline_days: int = 7) -> list[Finding]:
-        return hunt.hunt(self._view, baseline_days)
+        taps = [word for tap in self._view.selection.taps for word in ("--tap", tap)]
+        return hunt.hunt(self._view, baseline_days, narrowed=taps)
 
     def _narrowed(self, term: Term) -> Self:
         if isinstance(term, Stored):
@@ -80,7 +116,14 @@ class Store:
         """Return the published days, in order."""
         return self._source.days()
 
-    def day(self, day: Days | Iterable[Days], *, version: int | None = None, so_far: bool = False) -> Day:
+    def day(
+        self,
+        day: Days | Iterable[Days],
+        *,
+        version: int | None = None,
+        so_far: bool = False,
+        tap: str | Iterable[str] | None = None,
+    ) -> Day:
         """Open `YYYY-MM-DD`, `today` or `yesterday`, or the sum of `DAY..DAY`, of `7d` or of a list."""
         many = [day] if isinstance(day, str) or not isinstance(day, Iterable) else day
         days = ",".join(each.day if isinstance(each, DayInfo) else str(each) for each in many)
@@ -88,4 +131,5 @@ class Store:
         view = View.open(self._source, selection)
         for caveat in () if so_far else view.shortfalls():
             warnings.warn(caveat, stacklevel=2)
-        return Day(view, self._max_cells)
+        whole = Day(view, self._max_cells)
+        return whole if tap is None else whole.tap(*[tap] if isinstance(tap, str) else tap)

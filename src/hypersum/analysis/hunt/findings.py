@@ -48,6 +48,19 @@ class Judge:
     rules: Rules
     options: Sequence[str]  # What each command needs in order to read the same cells.
 
+    def _drill(self, hours: Sequence[int], **ends: str) -> str:
+        """Return the command that lists the hosts, ports and bytes at these ends."""
+        words = list(self.options)
+        for end, address in ends.items():
+            # A repeated option would widen the selection. A single host lies within what it selected before.
+            while "/" not in address and f"--{end}" in words:
+                del words[(at := words.index(f"--{end}")) : at + 2]
+            free = [option for option in (f"--{end}", "--either") if option not in words]
+            words = [*free[:1], *[address][: len(free)], *words]
+        when = ["--hour", hours_text(hours)] if 0 < len(hours) < len(HOURS) else []
+        by = ",".join([*ends, "proto", "dport"])
+        return _command("drill", self.day, *words, *when, "--by", by, "-n", "20")
+
     def hosts(self, section: Section, rows: Rows) -> list[Finding]:
         findings = []
         for at in range(len(rows)):
@@ -80,7 +93,10 @@ class Judge:
                 continue
             if found := found or self._fall(prefix, packets, did):
                 side = "to" if section.by_destination else "from"
-                findings.append(replace(found, id=_id(self.day, "change", side, prefix)))
+                # A fall has few packets to show in its own hours.
+                hours = found.hours if found.value > found.baseline else ()
+                command = self._drill(hours, **{"dst" if section.by_destination else "src": prefix})
+                findings.append(replace(found, id=_id(self.day, "change", side, prefix), command=command))
         return findings
 
     def carpet(self, prefix: str, packets: Words, hours: list[int]) -> Finding:
@@ -117,7 +133,7 @@ class Judge:
             value=value,
             baseline=round(before / len(HOURS)),
             why=why,
-            command=_command("host", src, self.day, "--dst", dst, *self.options),
+            command=self._drill((), src=src, dst=dst),
             day=self.day,
             score=round(log10(1 + (log(self.rules.beacon_chance) - log_chance) / log(10)) + 1, 2),
             recurring=RECURRING_RATIO * before >= int(packets.sum()),
@@ -208,7 +224,7 @@ class Judge:
             value=value,
             baseline=baseline,
             why=why,
-            command=_command("host", address, self.day, *self.options),
+            command=self._drill(hours, **{"dst" if kind == "flood" else "src": address}),
             day=self.day,
             score=_score(high, low, least),
             recurring=recurring,

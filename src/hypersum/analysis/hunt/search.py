@@ -12,6 +12,7 @@ from statistics import median_low
 import numpy as np
 from msgspec.structs import replace
 
+from hypersum.analysis.kept.tap import OfTaps
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.carpets import Carpet, find_carpets
 from hypersum.analysis.hunt.findings import Finding, Judge, quiet_taps
@@ -75,6 +76,9 @@ def hunt(
             for old in published
             if 0 < (date.fromisoformat(day) - date.fromisoformat(old)).days <= baseline_days
         ]
+        if isinstance(view.source, OfTaps) and (gone := [d for d in earlier if not view.source.is_kept(d)]):
+            on_note(f"{day}: {', '.join(gone)} can't be a baseline for a tap, since captures have expired")
+            earlier = [old for old in earlier if old not in gone]
         opened = View.open(view.source, Selection(tuple(earlier), filter=view.selection.filter))
         for caveat in opened.caveats():
             on_note(caveat)

@@ -3,7 +3,7 @@
 import { h } from "./dom.js";
 import { addressState, go, href, scope } from "./link.js";
 
-const TABS = { hunt: "Hunt", compare: "Compare", filling: "Filling" };
+const TABS = { hunt: "Hunt", drill: "Drill", compare: "Compare", filling: "Filling" };
 
 const brand = () => [h("img", { src: "static/icon.svg", alt: "" }), "hypersum"];
 

@@ -15,6 +15,7 @@ export function hostView(state, { panel }) {
     const series = (field, unit, end) => hourBars(hours.map((hour) => hour[field]), unit,
       { height: 110, link: (hour) => hunt(end, { hour }) || null, chosen: chosenHours(state.hour) });
     const explore = (text, end) => hunt(end) ? h("a", { class: "button", href: hunt(end) }, text) : null;
+    const drill = (end, by) => hunt(end) && h("footer", {}, h("a", { class: "button", href: hunt(end, { view: "drill", by }) }, "Ports and bytes"));
     const peers = (key, end) => list(state, `${host.address}-${key}`, { address: end, value: "packets" },
       (n) => ask({ n }).then((found) => ({ entries: found[key] })), Promise.resolve({ entries: host[key] }));
     const { sent, destinations, received, sources } = host.total;
@@ -25,8 +26,8 @@ export function hostView(state, { panel }) {
       h("div", { class: "sides" },
         card("hours", "Packets sent, and destinations, by hour", series("sent", "packets", "src"), series("destinations", "destinations", "src")),
         card("hours", "Packets received, and sources, by hour", series("received", "packets", "dst"), series("sources", "sources", "dst")),
-        card("peers", "Sent most to", peers("top_destinations", "dst")),
-        card("peers", "Received most from", peers("top_sources", "src"))),
+        card("peers", "Sent most to", peers("top_destinations", "dst"), drill("src", "dst,proto,dport") || null),
+        card("peers", "Received most from", peers("top_sources", "src"), drill("dst", "src,proto,dport") || null)),
     ];
   }));
 }

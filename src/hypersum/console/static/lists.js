@@ -4,8 +4,9 @@ import { labels } from "./api.js";
 import { empty, exact, h, later } from "./dom.js";
 import { addressState, href } from "./link.js";
 
-const [FIRST_ROWS, MAX_ROWS] = [10, 10_000];
+export const [FIRST_ROWS, MAX_ROWS] = [10, 10_000];
 const HEADINGS = { src: "source", dst: "destination" };
+const ADDRESSES = ["address", "src", "dst"];
 
 // Lists keep their lengths when a page is drawn again, until the reader leaves it.
 const lengths = new Map();
@@ -76,10 +77,14 @@ export function list(state, name, columns, load, first) {
 function ranking(state, columns, entries) {
   const keys = Object.keys(columns);
   const size = (entry) => Math.abs(entry[keys.at(-1)]);
-  const cell = (value) => (typeof value === "number" ? h("td", { class: "number" }, exact(value)) : h("td", {}, addressLink(state, value)));
+  const cell = (value, key) => {
+    if (typeof value === "number") return h("td", { class: "number" }, key.endsWith("port") ? String(value) : exact(value));
+    // An unaddressed packet has a reason where its addresses would be.
+    return h("td", {}, ADDRESSES.includes(key) && /[.:]/.test(value) ? addressLink(state, value) : (value ?? "–"));
+  };
   const heading = (key) => h("th", { class: typeof entries[0][key] === "number" && "number" }, HEADINGS[columns[key]] ?? columns[key]);
   return h("table", { class: "ranking" },
     h("thead", {}, h("tr", {}, keys.map(heading))),
     h("tbody", {}, entries.map((entry) =>
-      h("tr", { style: { backgroundSize: `${(100 * size(entry)) / size(entries[0])}% calc(100% - 2px)` } }, keys.map((key) => cell(entry[key]))))));
+      h("tr", { style: { backgroundSize: `${(100 * size(entry)) / size(entries[0])}% calc(100% - 2px)` } }, keys.map((key) => cell(entry[key], key))))));
 }

@@ -7,13 +7,14 @@
 import { get } from "./api.js";
 import { compareView } from "./compare.js";
 import { caveats, empty, failure, h } from "./dom.js";
+import { drillView } from "./drill.js";
 import { fillingView } from "./filling.js";
 import { filterForm } from "./filters.js";
 import { hostView } from "./host.js";
 import { huntView } from "./hunt.js";
 import { filtersOf, href } from "./link.js";
 
-const VIEWS = { hunt: huntView, host: hostView, compare: compareView };
+const VIEWS = { hunt: huntView, host: hostView, drill: drillView, compare: compareView };
 
 const find = (days, day) => days.find((each) => each.day === day);
 const differ = (one, other) => JSON.stringify(one) !== JSON.stringify(other);

@@ -1,0 +1,110 @@
+"""Conditions on packets that no matrix can test: protocol, port and time."""
+
+import re
+from collections.abc import Iterable, Sequence
+from datetime import UTC, datetime, timedelta
+from functools import cached_property
+from typing import Annotated
+
+import numpy as np
+from msgspec import Meta, Struct
+from numpy.typing import NDArray
+
+from hypersum.capture.cursor import TRANSPORT_MASK, TRANSPORT_SHIFTS
+from hypersum.errors import HypersumError
+from hypersum.matrix.cells import Words
+from hypersum.periods import DAY_S, start_s
+
+PROTOCOLS = {
+    **{1: "icmp", 2: "igmp", 4: "ipip", 6: "tcp", 17: "udp", 33: "dccp", 41: "ipv6", 47: "gre", 50: "esp"},
+    **{51: "ah", 58: "icmpv6", 89: "ospf", 103: "pim", 112: "vrrp", 132: "sctp", 136: "udplite"},
+}
+END_OF_TIME_US = 2**62
+_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+Port = Annotated[int, Meta(ge=0, le=65535)]
+Items = Iterable[str | int] | str | int | None
+
+
+class Conditions(Struct, frozen=True, dict=True):
+    protocols: tuple[Annotated[int, Meta(ge=0, le=255)], ...] = ()
+    ports: tuple[tuple[Port, Port], ...] = ()  # The first and last of ranges, one of which holds either port.
+    from_us: int = 0
+    to_us: int = END_OF_TIME_US  # Half-open.
+
+    @classmethod
+    def parse(
+        cls,
+        days: Sequence[str],
+        *,
+        proto: Items = None,
+        port: Items = None,
+        start: str | datetime | None = None,
+        end: str | datetime | None = None,
+    ) -> "Conditions":
+        """A time of day is on the first of the days for `start`, and on the last for `end`."""
+        from_us = 0 if start is None else _parse_time(str(start), days[0])
+        to_us = END_OF_TIME_US if end is None else _parse_time(str(end), days[-1])
+        if from_us >= to_us:
+            raise HypersumError("--from must be before --to")
+        return cls(
+            tuple(map(_parse_protocol, _words(proto))), tuple(map(_parse_ports, _words(port))), from_us, to_us
+        )
+
+    def overlaps(self, first_s: int, last_s: int) -> bool:
+        return self.from_us < (last_s + 1) * 10**6 and first_s * 10**6 < self.to_us
+
+    def hold(self, transport: Words, times_us: Words) -> NDArray[np.bool_]:
+        def field(name: str) -> NDArray[np.int64]:
+            return transport.view(np.int64) >> TRANSPORT_SHIFTS[name] & TRANSPORT_MASK
+
+        keep = (times_us >= self.from_us) & (times_us < self.to_us)
+        if self.protocols:
+            keep &= np.isin(field("proto") - 1, self.protocols)
+        if self.ports:
+            keep &= self._port_marks.take(field("sport")) | self._port_marks.take(field("dport"))
+        return keep
+
+    @cached_property
+    def _port_marks(self) -> NDArray[np.bool_]:
+        marks = np.zeros(TRANSPORT_MASK + 1, bool)
+        for first, last in self.ports:
+            marks[first + 1 : last + 2] = True
+        return marks
+
+
+def time_text(time_us: int, unit: str = "microseconds") -> str:
+    """Write a time in UTC, to the `hours`, `minutes`, `seconds` or `microseconds`."""
+    text = (datetime(1970, 1, 1) + timedelta(microseconds=time_us)).isoformat(timespec=unit)
+    return text + "Z" * unit.endswith("seconds")
+
+
+def _words(items: Items) -> list[str]:
+    listed = [] if items is None else [items] if isinstance(items, str | int) else items
+    return [word.strip().lower() for item in listed for word in str(item).split(",")]
+
+
+def _parse_protocol(word: str) -> int:
+    numbers = {name: number for number, name in PROTOCOLS.items()}
+    if re.fullmatch("[0-9]{1,3}", word) and int(word) < 256:
+        return int(word)
+    if word not in numbers:
+        raise HypersumError(f"--proto {word!r}: give a number up to 255, or one of {', '.join(numbers)}")
+    return numbers[word]
+
+
+def _parse_ports(word: str) -> tuple[int, int]:
+    found = re.fullmatch("([0-9]{1,5})(?:-([0-9]{1,5}))?", word)
+    if not found or not int(found[1]) <= int(found[2] or found[1]) <= 65535:
+        raise HypersumError(f"--port {word!r}: use ports 0 to 65535, as in 53, 80,443 or 1024-2047")
+    return int(found[1]), int(found[2] or found[1])
+
+
+def _parse_time(text: str, day: str) -> int:
+    if text in ("24", "24:00", "24:00:00"):
+        return (start_s(day) + DAY_S) * 10**6
+    clock = re.match("([0-9]{1,2})(:|$)", text)
+    try:
+        time = datetime.fromisoformat(f"{day}T{'0' * (len(clock[1]) < 2)}{text}" if clock else text)
+    except ValueError:
+        raise HypersumError(f"{text!r} is not a time: use 14:03, 14:03:07.5 or {day}T14:03, in UTC") from None
+    return max((time.replace(tzinfo=time.tzinfo or UTC) - _EPOCH) // timedelta(microseconds=1), 0)

@@ -1,0 +1,143 @@
+"""Count the kept captures again, by address, port, protocol, tap or time."""
+
+import heapq
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import partial
+from itertools import islice, pairwise
+from typing import Any
+
+import numpy as np
+
+from hypersum.analysis.kept import groups
+from hypersum.analysis.kept.conditions import PROTOCOLS, Conditions, time_text
+from hypersum.analysis.kept.groups import (
+    FIELDS,
+    RANKED_WORDS,
+    TAP_SHIFT,
+    Added,
+    Field,
+    Group,
+    Merge,
+    Rank,
+    Sort,
+)
+from hypersum.analysis.kept.jobs import Run
+from hypersum.analysis.kept.reading import start, twice_if_need_be
+from hypersum.analysis.kept.sites import Here
+from hypersum.analysis.view import View
+from hypersum.capture.cursor import TRANSPORT_MASK, TRANSPORT_SHIFTS
+from hypersum.errors import HypersumError, InvariantError
+from hypersum.matrix.keys import Section, reason_text
+
+VALUES = ("packets", "bytes", "first", "last")
+FETCHED_BYTES = 64 << 20  # Of ranked rows that wait to be merged.
+_ROW_BYTES = 8 * RANKED_WORDS
+
+
+@dataclass(frozen=True)
+class Drilled:
+    rows: Iterator[dict[str, Any]]  # Largest first.
+    count: int  # Of all rows, with those that `top` leaves out.
+    packets: int
+
+
+def parse_fields(items: str | Iterable[str]) -> tuple[Field, ...]:
+    names = [
+        name.strip() for item in ([items] if isinstance(items, str) else items) for name in item.split(",")
+    ]
+    if unknown := [name for name in names or [""] if name not in FIELDS]:
+        raise HypersumError(f"--by {unknown[0]!r}: the fields are {', '.join(FIELDS)}")
+    return tuple(FIELDS[FIELDS.index(name)] for name in dict.fromkeys(names))
+
+
+@contextmanager
+def drill(
+    view: View, by: Sequence[Field], conditions: Conditions, sort: Sort = "packets", top: int | None = None
+) -> Iterator[Drilled]:
+    """The rows can be read until the block ends. Raises NotFound if a capture that matters is gone."""
+    if top is not None and not 0 < top < 2**63:
+        raise HypersumError(f"-n {top}: ask for at least one row, or leave it out for all")
+    group, min_packets = Group(tuple(by), view.selection.rollup), view.selection.min_packets
+    reading, site = start(view, conditions)
+
+    def work() -> list[Added]:
+        (found := reading.check(view, reading.read(site, group))).require_all()
+        ranked = _add(site, group, found.runs, partial(Rank, sort=sort, top=top, min_packets=min_packets))
+        if (packets := sum(part.packets for part in ranked)) != found.chosen:
+            raise InvariantError(f"{found.chosen:,} packets were read, and their rows add up to {packets:,}")
+        return ranked
+
+    with site:
+        ranked = twice_if_need_be(work)
+        runs = [run for part in ranked for run in part.runs]
+        step = min(max(FETCHED_BYTES // _ROW_BYTES // (len(runs) or 1), 64), 1 << 14)
+        rows = islice(heapq.merge(*(_fetched(site, run, step) for run in runs)), top)
+        named = map(_namer(group, reading.taps), rows)
+        yield Drilled(named, sum(part.rows for part in ranked), sum(part.packets for part in ranked))
+
+
+def _add(site: Here, group: Group, runs: list[Run], rank: Callable[..., Rank]) -> list[Added]:
+    """Add up a tree whose ranges of hashes narrow as it rises, until each range fits one job."""
+    if (
+        all(isinstance(run.data, bytes) for run in runs)
+        and sum(run.size for run in runs) <= groups.MERGE_BYTES
+    ):
+        return [rank(group, tuple(runs)).run(site)]
+    ranges, last = [runs], list[Rank]()
+    for depth in range(1, groups.MAX_DEPTH + 1):
+        narrower = []
+        for own in ranges:
+            narrower += [own] if len(_batches(own)) == 1 else _buckets(own)
+        batches = [_batches(own) for own in narrower if own]
+        last += [rank(group, own[0]) for own in batches if len(own) == 1]
+        if not (batches := [own for own in batches if len(own) > 1]):
+            break
+        merged = iter(site.run_all([Merge(group, batch, depth) for own in batches for batch in own]))
+        ranges = [[run for added in islice(merged, len(own)) for run in added.runs] for own in batches]
+    return site.run_all(last)
+
+
+def _buckets(runs: Sequence[Run]) -> list[list[Run]]:
+    parts = ([run.part(*bounds) for bounds in pairwise(run.marks)] for run in runs)
+    return [[part for part in bucket if part.size] for bucket in zip(*parts, strict=True)]
+
+
+def _batches(runs: Sequence[Run]) -> list[tuple[Run, ...]]:
+    batches, size = list[list[Run]](), 0
+    for run in runs:
+        size += run.size
+        if not batches or size > groups.MERGE_BYTES or len(batches[-1]) == groups.MERGE_RUNS:
+            batches.append([])
+            size = run.size
+        batches[-1].append(run)
+    return list(map(tuple, batches))
+
+
+def _fetched(site: Here, run: Run, step: int) -> Iterator[list[int]]:
+    for at in range(0, run.size, step * _ROW_BYTES):
+        data = run.part(at, at + step * _ROW_BYTES).read(site)
+        yield from map(np.ndarray.tolist, np.frombuffer(data, np.uint64).reshape(-1, RANKED_WORDS))
+
+
+def _namer(group: Group, taps: Sequence[str]) -> Callable[[list[int]], dict[str, Any]]:
+    def field(name: Field, row: list[int]) -> str | int | None:
+        if name in TRANSPORT_SHIFTS:
+            value = (row[7] >> TRANSPORT_SHIFTS[name] & TRANSPORT_MASK) - 1
+            return None if value < 0 else PROTOCOLS.get(value, str(value)) if name == "proto" else value
+        if name == "tap":
+            return taps[row[6] >> TAP_SHIFT]
+        if name in ("hour", "minute"):
+            return time_text(row[6] % (1 << TAP_SHIFT) * 60 * 10**6, f"{name}s")
+        if row[1] == Section.UNADDRESSED:
+            return "unaddressed" if name == "src" else reason_text(row[2])
+        key = b"".join(word.to_bytes(8) for word in row[2 : 3 if row[1] == Section.SRC4 else 6])
+        half = len(key) // 2
+        return group.rollup.src.text(key[:half]) if name == "src" else group.rollup.dst.text(key[half:])
+
+    def named(row: list[int]) -> dict[str, Any]:
+        values = zip(VALUES, (row[8], row[9], time_text(row[10]), time_text(row[11])), strict=True)
+        return {name: field(name, row) for name in group.by} | dict(values)
+
+    return named

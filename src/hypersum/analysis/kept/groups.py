@@ -1,0 +1,214 @@
+"""Sums of packets by any fields, in bounded memory: the jobs behind `drill`.
+
+A row is a key, then packets, bytes, and the first and last time in microseconds. A key is the addresses if
+any are wanted, then a word for the tap and the time, then one for the transport. Each section has its own
+rows. A run's rows are dealt into buckets by a hash of the key, so a tree can add them bucket by bucket.
+"""
+
+import os
+import struct
+from collections.abc import Iterator, Sequence
+from itertools import accumulate
+from typing import Annotated, Literal, get_args
+
+import numpy as np
+from msgspec import Meta, Struct
+
+from hypersum.analysis.kept.jobs import Chosen, Collector, Job, Output, Run
+from hypersum.analysis.selection import Count, Lengths, Rollup
+from hypersum.capture.census import WINDOW_PACKETS
+from hypersum.capture.cursor import TRANSPORT_MASK, TRANSPORT_SHIFTS
+from hypersum.capture.window import SECTIONS
+from hypersum.errors import HypersumError
+from hypersum.matrix.cells import Words
+from hypersum.matrix.keys import Section
+from hypersum.native import _loops
+from hypersum.protocol.jobs import JobSite
+
+Field = Literal["src", "dst", "sport", "dport", "proto", "tap", "hour", "minute"]
+Sort = Literal["packets", "bytes"]
+FIELDS: tuple[Field, ...] = get_args(Field)
+
+TABLE_ROWS = 400_000  # Of up to 80 bytes, in each section.
+BUCKET_BITS = 5
+MAX_DEPTH = 12  # Of the tree, by which the hash has no bits left.
+MERGE_BYTES, MERGE_RUNS = 48 << 20, 128  # The most that one job adds.
+TAP_SHIFT = 40  # Minutes since 1970 take the bits below.
+# A ranked row: the complement of what it is sorted by, the section, four words of addresses, the word of
+# the tap and the time, that of the transport, and the four values. So rows sort as lists do.
+RANKED_WORDS = 12
+_COUNTS = struct.Struct("<3Q")  # Of a bucket's rows in each section.
+
+
+class Group(Collector, frozen=True):
+    by: tuple[Field, ...]
+    rollup: Rollup = Rollup()
+
+    def words(self, section: Section) -> tuple[int, int, int]:
+        """Return the size of each of a key's three parts."""
+        kinds = ({"src", "dst"}, {"tap", "hour", "minute"}, TRANSPORT_SHIFTS.keys())
+        addresses, labels, transport = (int(bool(kind & set(self.by))) for kind in kinds)
+        return addresses * section.words, labels, transport
+
+    def collect(self, batches: Iterator[Chosen], output: Output) -> None:
+        table = _Table(self, [TABLE_ROWS] * len(SECTIONS))
+        for batch in batches:
+            for section, rows in self._rows(batch):
+                table.add(section, rows)
+            if max(table.sizes) > TABLE_ROWS - WINDOW_PACKETS:
+                table.empty_into(output, depth=0)
+        table.empty_into(output, depth=0)
+
+    def _rows(self, batch: Chosen) -> Iterator[tuple[Section, Words]]:
+        by, (addresses, labels, has_transport) = self.by, self.words(Section.SRC4)
+        transport, times_us = batch.described()
+        rows = np.empty((len(times_us), addresses + labels + has_transport + 4), np.uint64)
+        rows[:, -4], rows[:, -3], rows[:, -2], rows[:, -1] = 1, batch.details["wire"], times_us, times_us
+        if labels:
+            step = 1 if "minute" in by else 60
+            minutes = times_us // (step * 60 * 10**6) * step if {"hour", "minute"} & set(by) else 0
+            rows[:, addresses] = minutes | batch.stretch.tap * ("tap" in by) << TAP_SHIFT
+        if has_transport:
+            rows[:, -5] = transport & sum(
+                TRANSPORT_MASK << at for f, at in TRANSPORT_SHIFTS.items() if f in by
+            )
+        if not addresses:
+            yield Section.UNADDRESSED, rows
+            return
+        # An end that isn't wanted is rolled up into one prefix.
+        rollup = Rollup(
+            *(getattr(self.rollup, end) if end in by else Lengths(0, 0) for end in ("src", "dst"))
+        )
+        for section in batch.keys:
+            own = (
+                rows.compress(batch.details["section"] == int(section), axis=0)
+                if len(batch.keys) > 1
+                else rows
+            )
+            keys = batch.rolled_up(section, rollup)
+            if section.words > 1:
+                own = np.hstack([keys, own[:, 1:]])
+            else:  # An unaddressed packet's reason stands for its destination.
+                own[:, :1] = keys if section or "dst" in by else 0
+            yield section, own
+
+
+class _Table:
+    def __init__(self, group: Group, room: Sequence[int]) -> None:
+        self._words = [sum(group.words(section)) for section in SECTIONS]
+        self._rows = [
+            np.empty((n + 1, words + 4), np.uint64) for n, words in zip(room, self._words, strict=True)
+        ]
+        self._clear()
+
+    def _clear(self) -> None:
+        self.sizes = [0] * len(SECTIONS)
+        self._slots = [np.zeros(2 << len(rows).bit_length(), np.uint32) for rows in self._rows]
+        for rows in self._rows:  # Senders choose addresses, so the seed is a secret.
+            rows[0, :2] = 0, int.from_bytes(os.urandom(8))
+
+    def add(self, section: Section, rows: Words) -> None:
+        self.sizes[section] = _loops.group(
+            rows, self._rows[section], self._slots[section], self._words[section]
+        )
+
+    def rows(self) -> list[Words]:
+        return [rows[1 : size + 1] for rows, size in zip(self._rows, self.sizes, strict=True)]
+
+    def empty_into(self, output: Output, depth: int) -> None:
+        """A run's marks are where each bucket starts, and where the last ends."""
+        if not any(self.sizes):
+            return
+        buckets = []
+        for parts in zip(*(_dealt(rows, depth) for rows in self.rows()), strict=True):
+            header = _COUNTS.pack(*map(len, parts))
+            buckets.append(b"".join([header, *(part.tobytes() for part in parts)]) if any(header) else b"")
+        output.put(b"".join(buckets), *accumulate(map(len, buckets), initial=0))
+        self._clear()
+
+
+class Added(Struct, frozen=True, array_like=True):
+    runs: list[Run]
+    rows: int = 0  # Before `top` was applied.
+    packets: int = 0  # In all that were added.
+
+
+class Merge(Job[Added], frozen=True):
+    """Add runs whose hashes agree in their first `depth` buckets, into one that is dealt by the next."""
+
+    group: Group
+    runs: Annotated[tuple[Run, ...], Meta(max_length=MERGE_RUNS)]
+    depth: Annotated[int, Meta(ge=0, lt=MAX_DEPTH)]
+
+    def run(self, site: JobSite) -> Added:
+        _added(site, self.group, self.runs).empty_into(output := Output(site), self.depth)
+        return Added(output.runs)
+
+
+class Rank(Job[Added], frozen=True):
+    """Add runs that have all there is of their keys, and sort the rows."""
+
+    group: Group
+    runs: Annotated[tuple[Run, ...], Meta(max_length=MERGE_RUNS)]
+    sort: Sort
+    top: Count | None
+    min_packets: Count
+
+    def run(self, site: JobSite) -> Added:
+        parts, packets, count = [], 0, 0
+        for section, rows in zip(SECTIONS, _added(site, self.group, self.runs).rows(), strict=True):
+            packets += int(rows[:, -4].sum())
+            rows = rows[rows[:, -4] >= self.min_packets]
+            count += len(rows)
+            addresses, labels, transport = self.group.words(section)
+            columns = [~rows[:, -4 if self.sort == "packets" else -3], *rows[:, :-4].T]
+            order = _least(columns, len(rows) if self.top is None else self.top)
+            ranked = np.zeros((len(order), RANKED_WORDS), np.uint64)
+            ranked[:, 0], ranked[:, 1] = columns[0][order], section
+            ranked[:, [*range(2, 2 + addresses), *[6] * labels, *[7] * transport, 8, 9, 10, 11]] = rows[order]
+            parts.append(ranked)
+        ranked, output = np.concatenate(parts), Output(site)
+        output.put(ranked[np.argsort(ranked[:, 0], kind="stable")[: self.top]].tobytes())
+        return Added(output.runs, count, packets)
+
+
+def _added(site: JobSite, group: Group, runs: Sequence[Run]) -> _Table:
+    if sum(run.size for run in runs) > 2 * MERGE_BYTES:
+        raise HypersumError("a job has too much to add")
+    parts: list[tuple[Section, Words]] = []
+    for run in runs:
+        site.pause()
+        data, at = run.read(site), 0
+        while at < len(data):
+            counts, at = _COUNTS.unpack_from(data, at), at + _COUNTS.size
+            for section, count in zip(SECTIONS, counts, strict=True):
+                width = sum(group.words(section)) + 4
+                parts.append((section, np.frombuffer(data, np.uint64, count * width, at).reshape(-1, width)))
+                at += 8 * count * width
+    table = _Table(group, [sum(len(rows) for own, rows in parts if own is section) for section in SECTIONS])
+    for section, rows in parts:
+        site.pause()
+        table.add(section, rows)
+    return table
+
+
+def _dealt(rows: Words, depth: int) -> list[Words]:
+    hashes = np.zeros(len(rows), np.uint64)
+    for column in rows[:, :-4].T:
+        hashes = (hashes ^ column) * np.uint64(0xBF58476D1CE4E5B9)
+        hashes = (hashes ^ hashes >> 31) * np.uint64(0x94D049BB133111EB)
+    buckets = (hashes << BUCKET_BITS * depth >> 64 - BUCKET_BITS).astype(np.uint8)
+    ends = np.bincount(buckets, minlength=1 << BUCKET_BITS).cumsum()
+    return np.split(rows.take(np.argsort(buckets, kind="stable"), axis=0), ends[:-1])
+
+
+def _least(columns: Sequence[Words], count: int) -> np.ndarray:
+    """Return the positions of the least rows, in order. Most rows tie, so only those kept are sorted."""
+    sure, tied = [], np.arange(len(columns[0]))
+    for column in columns:
+        if 0 < count < len(tied):
+            edge = np.partition(values := column[tied], count - 1)[count - 1]
+            sure.append(tied[values < edge])
+            tied, count = tied[values == edge], count - len(sure[-1])
+    kept = np.concatenate([*sure, tied[:count]])
+    return kept[np.lexsort([column[kept] for column in reversed(columns)])]

@@ -1,0 +1,221 @@
+"""What all jobs share, and the one that reads pieces. A job is a pure function of what it names."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from itertools import product
+from typing import Annotated, Generic, TypeVar
+
+import numpy as np
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from hypersum.analysis.kept.conditions import Conditions
+from hypersum.analysis.rows import filtered, join, mask_of, passing
+from hypersum.analysis.scan import Span
+from hypersum.analysis.selection import Count, Filter, Rollup
+from hypersum.analysis.sweep import MAX_SPANS, spans_of
+from hypersum.capture.compression import Chunk
+from hypersum.capture.cursor import Packets, describe, read_packets
+from hypersum.errors import Corrupt, NotFound, Refused, Unavailable
+from hypersum.matrix.cells import Words
+from hypersum.matrix.keys import Section, addressed_sections
+from hypersum.matrix.tile import decode
+from hypersum.plan.receipt import Ref
+from hypersum.protocol.jobs import JobSite
+from hypersum.protocol.messages import PieceSource
+
+R = TypeVar("R")
+C = TypeVar("C", bound="Collector")
+
+MAX_STRETCHES = 64  # In one job: some seconds of work, or a tenth of one if leaves rule them all out.
+INLINE_BYTES = 1 << 17  # Of one job's results, so much comes back in its reply. The rest is scratch.
+
+
+class Job(Struct, Generic[R], frozen=True, tag=True):
+    def run(self, site: JobSite) -> R:
+        raise NotImplementedError
+
+    @classmethod
+    def result(cls) -> type[R]:
+        return cls.__orig_bases__[0].__args__[0]  # type: ignore[attr-defined,no-any-return]
+
+
+class Forget(Job[None], frozen=True):
+    def run(self, site: JobSite) -> None:
+        site.forget()
+
+
+class Run(Struct, frozen=True, array_like=True):
+    """Some of a job's result, or where it lies. Its maker says what the marks mean."""
+
+    data: bytes | Ref
+    marks: tuple[int, ...] = ()
+
+    @property
+    def size(self) -> int:
+        return len(self.data) if isinstance(self.data, bytes) else self.data.size
+
+    def part(self, start: int, end: int) -> "Run":
+        if isinstance(self.data, bytes):
+            return Run(self.data[start:end])
+        return Run(replace(self.data, offset=self.data.offset + start, size=min(end, self.size) - start))
+
+    def read(self, site: JobSite) -> bytes:
+        if len(data := self.data if isinstance(self.data, bytes) else site.read(self.data)) != self.size:
+            raise Corrupt("a passing result has been cut short: ask again")
+        return data
+
+
+class Output:
+    def __init__(self, site: JobSite) -> None:
+        self.runs: list[Run] = []
+        self._site, self._inline_bytes = site, INLINE_BYTES
+
+    def put(self, data: bytes, *marks: int) -> None:
+        inline = len(data) <= self._inline_bytes
+        self._inline_bytes -= inline * len(data)
+        self.runs.append(Run(data if inline else self._site.keep(data), marks))
+
+
+class Stretch(Struct, frozen=True, array_like=True):
+    """The packets that one piece adds to some hours of one day."""
+
+    capture: Count  # The reader's number for its receipt,
+    tap: Count  # and for its tap.
+    source: PieceSource | int
+    skip: Count
+    end: Count
+    identity: bytes  # After `end` packets, unless the capture is too old to have one.
+    hours: tuple[int, ...]  # Epoch hours.
+    leaves: tuple[Ref, ...]  # If there are any, they hold exactly these packets.
+    timely: bool = True  # Whether it may have packets within the conditions' times.
+
+
+@dataclass(frozen=True, slots=True)
+class Chosen:
+    """Some of a `Packets`, which last only until the next are asked for."""
+
+    stretch: Stretch
+    data: Chunk
+    details: NDArray[np.void]
+    indexes: NDArray[np.int64]
+    keys: dict[Section, Words]
+
+    def where(self, keep: NDArray[np.bool_]) -> "Chosen":
+        if keep.all():
+            return self
+        at, sections = np.flatnonzero(keep), self.details["section"]
+        keys = {s: own[keep[sections == int(s)]] for s, own in self.keys.items()} if len(at) else {}
+        return Chosen(self.stretch, self.data, self.details.take(at), self.indexes[at], keys)
+
+    def described(self) -> tuple[Words, Words]:
+        """Return each packet's transport word, and its time in microseconds."""
+        transport, nanoseconds = describe(self.data, self.details)
+        return transport, self.details["second"].view(np.uint64) * 10**6 + nanoseconds // 1000
+
+    def rolled_up(self, section: Section, rollup: Rollup) -> Words:
+        if not rollup.changes(section):
+            return self.keys[section]
+        rows, columns = (mask_of(min(section.words, 2), bits)[None] for bits in rollup.bits(section))
+        return self.keys[section] & join(rows, columns)
+
+
+class Collector(Struct, frozen=True, tag=True):
+    """What is made of the chosen packets."""
+
+    def collect(self, batches: Iterator[Chosen], output: Output) -> None:
+        raise NotImplementedError
+
+
+class Outcome(Struct, frozen=True, array_like=True):
+    selected: int  # Packets that a matrix of the same selection would hold.
+    chosen: int  # Those of them that meet the conditions.
+    captures: set[int]  # Those that were opened.
+    runs: list[Run]
+
+
+class ReadPieces(Job[Outcome], Generic[C], frozen=True):
+    stretches: Annotated[tuple[Stretch, ...], Meta(max_length=MAX_STRETCHES)]
+    filter: Filter
+    conditions: Conditions
+    collector: C
+
+    def run(self, site: JobSite) -> Outcome:
+        selected = chosen = 0
+        captures, output, places = set[int](), Output(site), _places(self.filter)
+
+        def batches() -> Iterator[Chosen]:
+            nonlocal selected, chosen
+            for stretch in self.stretches:
+                site.pause()
+                may_spare = not (stretch.timely and self.filter.keeps_unaddressed)
+                known, found = _in_leaves(site, stretch.leaves, places) if may_spare else None, 0
+                if known is not None and not (known and stretch.timely):
+                    selected += known
+                    continue
+                captures.add(stretch.capture)
+                for packets in _packets(site, stretch):
+                    found += len((batch := self._select(stretch, packets)).details)
+                    if len(batch.details) and self.conditions != Conditions():
+                        batch = batch.where(self.conditions.hold(*batch.described()))
+                    if len(batch.details):
+                        chosen += len(batch.details)
+                        yield batch
+                if known not in (None, found):
+                    raise Corrupt(f"a piece has {found:,} selected packets, and its leaves {known:,}")
+                selected += found
+
+        self.collector.collect(batches(), output)
+        return Outcome(selected, chosen, captures, output.runs)
+
+    def _select(self, stretch: Stretch, packets: Packets) -> Chosen:
+        details, keep = packets.details, np.ones(len(packets.details), bool)
+        seconds = details["second"]
+        first, last = int(seconds.min()) // 3600, int(seconds.max()) // 3600
+        if first != last or first not in stretch.hours:
+            keep = np.isin(seconds // 3600, stretch.hours)
+        for section, keys in packets.keys.items() if self.filter != Filter() else ():
+            keep[details["section"] == int(section)] &= passing(section, keys, self.filter)
+        indexes = np.arange(packets.first, packets.first + len(details))
+        return Chosen(stretch, packets.data, details, indexes, packets.keys).where(keep)
+
+
+def _packets(site: JobSite, stretch: Stretch) -> Iterator[Packets]:
+    """Raises NotFound, at the latest after the last, unless they are the packets that were counted."""
+    last, identity = isinstance(stretch.source, int) or stretch.source.last, b""
+    with site.open(stretch.source) as (stream, carry), suppress(Refused):
+        for packets in read_packets(stream, carry, last=last, skip=stretch.skip, end=stretch.end):
+            identity = packets.identity
+            yield packets
+            site.pause()
+    if stretch.identity not in (b"", identity):
+        raise NotFound("it has changed since it was counted")
+
+
+def _places(by: Filter) -> list[tuple[Span, Filter]]:
+    """Say where in a leaf to look, and for what, so as to meet each selected cell once."""
+    parts = [(by, by.src is None)]
+    if by.either is not None:
+        parts = [(by.within(src=by.either), False), (by.within(src=~by.either, dst=by.either), True)]
+    places = []
+    for part, by_destination in parts:
+        for section in Section.UNADDRESSED, *addressed_sections(by_destination):
+            spans = spans_of(section, part)
+            places += [
+                (s, part) for s in (spans if len(spans) <= MAX_SPANS else [(spans[0][0], spans[-1][1])])
+            ]
+    return places
+
+
+def _in_leaves(site: JobSite, leaves: Sequence[Ref], places: Sequence[tuple[Span, Filter]]) -> int | None:
+    """Count the selected packets without reading the piece, if its leaves are there. They have one copy."""
+    with suppress(NotFound, Unavailable, Corrupt):
+        counts = (
+            int(filtered(cells, by).counts.sum())
+            for leaf, (span, by) in product(leaves, places)
+            for cells in decode(site.slice(leaf, *span), *span)
+        )
+        return sum(counts) if leaves else None
+    return None

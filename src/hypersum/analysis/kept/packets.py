@@ -1,0 +1,73 @@
+"""The packets behind a selection, as pcapng in order of time.
+
+The result is checked against the matrix, so a capture that is gone is never passed over in silence.
+"""
+
+from bisect import bisect_left
+from collections.abc import Iterator
+from itertools import groupby, pairwise
+from typing import BinaryIO
+
+import numpy as np
+
+from hypersum.analysis.export.workers import on_all_cores
+from hypersum.analysis.kept.conditions import Conditions
+from hypersum.analysis.kept.jobs import Chosen, Collector, Output
+from hypersum.analysis.kept.reading import Found, start
+from hypersum.analysis.view import View
+from hypersum.capture.evidence import COLUMNS, INDEX, SIZE, Copies, PcapngWriter
+from hypersum.errors import InvariantError, NotFound
+
+SORTED_BYTES = 16 << 20  # A node sorts so much at once,
+RUN_BYTES = 1 << 20  # and cuts it into runs. The reader holds one of each capture that covers the same time.
+
+
+class Copy(Collector, frozen=True):
+    """A run's marks are the columns that order its first packet."""
+
+    def collect(self, batches: Iterator[Chosen], output: Output) -> None:
+        for stretch, own in groupby(batches, lambda batch: batch.stretch):
+            held, size = list[Copies](), 0
+            for batch in own:
+                held.append(Copies.of(batch.data, batch.details, stretch.capture, batch.indexes))
+                if (size := size + len(held[-1].frames) + held[-1].table.nbytes) > SORTED_BYTES:
+                    _put(held, output)
+                    held, size = [], 0
+            if held:
+                _put(held, output)
+
+
+def _put(parts: list[Copies], output: Output) -> None:
+    copies = Copies.in_order(parts)
+    runs = np.cumsum(copies.table[:, SIZE] + 8 * COLUMNS) // RUN_BYTES
+    for first, end in pairwise([*np.flatnonzero(np.diff(runs, prepend=-1)).tolist(), len(copies)]):
+        output.put(copies[first:end].to_bytes(), *copies.table[first, : INDEX + 1].tolist())
+
+
+def write_packets(view: View, file: BinaryIO, conditions: Conditions | None = None) -> Found:
+    """Write all that are still kept. Raises NotFound if there were some, and none is."""
+    reading, site = start(view, conditions or Conditions())
+    with site:
+        found = reading.check(view, reading.read(site, Copy()))
+        if found.missing and not found.selected:
+            count = f" {found.expected:,}" if found.expected else ""
+            raise NotFound(f"none of the{count} selected packets is still kept: {found.cause}")
+        writer = PcapngWriter(file, [f"{c.receipt.tap}/{c.receipt.name}" for c in reading.captures])
+        runs, held, written = sorted(found.runs, key=lambda run: run.marks), list[Copies](), 0
+        fetched_bytes = left_bytes = 0
+        for number, data in enumerate(on_all_cores(lambda run: run.read(site), runs), 1):
+            held.append(Copies.from_bytes(data))
+            fetched_bytes += len(data)
+            # Sorting waits until most of what it sorts is new, so that many taps cost no more than two.
+            if number < len(runs) and fetched_bytes < max(left_bytes, RUN_BYTES):
+                continue
+            copies = Copies.in_order(held)
+            ready = len(copies)
+            if number < len(runs):  # No later run has a packet before the next one's first.
+                ready = bisect_left(copies.table, runs[number].marks, key=lambda row: (*row[: INDEX + 1],))
+            writer.write(Copies(copies.table[:ready], copies.frames))
+            held, written = [left := copies[ready:]], written + ready
+            fetched_bytes, left_bytes = 0, len(left.frames) + left.table.nbytes
+    if written != found.chosen:
+        raise InvariantError(f"{found.chosen:,} packets were read, and {written:,} written")
+    return found

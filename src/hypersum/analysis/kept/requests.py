@@ -1,0 +1,25 @@
+"""Every job that a node runs for a reader. A request comes from any reader, so it is validated."""
+
+import struct
+
+import msgspec
+
+from hypersum.analysis.kept.groups import Group, Merge, Rank
+from hypersum.analysis.kept.jobs import Forget, ReadPieces
+from hypersum.analysis.kept.packets import Copy
+from hypersum.analysis.kept.shapes import AddBlock, AddTiles, KeepKeys
+from hypersum.analysis.kept.tap import Recount
+from hypersum.errors import HypersumError
+from hypersum.plan import records
+from hypersum.protocol.jobs import JobSite
+
+Request = ReadPieces[Group | Copy | KeepKeys | Recount] | Merge | Rank | AddBlock | AddTiles | Forget
+_REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
+
+
+def run_job(request: bytes, site: JobSite) -> bytes:
+    """The `JobRunner` of every node."""
+    try:
+        return records.encode(_REQUESTS.decode(request).run(site))
+    except (msgspec.DecodeError, struct.error, ValueError, IndexError, OverflowError) as error:
+        raise HypersumError(f"a job is malformed ({error}): use the nodes' version") from None

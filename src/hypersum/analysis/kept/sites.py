@@ -1,0 +1,168 @@
+"""Where one question's jobs run: on a cluster's nodes, or on this machine's threads for a folder."""
+
+import os
+import random
+import threading
+from collections import defaultdict, deque
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from itertools import cycle
+from time import monotonic
+from typing import TYPE_CHECKING, Any, BinaryIO, Self, TypeVar
+
+from hypersum.analysis.kept.jobs import Forget, Job
+from hypersum.analysis.sites import LOCAL_WORKERS, Clustered
+from hypersum.analysis.spill import Spill
+from hypersum.errors import HypersumError, Unavailable
+from hypersum.plan import records
+from hypersum.plan.receipt import Ref, Segment
+from hypersum.protocol.jobs import source_of
+from hypersum.protocol.messages import PieceSource
+from hypersum.protocol.uploads import unwrap
+from hypersum.store.originals import open_original
+from hypersum.store.source import Source
+from hypersum.work.pieces import first_carry
+
+if TYPE_CHECKING:
+    from hypersum.client.cluster import Cluster
+
+R = TypeVar("R")
+
+MAX_REQUESTS = 512  # At once. Each has a connection, and most systems allow a process 1,024 files.
+FORGET_S = 2.0
+
+
+class Here:
+    """A `JobSite` in the reader's process. All of a folder's jobs run here."""
+
+    def __init__(self, source: Source) -> None:
+        self._source, self._spill, self._closed = source, Spill(), False
+        self._files: dict[int, Segment] = {}
+        self.cores = {"": LOCAL_WORKERS}  # Of each node.
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._closed = True
+        self.forget()
+
+    def locate(self, segment: Segment, index: int, *, alone: bool) -> tuple[PieceSource | int, Ref | None]:
+        """Return how a job names a piece, and a blob that the job should run beside."""
+        self._files[id(segment)] = segment
+        return id(segment), None
+
+    @contextmanager
+    def open(self, source: PieceSource | int) -> Iterator[tuple[BinaryIO, bytes | None]]:
+        assert isinstance(source, int)
+        with open_original(segment := self._files[source]) as file:
+            yield file, first_carry(segment.parent)
+
+    def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
+        return (self._source if ref.blob else self._spill).slice(ref, lo, hi)
+
+    def read(self, ref: Ref) -> bytes:
+        return self._spill.read(ref.offset, ref.size)
+
+    def keep(self, data: bytes) -> Ref:
+        return self._spill.put(data)
+
+    def forget(self) -> None:
+        self._spill.__exit__()
+
+    def pause(self) -> None:
+        if self._closed:
+            raise HypersumError("the question was abandoned")
+
+    def node_of(self, near: Ref | None) -> str:
+        return ""
+
+    def run(self, job: Job[R], near: Ref | None) -> R:
+        return job.run(self)
+
+    def try_all(self, jobs: Sequence[tuple[Job[R], Ref | None]]) -> list[R | HypersumError]:
+        """Keep every core busy. A job with no blob to run beside goes to each core in turn."""
+        results: list[Any] = [None] * len(jobs)
+        queues = defaultdict[str, deque[tuple[int, Job[R], Ref]]](deque)
+        cores = [node for node, count in self.cores.items() for _ in range(count)]
+        turns = cycle(random.sample(cores, len(cores)))
+        for at, (job, near) in enumerate(jobs):
+            near = near or Ref("a job", (next(turns),), 0, 0)
+            queues[self.node_of(near)].append((at, job, near))
+
+        def drain(queue: deque[tuple[int, Job[R], Ref]]) -> None:
+            while not self._closed:
+                try:
+                    at, job, near = queue.popleft()
+                except IndexError:
+                    return
+                try:
+                    results[at] = self.run(job, near)
+                except HypersumError as error:
+                    results[at] = error
+
+        shares = [
+            queue for node, queue in queues.items() for _ in range(self.cores.get(node, 1))[: len(queue)]
+        ]
+        pool = ThreadPoolExecutor(MAX_REQUESTS)
+        try:
+            list(pool.map(drain, shares))
+        finally:
+            pool.shutdown(wait=False, cancel_futures=True)  # After Ctrl-C, closing ends those that run.
+        return results
+
+    def run_all(self, jobs: Sequence[Job[R]]) -> list[R]:
+        results = self.try_all([(job, None) for job in jobs])
+        if failure := next((result for result in results if isinstance(result, HypersumError)), None):
+            raise Unavailable(f"{failure}: ask again")
+        return results  # type: ignore[return-value]
+
+
+class Nodes(Here):
+    def __init__(self, cluster: "Cluster") -> None:
+        super().__init__(cluster)
+        self._cluster, self._query, self.cores = cluster, os.urandom(8).hex(), cluster.live_cores()
+        self._holders: set[str] = set()  # Of scratch.
+
+    def locate(self, segment: Segment, index: int, *, alone: bool) -> tuple[PieceSource | int, Ref | None]:
+        """Nearly all pieces can be read at once, so only a job of one has what a lost carry would need."""
+        source = source_of(segment, index, with_earlier=alone)
+        stripe, shard, *_ = next(
+            source.stored.spans(*source.stretches[-1][:2]), (source.stored.stripes[-1], 0)
+        )
+        return source, stripe.ref(shard)
+
+    def read(self, ref: Ref) -> bytes:
+        return self._cluster.read(ref) if ref.blob else super().read(ref)
+
+    def node_of(self, near: Ref | None) -> str:
+        return self._cluster.node_of(near.holders[0]) if near and near.holders else ""
+
+    def run(self, job: Job[R], near: Ref | None) -> R:
+        assert near
+        reply = unwrap(self._cluster.run_job(near, self._query, records.encode(job)))
+        result = records.decode(records.decode(reply, bytes), job.result())
+        for run in getattr(result, "runs", ()):
+            self._holders.update(run.data.holders if isinstance(run.data, Ref) else ())
+        return result
+
+    def forget(self) -> None:
+        """A node that doesn't hear this in time deletes its scratch by itself, later."""
+
+        def tell(node: str) -> None:
+            with suppress(HypersumError):
+                near, job = Ref("scratch", (node,), 0, 0), records.encode(Forget())
+                self._cluster.run_job(near, self._query, job, any_node=False)
+
+        super().forget()
+        threads = [threading.Thread(target=tell, args=[node], daemon=True) for node in self._holders]
+        for thread in threads:
+            thread.start()
+        deadline_s = monotonic() + FORGET_S
+        for thread in threads:
+            thread.join(max(deadline_s - monotonic(), 0))
+
+
+def open_site(source: Source) -> Here:
+    return Nodes(source) if isinstance(source, Clustered) else Here(source)  # type: ignore[arg-type]

@@ -1,0 +1,89 @@
+"""Commands that read the kept captures: drill and packets."""
+
+from itertools import islice
+from typing import Annotated, Literal
+
+import typer
+
+from hypersum.cli.common import Json, note, output_path, print_json_list
+from hypersum.cli.selection import SUM_OPTIONS, Choice, LabelFiles, open_labels, print_rows, selects
+from hypersum.errors import NotFound
+
+TABLE_ROWS = 10_000  # A longer result is printed in several tables, so that it is never all in memory.
+Protocols = Annotated[
+    list[str] | None,
+    typer.Option("--proto", metavar="NAME|N", help="Only these IP protocols, as in tcp,udp."),
+]
+Ports = Annotated[
+    list[str] | None, typer.Option("--port", metavar="N[-N]", help="Only these ports, at either end.")
+]
+From = Annotated[str | None, typer.Option("--from", metavar="TIME", help="As in 14:03, or DAYT14:03:07.5.")]
+To = Annotated[str | None, typer.Option("--to", metavar="TIME", help="Only packets before this time.")]
+
+
+def register(app: typer.Typer) -> None:
+    for command in (drill, packets):
+        app.command()(command)
+
+
+@selects()
+def drill(
+    choice: Choice,
+    by: Annotated[
+        list[str],
+        typer.Option(metavar="FIELD,...", help="Of src, dst, sport, dport, proto, tap, hour and minute."),
+    ],
+    sort: Annotated[Literal["packets", "bytes"], typer.Option(help="What the largest rows are.")] = "packets",
+    n: Annotated[int | None, typer.Option("-n", metavar="N", help="Only the N largest rows.")] = None,
+    proto: Protocols = None,
+    port: Ports = None,
+    start: From = None,
+    end: To = None,
+    labels: LabelFiles = None,
+    as_json: Json = False,
+) -> None:
+    """Count the kept captures again, by address, port, protocol, tap or time."""
+    from hypersum.analysis.kept import drill as drilling
+    from hypersum.analysis.kept.conditions import Conditions
+
+    fields, names, view = drilling.parse_fields(by), open_labels(labels), choice.open()
+    conditions = Conditions.parse(view.selection.days, proto=proto, port=port, start=start, end=end)
+    with drilling.drill(view, fields, conditions, sort, n) as found:
+        batches = iter(lambda: list(islice(found.rows, TABLE_ROWS)), [])
+        if as_json:
+            print_json_list(names.added_to(batch) if names else batch for batch in batches)
+            return
+        for batch in batches if found.count else [[]]:
+            for port_name in {"sport", "dport"} & set(fields):  # A port has no thousands.
+                batch = [
+                    row | {port_name: None if row[port_name] is None else str(row[port_name])}
+                    for row in batch
+                ]
+            print_rows(batch, [*fields, *drilling.VALUES], names, as_json=False)
+    if n and n < found.count:
+        note(f"the largest {n:,} of {found.count:,} rows, which have {found.packets:,} packets in all")
+
+
+@selects(without=SUM_OPTIONS)
+def packets(
+    choice: Choice,
+    out: Annotated[str, typer.Option(metavar="FILE.pcapng", help="Or FILE.pcap, or - for standard output.")],
+    proto: Protocols = None,
+    port: Ports = None,
+    start: From = None,
+    end: To = None,
+) -> None:
+    """Write the selected packets themselves in order of time, while their captures are kept."""
+    from hypersum.analysis.export.pcap import packet_file
+    from hypersum.analysis.kept.conditions import Conditions
+    from hypersum.analysis.kept.packets import write_packets
+    from hypersum.analysis.kept.reading import all_taps
+
+    view = choice.open()
+    conditions = Conditions.parse(view.selection.days, proto=proto, port=port, start=start, end=end)
+    with packet_file(output_path(out), all_taps(view)) as file:
+        found = write_packets(view, file, conditions)
+    if found.missing:
+        share = f"{found.selected:,} of the {found.expected:,}" if found.expected else "some of the"
+        raise NotFound(f"{out} has only {share} selected packets: {found.cause}")
+    note(f"{found.chosen:,} packets from {len(found.captures):,} captures")

@@ -1,0 +1,31 @@
+// The kept captures, counted again by port, protocol, tap or time, within the filters.
+
+import { card, h, later } from "./dom.js";
+import { field, mistake, submitTo } from "./filters.js";
+import { FIRST_ROWS, list } from "./lists.js";
+
+const USUAL = "proto,dport";
+const FIELDS = {
+  by: ["By", "src,dst,sport,dport,proto,tap,hour,minute"],
+  proto: ["Protocols", "tcp,udp"], port: ["Ports", "53,1024-2047"], from: ["From", "14:03"], to: ["To", "14:05"],
+};
+
+export function drillView(state, { panel }) {
+  const asked = { ...state, by: state.by || USUAL };
+  const sort = state.sort === "bytes" ? "bytes" : "packets";
+  const load = (n) => panel("drill", { ...Object.fromEntries(Object.keys(FIELDS).map((name) => [name, asked[name]])), sort, n });
+  const form = (error) => h("form", { class: "filters drill-by", onsubmit: submitTo(state) },
+    Object.entries(FIELDS).map(([name, [label, placeholder]]) =>
+      h("label", {}, label, field(name, asked[name], error, { placeholder }), error?.field === name && mistake(error))),
+    h("select", { name: "sort", "aria-label": "Sort by" },
+      ["packets", "bytes"].map((value) => h("option", { value, selected: value === sort }, `Most ${value}`))),
+    h("button", { class: "primary" }, "Drill"));
+  const first = load(FIRST_ROWS);
+  const table = ({ fields }) => {
+    const columns = [...fields, "first", "last", sort === "bytes" ? "packets" : "bytes", sort];
+    return list(state, "drill", Object.fromEntries(columns.map((name) => [name, name])), load, first);
+  };
+  return later(first.then(
+    (found) => [form(), card("drill", "Counted again from the kept captures", table(found))],
+    (error) => [form(error), !Object.hasOwn(FIELDS, error.field) && mistake(error)].filter(Boolean)));
+}

@@ -1,0 +1,103 @@
+/* What a second look at captured packets needs: their ports, sums by any key, and copies of their frames. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <stdint.h>
+
+typedef const uint8_t *Bytes;
+/* capture.records.DETAIL */
+typedef struct { uint64_t start, frame, captured, wire, link, second, ticks, ticks_per_s, section, ip; } Detail;
+enum { TCP = 6, UDP = 17, DCCP = 33, FRAGMENT = 44, AH = 51, SCTP = 132, UDP_LITE = 136 };
+
+static inline uint64_t be16(Bytes p) { return p[0] << 8 | p[1]; }
+static inline int is_extension(int next) { return !next || next == 43 || next == 60 || next == 139 || next == 140; }
+
+/* The protocol, the source port and the destination port in 17 bits each. Each is one more, or 0 for none. */
+static inline uint64_t transport(Bytes ip, int64_t left) {
+    int v6 = left >= 40 && ip[0] >> 4 == 6;
+    if (left < 20) return 0;
+    int next = ip[v6 ? 6 : 9], later_fragment = !v6 && be16(ip + 6) & 0x1fff;
+    int64_t at = v6 ? 40 : 4 * (ip[0] & 15), stated = be16(ip + (v6 ? 4 : 2));
+    if (stated && stated + 40 * v6 < left) left = stated + 40 * v6; /* The rest is padding. Offloads state 0. */
+    while (!later_fragment && (next == AH || (v6 && (next == FRAGMENT || is_extension(next)))) && left - at >= 4) {
+        Bytes header = ip + at;
+        later_fragment = next == FRAGMENT && be16(header + 2) >> 3;
+        at += next == FRAGMENT ? 8 : next == AH ? 4 * header[1] + 8 : 8 * header[1] + 8;
+        next = header[0];
+    }
+    int has_ports = next == TCP || next == UDP || next == SCTP || next == DCCP || next == UDP_LITE;
+    uint64_t ports = has_ports && !later_fragment && left - at >= 4 ? (be16(ip + at) + 1) << 17 | (be16(ip + at + 2) + 1) : 0;
+    return (uint64_t)(next + 1) << 34 | ports;
+}
+
+static int describe(Py_buffer *b, uint64_t unused) {
+    size_t count = b[1].len / sizeof(Detail), size = b[0].len;
+    const Detail *d = b[1].buf;
+    uint64_t *out = b[2].buf;
+    if ((size_t)b[2].len != 16 * count) return -1;
+    for (size_t i = 0; i < count; i++, d++) {
+        if (d->frame > size || d->captured > size - d->frame || d->ip - d->frame > d->captured || !d->ticks_per_s) return -1;
+        out[i] = d->section ? transport((Bytes)b[0].buf + d->ip, d->frame + d->captured - d->ip) : 0;
+        /* A pcap's fraction can be a whole second or more. It must not move a packet out of its hour. */
+        out[count + i] = d->ticks >= d->ticks_per_s ? 999999999
+                         : d->ticks_per_s == 1000000 ? d->ticks * 1000
+                                                     : (unsigned __int128)d->ticks * 1000000000 / d->ticks_per_s;
+    }
+    return 0;
+}
+
+/* The buffers are the new rows, the table and its slots. The table's first row holds its size and the hash's seed. */
+static int group(Py_buffer *b, uint64_t words) {
+    uint64_t width = words + 4, *table = b[1].buf, mask = b[2].len / 4 - 1;
+    uint32_t *slots = b[2].buf;
+    if (words > 8 || (size_t)b[1].len < 8 * width || b[2].len < 4 || mask & (mask + 1)) return -1;
+    uint64_t count = b[0].len / 8 / width, room = b[1].len / 8 / width, size = table[0];
+    if (size >= room || count >= room - size || room > mask || room > INT32_MAX) return -1;
+    for (const uint64_t *row = b[0].buf; count--; row += width) {
+        uint64_t at = table[1], *sum = NULL;
+        for (uint64_t i = 0; i < words; i++) at = (at ^ row[i]) * 0x9e3779b97f4a7c15, at ^= at >> 32;
+        for (at = at * 0xd6e8feb86659fd93 >> 32; slots[at &= mask]; at++, sum = NULL) {
+            if (slots[at] > size) return -1;
+            uint64_t differs = 0;
+            sum = table + slots[at] * width;
+            for (uint64_t i = 0; i < words; i++) differs |= sum[i] ^ row[i];
+            if (!differs) break;
+        }
+        if (!sum) {
+            memcpy(table + (slots[at] = ++size) * width, row, 8 * width);
+            continue;
+        }
+        const uint64_t *value = row + words;
+        sum += words, sum[0] += value[0], sum[1] += value[1];
+        sum[2] = value[2] < sum[2] ? value[2] : sum[2], sum[3] = value[3] > sum[3] ? value[3] : sum[3];
+    }
+    return table[0] = size;
+}
+
+/* The buffers are the source, then (from, to, size) for each copy, then the destination. */
+static int gather(Py_buffer *b, uint64_t unused) {
+    const uint64_t *copy = b[1].buf, in = b[0].len, out = b[2].len;
+    for (size_t count = b[1].len / 24; count--; copy += 3) {
+        if (copy[0] > in || copy[2] > in - copy[0] || copy[1] > out || copy[2] > out - copy[1]) return -1;
+        memcpy((uint8_t *)b[2].buf + copy[1], (Bytes)b[0].buf + copy[0], copy[2]);
+    }
+    return 0;
+}
+
+static PyObject *run(int (*loop)(Py_buffer *, uint64_t), const char *format, PyObject *args) {
+    Py_buffer b[3];
+    unsigned long long number = 0;
+    int result;
+    if (!PyArg_ParseTuple(args, format, b, b + 1, b + 2, &number)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    result = loop(b, number);
+    Py_END_ALLOW_THREADS
+    for (int i = 0; i < 3; i++) PyBuffer_Release(b + i);
+    return result < 0 ? PyErr_Format(PyExc_ValueError, "the buffers don't match") : PyLong_FromLong(result);
+}
+
+static PyObject *py_describe(PyObject *module, PyObject *args) { return run(describe, "y*y*w*", args); }
+static PyObject *py_group(PyObject *module, PyObject *args) { return run(group, "y*w*w*K", args); }
+static PyObject *py_gather(PyObject *module, PyObject *args) { return run(gather, "y*y*w*", args); }
+
+PyMethodDef packets_methods[] = {{"describe", py_describe, METH_VARARGS, NULL}, {"group", py_group, METH_VARARGS, NULL},
+                                 {"gather", py_gather, METH_VARARGS, NULL}, {NULL}};

@@ -1,0 +1,109 @@
+"""Run readers' jobs on threads of their own, behind uploads and rounds. See `protocol.jobs`."""
+
+import asyncio
+import os
+from collections.abc import Coroutine, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AsyncExitStack, contextmanager, suppress
+from time import monotonic
+from typing import Any, BinaryIO, TypeVar
+
+from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
+from hypersum.node.transport import first_answer
+from hypersum.plan.receipt import CAPTURES, Ref
+from hypersum.protocol.messages import PieceSource, Read
+from hypersum.server.node import Node
+from hypersum.store.blobs import PARTIAL, SCRATCH
+
+T = TypeVar("T")
+
+JOBS_PER_CORE = 2  # One computes while the other waits for a peer, and a short one passes a long one.
+TURN_S = 0.01  # How long a job works before it looks for an upload or a round again.
+SCRATCH_S = 3600  # What a reader hasn't deleted by then, it has abandoned.
+
+
+class Jobs:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._threads = ThreadPoolExecutor(JOBS_PER_CORE * node.me.cores, "job")
+
+    async def run(self, query: str, job: bytes) -> bytes:
+        if (run_job := self._node.run_job) is None:
+            raise Unavailable(f"node {self._node.me.id} runs no readers' jobs")
+        site = _Site(self._node, query)
+        try:
+            return await asyncio.wrap_future(self._threads.submit(run_job, job, site))
+        finally:
+            site.abandoned = True
+            await site.turn.aclose()
+
+
+class _Site:
+    """A `JobSite`. It is made on the event loop, and used on the job's thread."""
+
+    def __init__(self, node: Node, query: str) -> None:
+        self._node, self._storage, self._loop = node, node.storage, asyncio.get_running_loop()
+        self._prefix = f"{SCRATCH}/0-{query}.{PARTIAL}-"  # A node deletes partials when it starts.
+        self._turn_ends_s = 0.0
+        self._room_bytes: int | None = None
+        self.turn = AsyncExitStack()
+        self.abandoned = False
+
+    def _wait(self, work: Coroutine[Any, Any, T]) -> T:
+        return asyncio.run_coroutine_threadsafe(work, self._loop).result()
+
+    def pause(self) -> None:
+        async def take_turn() -> None:
+            await self.turn.aclose()
+            await self.turn.enter_async_context(self._storage.precedence.giving_way())
+
+        if self.abandoned:
+            raise Unavailable("the reader has gone")
+        if monotonic() > self._turn_ends_s:
+            self._wait(take_turn())
+            self._turn_ends_s = monotonic() + TURN_S
+
+    @contextmanager
+    def open(self, source: PieceSource | int) -> Iterator[tuple[BinaryIO, bytes | None]]:
+        # A carry is a decoder's state, so it must never come from scratch, which a reader can shape.
+        if isinstance(source, int) or not (source.stretches and source.stored.stripes):
+            raise HypersumError("a job names no stored piece")
+        if not all(carry.blob.startswith(CAPTURES) for *_, carry in source.stretches if carry):
+            raise HypersumError("a job names a carry that belongs to no capture")
+        stack = AsyncExitStack()
+        try:
+            yield self._wait(stack.enter_async_context(self._node.pieces.open(source)))
+        finally:
+            self._wait(stack.aclose())
+
+    def _fetch(self, call: Read) -> bytes:
+        with suppress(NotFound, Corrupt):
+            return self._storage.read_local(call)
+        follower = self._storage.follower
+        members = [member for member in self._storage.sources(call.ref) if member.id not in follower.down]
+        asks = (lambda m=member: follower.peers.call(m.endpoint, call) for member in members)
+        return self._wait(first_answer(asks, patience_s=None))
+
+    def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
+        return self._fetch(Read(ref, (lo, hi)))
+
+    def read(self, ref: Ref) -> bytes:
+        return self._fetch(Read(ref))
+
+    def keep(self, data: bytes) -> Ref:
+        blobs, me = self._storage.blobs, self._node.me.id
+        if self._room_bytes is None:  # Scratch leaves at least as much for uploads as it takes.
+            self._room_bytes = (self._storage.room()[1] - sum(blobs.inventory(SCRATCH).values())) // 2
+        self._room_bytes -= len(data)
+        if self._room_bytes < 0:
+            raise DiskFull(f"node {me} has no room for so large a result: select less, or free some space")
+        blobs.put(blob := self._prefix + os.urandom(8).hex(), data, synced=False)
+        self._loop.call_soon_threadsafe(
+            self._loop.call_later, SCRATCH_S, self._loop.run_in_executor, None, blobs.delete, blob
+        )
+        return Ref(blob, (me,), 0, len(data))
+
+    def forget(self) -> None:
+        for blob in self._storage.blobs.inventory(SCRATCH):
+            if blob.startswith(self._prefix):
+                self._storage.blobs.delete(blob)

@@ -1,0 +1,44 @@
+import pytest
+
+from hypersum.analysis.store import open_source
+from hypersum.build import build
+from tests.capture.forms import COMPRESSORS
+from tests.kept import traffic
+from tests.kept.traffic import DAY, NEXT_DAY
+
+FILES = traffic.files(3000)
+
+
+def write(folder):
+    for number, ((tap, name), packets) in enumerate(FILES.items()):
+        (folder / tap).mkdir(parents=True, exist_ok=True)
+        compress = [COMPRESSORS["zstd"], COMPRESSORS["gzip"], bytes][number % 3]
+        (folder / tap / name).write_bytes(compress(traffic.pcap(packets)))
+    return folder
+
+
+def fill(nodes, folder):
+    """One file is first sent in part, so that its receipt starts in the middle of a piece."""
+    with open_source(nodes.client_file) as cluster:
+        cluster.upload("west", "x.pcap", traffic.pcap(FILES["west", "x.pcap"][:1234]))
+        for path in sorted(write(folder).glob("*/*")):
+            cluster.upload(path.parent.name, path.name, path)
+        for day in DAY, NEXT_DAY:
+            cluster.publish(day)
+    return nodes.client_file
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    build([write((root := tmp_path_factory.mktemp("kept")) / "in")], root / "store", jobs=1)
+    return root / "store"
+
+
+@pytest.fixture(scope="module")
+def nodes(start_module_cluster, tmp_path_factory):
+    return fill(start_module_cluster(6, piece_bytes=16384), tmp_path_factory.mktemp("kept"))
+
+
+@pytest.fixture(scope="module", params=["folder", "nodes"])
+def store(request):
+    return request.getfixturevalue(request.param)
