@@ -1,3 +1,5 @@
+from unittest.mock import patch
+
 import pytest
 
 from hypersum.analysis.store import open_source
@@ -19,7 +21,7 @@ def write(folder):
 
 def fill(nodes, folder):
     """One file is first sent in part, so that its receipt starts in the middle of a piece."""
-    with open_source(nodes.client_file) as cluster:
+    with open_source(nodes.client_file) as cluster, patch("hypersum.client.progress.PIECE_BYTES", 2**14):
         cluster.upload("west", "x.pcap", traffic.pcap(FILES["west", "x.pcap"][:1234]))
         for path in sorted(write(folder).glob("*/*")):
             cluster.upload(path.parent.name, path.name, path)
@@ -36,7 +38,7 @@ def folder(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def nodes(start_module_cluster, tmp_path_factory):
-    return fill(start_module_cluster(6, piece_bytes=16384), tmp_path_factory.mktemp("kept"))
+    return fill(start_module_cluster(6), tmp_path_factory.mktemp("kept"))
 
 
 @pytest.fixture(scope="module", params=["folder", "nodes"])

@@ -68,7 +68,9 @@ def test_drill_over_days_by_bytes_and_by_prefix(store):
     assert keyed(rows, "sport,dst") == grouped(EVERY, "sport,dst")
     assert [row["bytes"] for row in rows] == sorted((row["bytes"] for row in rows), reverse=True)
     assert read(store, line + " -n 7") == rows[:7]
-    rolled = {(r["src"], r["dst"]): r["packets"] for r in read(store, f"drill {DAY} --by src,dst --rollup 24,48")}
+    rolled = {
+        (r["src"], r["dst"]): r["packets"] for r in read(store, f"drill {DAY} --by src,dst --rollup 24,48")
+    }
     assert rolled == {(c["src"], c["dst"]): c["packets"] for c in read(store, f"query {DAY} --rollup 24,48")}
     found = hypersum.open(store).day(DAY)[RARE, :].drill(["src", "tap"])
     assert keyed(found, "src,tap") == grouped([p for p in TODAY if p.src == RARE], "src,tap")
@@ -87,8 +89,20 @@ def test_a_large_result_is_added_by_a_tree(store, monkeypatch):
 
 @needs_tshark
 def test_tshark_finds_the_same_ports_and_bytes(folder):
-    fields = ["frame.len", "ip.src", "ipv6.src", *(f"{p}.{e}port" for p in ("tcp", "udp", "sctp") for e in ("src", "dst"))]
-    command = ["tshark", "-nr-", "-oip.defragment:FALSE", "-oipv6.defragment:FALSE", "-Tfields", "-Eoccurrence=f"]
+    fields = [
+        "frame.len",
+        "ip.src",
+        "ipv6.src",
+        *(f"{p}.{e}port" for p in ("tcp", "udp", "sctp") for e in ("src", "dst")),
+    ]
+    command = [
+        "tshark",
+        "-nr-",
+        "-oip.defragment:FALSE",
+        "-oipv6.defragment:FALSE",
+        "-Tfields",
+        "-Eoccurrence=f",
+    ]
     # With the protocols above them off, tshark doesn't look into ICMP's quotes or other payloads.
     command += ["--disable-protocol=icmp", "--disable-protocol=icmpv6", *(f"-e{name}" for name in fields)]
     packets, sizes = Counter(), Counter()
@@ -107,7 +121,9 @@ def test_packets_come_whole_and_in_order_of_time(store, options, tmp_path, monke
     monkeypatch.setattr(packets, "RUN_BYTES", 5_000)
     run(store, f"packets {DAY} {options} --out {tmp_path}/out.pcap")
     chosen = sorted(filter(SELECTIONS[options], TODAY), key=lambda p: p.time_us)
-    nanoseconds = (p.record[:4] + (p.time_us % 10**6 * 1000).to_bytes(4, "little") + p.record[8:] for p in chosen)
+    nanoseconds = (
+        p.record[:4] + (p.time_us % 10**6 * 1000).to_bytes(4, "little") + p.record[8:] for p in chosen
+    )
     assert (tmp_path / "out.pcap").read_bytes()[len(HEADER) :] == b"".join(nanoseconds)
 
 
@@ -123,7 +139,9 @@ def graphblas_quantities(own):
     import graphblas as gb
 
     index = {address: n for n, address in enumerate({end for p in own for end in (p.src, p.dst)})}
-    matrix = gb.Matrix.from_coo([index[p.src] for p in own], [index[p.dst] for p in own], [1] * len(own), dup_op="plus")
+    matrix = gb.Matrix.from_coo(
+        [index[p.src] for p in own], [index[p.dst] for p in own], [1] * len(own), dup_op="plus"
+    )
     found = [matrix.reduce_scalar().get(), matrix.nvals, matrix.reduce_scalar("max").get()]
     for side in matrix, matrix.T:
         sums, fans = side.reduce_rowwise().new(), side.reduce_rowwise(gb.agg.count).new()
@@ -161,7 +179,9 @@ def test_a_window_s_distributions(store, monkeypatch):
         links = Counter((p.src, p.dst) for p in own)
         ends = [Counter(ends[end] for ends in of) for end in (0, 1) for of in (links.elements(), links)]
         for law, values in zip(window.degrees.values(), [links, *ends], strict=True):
-            assert {lo: n for lo, _, n in law.bins if n} == Counter(1 << v.bit_length() - 1 for v in values.values())
+            assert {lo: n for lo, _, n in law.bins if n} == Counter(
+                1 << v.bit_length() - 1 for v in values.values()
+            )
     assert "fan_in west/4000/0" in run(store, f"stats {DAY} --window 4000 --degrees").stdout
 
 
@@ -197,7 +217,9 @@ def test_every_reader_takes_a_tap(store, tmp_path, monkeypatch):
     assert sum(int(row.split(",")[2]) for row in (tmp_path / "west.csv").read_text().split()[1:]) == len(own)
     day = hypersum.open(store).day(DAY)
     assert (day.tap("west") + day.tap("east")).stats() == day.stats()
-    assert hypersum.open(store).day(DAY, tap="west").stats() == hypersum.open(tmp_path / "west").day(DAY).stats()
+    assert (
+        hypersum.open(store).day(DAY, tap="west").stats() == hypersum.open(tmp_path / "west").day(DAY).stats()
+    )
     with pytest.raises(NotFound, match="no tap 'north': the taps are east, west"):
         day.tap("north")
 
@@ -249,8 +271,8 @@ def test_a_malformed_job_is_refused(nodes):
                 unwrap(cluster.run_job(near, "0" * 16, job))
 
 
-def test_answers_outlast_a_node_and_end_with_the_captures(start_cluster, tmp_path):
-    store = fill(nodes := start_cluster(6, piece_bytes=16384), tmp_path / "in")
+def test_answers_outlast_a_node(start_cluster, tmp_path):
+    store = fill(nodes := start_cluster(6), tmp_path / "in")
     with open_source(store) as cluster:
         pieces = [piece for receipt in cluster.receipts(DAY) for piece in receipt.segment.pieces]
         held = Counter(leaf.ref.holders[0] for piece in pieces for leaf in piece.leaves)
@@ -259,18 +281,23 @@ def test_answers_outlast_a_node_and_end_with_the_captures(start_cluster, tmp_pat
         os.kill(victim.pid, signal.SIGKILL)
         assert keyed(read(store, f"drill {DAY} --by src,dport"), "src,dport") == grouped(TODAY, "src,dport")
         assert queried(store, "--tap east --tap west") == cells_of(TODAY)
-        cluster.call(api.Delete(DAY, captures_only=True))
-        cluster.call(api.Delete(NEXT_DAY, captures_only=True))
+
+
+def test_answers_end_with_the_captures(start_cluster, tmp_path):
+    store = fill(nodes := start_cluster(), tmp_path / "in")
+    with open_source(store) as cluster:
+        for day in DAY, NEXT_DAY:
+            cluster.call(api.Delete(day, captures_only=True))
     for node in nodes.nodes:  # As the janitor will, in its own time.
-        shutil.rmtree(f"{node.dir}/blobs/captures")
+        shutil.rmtree(f"{node.dir}/blobs/captures", ignore_errors=True)
     for line in f"drill {DAY} --by proto", f"drill {DAY} --by proto --src {RARE}", f"top {DAY} --tap east":
         with pytest.raises(NotFound, match="captures that have expired"):
             run(store, line)
 
 
 def test_an_open_file_is_drilled_so_far(cluster, tmp_path):
-    own, chain = FILES["east", "b.pcap"], Chain(path := tmp_path / "open.pcap")
-    path.write_bytes(HEADER)
+    (path := tmp_path / "open.pcap").write_bytes(HEADER)
+    own, chain = FILES["east", "b.pcap"], Chain(path)
     with open_source(cluster.client_file) as client:
         for at in range(0, len(own), 600):
             with path.open("ab") as file:
@@ -280,7 +307,11 @@ def test_an_open_file_is_drilled_so_far(cluster, tmp_path):
         wait_for(lambda: client.call(api.GetDay(DAY)).included_packets >= len(own) - 1, "the snapshot")
         own = own[: client.call(api.GetDay(DAY)).included_packets]
     store = cluster.client_file
-    assert keyed(read(store, f"drill {DAY} --so-far --by {ALL_FIELDS}"), ALL_FIELDS) == grouped(own, ALL_FIELDS)
+    assert keyed(read(store, f"drill {DAY} --so-far --by {ALL_FIELDS}"), ALL_FIELDS) == grouped(
+        own, ALL_FIELDS
+    )
     assert queried(store, "--so-far --tap east") == cells_of(own)
     rows = read(store, f"stats {DAY} --so-far --window 1000")
-    assert [list(row.values())[5:] for row in rows] == [graphblas_quantities(w) for _, w in expected_windows(own, [1000])]
+    assert [list(row.values())[5:] for row in rows] == [
+        graphblas_quantities(w) for _, w in expected_windows(own, [1000])
+    ]

@@ -53,7 +53,9 @@ def packet(rng, tap, time_us, src=None):
     own, dst = (f"2001:db8:{n % 3 + 1}::{n:x}" if v6 else f"10.0.{n % 3}.{n}" for n in hosts)
     src, number = src or own, rng.choice([6, 6, 17, 17, 132, 58 if v6 else 1, 50, 253])
     ports = rng.choice([0, 40000, 65535, rng.randrange(50000, 51000)]), rng.choice([0, 7, 9, 65535])
-    body = struct.pack(">HH", *ports) + {6: bytes(8) + b"\x50\x02" + bytes(6), 17: b"\0\x0c" + bytes(6)}.get(number, bytes(8))
+    body = struct.pack(">HH", *ports) + {6: bytes(8) + b"\x50\x02" + bytes(6), 17: b"\0\x0c" + bytes(6)}.get(
+        number, bytes(8)
+    )
     form = rng.choice(["plain"] * 4 + ["first fragment", "later fragment", "options", "sliced", "empty"])
     if number not in (6, 17, 132) or form in ("later fragment", "sliced", "empty"):
         ports = None, None
@@ -65,7 +67,12 @@ def packet(rng, tap, time_us, src=None):
             extensions, after = struct.pack(">BxHI", after, 1 if "first" in form else 1480, 7), 44
         if form in ("options", "first fragment"):  # Hop-by-hop options, then those for the destination.
             extensions, after = b"\x3c\0\1\4\0\0\0\0" + bytes([after, 1, 1, 12]) + bytes(12) + extensions, 0
-        header = b"\x86\xdd" + struct.pack(">IHBB", 6 << 28, len(extensions) + stated, after, 64) + ends + extensions
+        header = (
+            b"\x86\xdd"
+            + struct.pack(">IHBB", 6 << 28, len(extensions) + stated, after, 64)
+            + ends
+            + extensions
+        )
     else:
         options = b"\1" * 8 * (form == "options")
         offset = {"first fragment": 0x2000, "later fragment": 185}.get(form, 0x4000)
@@ -79,7 +86,7 @@ def packet(rng, tap, time_us, src=None):
 
 
 def files(count):
-    """Two taps' files, from 21:00 to past midnight. Clocks step back now and then, as they do on real taps."""
+    """Two taps' files, from 21:00 to past midnight. Clocks step back now and then, as real ones do."""
     rng, found = random.Random(1), {}
     for tap, names in ("east", "bac"), ("west", "xy"):
         time_us = (start_s(DAY) + 21 * 3600) * 10**6
@@ -103,7 +110,11 @@ def grouped(packets, by):
     for each in packets:
         groups[tuple(getattr(each, field) for field in by.split(","))].append(each)
     return {
-        key: (len(own), sum(p.wire for p in own), *(end(own, key=lambda p: p.time_us).time for end in (min, max)))
+        key: (
+            len(own),
+            sum(p.wire for p in own),
+            *(end(own, key=lambda p: p.time_us).time for end in (min, max)),
+        )
         for key, own in groups.items()
     }
 

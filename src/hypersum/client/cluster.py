@@ -168,8 +168,8 @@ class Cluster:
     def scan(self, near: Ref, request: bytes) -> bytes:
         return self._read(near, self._asker("/v1/scan", request), SCAN_SILENCE_S)
 
-    def read(self, ref: Ref) -> bytes:
-        return self._read(ref, self._asker(_blob_path(ref), None))
+    def read(self, ref: Ref, patience_s: float | None = None) -> bytes:
+        return self._read(ref, self._asker(_blob_path(ref), None), patience_s=patience_s)
 
     def run_job(self, near: Ref, query: str, job: bytes, *, any_node: bool = True) -> bytes:
         """Return the reply of a holder of `near`, or failing that of any node. See `protocol.jobs`."""
@@ -281,11 +281,18 @@ class Cluster:
 
         return ask
 
-    def _read(self, ref: Ref, ask: Ask[T], silence_s: float = READ_SILENCE_S, any_node: bool = False) -> T:
+    def _read(
+        self,
+        ref: Ref,
+        ask: Ask[T],
+        silence_s: float = READ_SILENCE_S,
+        any_node: bool = False,
+        patience_s: float | None = None,
+    ) -> T:
         return Race(ref.blob, ask, self._suspects).run(
             self._near(ref, any_node),
             silence_s=silence_s,
-            patience_s=self._patience_s,
+            patience_s=patience_s or self._patience_s,
             local_errors=(NotFound, Corrupt, InvariantError),
         )
 

@@ -88,7 +88,9 @@ def drilled(view: View, query: Query) -> object:
     for field, option in options.items():  # One by one first, so that a mistake names its field.
         read(query, field, lambda text: Conditions.parse(days, **{option: text}))  # noqa: B023
     conditions = Conditions.parse(days, **{option: read(query, f, str) for f, option in options.items()})
-    with drill(view, by, conditions, "bytes" if query.get("sort") == "bytes" else "packets", _length(query)) as found:
+    with drill(
+        view, by, conditions, "bytes" if query.get("sort") == "bytes" else "packets", _length(query)
+    ) as found:
         return {"fields": by, "entries": list(found.rows), "matched": found.count}
 
 

@@ -12,7 +12,6 @@ from statistics import median_low
 import numpy as np
 from msgspec.structs import replace
 
-from hypersum.analysis.kept.tap import OfTaps
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.carpets import Carpet, find_carpets
 from hypersum.analysis.hunt.findings import Finding, Judge, quiet_taps
@@ -27,6 +26,7 @@ from hypersum.analysis.hunt.signals import (
     never_twice,
     steadiness,
 )
+from hypersum.analysis.kept.tap import OfTaps
 from hypersum.analysis.reductions import Tabulate
 from hypersum.analysis.rows import Rows, concatenate, joined, largest
 from hypersum.analysis.selection import MAX_DAYS, Lengths, Rollup, Selection

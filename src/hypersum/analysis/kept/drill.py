@@ -87,10 +87,7 @@ def _add(site: Here, group: Group, runs: list[Run], rank: Callable[..., Rank]) -
         return [rank(group, tuple(runs)).run(site)]
     ranges, last = [runs], list[Rank]()
     for depth in range(1, groups.MAX_DEPTH + 1):
-        narrower = []
-        for own in ranges:
-            narrower += [own] if len(_batches(own)) == 1 else _buckets(own)
-        batches = [_batches(own) for own in narrower if own]
+        batches = [_batches(part) for own in ranges for part in _narrower(own) if part]
         last += [rank(group, own[0]) for own in batches if len(own) == 1]
         if not (batches := [own for own in batches if len(own) > 1]):
             break
@@ -99,9 +96,13 @@ def _add(site: Here, group: Group, runs: list[Run], rank: Callable[..., Rank]) -
     return site.run_all(last)
 
 
-def _buckets(runs: Sequence[Run]) -> list[list[Run]]:
-    parts = ([run.part(*bounds) for bounds in pairwise(run.marks)] for run in runs)
-    return [[part for part in bucket if part.size] for bucket in zip(*parts, strict=True)]
+def _narrower(runs: Sequence[Run]) -> list[list[Run]]:
+    """Cut the runs between buckets, into as few ranges as are likely to fit a job each."""
+    buckets = 1 << groups.BUCKET_BITS
+    ways = min(2 * sum(run.size for run in runs) // groups.MERGE_BYTES + 1, buckets)
+    edges = pairwise(buckets * n // ways for n in range(ways + 1))
+    parts = ([run.part(run.marks[lo], run.marks[hi]) for run in runs] for lo, hi in edges)
+    return [[part for part in own if part.size] for own in parts]
 
 
 def _batches(runs: Sequence[Run]) -> list[tuple[Run, ...]]:

@@ -15,6 +15,8 @@ from hypersum.analysis.kept.jobs import Forget, Job
 from hypersum.analysis.sites import LOCAL_WORKERS, Clustered
 from hypersum.analysis.spill import Spill
 from hypersum.errors import HypersumError, Unavailable
+from hypersum.matrix.keys import FIRST, LAST
+from hypersum.matrix.tile import slice_tile
 from hypersum.plan import records
 from hypersum.plan.receipt import Ref, Segment
 from hypersum.protocol.jobs import source_of
@@ -30,7 +32,7 @@ if TYPE_CHECKING:
 R = TypeVar("R")
 
 MAX_REQUESTS = 512  # At once. Each has a connection, and most systems allow a process 1,024 files.
-FORGET_S = 2.0
+FORGET_S = LEAF_PATIENCE_S = 2.0
 
 
 class Here:
@@ -64,6 +66,9 @@ class Here:
 
     def read(self, ref: Ref) -> bytes:
         return self._spill.read(ref.offset, ref.size)
+
+    def leaf(self, ref: Ref) -> bytes:
+        return self.slice(ref, FIRST, LAST)
 
     def keep(self, data: bytes) -> Ref:
         return self._spill.put(data)
@@ -124,6 +129,7 @@ class Nodes(Here):
         super().__init__(cluster)
         self._cluster, self._query, self.cores = cluster, os.urandom(8).hex(), cluster.live_cores()
         self._holders: set[str] = set()  # Of scratch.
+        self._silent: set[str] = set()
 
     def locate(self, segment: Segment, index: int, *, alone: bool) -> tuple[PieceSource | int, Ref | None]:
         """Nearly all pieces can be read at once, so only a job of one has what a lost carry would need."""
@@ -135,6 +141,17 @@ class Nodes(Here):
 
     def read(self, ref: Ref) -> bytes:
         return self._cluster.read(ref) if ref.blob else super().read(ref)
+
+    def leaf(self, ref: Ref) -> bytes:
+        """It has one copy, and counting its piece again is quicker than waiting for its node."""
+        if (node := self.node_of(ref)) not in self.cores or node in self._silent:
+            raise Unavailable(f"node {node} doesn't answer")
+        try:
+            tile = self._cluster.read(ref, patience_s=LEAF_PATIENCE_S)
+        except Unavailable:
+            self._silent.add(node)
+            raise
+        return slice_tile(lambda at, size: tile[at : at + size], len(tile), FIRST, LAST)  # Which checks it.
 
     def node_of(self, near: Ref | None) -> str:
         return self._cluster.node_of(near.holders[0]) if near and near.holders else ""

@@ -164,7 +164,7 @@ class OfTaps:
     def _leaves(self, day: str, hour: int, listed: Receipts) -> list[Held]:
         def fetch(leaves: Sequence[Ref]) -> list[Held]:
             try:
-                return [self._hold(self.all_taps.slice(leaf, FIRST, LAST)) for leaf in leaves]
+                return [self._hold(site.leaf(leaf)) for leaf in leaves]
             except (NotFound, Unavailable, Corrupt):  # A leaf has one copy.
                 return []
 
