@@ -196,7 +196,7 @@ def test_600_findings_are_counted_and_filtered_and_show_their_hours(browser, tmp
     for n in range(200):
         traffic[TUESDAY, 10 + n % 5] |= reach(f"2001:db8:{n:x}::1", f"fd00:{n:x}:{{}}:{{}}::1")
         traffic[TUESDAY, 10 + n % 5] |= {
-            (src, dst): 1 for dst, src in reach(f"100.64.{n}.1", f"20.{n}.{{}}.{{}}")
+            (src, dst): 1 for dst, src in reach(f"101.{n}.0.1", f"20.{n}.{{}}.{{}}")
         }
         traffic[TUESDAY, 15 + n % 5] |= reach(f"100.65.{n}.1", f"30.{n}.{{}}.{{}}") if n < 198 else {}
     with console(publish(tmp_path, traffic)) as running:
