@@ -23,6 +23,7 @@ from hypersum.analysis.sites import Clustered
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.errors import Corrupt
+from hypersum.plan import records
 from hypersum.plan.receipt import Stored
 from tests.analysis import oracle
 from tests.analysis.oracle import DAYS, SCANNER, SERVER
@@ -233,6 +234,11 @@ def test_a_capture_whose_copies_go_after_its_receipt_was_listed(source, monkeypa
         meanwhile == "lost",
     )
     list_stale_once()
+    # `packets` goes first to where the snapshot's own list says that a capture is.
+    listed = records.each_listed
+    monkeypatch.setattr(
+        records, "each_listed", lambda data: [stale if r.id == first.id else r for r in listed(data)]
+    )
     evidence = write_packets(view, io.BytesIO())
     assert evidence.expected - evidence.chosen == (0 if later is first else first.packets)
 
