@@ -100,6 +100,11 @@ class Machine(Struct, frozen=True):
         return self.config / "client.toml"
 
     @property
+    def notes(self) -> Path:
+        """Where `send` keeps what it needs to resume."""
+        return self.folder / "notes"
+
+    @property
     def is_node(self) -> bool:
         return self.index in self.job.nodes
 

@@ -57,7 +57,8 @@ class OwnNode:
             time.sleep(0.05)
 
     def wipe(self) -> None:
-        shutil.rmtree(self._machine.data, ignore_errors=True)
+        for folder in self._machine.data, self._machine.notes:
+            shutil.rmtree(folder, ignore_errors=True)
         self.log.unlink(missing_ok=True)
 
     @contextmanager

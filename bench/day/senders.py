@@ -24,7 +24,7 @@ HELD_PACKETS = HELD_BYTES // 40  # At most, with the record that is cut.
 
 def _start(machine: Machine, *arguments: str | Path) -> subprocess.Popen[bytes]:
     command = [sys.executable, "-m", "hypersum", "send", "--store", machine.client_file, "--json", *arguments]
-    environment = os.environ | {"XDG_STATE_HOME": str(machine.folder / "state")}
+    environment = os.environ | dict.fromkeys(("XDG_STATE_HOME", "XDG_CACHE_HOME"), str(machine.notes))
     return subprocess.Popen(command, stdout=subprocess.PIPE, env=environment)
 
 
