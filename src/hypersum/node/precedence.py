@@ -6,7 +6,8 @@ from contextlib import asynccontextmanager, contextmanager
 from math import inf
 from time import monotonic
 
-PAUSE_S = 0.05  # A shorter gap in the work is only a wait for the network.
+PAUSE_S = 0.3  # A shorter gap is only a wait for the next level, or for other nodes' copies and reads.
+POLL_S = 0.02
 REST_FACTOR = 9  # So scans keep a tenth of the time, however long the work goes on.
 MAX_REST_S = 1.0
 
@@ -34,7 +35,7 @@ class Precedence:
     async def giving_way(self) -> AsyncIterator[None]:
         """Wait while there is work, but only for a rest in proportion to the last such block."""
         while monotonic() < self._rest_until_s and (self._jobs or monotonic() < self._worked_s + PAUSE_S):
-            await asyncio.sleep(PAUSE_S / 2)
+            await asyncio.sleep(POLL_S)
         started_s = monotonic()
         try:
             yield
