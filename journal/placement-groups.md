@@ -40,6 +40,7 @@ Nothing moves a slot only to reunite a set, which would be the next thing to try
   Ties are now drawn at random, and the order is shuffled, since neighbouring groups share their nodes.
 - **A move looked like missing copies.** In the middle of a swap, a stripe's new places can overlap while its old ones are still apart. The audit now tries both.
 - **The journal took fewer copies when few nodes were up**, as tiles may. It can't be made again, so now only a tiny cluster allows that.
+- **`health` went on reporting finished repairs for 30 s**, seen on real nodes. Two audits in a row that found the same ended the prompt ones. Now only work that changed nothing does.
 - **A day fell due by the clocks of the nodes that took its first file.** It now goes by the agreed time.
 
 Of about 250 random storms, one failed: a parity shard was absent at the moment that all was first safe. It didn't repeat, since its hash seed wasn't fixed.

@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from hypersum.control.rounds import Rounds
 from hypersum.errors import Denied, HypersumError, Unavailable
+from hypersum.node.captures import Captures
+from hypersum.node.storage import Storage
 from hypersum.protocol import api
 from tests.placement.disks import (
     at_risk,
@@ -46,6 +48,36 @@ def test_a_machine_that_takes_a_dead_ones_address_counts_once(tmp_path, zones):
         assert await site.health() == {}
 
     run(scenario, tmp_path, give_up_node_s=300)
+
+
+def held(method, until_set):
+    async def waiting(*arguments):
+        await until_set.wait()
+        return await method(*arguments)
+
+    return waiting
+
+
+def test_health_clears_as_soon_as_the_copies_are_made(tmp_path):
+    async def scenario(site):
+        dead = (await filled(site))[5]
+        site.destroy(dead)
+        go = asyncio.Event()
+        with (
+            patch.object(Storage, "fetch", held(Storage.fetch, go)),
+            patch.object(Captures, "rebuild_shard", held(Captures.rebuild_shard, go)),
+        ):
+            await site.add(dead.zone, address=dead.address)
+            await asyncio.sleep(5)
+            site.stop(other := site.machines[7])  # This owes a second audit, which finds no progress.
+            await site.start(other)
+            await asyncio.sleep(5)
+            go.set()
+        await until_exact(site)
+        await asyncio.sleep(5)
+        assert await site.health() == {}
+
+    run(scenario, tmp_path, audit_every_s=300)
 
 
 def test_copies_follow_a_change_of_zone(tmp_path):

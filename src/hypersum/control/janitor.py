@@ -54,7 +54,7 @@ class _Waiting:
 
     due_s: float
     beats: int
-    eager: bool  # Its last audit showed progress, so the next comes as soon as its nodes are done.
+    eager: bool  # The next comes as soon as its nodes are done, unless their last work changed nothing.
 
 
 class Janitor:
@@ -173,12 +173,18 @@ class Janitor:
     def _is_settled(self, group: str, watermark: Watermark) -> bool:
         return watermark.oldest_open > self._moved_at.get(group, 0)
 
+    def _is_done(self, group: str) -> bool:
+        """Whether its nodes have reported, since its last audit, that they have no repairs left."""
+        trouble, waiting = self.redundancy.troubles.get(group), self._waiting.get(group)
+        if not trouble or not waiting or self._heartbeats.beats <= waiting.beats + 1:
+            return False
+        return not any(self._state.reports[node].repairs for node in trouble.busy)
+
     def _is_due(self, group: str, waiting: _Waiting) -> bool:
         if monotonic() > waiting.due_s:
             return True
-        if trouble := self.redundancy.troubles.get(group):
-            done = not any(self._state.reports[node].repairs for node in trouble.busy)
-            return waiting.eager and done and self._heartbeats.beats > waiting.beats + 1
+        if group in self.redundancy.troubles:
+            return waiting.eager and self._is_done(group)
         return waiting.eager and self._is_settled(group, self._state.watermark)
 
     async def _routine_sections(self) -> set[str]:
@@ -228,16 +234,17 @@ class Janitor:
         batches += self._group_batches([group for group in due if group not in redundancy.owed_groups])
         for batch in batches[:BATCHES_A_PASS]:
             settled = {group for group in batch if self._is_settled(group, watermark)}
+            done = set(filter(self._is_done, batch))
             troubles = await self._auditor.audit_groups(batch, settled)
             for group in batch:
-                self._record(group, troubles.get(group), settled=group in settled)
+                self._record(group, troubles.get(group), settled=group in settled, done=group in done)
 
-    def _record(self, group: str, trouble: Trouble | None, *, settled: bool) -> None:
+    def _record(self, group: str, trouble: Trouble | None, *, settled: bool, done: bool) -> None:
         state, before = self._state, self.redundancy.troubles.get(group)
         self.redundancy.record_group(group, trouble)
         self._waiting.pop(group, None)
         if trouble or (group in state.groups and state.groups[group].leaving):
-            eager = bool(trouble.orders) and trouble != before if trouble else not settled
+            eager = bool(trouble.orders) and not (done and trouble == before) if trouble else not settled
             due_s = monotonic() + state.settings.audit_every_s * max(1, len(self._waiting) / GROUPS_A_TURN)
             self._waiting[group] = _Waiting(due_s, self._heartbeats.beats, eager)
         lost = Counter((kept.kind, kept.days) for kept in (trouble.lost if trouble else ()))
