@@ -43,6 +43,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [hunt](hunt.md) | What `hunt` looks at, and when it speaks |
 | [merge-growth](merge-growth.md) | Merge growth: narrowing ranges against one tree |
 | [node-cores](node-cores.md) | A node on several cores |
+| [live-appends](live-appends.md) | Counting a capture while it is written, and compacting its appends |
 | [node-memory](node-memory.md) | A node's memory under many readers |
 | [one-key-space](one-key-space.md) | One key space, one kind of task |
 | [placement-groups](placement-groups.md) | Records name slots of stored groups, and one loop moves data; no one clock, file or disk decides a deletion |

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from hypersum.analysis.receipts import NotKept, Receipts
 from hypersum.client.windows import progress
 from hypersum.deploy import local
 from hypersum.plan.compaction import RUN_APPENDS
@@ -61,7 +62,13 @@ def wait_for_deletion(cluster, tap, most):
 
 def test_a_full_run_becomes_one_receipt_that_serves_every_reader(begin, tmp_path):
     cluster, tap, capture = begin(3, "pcapng")
-    tap.follow(capture, COUNTS)
+    tap.follow(capture, COUNTS[:50])
+    wait_for(lambda: tap.link.call(api.GetDay(tap.day)).included == 50, "a snapshot")
+    pinned, first_page = (
+        Receipts(tap.link, tap.link.manifest(tap.day, so_far=True)),
+        tap.link.receipts(tap.day),
+    )
+    go_on(tap, capture, COUNTS[50:])
     wait_for_compaction(tap)
     go_on(tap, capture, [None])
     wait_for_deletion(cluster, tap, 4)
@@ -73,6 +80,9 @@ def test_a_full_run_becomes_one_receipt_that_serves_every_reader(begin, tmp_path
     numbers = [receipt.number for receipt in report.receipts]  # A published day at rest stays as it is.
     assert numbers == list(range(numbers[0], len(COUNTS) + 2)) and numbers[0] >= RUN_APPENDS
     assert [listed.number for listed in tap.link.call(api.ListReceipts(tap.day, 1))] == numbers[1:]
+    assert tap.link._more_receipts(tap.day, first_page) == tap.link.receipts(tap.day)
+    with pytest.raises(NotKept, match="have since been compacted"):
+        pinned.use(pinned.included[7], lambda receipt: tap.link.capture(receipt).read())
     assert tap.link.upload("west", "early", capture.data(555)).duplicate
     tap.link.rebuild(tap.day)
     assert cells_of(tap.store, tap.day) == capture.cells()

@@ -110,6 +110,7 @@ def test_apparmor_lets_the_guides_tcpdump_line_run_its_compressor_and_write_both
 WRITERS = {
     "tcpdump": "tcpdump -i lo -Z {user} --immediate-mode -U -s 64 -w {folder}/open.pcap",
     "tcpdump-ring": "tcpdump -i lo -Z {user} --immediate-mode -U -C 1 -W 2 -w {folder}/ring.pcap",
+    "tcpdump-gzip": "tcpdump -i lo -Z {user} --immediate-mode -U -G 9 -z gzip -w {folder}/%H%M%S.pcap",
     "dumpcap": "dumpcap -i lo -s 64 -b packets:700 -w {folder}/x.pcapng -f",
 }
 
