@@ -43,11 +43,11 @@ class LiveJudge(RestoreJudge):
         unseen = (file for file in files if not any(c.records.startswith(file.records) for c in covered))
         return [file for file in unseen if truth([*covered, file], name) != truth(covered, name)]
 
-    def on_ack(self, file, ack, began_s, days):
+    def on_ack(self, file, ack, began_s, days, first=0):
         self.tally["acknowledgements"] += 1
         self.require(ack.packets == len(file.packets), "P4", f"{file.name} is acknowledged as {ack}")
         for receipt in (r for name in ack.days for r in self.kept(name) if r.id == ack.receipt and r.stored):
-            for thing in Thing.of_capture(receipt.stored):
+            for thing in Thing.of_capture(receipt.stored) if receipt.segment.first == first else ():
                 lost = self.copies.fatal_loss(thing, self.copies.on_disks(began_s))
                 self.require(lost is None, "P1", f"{thing.blobs[0]} wouldn't survive {lost}")
 
@@ -105,7 +105,7 @@ class Followed(History):
         host, chunks = self.network.hosts[await self.ask(ReserveFrom(()))], [b"", append.body]
         head, began_s = PutFile(tap=label, name=name, size=len(append.body), parent=append.parent), now_s()
         ack = await self.on(host, host.node.ingest.upload_small(head, partial(_next, chunks)))
-        self.judge.on_ack(prefix, ack, began_s, None)
+        self.judge.on_ack(prefix, ack, began_s, None, append.parent.packets if append.parent else 0)
         return ack
 
     def is_whole(self, day):

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from contextlib import closing
 from dataclasses import replace
 from unittest.mock import patch
 
@@ -10,8 +11,10 @@ import pytest
 from hypersum.control import recovery
 from hypersum.errors import Busy, HypersumError, Unavailable
 from hypersum.protocol import api
+from hypersum.protocol.config import Settings
 from hypersum.store.journal import Journal
-from tests.simulation.captures import file_of
+from tests.simulation.captures import File, file_of
+from tests.simulation.live import Followed
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.test_restores import FILES, GROWING, NEXT_DAY, is_whole, publish, restored, started
 
@@ -290,5 +293,31 @@ def test_a_re_send_is_acknowledged_though_the_day_before_has_lost_its_receipts(t
         await cluster.crash(await cluster.coordinator(), 0, lambda: cluster.lose_everywhere(DAY))
         await asyncio.sleep(10)
         assert (await asyncio.wait_for(cluster.send(replace(file, tap=tap)), 60)).duplicate
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("expired", [False, True])
+def test_an_old_catalog_with_appends_that_were_compacted_since_leaves_no_doubt(tmp_path, expired):
+    async def scenario():
+        file = file_of(23, start_s=0, packets=130, cells=5)
+        cluster = Followed([file], tmp_path, [file], "abca", Settings(audit_every_s=1))
+        await cluster.start_all()
+        with closing((tap := cluster.taps[0]).chain):
+            for packets in 100, 110, 120, 130:
+                tap.path.write_bytes((prefix := File("live", file.packets[:packets])).data)
+                append = tap.chain.cut(closed=True)
+                tap.chain.advance(append, await cluster.append("live", file.name, append, prefix))
+        old = dict(cluster.stored.sealed)
+        await asyncio.sleep(60)
+        assert not cluster.judge.receipts(DAY)[0].name
+        await publish(cluster, [], DAY)
+        if expired:
+            await cluster.ask(api.Delete(DAY, captures_only=True))
+        await asyncio.sleep(20)
+        await cluster.lose_the_catalog(old)
+        await restored(cluster)
+        await is_whole(cluster, 130)
+        assert not (await cluster.ask(api.GetDay(DAY))).doubtful
 
     simulate(scenario(), 0)

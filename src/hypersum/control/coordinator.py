@@ -174,7 +174,8 @@ class Coordinator:
             blob = journal_blob(owner, part, self.state.witness.term_id)
             ref = await self.state.storage.save(blob, data, durable=True)
         # Only where two nodes that are down leave fewer than three may it have fewer copies.
-        if sum(member.state == "in" for member in self.state.members.values()) >= COPIES + 2:
+        serving = (member for member in self.state.members.values() if member.state == "in")
+        if len(ref.holders) < COPIES and sum(1 for _ in serving) >= COPIES + 2:
             self.state.require_all_copies([ref])
         return ref
 

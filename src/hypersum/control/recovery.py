@@ -214,6 +214,12 @@ async def _uncompacted(index: DayIndex, pieces: Pieces, orphans: Sequence[Receip
                     within[day, at].append(segment)
     covered = set[tuple[str, str]]()
     for (day, at), segments in within.items():
+        if at < index.day(day).expired:
+            # No bytes are left to compare. Whatever a false history took in came later than this run.
+            own = (await index.ledger(day)).receipts[at].segment
+            earlier = (s for s in segments if s.received_s <= own.received_s and own.first <= s.first)
+            covered |= {(day, s.key) for s in earlier if (s.tap, s.name) == (own.tap, own.name)}
+            continue
         with suppress(Refused, NotFound, Corrupt, Unavailable):
             facts = await compare(pieces, (await index.ledger(day)).receipts[at].segment, segments)
             covered |= {(day, s.key) for s, fact in zip(segments, facts, strict=True) if fact.shared == s.end}
