@@ -20,6 +20,7 @@ from hypersum.errors import Busy, Corrupt, HypersumError, NotFound, Refused, Una
 from hypersum.periods import start_s
 from hypersum.protocol import api
 from hypersum.protocol.placement import Layout
+from hypersum.protocol.uploads import DropUpload
 from tests.capture import forms
 from tests.client.commands import Traffic, cells_of, wait_for
 
@@ -107,6 +108,21 @@ def test_a_rebuild_needs_no_carry_nor_leaf_and_no_one_shard(nine, client, day):
             path.unlink()
     assert published(nine, client, day) == cells
     assert client.rebuild(day, 120).version == 2 and cells_of(nine.client_file, day) == cells
+
+
+def test_neighbours_count_a_stuck_nodes_pieces_from_parity(start_cluster, day):
+    nine, (plain, cells) = start_cluster(9), capture(day)
+    client = Cluster(nine.client_file)
+    client.upload("tap", "name", zstandard.compress(plain))
+    client.publish(day, 120)
+    [path] = files(nine, client.receipts(day)[0].stored.stripes[0].shard(1))
+    with hidden([path]):
+        os.mkfifo(path)  # Opening it blocks, as on a disk that hangs.
+        try:
+            assert client.rebuild(day, 120).version == 2
+        finally:
+            os.close(os.open(path, os.O_RDWR))
+    assert cells_of(nine.client_file, day) == cells
 
 
 @pytest.mark.parametrize("form", ["plain", "gzip", "xz"])
@@ -226,7 +242,10 @@ def test_an_acknowledged_shard_cannot_be_replaced(client, day, monkeypatch):
     assert client.capture(client.receipts(day)[0]).read() == data
 
 
-def test_a_stopped_sender_resumes_at_a_piece(nine, client, day, tmp_path, monkeypatch):
+@pytest.mark.parametrize("lapsed", [False, True])
+def test_a_stopped_sender_resumes_at_a_piece_while_it_has_its_lease(
+    nine, client, day, tmp_path, monkeypatch, lapsed
+):
     plain, cells = capture(day)
     path, stored, on_reply = saved(tmp_path, plain), [], Spreading.on_reply
 
@@ -234,6 +253,8 @@ def test_a_stopped_sender_resumes_at_a_piece(nine, client, day, tmp_path, monkey
         if isinstance(job, spreading.Put):
             stored.append((job.head.first_piece, job.head.index))
             if len(stored) == 30:
+                if lapsed:
+                    client.call(DropUpload(self.progress.ticket))
                 raise KeyboardInterrupt
         on_reply(self, job, *rest)
 
@@ -242,7 +263,7 @@ def test_a_stopped_sender_resumes_at_a_piece(nine, client, day, tmp_path, monkey
     with pytest.raises(KeyboardInterrupt):
         client.upload("tap", "name", path)
     assert client.upload("tap", "name", path).new_packets == PACKETS
-    assert not {(0, 0), (0, 1)} <= set(stored[30:])
+    assert ({(0, 0), (0, 1)} <= set(stored[30:])) == lapsed
     assert published(nine, client, day) == cells and not list(tmp_path.glob("cache/*/*/*"))
 
 

@@ -206,16 +206,9 @@ def test_a_file_that_is_too_large_is_refused_before_anything_is_sent():
         Spreading("tap", "name", 2**37 + 1).jobs(0)
 
 
-def test_idle_nodes_make_all_parity_but_that_of_the_last_runs(monkeypatch):
-    monkeypatch.setitem(globals(), "COUNT_S", PUT_S / 20)  # The counting keeps up with the link.
+def test_idle_nodes_make_all_parity_but_that_of_the_last_runs():
     world = World(size := 960 * MIB, idle=True)
     assert world.run() == ACK and world.sent == size + 2 * sum(map(max, cut(size)[-2:]))
-
-
-def test_a_sender_that_is_ahead_of_the_counting_makes_the_parity(monkeypatch):
-    monkeypatch.setitem(globals(), "COUNT_S", 2 * PUT_S)
-    world = World(size := 960 * MIB, idle=True)
-    assert world.run() == ACK and 1.35 * size < world.sent <= 1.5 * size
 
 
 @pytest.mark.parametrize("fault", ["stop", "slow"])

@@ -18,9 +18,9 @@ class Link:
     sending: set[object] = field(default_factory=set)  # The uploads that have shards to send.
     _gap: tuple[float, float] = 0, 0  # The longest recent silence, and when it was.
 
-    def streams(self) -> int:
+    def streams(self, nearby: int | None = None) -> int:
         """Return one upload's share. More than the link needs would only make every node's queue longer."""
-        total = min(MAX_STREAMS, STREAMS + int(self.round_trip_s / ROUND_TRIP_A_STREAM_S))
+        total = min(MAX_STREAMS, (nearby or STREAMS) + int(self.round_trip_s / ROUND_TRIP_A_STREAM_S))
         return max(1, total // max(1, len(self.sending)))
 
     def _gap_s(self, now_s: float) -> float:

@@ -22,9 +22,9 @@ from hypersum.protocol import uploads
 from hypersum.protocol.stripes import shard_size
 from hypersum.protocol.uploads import CountPiece, EndUpload, OpenUpload, Protect, PutShard, Target
 
-AHEAD_PIECES = 8  # Stored but not counted, beyond which a sender has time to spare.
 COUNTS_AHEAD = 4  # Calls that wait for a carry.
 OVERTAKE_EVERY = 16  # Shards. In a crowded cluster many nodes look slow, and more would make it worse.
+IDLE_STREAMS = 5  # Idle nodes take more of each, and streams that end together leave the counting behind.
 OPEN_RUNS = 8  # How far sending may run ahead of counting.
 RUNS_AT_ONCE = 4  # In one call for places. A tap's usual file then needs no coordinator until its end.
 RENEW_S = uploads.LEASE_S / 4
@@ -80,7 +80,7 @@ class Spreading:
         self.ack: Ack | None = None
         self.link = Link()  # A driver of several uploads gives them the same.
         self.own_node = ""  # The sender, if it is a node.
-        self.resumable = False  # Its driver has saved the progress.
+        self.resumable = progress is not None  # Its driver has saved the progress.
         self.setbacks = 0  # Failures since a shard was last stored.
         self._tap, self._name, self._size, self._arrived, self._parent = tap, name, size, arrived, parent
         self._opening: OpenUpload | None = None
@@ -107,8 +107,8 @@ class Spreading:
             self._reaching = self._reaching or Reach(needed + (needed == self._size))
         progress.settle()
         self._opening = self._opening or self._open_if_due(now_s)
-        window = range(len(progress.runs))[progress.settled :][:OPEN_RUNS] if progress.upload else range(0)
-        self._use_slack(window)
+        leased = bool(progress.upload) and self._renewed_s > -inf  # Saved progress may be out of date.
+        window = range(len(progress.runs))[progress.settled :][: OPEN_RUNS * leased]
         puts = sorted(
             (put for at in window for put in self._puts(progress.runs[at])), key=lambda put: put.rank
         )
@@ -118,7 +118,7 @@ class Spreading:
         self._sending += waiting[: max(0, self._streams() - len(self._sending))]
         uncounted = (entry for at in window for entry in progress.uncounted(at))
         asks = [*self._counts(islice(uncounted, COUNTS_AHEAD)), *self._protections(window)]
-        if progress.all_cut and progress.settled == len(progress.runs):
+        if leased and progress.all_cut and progress.settled == len(progress.runs):
             asks.append(self._ending())
         asks = [ask for ask in asks if ask.node not in self._doubted]
         on_nodes: list[Put | Ask] = [*self._sending, *asks]
@@ -129,21 +129,9 @@ class Spreading:
     def _streams(self) -> int:
         """Few at first, since the counting can't begin until the first piece has arrived."""
         share = self.link.streams()
+        if any(run.delegated for run in self.progress.runs[self.progress.settled :][:OPEN_RUNS]):
+            share = min(share, self.link.streams(IDLE_STREAMS))
         return share if self.progress.counted_whole else min(share, max(2, share // 4) + 2 * self._stored)
-
-    def _use_slack(self, window: range) -> None:
-        """A sender that is ahead of the counting has time for the parity, which halves the nodes' traffic."""
-        runs = [self.progress.runs[at] for at in window]
-        if (
-            not self.progress.counted_whole
-            and sum(bool(piece.kept) and not piece.count for run in runs for piece in run.pieces)
-            > AHEAD_PIECES
-        ):
-            for run in runs:
-                if len(run.pieces) > 1 and 0 < sum(bool(piece.kept) for piece in run.pieces) < len(
-                    run.pieces
-                ):
-                    run.delegated = False
 
     def _open_if_due(self, now_s: float) -> OpenUpload | None:
         progress = self.progress

@@ -39,6 +39,9 @@ class Leases:
             tap, term_s = records.decode(entries[key], tuple[str, float])
             self._leases[key[len(LEASES) : -1]] = _Lease(tap, monotonic() + term_s, term_s=term_s)
 
+    def __contains__(self, upload: str) -> bool:
+        return upload in self._leases
+
     def begin(self, request: OpenUpload) -> str:
         """Return a new id, unless the request is a repeat: its twin's lease would hold up a sign-off."""
         upload = self._by_nonce.get((request.tap, request.nonce)) or new_owner(self._commits.head.commit)

@@ -19,7 +19,7 @@ from hypersum.protocol.uploads import Lease, Placement, Target
 
 STEP_S = 0.6  # About how long a tap takes to send four pieces.
 USUAL_STEPS = 50
-CHOICES = 4  # Groups to compare. Looking at all would cost nodes times stripes.
+CHOICES = 8  # Groups to compare. Looking at all would cost nodes times stripes.
 # Work, in units of receiving one shard.
 PIECE_WORK, CODING_WORK, CONTROL_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 3.0, 0.5, 10.0, 100.0
 IDLE_UPLOADS = 1.5  # Nodes that are at work on fewer, for each core, have time to make parity.
@@ -53,7 +53,8 @@ class Slots:
         else:
             runs = zip(request.runs, count(step))
             placements = tuple(tuple(self._place(pieces, due, request.avoid)) for pieces, due in runs)
-        if not upload or request.nonce or state.watermark.is_aborted(upload):
+        lapsed = request.resumable and upload not in state.leases  # Or it is from another catalog.
+        if not upload or request.nonce or lapsed or state.watermark.is_aborted(upload):
             state.leases.end(upload)
             upload = state.leases.begin(request)
         state.leases.renew(upload, request)
@@ -102,7 +103,7 @@ class Slots:
         planned = self._work[step][member.id] if step in self._work else 0
         busy = planned + self._uploads(member) + member.control * CONTROL_WORK + suspect * SUSPECT_WORK
         # A whole file waits for each piece's walk, so slow machines are better given the parity.
-        return busy + self._slowness.get(member.id, 1) * PIECE_WORK
+        return (busy + PIECE_WORK) * self._slowness.get(member.id, 1)
 
     def _is_usable(self, member: Member) -> bool:
         state = self._state
@@ -131,7 +132,7 @@ class Slots:
                     )
                     if not avoided:
                         break
-            if turn + 1 >= CHOICES and choices and (not min(choices).avoided or turn > 8 * CHOICES):
+            if turn + 1 >= CHOICES and choices and (not min(choices).avoided or turn > 4 * CHOICES):
                 break
         if choices:
             return min(choices)

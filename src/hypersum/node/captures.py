@@ -75,7 +75,7 @@ class Captures:
 
     def _is_away(self, stripe: Stripe, index: int) -> bool:
         member = self._follower.layout.member("".join(stripe.holders[index : index + 1]))
-        return member is not None and (member.id in self._follower.down or member.id in self._follower.quiet)
+        return member is None or member.id in self._follower.down or member.id in self._follower.quiet
 
     async def _decoded(self, stack: AsyncExitStack, stripe: Stripe, index: int, absent: bool) -> Payload:
         """Make a shard from four others. `absent` says that its own node didn't answer."""

@@ -38,6 +38,7 @@ T = TypeVar("T")
 ASK_S = 0.3  # How often a busy neighbour is offered a piece.
 FETCH_FACTOR = 2  # Fetching and counting a piece takes about this many times as long as counting it.
 STUCK_S = 2.0  # A node that has finished no piece for this long offers even those that it has begun.
+SLOW_S = 0.4  # For a piece, which usually takes 0.1 to 0.25 s.
 TRIES = 3  # Nodes that are asked for one piece. Any of them can fetch it, or make it from parity.
 
 
@@ -121,14 +122,26 @@ class NodePieces:
     async def on_help_count(self, call: HelpCount) -> Piece | None:
         return None if self._jobs >= self._follower.me.cores else await self._count_here(call.job)
 
+    def _from_parity(self, job: CountStored) -> CountStored:
+        """Leave this node out of a job's stripes. Eight fetches from a slow disk would only queue there."""
+        homes, me = self._follower.layout.homes, self._follower.me.id
+        stripes = []
+        for stripe in job.source.stored.stripes:
+            slots = tuple("" if homes.get(slot) == me else slot for slot in stripe.holders)
+            copies = tuple(filter(None, slots)) or stripe.holders
+            stripes.append(replace(stripe, holders=slots if len(stripe.sizes) > 1 else copies))
+        return replace(job, source=replace(job.source, stored=Stored(tuple(stripes))))
+
     async def on_count_pieces(self, call: CountPieces) -> list[Piece | None]:
         """Idle neighbours take the last jobs, so that a slow or crowded node doesn't set a rebuild's time."""
         follower, helped, progressed_s = self._follower, dict[int, Piece | None](), monotonic()
+        pace_s = 0.0  # From one piece to the next, lately.
         few = (FETCH_FACTOR + 1) * (follower.me.cores + 1)  # Those under way, and as many as a fetch takes.
 
         async def count(job: CountStored) -> Piece | None:
-            nonlocal progressed_s
-            piece, progressed_s = await self._count_here(job), monotonic()
+            nonlocal progressed_s, pace_s
+            piece = await self._count_here(job)
+            pace_s, progressed_s = (pace_s + monotonic() - progressed_s) / 2, monotonic()
             return piece
 
         async def seek_help(member: Member) -> None:
@@ -138,8 +151,10 @@ class NodePieces:
                     if self._is_absent(member) or (len(left) <= few and monotonic() < progressed_s + STUCK_S):
                         break
                     helped[at := left[-1]] = None
+                    slow = max(pace_s, monotonic() - progressed_s) > SLOW_S
+                    job = self._from_parity(call.jobs[at]) if slow else call.jobs[at]
                     with suppress(Unavailable):
-                        helped[at] = await follower.peers.call(member.endpoint, HelpCount(call.jobs[at]))
+                        helped[at] = await follower.peers.call(member.endpoint, HelpCount(job))
                     if helped[at] is None:
                         del helped[at]
                         break
