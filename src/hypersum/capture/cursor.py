@@ -11,7 +11,7 @@ import numpy.typing as npt
 
 from hypersum.capture.carry import open_carry
 from hypersum.capture.census import WINDOW_PACKETS
-from hypersum.capture.compression import Chunk, Content, Stream
+from hypersum.capture.compression import Buffers, Chunk, Content, Stream
 from hypersum.capture.records import DETAIL, NO_DETAILS, Records
 from hypersum.capture.window import UNTIMED, Window
 from hypersum.matrix.cells import Words
@@ -19,15 +19,20 @@ from hypersum.matrix.keys import Section
 from hypersum.native import _loops
 
 _SPOOL_BYTES = 32 << 20
+_CHUNK_BYTES = 4 << 20  # Callers make dozens of NumPy calls for each, so they are larger than for counting.
 # Where each field starts in a word from `describe`. It holds one more than its value, or 0 for none.
 TRANSPORT_SHIFTS = {"proto": 34, "sport": 17, "dport": 0}
 TRANSPORT_MASK = 2**17 - 1
 
 
 class Cursor:
-    def __init__(self, stream: Stream, carry: bytes | None, *, last: bool) -> None:
+    def __init__(
+        self, stream: Stream, carry: bytes | None, *, last: bool, buffers: Buffers | None = None
+    ) -> None:
         start = open_carry(carry)
-        self._chunks: Iterator[Chunk] = chain(Content(stream, carry=start.decoder, last=last), [b""] * last)
+        self._chunks: Iterator[Chunk] = chain(
+            Content(stream, buffers, carry=start.decoder, last=last), [b""] * last
+        )
         self.records = Records(start.bookmark)
         self.window = Window(start.position)
 
@@ -58,7 +63,8 @@ def read_packets(
     stream: Stream, carry: bytes | None, *, last: bool, skip: int, end: int
 ) -> Iterator[Packets]:
     """A piece's packets with indexes from `skip` up to `end`. Each has the second by which it was counted."""
-    cursor, room = Cursor(stream, carry, last=last), np.empty(WINDOW_PACKETS, DETAIL)
+    buffers = Buffers(np.empty(_CHUNK_BYTES, np.uint8).data)
+    cursor, room = Cursor(stream, carry, last=last, buffers=buffers), np.empty(WINDOW_PACKETS, DETAIL)
     window = cursor.window
     # Packets before a capture's first timestamp take its second, so they wait for it. There may be gigabytes.
     with SpooledTemporaryFile(_SPOOL_BYTES) as spool:

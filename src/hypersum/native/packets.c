@@ -45,6 +45,11 @@ static int describe(Py_buffer *b, uint64_t unused) {
     return 0;
 }
 
+static inline uint64_t hash(const uint64_t *key, uint64_t words, uint64_t seed) {
+    for (uint64_t i = 0; i < words; i++) seed = (seed ^ key[i]) * 0x9e3779b97f4a7c15, seed ^= seed >> 32;
+    return seed * 0xd6e8feb86659fd93 >> 32;
+}
+
 /* The buffers are the new rows, the table and its slots. The table's first row holds its size and the hash's seed. */
 static int group(Py_buffer *b, uint64_t words) {
     uint64_t width = words + 4, *table = b[1].buf, mask = b[2].len / 4 - 1;
@@ -53,9 +58,12 @@ static int group(Py_buffer *b, uint64_t words) {
     uint64_t count = b[0].len / 8 / width, room = b[1].len / 8 / width, size = table[0];
     if (size >= room || count >= room - size || room > mask || room > INT32_MAX) return -1;
     for (const uint64_t *row = b[0].buf; count--; row += width) {
-        uint64_t at = table[1], *sum = NULL;
-        for (uint64_t i = 0; i < words; i++) at = (at ^ row[i]) * 0x9e3779b97f4a7c15, at ^= at >> 32;
-        for (at = at * 0xd6e8feb86659fd93 >> 32; slots[at &= mask]; at++, sum = NULL) {
+        if (count >= 16) { /* A large table misses the cache twice for each row: in the slots, then in itself. */
+            __builtin_prefetch(slots + (hash(row + 16 * width, words, table[1]) & mask));
+            __builtin_prefetch(table + slots[hash(row + 8 * width, words, table[1]) & mask] * width);
+        }
+        uint64_t *sum = NULL, at = hash(row, words, table[1]);
+        for (; slots[at &= mask]; at++, sum = NULL) {
             if (slots[at] > size) return -1;
             uint64_t differs = 0;
             sum = table + slots[at] * width;

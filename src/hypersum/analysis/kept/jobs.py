@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import lru_cache
 from itertools import product
 from typing import Annotated, Generic, TypeVar
 
@@ -116,10 +117,15 @@ class Chosen:
         return transport, self.details["second"].view(np.uint64) * 10**6 + nanoseconds // 1000
 
     def rolled_up(self, section: Section, rollup: Rollup) -> Words:
-        if not rollup.changes(section):
-            return self.keys[section]
-        rows, columns = (mask_of(min(section.words, 2), bits)[None] for bits in rollup.bits(section))
-        return self.keys[section] & join(rows, columns)
+        return self.keys[section] & _key_mask(section, rollup)
+
+
+@lru_cache(maxsize=16)
+def _key_mask(section: Section, rollup: Rollup) -> Words:
+    if section is Section.UNADDRESSED:
+        return ~np.zeros(1, np.uint64)
+    rows, columns = (mask_of(min(section.words, 2), bits)[None] for bits in rollup.bits(section))
+    return join(rows, columns)
 
 
 class Collector(Struct, frozen=True, tag=True):

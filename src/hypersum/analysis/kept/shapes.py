@@ -56,7 +56,7 @@ class KeepKeys(Collector, frozen=True):
                 sections, seconds = batch.details["section"], batch.details["second"]
                 addressed = sections != int(Section.UNADDRESSED)
                 keys = (
-                    batch.rolled_up(s, self.rollup).flatten() if s in batch.keys else _NONE for s in _SOURCES
+                    batch.rolled_up(s, self.rollup).ravel() if s in batch.keys else _NONE for s in _SOURCES
                 )
                 held.append([(sections == int(Section.SRC6))[addressed], *keys, seconds[addressed]])
                 if (count := count + len(held[-1][0])) >= RUN_PACKETS:

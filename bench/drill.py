@@ -1,0 +1,127 @@
+"""Time the commands that read kept captures, on a store that already has a published day.
+
+    python -m bench.drill STORE DAY [--runs 3] [--only NAME ...]
+
+Each is the real command, with its start-up. Every answer is checked against the matrix. The nodes' CPU is
+what they report in their heartbeats, so it includes whatever else they do meanwhile.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import time
+from collections import Counter
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import numpy as np
+
+import hypersum
+from hypersum.analysis.addresses import packed
+from hypersum.analysis.notation import address_text
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.store import open_source
+from hypersum.analysis.view import View
+from hypersum.protocol import api
+
+HEARTBEATS_S = 2.0
+
+
+def hosts(view):
+    """Return a source with the median number of packets, and one that 1% of sources exceed."""
+    rows = next(rows for rows in view.rows() if len(rows) > 2)
+    order = np.argsort(rows.packets, kind="stable")
+    return [address_text(packed(rows.addresses[order[int(share * len(order))]])) for share in (0.5, 0.99)]
+
+
+def cases(store, day, out):
+    """Yield a name, a command, and a test of its standard output and error."""
+    whole = hypersum.open(store).day(day)
+    total, (scanner,) = whole.sum(), whole.top("fan-out", 1)
+    median, active = hosts(View.open(open_source(store), Selection.parse(day)))
+
+    def sums_to(packets):
+        return lambda text, _: sum(row["packets"] for row in json.loads(text)) == packets
+
+    def tops(expected):
+        return lambda text, _: (
+            [r["packets"] for r in json.loads(text) if r["src"] != "unaddressed"][:5] == expected
+        )
+
+    for name, host in ("host", median), ("active", active), ("scanner", scanner.address):
+        count = whole.either(host).sum()
+        print(f"{name}: {host}, in {count:,} packets", file=sys.stderr)
+        yield f"drill-{name}", f"drill {day} --either {host} --by proto,dport --json", sums_to(count)
+        line = f"packets {day} --either {host} --out {out}/{name}.pcapng"
+        yield f"packets-{name}", line, lambda _, note, count=count: note.startswith(f"{count:,} packets")
+    yield "drill-ports", f"drill {day} --by proto,dport --json", sums_to(total)
+    for name, by, measure in ("sources", "src", "src-packets"), ("links", "src,dst", "links"):
+        expected = [each.value for each in whole.top(measure, 5)]
+        yield f"drill-{name}", f"drill {day} --by {by} -n 20 --json", tops(expected)
+
+    taps = {tap: sum(seen.packets) for tap, seen in whole.manifest.taps.items()}
+
+    def are_whole(text, _):
+        rows = json.loads(text)
+        left_out = (
+            total - whole.manifest.periods[24].unaddressed - Counter(r["window"] for r in rows)[2**17] * 2**17
+        )
+        return all(row["n_packets"] == row["window"] for row in rows) and 0 <= left_out < len(taps) * 2**17
+
+    yield "windows", f"stats {day} --window 2^17..2^27 --json", are_whole
+    tap = max(taps, key=taps.get)
+    yield (
+        "tap",
+        f"manifest {day} --tap {tap} --json",
+        lambda text, _: json.loads(text)["packets"] == taps[tap],
+    )
+
+
+def nodes_cpu_s(source):
+    if not hasattr(source, "call"):
+        return 0
+    time.sleep(HEARTBEATS_S)
+    return sum(report.cpu_s for report in source.call(api.GetStatus()).reports.values())
+
+
+def run(store, line, out):
+    """Return the seconds, the command's resource usage, and what it printed."""
+    paths, began_s = (out / "stdout", out / "stderr"), time.monotonic()
+    with paths[0].open("w") as text, paths[1].open("w") as notes:
+        command = [sys.executable, "-m", "hypersum", *line.split(), "--store", store]
+        _, status, usage = os.wait4(subprocess.Popen(command, stdout=text, stderr=notes).pid, 0)
+    if status:
+        sys.exit(f"{line}: {paths[1].read_text()}")
+    return time.monotonic() - began_s, usage, [path.read_text() for path in paths]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("store", type=Path)
+    parser.add_argument("day")
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--only", nargs="*", help="such as drill-host, drill-ports or windows")
+    args = parser.parse_args()
+    source, total = open_source(args.store), hypersum.open(args.store).day(args.day).sum()
+    print(f"{total:,} packets\ncase             best s  worst s  client CPU s  client MB  nodes' ns a packet")
+    with TemporaryDirectory() as out:
+        for name, line, is_right in cases(args.store, args.day, out):
+            if args.only and name not in args.only:
+                continue
+            before_s = nodes_cpu_s(source)
+            runs = [run(args.store, line, Path(out)) for _ in range(args.runs)]
+            if not all(is_right(*printed) for *_, printed in runs):
+                sys.exit(f"{line}: the answer is wrong")
+            each_ns = (nodes_cpu_s(source) - before_s) / args.runs / total * 1e9
+            (best_s, *_), (worst_s, usage, _) = (end(runs, key=lambda one: one[0]) for end in (min, max))
+            cpu_s, megabytes = usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1024
+            print(
+                f"{name:16}{best_s:7.2f}{worst_s:9.2f}{cpu_s:14.2f}{megabytes:11.0f}{each_ns:20.0f}",
+                flush=True,
+            )
+
+
+if __name__ == "__main__":
+    main()
