@@ -33,7 +33,7 @@ A file of under 100 packets can't be continued, and each sending is a receipt th
 
 | Choice | Measured |
 | --- | --- |
-| Code each append at once, or keep three copies (chosen) | At 280,000 packets a second on 8 nodes, two runs each: coding took 1.28 and 1.33 cores against 1.04 and 0.97, and wrote 199 and 189 bytes a packet against 218 and 220. The guess was that it would halve the writes, but the node that codes a small file first spools it, and compaction soon replaces the copies. To try it again, lower the size in `client.progress.is_small` to 1 MiB |
+| Code each append at once, or keep three copies (chosen) | At 280,000 packets a second on 8 nodes, two runs each: coding took 1.28 and 1.33 cores against 1.04 and 0.97, and wrote 199 and 189 bytes a packet against 218 and 220. The guess was that it would halve the writes, but it didn't, probably because the node that codes a small file first spools it. Compaction soon replaces the copies anyway. To try it again, lower the size in `client.progress.is_small` to 1 MiB |
 | Read 128 KiB at a time, or 1 MiB | 2.5% of a core against 3.4%, one run each. Run without pauses the watcher needs only 1.1%, most of it for zstd, so the rest is probably cold caches |
 
 ## Compaction
@@ -45,7 +45,7 @@ A file of under 100 packets can't be continued, and each sending is a receipt th
 | Number the receipts again | Requests, goals, expiry, older snapshots and restores all hold numbers |
 | A node stores a run again, and a round lists it under the run's last number (chosen) | No new key in the catalog and one commit. Each packet is counted and written twice, and a void number takes 8 bytes of the coordinator's memory |
 
-Two files of 5.25 million packets, sent both ways:
+Two files of 5.25 million packets, sent both ways, with the same size of piece:
 
 | | Whole | As appends | Compacted |
 | --- | --- | --- | --- |
@@ -55,12 +55,13 @@ Two files of 5.25 million packets, sent both ways:
 | Their megabytes | 798 | 1,556 | 798 |
 | The catalog's kilobytes | 20 | 207 | 25 |
 
-An hour-long file ends as about ten receipts, since a run stops at 128 appends. By calculation it has about 2.4 times a whole file's pieces, as only files of over 512 MiB get larger ones.
+An hour-long file ends as ten to twelve receipts, since a run stops at 128 appends or 256 MiB. By calculation those had 2.4 to 2.5 times a whole file's pieces, as only files of over 512 MiB got larger ones.
+Nobody waits for a compaction, so it now always takes the largest, and that becomes 1.3 to 1.5 times.
 A made-up ledger with a full day's numbers, 1% of them in use, cost each round 8 ms, a new coordinator 0.6 s, and a rebuild about 1 s.
 
 The model test of the counting rule now compacts too, with uploads and failovers between the steps. Five faults were planted in the product, and it found three: a trusted parent, comparisons
-that a run doesn't inherit, and a commit that doesn't check its run again. The other two have tests of their own. A fork from the middle of a lost run was taken as proof of the packets before it,
-and the new bytes of a run's last append stood in for the whole run.
+that a run doesn't inherit, and a commit that doesn't check its run again. Tests of their own find the other two: a fork from the middle of a lost run taken as proof of the packets before it,
+and the new bytes of a run's last append standing in for the whole run.
 
 What is left uncompacted:
 

@@ -20,15 +20,17 @@ def is_small(size: int) -> bool:
     return size < PIECE_BYTES // 4
 
 
-def cut(size: int) -> list[tuple[int, ...]]:
+def cut(size: int, *, awaited: bool = True) -> list[tuple[int, ...]]:
     """Return the sizes of a file's pieces, in runs of four. A small file is one piece.
 
     The last run is half as long, since its counting and its parity are what the sender waits for.
     """
     if is_small(size):
         return [(size,)]
-    # Each piece has a carry and leaves, so a large file saves disk with larger ones.
-    run_bytes = DATA_SHARDS * min(2 * PIECE_BYTES, max(PIECE_BYTES, size // 32))
+    # Each piece has a carry and leaves, so a large file saves disk with larger ones. So does a compaction.
+    run_bytes = DATA_SHARDS * min(
+        2 * PIECE_BYTES, max(PIECE_BYTES if awaited else 2 * PIECE_BYTES, size // 32)
+    )
     full_runs = int(size / run_bytes + 0.1)
     step = max(1, PIECE_BYTES // 128)  # A gzip carry is smallest at multiples of 128 KiB.
     steps = [int(size * runs / (full_runs + 0.5)) // (DATA_SHARDS * step) for runs in range(full_runs + 1)]
@@ -88,14 +90,14 @@ class Progress(Struct):
     day: str | None = None
     settled: int = 0  # The runs before this one need nothing more.
 
-    def cut_more(self, size: int | None, arrived: int) -> int | None:
+    def cut_more(self, size: int | None, arrived: int, *, awaited: bool = True) -> int | None:
         """Add the runs whose bytes have arrived. Returns how many bytes the next one needs."""
         if (size or arrived) > MAX_FILE_BYTES:
             raise Refused(f"it is over {MAX_FILE_BYTES >> 30} GiB: split it, as with `editcap -c`")
         while not self.all_cut:
             last = self.runs[-1] if self.runs else Run(0, 0, ())
             first_piece, offset = last.first_piece + len(last.sizes), last.offset + sum(last.sizes)
-            plan = [(PIECE_BYTES,) * DATA_SHARDS] if size is None else cut(size - offset)
+            plan = [(PIECE_BYTES,) * DATA_SHARDS] if size is None else cut(size - offset, awaited=awaited)
             for sizes in plan:
                 # A stream's last run mustn't be a scrap, so a piece more must have come.
                 if (needed := offset + sum(sizes) + PIECE_BYTES * (size is None)) > arrived:

@@ -102,7 +102,7 @@ class Spreading:
         # Silence is noticed first: a stopped node holds up the count before its own too.
         for job in self._stragglers.late(now_s, self.silence_s("")):
             self._overtake(job, now_s)
-        if needed := progress.cut_more(self._size, self._arrived):
+        if needed := progress.cut_more(self._size, self._arrived, awaited=self._tap != uploads.COMPACTION):
             # To cancel one would lose bytes. The last reads past the end, where a stream may yet fail.
             self._reaching = self._reaching or Reach(needed + (needed == self._size))
         progress.settle()
