@@ -49,6 +49,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [placement-groups](placement-groups.md) | Records name slots of stored groups, and one loop moves data; no one clock, file or disk decides a deletion |
 | [quiet-nodes](quiet-nodes.md) | What a close waits for when a node is paused or slow |
 | [reading](reading.md) | Reading: one kind of scan, run beside the tiles |
+| [rebuild](rebuild.md) | Where a rebuild spends its time; each node adds its own leaves first |
 | [rebuild-against-peers](rebuild-against-peers.md) | A cluster's rebuild against Dask and Spark |
 | [restores-and-deleted-days](restores-and-deleted-days.md) | Restores and deleted days |
 | [retries](retries.md) | Retries: taking one attempt's result, against adding in place |

@@ -18,6 +18,7 @@ from hypersum.control.round_order import Need, choose
 from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.state import State, shape_of
 from hypersum.errors import Corrupt, InvariantError, NotFound, Unavailable
+from hypersum.node.own_sums import OwnSums
 from hypersum.node.transport import as_error, first_answer
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan.bands import Band, Worker
@@ -223,8 +224,8 @@ class Rounds:
             absent = all(node in state.down or node not in state.members for node in leaf.holders)
             return rebuild or absent or leaf.holders in lost or len(lost) > LOST_HOLDERS
 
+        sums = OwnSums(state.follower, day.day, shape := shape_of(state.settings))
         while True:
-            shape = shape_of(state.settings)
             round_ = Round(state.storage, day=day.day, round_id=new_id(), shape=shape, resumes=tuple(tried))
             round_.started_s = started_s
             tried.append(round_.id)
@@ -240,6 +241,9 @@ class Rounds:
                 recounted=recounted,
             )
             round_.note("counted")
+            if len(fewer := await sums.fewer(new.leaves, round_.id)) < len(new.leaves):
+                new = Gathered(new.receipts, fewer, new.left_out)
+                round_.note("summed")
             earlier, homes = ledger.receipts[: base.cutoff], state.layout.homes
             merge = _may_merge(running, new, shape.tile_cells)
             if not (running.awaited or running.salvage or base.left_out):

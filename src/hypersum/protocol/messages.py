@@ -104,6 +104,12 @@ class Add(Call[list[Result]], frozen=True):
     orders: tuple[Order, ...]
 
 
+class AddOwn(Call[list[Result]], frozen=True):
+    """Perform as many of these unrelated orders as a few seconds allow. The others' results are empty."""
+
+    orders: tuple[Order, ...]
+
+
 class PushSlice(Call[None], frozen=True):
     """Hold a leaf's slice for a while, since a task is likely to want it."""
 

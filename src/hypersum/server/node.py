@@ -32,6 +32,7 @@ from hypersum.node.counting import Counting
 from hypersum.node.follower import Follower
 from hypersum.node.importing import Importer
 from hypersum.node.ingest import Ingest
+from hypersum.node.own_sums import on_add_own
 from hypersum.node.pushing import Pushing
 from hypersum.node.recounting import NodePieces
 from hypersum.node.repair import Repairer
@@ -131,6 +132,7 @@ class Node:
                 messages.Relay: partial(relay.pass_on, self.peers),
                 messages.Lead: self._on_lead,
                 messages.Add: self._on_add,
+                messages.AddOwn: partial(on_add_own, self.follower),
                 messages.PushSlice: self.pushing.on_push_slice,
                 messages.ReadPushed: self.pushing.on_read_pushed,
                 messages.Read: self.storage.on_read,

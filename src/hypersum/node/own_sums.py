@@ -1,0 +1,60 @@
+"""Both ends of the calls that have each node add up its own leaves. `plan/own_sums.py` says why."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+
+from hypersum.errors import Unavailable
+from hypersum.node.follower import Follower
+from hypersum.node.relay import ask_each
+from hypersum.plan.bands import Shape
+from hypersum.plan.own_sums import Group, groups_to_sum, order_of, sum_of
+from hypersum.plan.receipt import LeafEntry
+from hypersum.plan.task import Order, Result
+from hypersum.protocol.messages import Add, AddOwn
+from hypersum.store.pacing import paced
+from hypersum.work.site import all_of
+
+PATIENCE_S = 4.0  # A node's share of a full day takes about one. Then a slow one stops, and holds nobody up.
+
+
+async def on_add_own(follower: Follower, call: AddOwn) -> list[Result]:
+    results = [Result()] * len(call.orders)
+
+    async def work(orders: Iterator[tuple[int, Order]]) -> None:
+        for at, order in orders:  # A call to itself, so that any of the node's processes may answer.
+            [results[at]] = await follower.peers.call(follower.me.address, Add((order,)))
+
+    waiting = enumerate(call.orders)
+    with suppress(TimeoutError, Unavailable):
+        async with asyncio.timeout(PATIENCE_S):
+            await all_of(work(waiting) for _ in range(follower.me.cores))
+    return results
+
+
+class OwnSums:
+    """Those of one round, which a later try of it uses again."""
+
+    def __init__(self, follower: Follower, day: str, shape: Shape) -> None:
+        self._follower, self._day, self._shape = follower, day, shape
+        self._sums: dict[Group, LeafEntry] = {}
+
+    async def fewer(self, leaves: Sequence[LeafEntry], round_id: str) -> list[LeafEntry]:
+        """Return leaves with the same sum."""
+        follower, shares = self._follower, defaultdict[str, list[Group]](list)
+        if not (groups := groups_to_sum(leaves, len(follower.layout.ring), self._shape)):
+            return list(leaves)
+        async for group in paced(groups):
+            if group not in self._sums and (node := group[0].ref.holders[0]) not in follower.quiet:
+                shares[node].append(group)
+        calls = {
+            node: AddOwn(tuple(order_of(group, self._day, round_id, self._shape) for group in own))
+            async for node, own in paced(shares.items(), stride=10)
+        }
+        async for node, results in paced((await ask_each(follower, calls)).items(), stride=10):
+            pairs = zip(shares[node], map(sum_of, shares[node], results), strict=True)
+            self._sums |= {group: total for group, total in pairs if total}
+        done = [(group, total) async for group in paced(groups) if (total := self._sums.get(group))]
+        summed = {id(leaf) for group, _ in done for leaf in group}
+        return [*(leaf for leaf in leaves if id(leaf) not in summed), *(total for _, total in done)]
