@@ -315,3 +315,49 @@ The same commands ran once more, on an export whose native module the nodes' mem
 The recovery of 195 s passed as that of 232 s did. Recoveries were several times as long as 0.3.0's, at twice the load. The two runs that came after the load had fallen were no slower, but we haven't compared the rest on an idle machine.
 `clients` passed on 24 separate machines at cdc7be4 and at b880ea0, under one plan of faults.
 In `rounds`, blobs less the allowance for receipts took 5.2 MB in the middle third and 5.9 MB in the last, and etcd took 22 MB.
+
+## After captures became segments
+
+The data path and the control plane were rewritten, and the checks were ported while the code still changed. So the runs are short, and no two rows need be of one commit.
+Each ran on a frozen copy of the source, from seed 1 unless it says otherwise. Two to four shared a 32-core machine with other work, at a load average of 20 to 134.
+A run that failed was repeated only after a fix. "About" marks a commit with a change of the harness on top.
+
+| Commit | Run | Faults | Uploads, reads of cells, versions | Recovery: median, worst | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| about 20e6bdc | `test_faults.py` | 7 | | | **Failed**: bug 39, and the readers' missing unaddressed packets |
+| 20e6bdc | `catalog` | 5 | 612, 485, 56 | 7.1 s, 10.3 s | **Failed** only by those readers, and wasn't repeated. `restores` covers it |
+| 20e6bdc | `mixed` | 42 | 2,791, 1,097, 183 | 10.0 s, 45.4 s | **Failed**: bug 39, and those readers |
+| 20e6bdc | `emptied` | 10 | 992, 372, 42 | 8.1 s, 10.0 s | **Failed**: bug 40, and those readers |
+| beb9319 | `beyond` | 4 | 2,520, 726, 133 | 22.6 s, 29.1 s | Passed, but its logs showed bug 41. Logs weren't judged yet |
+| about 5c2dc41 | `clients`, on nine local nodes with five control nodes: old disks, empty disks and a lost catalog | | 675, 380, 27 | | Passed. The longest gap in service was 20 s |
+| abac76b | `test_faults.py` | 7 | | | **Failed**: bug 41 |
+| abac76b | `emptied` | 10 | 933, 423, 36 | 8.1 s, 8.6 s | Passed |
+| about abac76b | `lagging` | | | | **Failed**: bugs 42 to 44 |
+| abac76b | `upkeep` | 3 | 1,220, 578, 99 | 9.6 s, 34.2 s | **Failed**: bug 41 |
+| abac76b | `power` | 31 | 3,279, 1,220, 317 | 17.9 s, 54.8 s | **Failed**: bug 41 |
+| 300e35b, about 215a913, 5fb77f5 | `test_faults.py` | 7 each | | | Passed |
+| 4d822bf | `stripes` | 33 | 800, 829, 78 | 18.5 s, 33.9 s | Passed |
+| 4d822bf | `losses`, 8 days | 15 | 1,497, 914, 95 | 6.5 s, 20.6 s | Passed |
+| 4d822bf | `restores` | 15 | 523, 510, 37 | 7.8 s, 9.0 s | Passed |
+| 4d822bf | `five` | 26 | 1,606, 706, 74 | 8.9 s, 15.4 s | Passed |
+| 1fb0752 | `lagging` | 7 | 307, 370, 24 | 8.3 s, 9.3 s | Passed |
+| 1fb0752 | `growth`, to 42 nodes | 14 | 2,832, 923, 179 | 20.0 s, 99.3 s | Passed |
+| about 1fb0752 | `mixed`, the first with a live tap | 42 | 2,705, 1,026, 159 | 13.2 s, 19.4 s | Passed |
+| 1ec8d7d | `flaky` | 21 | 1,702, 775, 100 | 12.0 s, 34.9 s | Passed |
+| 1ec8d7d | `rounds` | none | 1,872, 411, 340 | | Passed |
+| 590bba1 | `power`, `upkeep`, `catalog`, `mixed` | | | | Void: their folder's name was taken, and no cluster started |
+| about ac0e692 | `upkeep` | 3 | 1,914, 607, 155 | 29.2 s, 105.9 s | **Failed** one deadline, at a load average of 134. See below |
+| about ac0e692 | `mixed`, seed 4, with copies in place of stripes | 29 | 3,774, 934, 280 | 29.8 s, 112.2 s | Passed |
+| about ac0e692 | `power` | 31 | 5,157, 1,390, 374 | 18.4 s, 176.2 s | Passed |
+| about 1202d16 | `upkeep` | 3 | 1,185, 556, 63 | 20.8 s, 26.1 s | Passed |
+
+In the `upkeep` that failed, redundancy without two nodes was confirmed 31 s after its limit of 40 s, which the old harness would have let pass.
+The last message about a repair came 20 s before that wait began. But each probe read every page of every day twice, and a call then took about 0.3 s.
+So the probe is the likely cause, and that redundancy was never confirmed in time. A probe now reads each snapshot once, and demands the same blobs. A separate review accepted the change.
+The load had fallen by the next run, so its pass doesn't show which of the two helped.
+
+The recoveries of 112 s and 176 s had the slow probe too, and spent most of their time in it. In each, one probe found a tile on only two disks after the cluster had reported no missing copy.
+A later probe found nothing lacking. A survey isn't atomic, so it can miss a copy that is being moved, but we didn't establish that this was the cause.
+The 99 s of `growth` followed a restart of all 42 nodes, in which twelve were given up on. Uploads and publications were back within 20 s, and what else was owed wasn't recorded yet.
+
+No run gave a wrong cell. The long run of 1,000 faults hasn't been repeated on this design.
