@@ -118,6 +118,7 @@ def main() -> None:
     parser.add_argument("--cells-each", type=float, default=1e6)
     parser.add_argument("--closes", type=int, default=3)
     parser.add_argument("--readers", type=int, help="who scan the whole day. Even 0 pins each node to a core")
+    parser.add_argument("--rebuild", action="store_true", help="also trace a rebuild")
     parser.add_argument("--set", action="append", default=[])
     options = parser.parse_args()
     cluster, files = start(options.folder, options.nodes, options.set), options.nodes // 3
@@ -149,6 +150,11 @@ def main() -> None:
                 print(f"sent in {times}; CPU ms for each node: {cpu}", client.manifest(day.DAY).timeline)
                 spans = spans_of(options.folder, start_s, end_s)
             report(spans, start_s, options.nodes)
+            if options.rebuild:
+                start_s = time.time()
+                client.rebuild(day.DAY)
+                print("rebuilt", client.manifest(day.DAY).timeline)
+                report(spans_of(options.folder, start_s, time.time()), start_s, options.nodes)
     finally:
         for reader in readers:
             reader.kill()

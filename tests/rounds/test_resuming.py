@@ -29,7 +29,7 @@ def leaves_read(day):
 def test_only_the_tasks_that_wanted_the_lost_leaf_run_again():
     day, leaves, finished = fail_on_a_lost_leaf()
     assert not day.run(day.plan(leaves, "next", resumes=["failed"]), finished.remembering)
-    assert "again" in leaves_read(day) and len(leaves_read(day)) <= 3
+    assert leaves_read(day) == {leaf.ref.blob for leaf in leaves if leaf.ref.holders[0] in "ef"}
     day.check()
 
 

@@ -5,6 +5,7 @@ and one that is missing is fetched. journal/pushing-slices.md says what it gains
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
 from math import inf
@@ -30,6 +31,9 @@ MAX_PUSHING = 4  # Leaves. A node with more under way is too busy to gain by it.
 PUSH_S = 3.0
 HELD_BYTES = 2**25  # Eight times a close's share for each of 120 nodes.
 HELD_S = 60.0
+READS_EACH = (
+    2  # At once from one node. Each more needs a connection, whose handshake costs more than a slice.
+)
 GREET_S = 120.0  # Idle connections last for 300.
 
 
@@ -40,6 +44,7 @@ class Pushing:
         self._storage, self._follower, self._shape = storage, storage.follower, shape
         self._pushing: set[asyncio.Task[None]] = set()
         self._held: dict[Ref, tuple[float, PushSlice]] = {}  # The oldest first.
+        self._reads = defaultdict[tuple[str, ...], asyncio.Semaphore](lambda: asyncio.Semaphore(READS_EACH))
         self._held_bytes, self._greeted_s = 0, -inf
 
     def push(self, leaves: Sequence[LeafEntry]) -> None:
@@ -118,7 +123,10 @@ class Pushing:
         # A call to itself, since only one of the node's processes holds them.
         me, peers = self._follower.me, self._follower.peers
         pushed = await peers.call(me.address, ReadPushed(ref, lo, hi)) if _is_pushed(ref) else None
-        return pushed or await self._storage.slice(ref, lo, hi)
+        if pushed:
+            return pushed
+        async with self._reads[ref.holders]:
+            return await self._storage.slice(ref, lo, hi)
 
     async def part(self, part: Part) -> bytes:
         return await self._storage.part(part)

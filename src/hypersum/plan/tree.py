@@ -141,7 +141,9 @@ class _Tree:
         """Add the runs in groups of like size. Group i of n goes to the i-th n-th of the team, so
         that a worker reads from one stretch of the cluster and not from all of it."""
         band, totals = self.band, []
-        groups, team = -(-len(runs) // band.shape.fan_in), [worker] if worker else self.team
+        # One worker's leaves lie on few nodes, and a second group of them would often cost a whole level.
+        size, team = (2 * band.shape.fan_in, [worker]) if worker else (band.shape.fan_in, self.team)
+        groups = -(-len(runs) // size)
         # Where a node's tasks would only queue for its one core, they are cut no smaller than they must be.
         alone = worker and all(member.cores == 1 for member in band.team)
         target = band.shape.most_task_weight if alone else band.task_weight
