@@ -20,5 +20,9 @@ On 120 one-core machines with 22 million packets each, the first version by piec
   on 1,000 nodes would take 45 bands times 190,000 pieces in reads. With a node's own sums first, the reads follow the number
   of nodes and hours, whatever the size of the files. It costs one more pass over the leaves, on the node that holds them,
   so it is used only from 16 leaves a node. It is best effort: a sum that doesn't come within 4 s is replaced by its leaves.
+- **A large reply keeps its connection.** Replies over 512 KiB used to close it, because TLS buffers grow to the largest write and
+  never shrink. The tree made 20,700 handshakes for that reason. A reply now leaves in parts of 128 KiB. On loopback, on a loaded machine, a
+  2 MB reply then costs 11 ms of CPU at both ends together, in place of 32 ms. An idle connection holds 0.95 MiB at both ends together.
+  Parts of 64 KiB gave 0.83 MiB, and of 256 KiB gave 0.99 MiB.
 
-Both are in use. Neither has been timed alone. [Benchmarks](../docs/benchmarks.md) has the figure with both.
+All three are in use. The first two have not been timed alone. [Benchmarks](../docs/benchmarks.md) has the figure with all of them.

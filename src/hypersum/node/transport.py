@@ -36,6 +36,7 @@ SILENCE_IF_DOWN_S = 1.5
 BUFFER_BYTES = 2**19  # aiohttp holds up to twice this for each stream.
 POOLED_BYTES = 2**19  # Moving this much costs more than a new handshake.
 POOLED_COPY_BYTES = 2**23
+WRITE_BYTES = 2**17  # A reply leaves in parts of this size, so that its connection's buffers stay small.
 STAYS_POOLED = web.RequestKey("stays_pooled", bool)
 PROTOCOL_HEADER = "Hypersum-Protocol"
 
@@ -159,10 +160,7 @@ def unpooled_if_large(request: web.Request, response: R) -> R:
     """An idle connection keeps TLS buffers as large as its largest message, and a node has hundreds."""
     # Copies come in small chunks, and from the same few nodes in every round.
     most = POOLED_COPY_BYTES if request.path.startswith("/peer/blobs/") else POOLED_BYTES
-    if (
-        not request.get(STAYS_POOLED)
-        and max(request.content.total_bytes, response.content_length or 0) > most
-    ):
+    if not request.get(STAYS_POOLED) and request.content.total_bytes > most:
         response.force_close()
     return response
 
@@ -173,14 +171,19 @@ async def keep_alive(
     """Respond with what `work` returns, and send `pad` now and then until it does."""
     task = asyncio.ensure_future(work)
     try:
-        if (await asyncio.wait([task], timeout=KEEPALIVE_S))[0]:
+        await asyncio.wait([task], timeout=KEEPALIVE_S)
+        if task.done() and len(task.result()) <= WRITE_BYTES:
             return unpooled_if_large(request, web.Response(body=task.result(), content_type=content_type))
         response = unpooled_if_large(request, web.StreamResponse(headers={"Content-Type": content_type}))
+        response.content_length = len(task.result()) if task.done() else None
         await response.prepare(request)
         while not task.done():
             await response.write(pad)
             await asyncio.wait([task], timeout=KEEPALIVE_S)
-        await response.write_eof(task.result())
+        body = memoryview(task.result())
+        for start in range(0, len(body), WRITE_BYTES):
+            await response.write(body[start : start + WRITE_BYTES])
+        await response.write_eof()
         return response
     finally:
         task.cancel()
