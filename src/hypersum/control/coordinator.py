@@ -237,6 +237,8 @@ class Coordinator:
 
     async def _status(self, _: api.GetStatus) -> api.ClusterStatus:
         state, roster, days = self.state, self.state.present(), self._days.present()
+        # Counted again, since the last node may have reported after `_prove` last looked.
+        unheard = self._unheard and unheard_witnesses(state.members.values(), state.reports)
         return api.ClusterStatus(
             coordinator=state.follower.me.id,
             term=state.commits.head.term,
@@ -245,7 +247,7 @@ class Coordinator:
             copies=state.layout.copies,
             days=tuple(map(self._days.status, days)),
             usage=tuple(map(self.janitor.redundancy.usage, days)),
-            halted=state.halted or (waiting_text(self._unheard) if self._unheard else ""),
+            halted=state.halted or (waiting_text(unheard) if unheard else ""),
             upkeep=self.janitor.upkeep(),
         )
 
