@@ -15,6 +15,7 @@ from pathlib import Path
 
 import pytest
 import typer
+from typer.testing import CliRunner
 
 from hypersum.cli.main import make_app
 from hypersum.client.cluster import Cluster
@@ -125,3 +126,12 @@ def test_a_pages_commands_succeed(page, captures, start_cluster, tmp_path):
         for config in folder.rglob("cluster.toml"):
             local.down(config.parent)
     assert done.returncode == 0, done.stderr.decode()[-2000:]
+
+
+@pytest.mark.parametrize("group", [(), ("cluster",), ("tap",), ("token",)], ids=" ".join)
+def test_no_summary_is_cut_off_in_a_narrow_terminal(group, commands):
+    shown = CliRunner().invoke(make_app(), [*group, "--help"], terminal_width=60).output
+    helps = [command.help for words, command in commands.items() if words[:-1] == group]
+    first_sentences = [text.split(". ")[0].rstrip(".") + "." for text in helps]
+    assert first_sentences
+    assert [text for text in first_sentences if "".join(text.split()) not in "".join(shown.split())] == []

@@ -130,7 +130,7 @@ def test_packets_come_whole_and_in_order_of_time(store, options, tmp_path, monke
 @needs_tshark
 def test_only_the_capture_with_a_rare_host_is_read(store, tmp_path):
     result = run(store, f"packets {DAY} --either {RARE} --out {tmp_path}/out.pcapng")
-    assert "1 packets from 1 captures" in result.stderr
+    assert "1 packet from 1 capture" in result.stderr
     found = tshark((tmp_path / "out.pcapng").read_bytes(), "ip.src", "frame.interface_name")
     assert found == [(RARE, "east/a.pcap")]
 

@@ -97,6 +97,10 @@ def overlap_text(file: str, other: str) -> str:
     return f"{file} covers the same time as {other}: if one was cut from the other, those packets count twice"
 
 
+def count_text(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'s' * (count != 1)}"
+
+
 def size_text(size: float) -> str:
     """Return a number of bytes in decimal units."""
     power = min((len(str(int(size))) - 1) // 3, 5)

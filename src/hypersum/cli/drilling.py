@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 import typer
 
-from hypersum.cli.common import Json, note, output_path, print_json_list
+from hypersum.cli.common import Json, count_text, note, output_path, print_json_list
 from hypersum.cli.selection import SUM_OPTIONS, Choice, LabelFiles, open_labels, print_rows, selects
 from hypersum.errors import NotFound
 
@@ -86,4 +86,4 @@ def packets(
     if found.missing:
         share = f"{found.selected:,} of the {found.expected:,}" if found.expected else "some of the"
         raise NotFound(f"{out} has only {share} selected packets: {found.cause}")
-    note(f"{found.chosen:,} packets from {len(found.captures):,} captures")
+    note(f"{count_text(found.chosen, 'packet')} from {count_text(len(found.captures), 'capture')}")

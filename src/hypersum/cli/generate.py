@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from hypersum.cli.common import note, size_text
+from hypersum.cli.common import count_text, note, size_text
 from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
 
@@ -89,7 +89,8 @@ def generate(
     if cells:
         write_cells(truth, files, folder / f"{stem}.csv")
     size = sum(path_of(folder, file, Compression(compression)).stat().st_size for file in files)
-    note(f"{folder}: {total:,} packets of {traffic.day} in {len(files):,} files, {size_text(size)}")
+    written = f"{count_text(len(files), 'file')}, {size_text(size)}"
+    note(f"{folder}: {total:,} packets of {traffic.day} in {written}")
 
 
 def register(app: typer.Typer) -> None:

@@ -34,6 +34,10 @@ COMMANDS = {
 class _Command(TyperCommand):
     """It refuses two values for an option that takes one, where the parser would drop the first."""
 
+    def get_short_help_str(self, limit: int = 45) -> str:
+        """Give the whole first sentence. A narrow terminal then wraps it, and doesn't cut it off."""
+        return super().get_short_help_str(sys.maxsize)
+
     def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
         options = [option for option in self.params if isinstance(option, TyperOption)]
         single = [option for option in options if not (option.multiple or option.is_flag or option.count)]
@@ -75,7 +79,6 @@ def make_app(command: str | None = None) -> typer.Typer:
         no_args_is_help=True,
         pretty_exceptions_enable=False,
         rich_markup_mode=None,
-        # At 80 columns, half of the commands' summaries are cut off.
         context_settings={"max_content_width": 120, "help_option_names": ["-h", "--help"]},
     )
     app.callback()(_options)

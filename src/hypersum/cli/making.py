@@ -14,6 +14,7 @@ from hypersum.cli.common import (
     Json,
     Store,
     connect,
+    count_text,
     note,
     overlap_text,
     print_json,
@@ -56,7 +57,7 @@ def build(
         note(notice)
     if result.refused and not skip_refused:
         raise HypersumError(
-            f"{out}: nothing published, since {_files(len(result.refused))} could not be read: "
+            f"{out}: nothing published, since {count_text(len(result.refused), 'file')} could not be read: "
             "repair or remove them, or pass --skip-refused"
         )
     if as_json:
@@ -64,7 +65,9 @@ def build(
     else:
         print_table(["day", "version", "packets"], [(d.day, d.version, d.packets) for d in result.days])
     if result.refused:
-        raise HypersumError(f"{out}: published without {_files(len(result.refused))} that could not be read")
+        raise HypersumError(
+            f"{out}: published without {count_text(len(result.refused), 'file')} that could not be read"
+        )
 
 
 def send(
@@ -110,7 +113,7 @@ def send(
         result = sending.send(sender, paths or [], done=days, remove_sent=remove_sent, on_start=start)
     if len(result.acks) > 1:
         new_packets = sum(ack.new_packets for ack in result.acks)
-        note(f"{_files(len(result.acks))} acknowledged, {new_packets:,} new packets")
+        note(f"{count_text(len(result.acks), 'file')} acknowledged, {new_packets:,} new packets")
     if result.failures:
         raise typer.Exit(1)
 
@@ -133,7 +136,8 @@ def _print_publication(status: "DayStatus", as_json: bool) -> None:
     if as_json:
         print_json(status)
     else:
-        print(f"{status.day} is published as version {status.version}, from {_files(status.published)}")
+        files = count_text(status.published, "file")
+        print(f"{status.day} is published as version {status.version}, from {files}")
 
 
 def _describe(ack: "Ack") -> str:
@@ -160,10 +164,6 @@ def _warn(result: "Ack | HypersumError") -> None:
         largest = sorted(result.unaddressed.items(), key=lambda item: -item[1])[:REASONS_SHOWN]
         reasons = ", ".join(f"{packets:,} {reason}" for reason, packets in largest)
         note(f"{result.file}: {unaddressed / result.new_packets:.0%} of packets are unaddressed: {reasons}")
-
-
-def _files(count: int) -> str:
-    return f"{count:,} file{'s' * (count != 1)}"
 
 
 @contextmanager

@@ -14,6 +14,7 @@ from hypersum.cli.common import (
     Json,
     Store,
     connect,
+    count_text,
     note,
     print_json,
     print_table,
@@ -36,7 +37,7 @@ class Role(StrEnum):
 
 
 def add_taps(names: Taps, store: Store) -> None:
-    """List taps. A day is published as soon as every listed tap has signed it off."""
+    """Have days wait for these taps. A day is published as soon as all of them have signed it off."""
     from hypersum.protocol import api
 
     if paths := [name for name in names if "/" in name]:
@@ -145,7 +146,7 @@ def delete(
     if as_json:
         return print_json(gone)
     print(
-        f"{day}: {'would delete' if dry_run else 'deleted'} {gone.captures:,} captures "
+        f"{day}: {'would delete' if dry_run else 'deleted'} {count_text(gone.captures, 'capture')} "
         f"({size_text(gone.capture_bytes)})"
         + ("" if captures else f" and the matrices ({size_text(gone.matrix_bytes)})")
     )

@@ -11,6 +11,7 @@ from msgspec.structs import asdict, astuple
 from hypersum.cli.common import (
     Json,
     Store,
+    count_text,
     note,
     overlap_text,
     print_json,
@@ -74,7 +75,8 @@ def manifest(view: "View", as_json: Json = False) -> None:
             print_json(shown)
             continue
         name = f"version {shown.version}" if shown.version else "unpublished snapshot"
-        print(f"{day}, {name}, made {shown.created}: {shown.files:,} files from {len(shown.taps):,} taps")
+        sent = f"{count_text(shown.files, 'file')} from {count_text(len(shown.taps), 'tap')}"
+        print(f"{day}, {name}, made {shown.created}: {sent}")
         rows = [astuple(hour) for hour in shown.hours]
         headers = ("hour", "packets", "cells", "unaddressed")
         print_table(headers, [*rows, ("day", shown.packets, shown.cells, shown.unaddressed)])
@@ -103,7 +105,7 @@ def verify(
             recounted = f", {report.recounted:,} captures counted again" if deep else ""
             print(
                 f"{day} version {report.version} is sound: {report.packets:,} packets in {report.tiles:,} "
-                f"tiles match {report.receipts:,} receipts{recounted}"
+                f"tiles match {count_text(report.receipts, 'receipt')}{recounted}"
             )
     for problem in problems[1:]:
         note(problem)
