@@ -6,6 +6,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | File | Subject |
 | --- | --- |
 | [addition](addition.md) | Adding sorted cells |
+| [additions](additions.md) | Keeping a round's additions beside the tiles, and merging them |
 | [address-lists](address-lists.md) | Address lists: what a line means, and a million of them |
 | [associative-array](associative-array.md) | An associative array that streams |
 | [band-weights](band-weights.md) | Weighing a round's work |
@@ -47,6 +48,7 @@ Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md
 | [node-memory](node-memory.md) | A node's memory under many readers |
 | [one-key-space](one-key-space.md) | One key space, one kind of task |
 | [placement-groups](placement-groups.md) | Records name slots of stored groups, and one loop moves data; no one clock, file or disk decides a deletion |
+| [pushing-slices](pushing-slices.md) | From the last acknowledgement to the answers, hop by hop |
 | [quiet-nodes](quiet-nodes.md) | What a close waits for when a node is paused or slow |
 | [reading](reading.md) | Reading: one kind of scan, run beside the tiles |
 | [rebuild](rebuild.md) | Where a rebuild spends its time; each node adds its own leaves first |
