@@ -49,7 +49,7 @@ On six local nodes, a round whose leaf's holder had just been killed took 0.14 s
 ## Background rounds
 
 They used to wait for uploads, for up to five minutes in a backlog, and to rest five times as long as they had run. Now one starts every four seconds.
-On 120 machines the round of a close straight after a backlog is no slower than any other. The price is that a backlog pays for its rounds as it goes.
+In two runs on 120 machines, the round of the close that followed a backlog took 1.1 and 1.4 s. Rounds in mid-backlog took up to 16 s, and a close at such a moment was not timed. The price is that a backlog pays for its rounds as it goes.
 
 ## Readers
 
