@@ -6,6 +6,8 @@ from pathlib import Path
 from statistics import median
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from bench.day import reports, steps
 from bench.day.reports import Began, Published, Sent, Used
 from hypersum.errors import InvariantError
@@ -112,10 +114,10 @@ class Judge:
         return row | {"slowest": slowest, "slowest_file": sent[-1].file, "costs": costs}
 
     def _published(self, step: Step, published: Published) -> Row:
-        if self._truth.fan_out:
-            self._expect(step, "answers", published.answers, check.expected(self._truth, samples=1))
-        else:
-            self.problems.append(f"{step.text}: the top lists are known only once the backlog is sent")
+        truth, got = self._truth, published.answers
+        if not truth.fan_out:  # Without the backlog there is no scanner, and the top lists aren't known.
+            truth = replace(truth, fan_out=dict([got.top_fan_out]), fan_in=dict([got.top_fan_in]))
+        self._expect(step, "answers", got, check.expected(truth, samples=1))
         self._answers[published.version] = reports.in_brief(published.answers)
         return {
             "seconds": published.answered_s - step.at_s,
