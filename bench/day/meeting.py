@@ -33,6 +33,8 @@ def sleep_until(at_s: float) -> None:
 def _lines(connection: socket.socket) -> BinaryIO:
     connection.settimeout(PATIENCE_S)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)  # An idle tunnel is slow to wake.
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 15)
     return connection.makefile("rwb")
 
 

@@ -73,7 +73,11 @@ class Run:
         self._own = self._job.backlog(machine.index)
 
     def run(self, steps: Sequence[str]) -> None:
-        self._generate([parse(step) for step in steps])
+        self._steps = [parse(step) for step in steps]
+        # A tap that sends no backlog has time during it, for the files of all closes but the first.
+        names = [name for name, *_ in self._steps]
+        has_time = not self._own and names.count("backlog") == 1 and names[0] == "start"
+        self._generate(self._steps[: names.index("backlog") + 2] if has_time else self._steps)
         self._meeting = Meeting(self._machine, self._report_file)
         for self._step in steps:
             name, *arguments = parse(self._step)
@@ -154,7 +158,7 @@ class Run:
         with self._cluster() as cluster:
             while time.time() < give_up_s:
                 roster = cluster.call(api.GetStatus(), patience_s=self._timeout_s).roster
-                if len(roster.members) == len(self._job.nodes) and not roster.down and not roster.quiet:
+                if len(roster.members) == len(self._job.nodes) and not roster.down:
                     return
                 time.sleep(0.5)
         raise HypersumError(f"the nodes are not all up after {self._timeout_s:g} s")
@@ -217,6 +221,8 @@ class Run:
         with self._together() as go:
             if self._own:
                 self._send(self._own, go.at_s)
+            elif self._steps[0][0] == "start":
+                self._generate(self._steps)
             self._reports += offered
 
     def _close(self, mix: str, condition: str = "") -> None:
