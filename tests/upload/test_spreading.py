@@ -103,7 +103,7 @@ class World:
             return Lease(
                 str(self.upload),
                 tuple(places),
-                frozenset(self.down() if job.doubted else ()),
+                frozenset(self.down() if job.wary else ()),
                 b"%d" % self.upload,
             )
         if isinstance(job, Put):
@@ -209,6 +209,13 @@ def test_a_file_that_is_too_large_is_refused_before_anything_is_sent():
 def test_idle_nodes_make_all_parity_but_that_of_the_last_runs():
     world = World(size := 960 * MIB, idle=True)
     assert world.run() == ACK and world.sent == size + 2 * sum(map(max, cut(size)[-2:]))
+
+
+@pytest.mark.parametrize(("put_s", "delegated_runs"), [(0.2, 0), (4, 2)])
+def test_a_short_files_first_parity_is_left_to_nodes_only_on_a_slow_link(monkeypatch, put_s, delegated_runs):
+    monkeypatch.setitem(globals(), "PUT_S", put_s)
+    world = World(size := 232 * MIB, idle=True)
+    assert world.run() == ACK and world.sent == size + 2 * sum(map(max, cut(size)[delegated_runs:]))
 
 
 @pytest.mark.parametrize("fault", ["stop", "slow"])

@@ -12,7 +12,8 @@ from hypersum.protocol.uploads import Placement, Target
 
 PIECE_BYTES = 2**24
 LATE_RUNS = 2  # A node needs a second or more for a stripe's parity, so the sender makes that of the last.
-SHORT_RUNS = 4  # And all of a shorter file's, which spends less time being sent than being counted.
+SHORT_RUNS = 4  # And all of a short file's, unless its link proves slower than the counting.
+KEEPING_UP = 2  # Pieces that are stored but not counted.
 MAX_FILE_BYTES = 2**37  # Its receipt then has about 2 MiB, which any catalog can hold.
 
 
@@ -57,6 +58,7 @@ class Run(Struct, eq=False):
     most_in_zone: int = 0
     delegated: bool = False  # A node makes its parity or its copies.
     is_late: bool = False  # It is among the file's last.
+    idle: bool = False  # A node would have time to make its parity.
 
     @property
     def pieces(self) -> list[Shard]:
@@ -76,7 +78,7 @@ class Run(Struct, eq=False):
             # Copies cost a sender three times the piece.
             worthwhile = len(run.shards) > 1 and not is_small(run.sizes[0])
             run.delegated = place.idle and not is_late if place.pieces > 1 else worthwhile
-            run.most_in_zone, run.is_late = place.most_in_zone, is_late
+            run.most_in_zone, run.is_late, run.idle = place.most_in_zone, is_late, place.idle and is_late
             at += place.pieces
             yield run
 
@@ -120,6 +122,20 @@ class Progress(Struct):
             else:
                 runs += run.placed(offered, is_late=self.all_cut and run in late)
         self.runs, self.settled = runs, 0
+
+    def delegate_if_slow(self) -> None:
+        """Where the counting keeps up, the link is the limit. So nodes make a short file's first parity."""
+        pieces = [piece for run in self.runs[: SHORT_RUNS + 1] for piece in run.pieces]
+        waiting = sum(bool(piece.kept) and not piece.count for piece in pieces)
+        if (
+            len(self.runs) > SHORT_RUNS
+            or waiting > KEEPING_UP
+            or sum(not p.kept for p in pieces) < DATA_SHARDS
+        ):
+            return
+        for run in self.runs[:-LATE_RUNS]:
+            if run.idle and all(bool(shard.kept) == (shard in run.pieces) for shard in run.shards):
+                run.delegated, run.idle = True, False  # Once, since the sender takes over if it fails.
 
     def run_of(self, piece: int) -> Run:
         return next(run for run in reversed(self.runs) if run.first_piece <= piece)

@@ -29,6 +29,7 @@ OPEN_RUNS = 8  # How far sending may run ahead of counting.
 RUNS_AT_ONCE = 4  # In one call for places. A tap's usual file then needs no coordinator until its end.
 RENEW_S = uploads.LEASE_S / 4
 IDLE_RENEW_S = 1.5  # While no node is at work on an upload, only this shows that it is under way.
+WARY_S, WARY_RENEW_S = 6.0, 0.5  # After a failure, to learn soon of any others.
 PROOF_S = 1.0  # A reply this soon after a failure shows that the link was up.
 NODE_FAULTS = 3  # Failures of one upload that no outage explains, such as a bad disk's.
 
@@ -85,7 +86,7 @@ class Spreading:
         self._tap, self._name, self._size, self._arrived, self._parent = tap, name, size, arrived, parent
         self._opening: OpenUpload | None = None
         self._reaching: Reach | None = None
-        self._renewed_s = -inf
+        self._renewed_s = self._wary_until_s = -inf
         self._sending: list[Put] = []
         self._stragglers = Stragglers[Put | Ask]()
         self._failures: Counter[str] = Counter()
@@ -106,6 +107,7 @@ class Spreading:
             # To cancel one would lose bytes. The last reads past the end, where a stream may yet fail.
             self._reaching = self._reaching or Reach(needed + (needed == self._size))
         progress.settle()
+        progress.delegate_if_slow()
         self._opening = self._opening or self._open_if_due(now_s)
         leased = bool(progress.upload) and self._renewed_s > -inf  # Saved progress may be out of date.
         window = range(len(progress.runs))[progress.settled :][: OPEN_RUNS * leased]
@@ -141,7 +143,8 @@ class Spreading:
         needs_places = unplaced and (
             4 * unsent <= self.link.streams() + 1 or not all(run.shards for run in ahead[:2])
         )
-        wait_s = IDLE_RENEW_S if self._reaching else RENEW_S
+        wary = now_s < self._wary_until_s or bool(self._doubted)
+        wait_s = WARY_RENEW_S if wary else IDLE_RENEW_S if self._reaching else RENEW_S
         if not (needs_places or self._doubted or now_s - self._renewed_s > wait_s):
             return None
         avoid = frozenset(node for node, failures in self._failures.items() if failures > 1)
@@ -153,6 +156,7 @@ class Spreading:
             resumable=self.resumable,
             doubted=frozenset(self._doubted),
             avoid=avoid,
+            wary=wary,
             day=progress.day,
         )
 
@@ -285,6 +289,9 @@ class Spreading:
         progress.place(lease.placements)
         for node in call.doubted:
             del self._doubted[node]
+        for run in progress.runs:  # No spare can stand in for a zone.
+            if any(shard.target.zone in lease.absent_zones for shard in run.shards):
+                progress.unplace(run)
         for node in lease.down:  # What it has finished stands for now, since it may soon be back.
             self._failures[node] = max(2, self._failures[node])
         for node in call.doubted | lease.down:
@@ -327,7 +334,7 @@ class Spreading:
     def _doubt(self, node: str, now_s: float) -> None:
         """The next lease tells whether the node is down. Until then it is given nothing new."""
         if node not in self._doubted:
-            self._doubted[node] = now_s
+            self._doubted[node], self._wary_until_s = now_s, now_s + WARY_S
             self._failures[node] += 1
             self.setbacks += 1
         self._move_from(node, kept_too=False)

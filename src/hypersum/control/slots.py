@@ -42,6 +42,7 @@ class Slots:
         self._work: dict[int, Counter[str]] = {}  # What each node was given, by the step that it is due in.
         self._slowness, self._timed_s = dict[str, float](), -inf
         self._usual: dict[str, tuple[int, Placement]] = {}  # By tap, with the step at which it lapses.
+        self._missed, self._absent_zones = (0, 0, 0), frozenset[str]()
         self._layout: Layout | None = None
         self._turns: deque[dict[str, Member]] = deque()
 
@@ -58,7 +59,9 @@ class Slots:
             state.leases.end(upload)
             upload = state.leases.begin(request)
         state.leases.renew(upload, request)
-        return Lease(upload, placements, frozenset(state.down if request.doubted else ()))
+        # One missed heartbeat is enough where the sender has missed the node too.
+        down = state.down | (state.quiet & request.doubted) if request.wary else ()
+        return Lease(upload, placements, frozenset(down), absent_zones=self._absent_zones)
 
     def _place_small(self, tap: str, step: int) -> Placement:
         """A tap's small files go to the same nodes for a while, since a handshake costs more than one."""
@@ -83,6 +86,8 @@ class Slots:
             groups = random.sample(list(layout.groups), len(layout.groups))  # Neighbours share their nodes.
             self._layout, self._turns = layout, deque(map(layout.slots, groups))
             self._usual.clear()
+        if self._missed != (missed := (len(state.down), len(state.quiet), step)):
+            self._missed, self._absent_zones = missed, _absent_zones(layout, state.down | state.quiet)
         if monotonic() - self._timed_s > STEP_S:
             self._slowness, self._timed_s = slowness(state.reports), monotonic()
             self._usual = {tap: usual for tap, usual in self._usual.items() if usual[0] >= step}
@@ -108,7 +113,7 @@ class Slots:
     def _is_usable(self, member: Member) -> bool:
         state = self._state
         absent = member.state != "in" or member.id in state.down or member.id not in state.reports
-        return not absent and member.id not in state.full
+        return not absent and member.id not in state.full and member.zone not in self._absent_zones
 
     def _choose(self, pieces: int, step: int, avoid: Collection[str]) -> _Choice:
         state, layout, choices = self._state, self._state.layout, list[_Choice]()
@@ -154,6 +159,13 @@ class Slots:
         yield Placement(held, _targets(chosen, members), _targets(spares, members), limit, idle)
         for _ in range(pieces - held):
             yield from self._place(1, step, avoid)
+
+
+def _absent_zones(layout: Layout, missed: Collection[str]) -> frozenset[str]:
+    """Return the zone whose nodes have all missed a heartbeat, seconds before they are called down."""
+    heard = {member.zone for member in layout.ring if member.id not in missed}
+    sizes = Counter(member.zone for member in layout.ring)
+    return frozenset(zone for zone in sizes.keys() - heard if sizes[zone] >= COPIES and len(heard) > 1)
 
 
 def _targets(slots: Sequence[str], members: dict[str, Member]) -> tuple[Target, ...]:

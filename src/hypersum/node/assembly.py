@@ -45,12 +45,18 @@ def lost_nodes(sent: Sent, layout: Layout, down: Collection[str], copies: int) -
     """Return the nodes whose shards can't be counted on: an upload may be minutes old."""
     lost = set[str]()
     for pairs in sent:
+        group, slots = layout.groups.get(name := group_of([pairs[0][0]])), {slot for slot, _ in pairs}
+        # A node whose slot has moved stays in `leaving` until the uploads of that time have been audited.
+        known = (
+            (*group.nodes, *group.leaving)
+            if group and len(slots & layout.slots(name).keys()) == len(pairs)
+            else ()
+        )
         members = [
             member
-            for slot, kept in pairs
-            if (member := layout.slots(group_of([pairs[0][0]])).get(slot))
-            and (member.id, member.disk) == (kept.node, kept.disk)
-            and member.id not in down
+            for _, kept in pairs
+            if kept.node in known and (member := layout.members.get(kept.node))
+            if member.disk == kept.disk and member.id not in down
         ]
         nodes = {kept.node for _, kept in pairs}
         if len(members) < len(pairs):

@@ -59,8 +59,9 @@ class Lease(Struct, frozen=True):
     upload: str
     # For each run that was asked for: one stripe, or one for each of its pieces.
     placements: tuple[tuple[Placement, ...], ...]
-    down: frozenset[str]  # Only if any node was doubted.
+    down: frozenset[str]  # Only for a sender that is wary.
     ticket: bytes = b""  # It opens the calls below.
+    absent_zones: frozenset[str] = frozenset()
 
 
 class OpenUpload(Call[Lease], frozen=True):
@@ -75,6 +76,7 @@ class OpenUpload(Call[Lease], frozen=True):
     resumable: bool = False  # Its sender could go on after a restart.
     doubted: frozenset[str] = frozenset()  # Nodes that have just failed.
     avoid: frozenset[str] = frozenset()  # Those that keep failing.
+    wary: bool = False  # Some node has failed lately.
     day: Day | None = None  # Of the first packet. An upload holds up the sign-off of no earlier day.
 
 
