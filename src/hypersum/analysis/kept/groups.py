@@ -32,7 +32,7 @@ FIELDS: tuple[Field, ...] = get_args(Field)
 TABLE_ROWS = 400_000  # Of up to 80 bytes, in each section.
 BUCKET_BITS = 5
 MAX_DEPTH = 12  # Of the tree, by which the hash has no bits left.
-MERGE_BYTES, MERGE_RUNS = 48 << 20, 128  # The most that one job adds.
+MERGE_BYTES, MERGE_RUNS = 32 << 20, 128  # The most that one job adds.
 TAP_SHIFT = 40  # Minutes since 1970 take the bits below.
 # A ranked row: the complement of what it is sorted by, the section, four words of addresses, the word of
 # the tap and the time, that of the transport, and the four values. So rows sort as lists do.

@@ -30,8 +30,8 @@ from hypersum.protocol.messages import PieceSource
 R = TypeVar("R")
 C = TypeVar("C", bound="Collector")
 
-MAX_STRETCHES = 64  # In one job: some seconds of work, or a tenth of one if leaves rule them all out.
-INLINE_BYTES = 1 << 17  # Of one job's results, so much comes back in its reply. The rest is scratch.
+MAX_PIECES = 512  # In one job. Looking in their leaves takes about a millisecond each.
+INLINE_BYTES = 1 << 16  # Of one job's results, so much comes back in its reply. The rest is scratch.
 
 
 class Job(Struct, Generic[R], frozen=True, tag=True):
@@ -143,7 +143,7 @@ class Outcome(Struct, frozen=True, array_like=True):
 
 
 class ReadPieces(Job[Outcome], Generic[C], frozen=True):
-    stretches: Annotated[tuple[Stretch, ...], Meta(max_length=MAX_STRETCHES)]
+    stretches: Annotated[tuple[Stretch, ...], Meta(max_length=MAX_PIECES)]
     filter: Filter
     conditions: Conditions
     collector: C
@@ -188,6 +188,17 @@ class ReadPieces(Job[Outcome], Generic[C], frozen=True):
         return Chosen(stretch, packets.data, details, indexes, packets.keys).where(keep)
 
 
+class Probe(Job[list[bool]], frozen=True):
+    """Say of each piece whether it may have a selected packet, from its leaves alone."""
+
+    leaves: Annotated[list[list[Ref]], Meta(max_length=MAX_PIECES)]
+    filter: Filter
+
+    def run(self, site: JobSite) -> list[bool]:
+        places = _places(self.filter)
+        return [_in_leaves(site, leaves, places) != 0 for leaves in self.leaves]
+
+
 def _packets(site: JobSite, stretch: Stretch) -> Iterator[Packets]:
     """Raises NotFound, at the latest after the last, unless they are the packets that were counted."""
     last, identity = isinstance(stretch.source, int) or stretch.source.last, b""
@@ -217,6 +228,7 @@ def _places(by: Filter) -> list[tuple[Span, Filter]]:
 
 def _in_leaves(site: JobSite, leaves: Sequence[Ref], places: Sequence[tuple[Span, Filter]]) -> int | None:
     """Count the selected packets without reading the piece, if its leaves are there. They have one copy."""
+    site.pause()
     with suppress(NotFound, Unavailable, Corrupt):
         counts = (
             int(filtered(cells, by).counts.sum())

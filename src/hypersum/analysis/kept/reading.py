@@ -3,10 +3,19 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import accumulate, groupby
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 from hypersum.analysis.kept.conditions import Conditions
-from hypersum.analysis.kept.jobs import MAX_STRETCHES, Collector, Outcome, ReadPieces, Run, Stretch
+from hypersum.analysis.kept.jobs import (
+    MAX_PIECES,
+    Collector,
+    Outcome,
+    Probe,
+    ReadPieces,
+    Run,
+    Stretch,
+)
 from hypersum.analysis.kept.sites import Here, open_site
 from hypersum.analysis.receipts import Receipts
 from hypersum.analysis.selection import Filter, Rollup, Selection
@@ -21,6 +30,8 @@ if TYPE_CHECKING:
     from hypersum.analysis.view import View
 
 T = TypeVar("T")
+
+JOB_PACKETS = 1 << 21  # Under a second's work, so that idle nodes can take over a slow one's last jobs.
 
 
 class Capture(NamedTuple):
@@ -88,60 +99,82 @@ class Reading:
         counts = ((count, capture.hours) for capture in self.captures for count in capture.receipt.hours)
         return sum(count.packets for count, hours in counts if count.epoch_hour in hours)
 
-    def leaves(self, site: Here) -> Iterator[tuple[Share, tuple[Ref, ...]]]:
-        """Yield each piece's leaves, or none for packets that must be counted again."""
-        for share in self.shares():
-            segment = self.captures[share.capture].receipt.segment
-            if not (segment.stored or segment.path):
-                yield share, ()
+    def leaves(self) -> Iterator[tuple[Share, list[Ref]]]:
+        """Yield each piece's share and leaves. Packets that have no leaves must be counted again."""
+        for number, (receipt, _, _) in enumerate(self.captures):
+            whole = Share(number, receipt.first, receipt.segment.end)
+            yield from ((share, leaves) for _, share, leaves in self._pieces(whole, receipt.segment))
+
+    def _pieces(self, share: Share, segment: Segment) -> Iterator[tuple[int, Share, list[Ref]]]:
+        """Yield the index, share and leaves of each piece that has selected hours. A day has 100,000."""
+        (capture, first, end), hours = share, self.captures[share.capture].hours
+        for index in range(segment.piece_reaching(first + 1), len(segment.pieces)):
+            if (census := segment.pieces[index].census).first >= end:
+                return
+            if not [count for count in census.hours if count.epoch_hour in hours]:
                 continue
-            for stretch, _ in self.stretches(site, share, segment):
-                yield Share(share.capture, stretch.skip, stretch.end), stretch.leaves
+            skip, piece = first if first > census.first else 0, segment.pieces[index]
+            counted = piece if piece.skip == skip else segment.counted(index, skip)
+            exact = counted.leaves if counted and census.end <= end and census.rule == COUNTING_RULE else ()
+            leaves = [leaf.ref for leaf in exact if leaf.epoch_hour in hours]
+            yield index, Share(capture, skip or census.first, min(end, census.end)), leaves
 
-    def shares(self) -> list[Share]:
-        return [Share(n, c.receipt.first, c.receipt.segment.end) for n, c in enumerate(self.captures)]
-
-    def stretches(
+    def _stretches(
         self, site: Here, share: Share, segment: Segment, *, alone: bool = False
     ) -> Iterator[tuple[Stretch, Ref | None]]:
         receipt, _, hours = self.captures[share.capture]
-        for index, skip in segment.added_from(share.skip):
+        for index, (capture, skip, end), leaves in self._pieces(share, segment):
             census = segment.pieces[index].census
             counts = [count for count in census.hours if count.epoch_hour in hours]
-            if not counts or census.first >= share.end or census.first == census.end:
-                continue
-            whole = census.end <= share.end
-            piece = segment.counted(index, skip) if whole and census.rule == COUNTING_RULE else None
             source, near = site.locate(segment, index, alone=alone)
             stretch = Stretch(
-                share.capture,
+                capture,
                 self.taps.index(receipt.tap),
                 source,
-                max(share.skip, census.first),
-                min(share.end, census.end),
-                census.identity if whole and not segment.old else b"",
+                skip,
+                end,
+                census.identity if end == census.end and not segment.old else b"",
                 tuple(count.epoch_hour for count in counts),
-                tuple(leaf.ref for leaf in piece.leaves if leaf.epoch_hour in hours) if piece else (),
+                tuple(leaves),
                 any(self._conditions.overlaps(count.first_s, count.last_s) for count in counts),
             )
             yield stretch, near
+
+    def _worth_reading(self, site: Here) -> list[Share]:
+        """Leave out the pieces whose leaves have no selected cell, which for one host is nearly all."""
+        if self._filter.keeps_unaddressed:
+            return [share for share, _ in self.leaves()]
+        worth, by_holder = list[Share](), defaultdict[tuple[str, ...], list[tuple[Share, list[Ref]]]](list)
+        for share, leaves in self.leaves():
+            if leaves:
+                by_holder[leaves[0].holders].append((share, leaves))
+            else:
+                worth.append(share)
+        batches = list[list[tuple[Share, list[Ref]]]]()
+        for own in by_holder.values():
+            batches += _batches(site, site.node_of(own[0][1][0]), own, [1] * len(own), MAX_PIECES)
+        jobs = [(Probe([leaves for _, leaves in batch], self._filter), batch[0][1][0]) for batch in batches]
+        for batch, marks in zip(batches, site.try_all(jobs), strict=True):
+            worth += (
+                share for at, (share, _) in enumerate(batch) if isinstance(marks, HypersumError) or marks[at]
+            )
+        return sorted(worth)
 
     def read(self, site: Here, collector: Collector, shares: Sequence[Share] | None = None) -> Found:
         """Each node reads its own pieces. What fails is tried piece by piece, wherever it is by then."""
         found, again = Found(), list[Share]()
         by_node = defaultdict[str, list[tuple[Stretch, Ref | None]]](list)
-        for share in self.shares() if shares is None else shares:
+        for share in self._worth_reading(site) if shares is None else shares:
             segment = self.captures[share.capture].receipt.segment
             if not (segment.stored or segment.path):
                 again.append(share)
                 continue
-            for stretch, near in self.stretches(site, share, segment):
+            for stretch, near in self._stretches(site, share, segment):
                 by_node[site.node_of(near)].append((stretch, near))
-        batches = []
+        batches = list[list[tuple[Stretch, Ref | None]]]()
         for node, own in by_node.items():
-            # A folder's pieces are whole files, which differ too much in size to be dealt out beforehand.
-            size = min(-(-len(own) // site.cores.get(node, 1)), MAX_STRETCHES if node else 1)
-            batches += [own[at : at + size] for at in range(0, len(own), size)]
+            sizes = [max(stretch.end - stretch.skip, JOB_PACKETS // MAX_PIECES) for stretch, _ in own]
+            batches += _batches(site, node, own, sizes, JOB_PACKETS)
         jobs = [(self._job([stretch for stretch, _ in batch], collector), batch[0][1]) for batch in batches]
         for (job, _), outcome in zip(jobs, site.try_all(jobs), strict=True):
             if isinstance(outcome, Outcome):
@@ -166,7 +199,7 @@ class Reading:
 
     def _retry(self, site: Here, share: Share, collector: Collector) -> list[Outcome] | str:
         def read(current: Receipt) -> list[Outcome]:
-            pieces = self.stretches(site, share, current.segment, alone=True)
+            pieces = self._stretches(site, share, current.segment, alone=True)
             return [site.run(self._job([stretch], collector), near) for stretch, near in pieces]
 
         receipt, listed, _ = self.captures[share.capture]
@@ -219,6 +252,13 @@ def twice_if_need_be(work: Callable[[], T]) -> T:
         return work()
     except Unavailable:
         return work()
+
+
+def _batches(site: Here, node: str, items: Sequence[T], sizes: Sequence[int], most: int) -> Iterator[list[T]]:
+    """Share out one node's pieces among its cores. A folder's are whole files, so they go one by one."""
+    step = min(-(-sum(sizes) // site.cores.get(node, 1)), most) if node else 1
+    placed = zip(accumulate(sizes, initial=0), items, strict=False)
+    return ([item for _, item in own] for _, own in groupby(placed, lambda pair: pair[0] // step))
 
 
 def _order(captures: Sequence[Capture]) -> Callable[[Capture], tuple[object, ...]]:

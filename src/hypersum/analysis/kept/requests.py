@@ -5,7 +5,7 @@ import struct
 import msgspec
 
 from hypersum.analysis.kept.groups import Group, Merge, Rank
-from hypersum.analysis.kept.jobs import Forget, ReadPieces
+from hypersum.analysis.kept.jobs import Forget, Probe, ReadPieces
 from hypersum.analysis.kept.packets import Copy
 from hypersum.analysis.kept.shapes import AddBlock, AddTiles, KeepKeys
 from hypersum.analysis.kept.tap import Recount
@@ -13,7 +13,7 @@ from hypersum.errors import HypersumError
 from hypersum.plan import records
 from hypersum.protocol.jobs import JobSite
 
-Request = ReadPieces[Group | Copy | KeepKeys | Recount] | Merge | Rank | AddBlock | AddTiles | Forget
+Request = ReadPieces[Group | Copy | KeepKeys | Recount] | Probe | Merge | Rank | AddBlock | AddTiles | Forget
 _REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 
 

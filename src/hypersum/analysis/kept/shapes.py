@@ -24,12 +24,14 @@ from hypersum.matrix.cells import Cells, Words, add, count_packets, sample_keys
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.tile import TileWriter
 from hypersum.plan import records
+from hypersum.plan.receipt import Ref
 from hypersum.protocol.jobs import JobSite
 
 BLOCK_PACKETS = 1 << 21  # Their IPv6 cells take 80 MB.
 BLOCK_WINDOWS = 1 << 12
 RUN_PACKETS = 1 << 18
 SAMPLE_WORDS = 1 << 16
+FETCHED_BYTES = 256 << 20  # The most that a job holds of its inputs. A reader's own plans need half of that.
 _SOURCES = addressed_sections(by_destination=False)
 Size = Annotated[int, Meta(ge=1, le=BLOCK_PACKETS)]
 
@@ -142,6 +144,7 @@ class AddBlock(Job[Block], frozen=True):
         step = self.sizes[0] if self.sizes else count
         if not 0 < count <= min(BLOCK_PACKETS, step * BLOCK_WINDOWS) or count % step:
             raise HypersumError("a block must be a few whole windows")
+        _require_room(run.size for run, _, _ in self.parts)
         is_v6, v4, v6, seconds = map(np.concatenate, zip(*(_load(site, *p) for p in self.parts), strict=True))
         ends_v6 = np.cumsum(is_v6.reshape(-1, step).sum(axis=1))
         families = [(v4, np.arange(step, count + 1, step) - ends_v6), (v6, ends_v6)]
@@ -169,6 +172,11 @@ class AddBlock(Job[Block], frozen=True):
         return Block(shapes, list(times), output.runs, tuple(samples))
 
 
+def _require_room(sizes: Iterable[int]) -> None:
+    if sum(sizes) > FETCHED_BYTES:
+        raise HypersumError("a job has too much to add: use smaller windows")
+
+
 def _load(site: JobSite, run: Run, start: int, end: int) -> tuple[np.ndarray, ...]:
     site.pause()
     kept = records.decode(run.read(site), _Keys)
@@ -185,7 +193,7 @@ def _load(site: JobSite, run: Run, start: int, end: int) -> tuple[np.ndarray, ..
 class AddTiles(Job[Shape], frozen=True):
     """Measure one orientation of a sum of blocks, reading one range of keys at a time."""
 
-    tiles: tuple[Run, ...]
+    tiles: tuple[Ref, ...]
     by_destination: bool
     cuts: tuple[bytes, ...]
     measure: Measure
@@ -194,9 +202,10 @@ class AddTiles(Job[Shape], frozen=True):
         def chunks(section: Section) -> Iterator[Cells]:
             inside = (cut for cut in self.cuts if cut.startswith(section.prefix))
             for lo, hi in pairwise([section.prefix, *inside, bytes([section + 1])]):
-                slices = [
-                    t.data if isinstance(t.data, bytes) else site.slice(t.data, lo, hi) for t in self.tiles
-                ]
+                slices: list[bytes] = []
+                for tile in self.tiles:
+                    slices.append(site.slice(tile, lo, hi))
+                    _require_room(map(len, slices))
                 for cells in sum_tiles(slices, lo, hi):
                     site.pause()
                     yield cells

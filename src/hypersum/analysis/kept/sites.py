@@ -7,14 +7,13 @@ from collections import defaultdict, deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from itertools import cycle
 from time import monotonic
 from typing import TYPE_CHECKING, Any, BinaryIO, Self, TypeVar
 
 from hypersum.analysis.kept.jobs import Forget, Job
 from hypersum.analysis.sites import LOCAL_WORKERS, Clustered
 from hypersum.analysis.spill import Spill
-from hypersum.errors import HypersumError, Unavailable
+from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.tile import slice_tile
 from hypersum.plan import records
@@ -32,7 +31,7 @@ if TYPE_CHECKING:
 R = TypeVar("R")
 
 MAX_REQUESTS = 512  # At once. Each has a connection, and most systems allow a process 1,024 files.
-FORGET_S = LEAF_PATIENCE_S = 2.0
+HELP_AFTER_S = FORGET_S = LEAF_PATIENCE_S = 2.0
 
 
 class Here:
@@ -87,32 +86,40 @@ class Here:
         return job.run(self)
 
     def try_all(self, jobs: Sequence[tuple[Job[R], Ref | None]]) -> list[R | HypersumError]:
-        """Keep every core busy. A job with no blob to run beside goes to each core in turn."""
+        """Keep every core busy. A job with no blob to run beside goes to the first that is free."""
         results: list[Any] = [None] * len(jobs)
-        queues = defaultdict[str, deque[tuple[int, Job[R], Ref]]](deque)
-        cores = [node for node, count in self.cores.items() for _ in range(count)]
-        turns = cycle(random.sample(cores, len(cores)))
-        for at, (job, near) in enumerate(jobs):
-            near = near or Ref("a job", (next(turns),), 0, 0)
-            queues[self.node_of(near)].append((at, job, near))
+        queues, began_s = defaultdict[str, deque[int]](deque), monotonic()
+        for at, (_, near) in enumerate(jobs):
+            queues[self.node_of(near)].append(at)
+        homes, anywhere = list(queues), queues[""]
 
-        def drain(queue: deque[tuple[int, Job[R], Ref]]) -> None:
+        def take(node: str) -> tuple[int, Ref | None]:
+            """Raises IndexError when there is nothing left for this node."""
+            with suppress(IndexError):
+                at = queues.get(node, anywhere).popleft()
+                return at, jobs[at][1] or Ref("a job", (node,), 0, 0)
+            # Fetching its pieces makes a job twice as long, so only a long wait is worth cutting short.
+            spare = [queue for home, queue in queues.items() if len(queue) >= 2 * self.cores.get(home, 1)]
+            longest = max(spare if monotonic() > began_s + HELP_AFTER_S else [], key=len, default=anywhere)
+            return anywhere.popleft() if anywhere else longest.pop(), Ref("a job", (node,), 0, 0)
+
+        def drain(node: str) -> None:
             while not self._closed:
                 try:
-                    at, job, near = queue.popleft()
+                    at, near = take(node)
                 except IndexError:
                     return
                 try:
-                    results[at] = self.run(job, near)
+                    results[at] = self.run(jobs[at][0], near)
                 except HypersumError as error:
                     results[at] = error
 
-        shares = [
-            queue for node, queue in queues.items() for _ in range(self.cores.get(node, 1))[: len(queue)]
-        ]
+        cores = [node for node, count in self.cores.items() for _ in range(count)]
+        drains = random.sample(cores, min(len(cores), len(anywhere)))
+        drains += (h for h in homes if h for _ in range(min(self.cores.get(h, 1), len(queues[h]))))
         pool = ThreadPoolExecutor(MAX_REQUESTS)
         try:
-            list(pool.map(drain, shares))
+            list(pool.map(drain, drains))
         finally:
             pool.shutdown(wait=False, cancel_futures=True)  # After Ctrl-C, closing ends those that run.
         return results
@@ -120,7 +127,8 @@ class Here:
     def run_all(self, jobs: Sequence[Job[R]]) -> list[R]:
         results = self.try_all([(job, None) for job in jobs])
         if failure := next((result for result in results if isinstance(result, HypersumError)), None):
-            raise Unavailable(f"{failure}: ask again")
+            lost = isinstance(failure, NotFound | Corrupt)  # Scratch, with a node that restarted.
+            raise Unavailable(f"{failure}: ask again") if lost else failure
         return results  # type: ignore[return-value]
 
 

@@ -170,7 +170,7 @@ class OfTaps:
 
         reading = Reading({day: listed}, Selection((day,), (hour,), taps=self._taps), Conditions())
         with open_site(self.all_taps) as site:
-            pieces = list(reading.leaves(site))
+            pieces = list(reading.leaves())
             found = each(fetch, [leaves for _, leaves in pieces])
             gone: list[Share] = [share for (share, _), own in zip(pieces, found, strict=True) if not own]
             (again := reading.read(site, Recount(), gone)).require_all()

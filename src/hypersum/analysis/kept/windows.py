@@ -155,5 +155,8 @@ def _measure(site: Here, taps: dict[str, list[Run]], sizes: list[int], measure: 
 def _sum(blocks: Sequence[Block], by_destination: bool, measure: Measure) -> AddTiles:
     cuts = sorted(key for block in blocks for key in block.samples)[RANGE_SAMPLES::RANGE_SAMPLES]
     return AddTiles(
-        tuple(run for block in blocks for run in block.runs), by_destination, tuple(cuts), measure
+        tuple(run.data for block in blocks for run in block.runs if isinstance(run.data, Ref)),
+        by_destination,
+        tuple(cuts),
+        measure,
     )
