@@ -268,7 +268,7 @@ def test_a_malformed_job_is_refused(nodes):
         odd = groups.Rank(groups.Group(("src",)), (jobs.Run(b"\xff" * 99),), "packets", None, 1)
         for job in b"?", records.encode(odd):
             with pytest.raises(HypersumError, match="malformed"):
-                unwrap(cluster.run_job(near, "0" * 16, job))
+                cluster.run_job(near, "0" * 16, job, unwrap)
 
 
 def test_answers_outlast_a_node(start_cluster, tmp_path):

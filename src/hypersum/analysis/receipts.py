@@ -54,6 +54,16 @@ class Receipts:
                     raise
                 receipt = current
 
+    def compacted(self, receipt: Receipt) -> Receipt | None:
+        """Return the receipt that has since taken in an append's packets, as of the last failure of `use`."""
+        own = receipt.segment
+        for other in self._known.values():
+            whole = other.segment
+            alike = other.compacts_from and (other.tap, whole.head) == (receipt.tap, own.head)
+            if alike and whole.key != own.key and whole.first <= own.first and own.end <= whole.end:
+                return other
+        return None
+
     def _current(self, receipt: Receipt, since_s: float) -> Receipt:
         """Return it with its bytes where they are now."""
         with self._lock:

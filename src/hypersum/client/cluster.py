@@ -44,7 +44,7 @@ PUBLISH_PATIENCE_S = 600.0
 # How long a connected node may be silent before another is asked too.
 READ_SILENCE_S = 0.5
 SCAN_SILENCE_S = 1.5
-JOB_SILENCE_S = 3.0
+JOB_SILENCE_S = 3.0  # Longer, since a second attempt costs a node as much as the first.
 CALL_SILENCE_S = 1.25  # GetDay may wait a second for its goal.
 SLOW_SILENCE_S = api.CALL_S + 1
 ROSTER_AGE_S = 0.5  # Threads that want a newer roster within this time share one.
@@ -171,9 +171,20 @@ class Cluster:
     def read(self, ref: Ref, patience_s: float | None = None) -> bytes:
         return self._read(ref, self._asker(_blob_path(ref), None), patience_s=patience_s)
 
-    def run_job(self, near: Ref, query: str, job: bytes, *, any_node: bool = True) -> bytes:
-        """Return the reply of a holder of `near`, or failing that of any node. See `protocol.jobs`."""
-        return self._read(near, self._asker(f"/v1/jobs/{query}", job), JOB_SILENCE_S, any_node)
+    def run_job(
+        self, near: Ref, query: str, job: bytes, on_reply: Callable[[bytes], T], *, any_node: bool = True
+    ) -> T:
+        """Run it on a holder of `near`, or failing that on any node. See `protocol.jobs`.
+
+        `on_reply` also gets the reply of a node that was overtaken, whenever that comes.
+        """
+        post = self._asker(f"/v1/jobs/{query}", job)
+        return Race(near.blob, lambda *attempt: on_reply(post(*attempt)), self._suspects).run(
+            self._near(near, any_node),
+            silence_s=JOB_SILENCE_S,
+            handshake_s=JOB_SILENCE_S / 2,
+            patience_s=self._patience_s,
+        )
 
     def live_cores(self) -> dict[str, int]:
         layout, down = self._get_map(True)

@@ -63,6 +63,7 @@ class Race(Generic[T]):
         silence_s: float,
         patience_s: float,
         busy_s: float = 0,
+        handshake_s: float = HANDSHAKE_SILENCE_S,
         local_errors: tuple[type[HypersumError], ...] = (),
     ) -> T:
         """Return the first answer from the addresses that `find(again)` gives, best first.
@@ -84,7 +85,7 @@ class Race(Generic[T]):
                     queue = self._suspects.last(a for a in find(True) if a not in self._running)
                 if queue:
                     self._start(queue.pop(0))
-                next_s = monotonic() + HANDSHAKE_SILENCE_S
+                next_s = monotonic() + handshake_s
             try:
                 address, event = self._events.get(timeout=max(min(next_s, give_up_s) - monotonic(), 0))
             except Empty:

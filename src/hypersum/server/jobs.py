@@ -11,6 +11,7 @@ from typing import Any, BinaryIO, TypeVar
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.node.transport import first_answer
 from hypersum.plan.receipt import CAPTURES, Ref
+from hypersum.protocol.jobs import JobRunner
 from hypersum.protocol.messages import PieceSource, Read
 from hypersum.server.node import Node
 from hypersum.store.blobs import PARTIAL, SCRATCH
@@ -32,7 +33,7 @@ class Jobs:
             raise Unavailable(f"node {self._node.me.id} runs no readers' jobs")
         site = _Site(self._node, query)
         try:
-            return await asyncio.wrap_future(self._threads.submit(run_job, job, site))
+            return await asyncio.wrap_future(self._threads.submit(site.run, run_job, job))
         finally:
             site.abandoned = True
             await site.turn.aclose()
@@ -48,6 +49,16 @@ class _Site:
         self._room_bytes: int | None = None
         self.turn = AsyncExitStack()
         self.abandoned = False
+        self._kept: list[str] = []
+
+    def run(self, run_job: JobRunner, job: bytes) -> bytes:
+        """Nobody would learn of the scratch of a job that fails, or whose reader has gone."""
+        reply = None
+        try:
+            return (reply := run_job(job, self))
+        finally:
+            for blob in self._kept if reply is None or self.abandoned else ():
+                self._storage.blobs.delete(blob)
 
     def _wait(self, work: Coroutine[Any, Any, T]) -> T:
         return asyncio.run_coroutine_threadsafe(work, self._loop).result()
@@ -98,6 +109,7 @@ class _Site:
         if self._room_bytes < 0:
             raise DiskFull(f"node {me} has no room for so large a result: select less, or free some space")
         blobs.put(blob := self._prefix + os.urandom(8).hex(), data, synced=False)
+        self._kept.append(blob)
         self._loop.call_soon_threadsafe(
             self._loop.call_later, SCRATCH_S, self._loop.run_in_executor, None, blobs.delete, blob
         )

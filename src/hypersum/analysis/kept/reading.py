@@ -17,7 +17,7 @@ from hypersum.analysis.kept.jobs import (
     Stretch,
 )
 from hypersum.analysis.kept.sites import Here, open_site
-from hypersum.analysis.receipts import Receipts
+from hypersum.analysis.receipts import NotKept, Receipts
 from hypersum.analysis.selection import Filter, Rollup, Selection
 from hypersum.analysis.view import each
 from hypersum.capture.census import COUNTING_RULE
@@ -205,7 +205,12 @@ class Reading:
         receipt, listed, _ = self.captures[share.capture]
         origin = receipt.segment.origin
         try:
-            return listed.use(receipt, read)
+            try:
+                return listed.use(receipt, read)
+            except NotKept:
+                if not (compacted := listed.compacted(receipt)):
+                    raise
+                return listed.use(compacted, read)
         except NotFound as error:
             return str(error) if origin in str(error) else f"{origin}: {error}"
         except HypersumError as error:

@@ -165,11 +165,22 @@ class Nodes(Here):
         return self._cluster.node_of(near.holders[0]) if near and near.holders else ""
 
     def run(self, job: Job[R], near: Ref | None) -> R:
+        def take(reply: bytes) -> R | HypersumError:
+            try:
+                result = records.decode(records.decode(unwrap(reply), bytes), job.result())
+            except HypersumError as error:  # Returned, since another node would only repeat the work.
+                return error
+            for run in getattr(result, "runs", ()):
+                self._holders.update(run.data.holders if isinstance(run.data, Ref) else ())
+            if self._closed:
+                self.forget()
+            return result
+
         assert near
-        reply = unwrap(self._cluster.run_job(near, self._query, records.encode(job)))
-        result = records.decode(records.decode(reply, bytes), job.result())
-        for run in getattr(result, "runs", ()):
-            self._holders.update(run.data.holders if isinstance(run.data, Ref) else ())
+        if isinstance(
+            result := self._cluster.run_job(near, self._query, records.encode(job), take), HypersumError
+        ):
+            raise result
         return result
 
     def forget(self) -> None:
@@ -178,10 +189,10 @@ class Nodes(Here):
         def tell(node: str) -> None:
             with suppress(HypersumError):
                 near, job = Ref("scratch", (node,), 0, 0), records.encode(Forget())
-                self._cluster.run_job(near, self._query, job, any_node=False)
+                self._cluster.run_job(near, self._query, job, unwrap, any_node=False)
 
         super().forget()
-        threads = [threading.Thread(target=tell, args=[node], daemon=True) for node in self._holders]
+        threads = [threading.Thread(target=tell, args=[node], daemon=True) for node in [*self._holders]]
         for thread in threads:
             thread.start()
         deadline_s = monotonic() + FORGET_S

@@ -18,6 +18,7 @@ from hypersum.analysis.query.distributions import NAMES, Distribution, fitted
 from hypersum.analysis.query.stats import Stats
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError, InvariantError
+from hypersum.plan.receipt import Ref
 
 MAX_WINDOWS = 500_000  # The reader holds about a kilobyte for each.
 MAX_SIZE = 2**32  # Which is a sum of 2,048 blocks.

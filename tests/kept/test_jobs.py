@@ -1,0 +1,74 @@
+"""A node's jobs give way to its uploads and rounds, end with their reader, and leave room on its disk."""
+
+import asyncio
+import threading
+from itertools import count
+from types import SimpleNamespace
+
+import pytest
+
+from hypersum.errors import DiskFull
+from hypersum.node import precedence
+from hypersum.server import jobs
+from hypersum.store.blobs import SCRATCH, Blobs
+
+QUERY = "0123456789abcdef"
+
+
+def node_with(run_job, **storage):
+    storage = SimpleNamespace(precedence=precedence.Precedence(), **storage)
+    return SimpleNamespace(run_job=run_job, storage=storage, me=SimpleNamespace(id="a", cores=1))
+
+
+def test_a_job_stands_still_during_a_round_and_ends_with_its_reader(monkeypatch):
+    monkeypatch.setattr(precedence, "REST_FACTOR", 1e9)
+    monkeypatch.setattr(precedence, "MAX_REST_S", 1e9)
+    monkeypatch.setattr(jobs, "TURN_S", 0)
+    steps, ended = [], threading.Event()
+
+    def endless(_, site):
+        try:
+            for step in count():
+                site.pause()
+                steps.append(step)
+        finally:
+            ended.set()
+
+    async def until_more_than(seen):
+        while len(steps) <= seen:
+            await asyncio.sleep(0.01)
+
+    async def scenario():
+        job = asyncio.ensure_future(jobs.Jobs(node := node_with(endless)).run(QUERY, b""))
+        await until_more_than(3)
+        with node.storage.precedence.working():
+            before = len(steps)
+            await asyncio.sleep(0.3)
+            assert len(steps) <= before + 1
+        await until_more_than(before + 3)
+        job.cancel()
+        assert await asyncio.to_thread(ended.wait, 30)
+
+    asyncio.run(scenario())
+
+
+def test_scratch_takes_half_of_the_room_and_goes_by_itself(tmp_path, monkeypatch):
+    (blobs := Blobs(tmp_path)).prepare()
+    kept = []
+
+    def keep(job, site):
+        kept.extend(site.keep(bytes(1000)) for _ in job)
+        return b""
+
+    async def scenario():
+        runner = jobs.Jobs(node_with(keep, blobs=blobs, room=lambda: (0, 10_000)))
+        with pytest.raises(DiskFull, match="select less"):
+            await runner.run(QUERY, b"123456")
+        assert len(kept) == 5 and not blobs.inventory(SCRATCH)
+        monkeypatch.setattr(jobs, "SCRATCH_S", 0)
+        await runner.run(QUERY, b"1")
+        while blobs.inventory(SCRATCH):
+            await asyncio.sleep(0.01)
+
+    asyncio.run(scenario())
+    assert len(kept) == 6
