@@ -1,65 +1,68 @@
 # Journal
 
-One file for each key decision: the problem, the options with their numbers, what failed, and why we chose as we did.
-Figures here are those of the moment. [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+There is one file for each key decision. It gives the problem, the options with their numbers, what failed, and why we chose as we did.
+Its figures and file names are those of the moment, and [docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
 
-| File | Subject |
+| File | The decision, and what it gained |
 | --- | --- |
-| [addition](addition.md) | Adding sorted cells |
-| [additions](additions.md) | Keeping a round's additions beside the tiles, and merging them |
-| [address-lists](address-lists.md) | Address lists: what a line means, and a million of them |
-| [associative-array](associative-array.md) | An associative array that streams |
-| [band-weights](band-weights.md) | Weighing a round's work |
-| [baseline](baseline.md) | The baseline |
-| [bottlenecks](bottlenecks.md) | The cluster's bottlenecks, in the order that we met them |
-| [build-speed](build-speed.md) | The speed of `build` |
-| [capture-copies](capture-copies.md) | Keeping a capture: whole copies, stripes, or both |
-| [capture-faults](capture-faults.md) | Telling a cut capture from a damaged one, and what fuzzing found |
-| [capture-threads](capture-threads.md) | Decompression, and one capture on several cores |
-| [capture-walk](capture-walk.md) | Walking records in C, and turning windows into leaves |
-| [catalog](catalog.md) | The catalog's interface: one compare-and-swap |
+| [addition](addition.md) | Sorted cells are added by a tree of two-way merges in C, which is 3.3 to 4.6 times as fast as NumPy |
+| [additions](additions.md) | A round stores its new cells beside the tiles, so a late file of 2,000 packets writes 88 kB and not 119 MB |
+| [address-lists](address-lists.md) | A list's columns are decided from its first rows, and a line with two meanings is refused. Masks are no longer misread, and a million entries take a tenth of the time |
+| [associative-array](associative-array.md) | Python's arrays are lazy, and stream in key order, so algebra works on a day that doesn't fit in memory |
+| [band-weights](band-weights.md) | An IPv6 cell weighs four when a round is shared out. The busiest team went from 4.2 times the mean bytes to 1.4 |
+| [baseline](baseline.md) | Commit `fd20fd8`, the first that published a checked day, is what later figures are compared with |
+| [bottlenecks](bottlenecks.md) | The limits that we met on separate machines up to release 0.4.0, in order, and what removing each one gained |
+| [build-speed](build-speed.md) | Four passes over `build`'s speed. It reached about twice the Graph Challenge's method, and decompression keeps three times out of reach |
+| [capture-copies](capture-copies.md) | A capture was kept whole and in XOR stripes, which moved 30% fewer bytes than three copies. [redundancy](redundancy.md) has replaced it |
+| [capture-faults](capture-faults.md) | Two more comparisons tell a cut capture from a damaged one. Of flipped lengths, 13 in 4,400 now pass, where 54 in 2,216 did |
+| [capture-threads](capture-threads.md) | One capture is counted on several cores. A compressed stream then takes under 1.2 times its decompression, and other forms gain 3 to 4.5 times |
+| [capture-walk](capture-walk.md) | Records are walked in C, at 7 ns a packet against Python's 384 |
+| [catalog](catalog.md) | Every change to the catalog is one compare-and-swap, which fences an old coordinator alike in SQLite and etcd |
 | [catalog-journal](catalog-journal.md) | The catalog's changes are copied to the nodes before any answer, so a restore replays them and decides nothing again |
-| [set-of-captures](set-of-captures.md) | One rule makes a day a function of its captures, which ends every known double count; and how format 1 is migrated |
-| [client-failover](client-failover.md) | How a client gets past a failed node |
-| [cold-start](cold-start.md) | Thousands of nodes starting together |
-| [console](console.md) | The console: whose token, which version, and at what cost to the cluster |
-| [control-plane](control-plane.md) | The control plane at 2,000 and 20,000 nodes |
-| [identity](identity.md) | A capture's identity by its packets, counting in pieces, and what may follow the last record |
-| [lost-captures](lost-captures.md) | A day that has lost a capture for good |
-| [etcd-gate](etcd-gate.md) | Starting etcd on a disk that may be old |
-| [control-majority](control-majority.md) | Restarting the catalog without every control node, five members, and etcd's limits |
-| [etcd-growth](etcd-growth.md) | Whether etcd's files are bounded |
-| [export-formats](export-formats.md) | Exports to formats that hold less than we do |
-| [host-and-hunt-speed](host-and-hunt-speed.md) | `host` in 200 ms, and a first `hunt` in 5 s |
-| [export-speed](export-speed.md) | Exports at 20 million cells a second |
-| [fault-checks](fault-checks.md) | Checking the promises while nodes fail |
-| [fault-runs](fault-runs.md) | Every run of the fault checks, failed ones included |
-| [finding-copies](finding-copies.md) | Finding copies after nodes have gone |
-| [found-by-reading](found-by-reading.md) | What reading found that the fault runs didn't |
-| [generator](generator.md) | A generator that is fast, calibrated, and checkable at 60 billion packets |
-| [graphblas-and-d4m](graphblas-and-d4m.md) | What we take from GraphBLAS and D4M |
-| [guessed-framing](guessed-framing.md) | Confirming an IP header where the framing is a guess |
-| [hand-over](hand-over.md) | Handing a decoder over from piece to piece, and rapidgzip |
-| [hash-or-range](hash-or-range.md) | Range cuts against hashing the pair |
-| [hunt](hunt.md) | What `hunt` looks at, and when it speaks |
-| [merge-growth](merge-growth.md) | Merge growth: narrowing ranges against one tree |
-| [node-cores](node-cores.md) | A node on several cores |
-| [live-appends](live-appends.md) | Counting a capture while it is written, and compacting its appends |
-| [node-memory](node-memory.md) | A node's memory under many readers |
-| [one-key-space](one-key-space.md) | One key space, one kind of task |
-| [placement-groups](placement-groups.md) | Records name slots of stored groups, and one loop moves data; no one clock, file or disk decides a deletion |
-| [pushing-slices](pushing-slices.md) | From the last acknowledgement to the answers, hop by hop |
-| [quiet-nodes](quiet-nodes.md) | What a close waits for when a node is paused or slow |
-| [reading](reading.md) | Reading: one kind of scan, run beside the tiles |
-| [rebuild](rebuild.md) | Where a rebuild spends its time; each node adds its own leaves first |
-| [rebuild-against-peers](rebuild-against-peers.md) | A cluster's rebuild against Dask and Spark |
-| [restores-and-deleted-days](restores-and-deleted-days.md) | Restores and deleted days |
-| [retries](retries.md) | Retries: taking one attempt's result, against adding in place |
-| [simulation](simulation.md) | Simulation: real nodes on virtual time |
-| [skew](skew.md) | Skew: sampled ranges against partitioning by source |
-| [teams](teams.md) | Teams: who talks to whom in a round, and what a slow machine gets |
-| [tile-codec](tile-codec.md) | The tile codec |
-| [tile-copies](tile-copies.md) | Shipping rewritten tiles, or only the round's additions |
-| [systemd](systemd.md) | Following the guide under systemd |
-| [tls](tls.md) | Who issues a node's certificate |
-| [watching-tcpdump](watching-tcpdump.md) | Knowing when tcpdump has finished with a file |
+| [client-failover](client-failover.md) | A client races a second node against a silent one, so a paused node costs it 0.26 s and not 5 |
+| [cold-start](cold-start.md) | Workers pace their joins. A cluster of 2,000 then formed in three runs of three, where it had formed in one |
+| [console](console.md) | The console uses bearer tokens and pins each page to a version, so revocation needs no code of its own and a page never mixes versions |
+| [control-majority](control-majority.md) | A majority of control nodes restarts the catalog after 15 s, so an outage that used to wait for an operator ends in 17 to 19 s |
+| [control-plane](control-plane.md) | The coordinator works in short turns and sends only changes, so at 2,000 simulated nodes it no longer stalls for long enough to be replaced |
+| [earlier-figures](earlier-figures.md) | The benchmarks of releases up to 0.4.0, with the runs that failed |
+| [etcd-gate](etcd-gate.md) | A supervisor doubts etcd's disk at every start, since plain etcd lost a write in 4 of 5 trials with an old disk. [control-majority](control-majority.md) has replaced its rule for starting |
+| [etcd-growth](etcd-growth.md) | etcd's files level off by themselves over a year's receipts, so they get no routine defragmenting |
+| [export-formats](export-formats.md) | Cells that Matrix Market and GraphBLAS can't index go to a CSV file beside the matrix, so an export loses nothing |
+| [export-speed](export-speed.md) | Addresses become text through tables and one native loop, at about 50 ns a cell against 2,500, and Parquet is written on threads |
+| [fault-checks](fault-checks.md) | The promises are checked by a model that shares no code with the product. It lists each bug that this found, with its cause |
+| [fault-runs](fault-runs.md) | Every run of those checks, with the ones that failed or were void |
+| [finding-copies](finding-copies.md) | Records named their first holders, and the roster named each leaver's successors, so repairs changed no record. [placement-groups](placement-groups.md) has replaced it |
+| [found-by-reading](found-by-reading.md) | Reading the code for losses found bugs that 700 injected faults had missed, and each now has a test |
+| [generator](generator.md) | A generated day's truth is a linear checksum and a few planted hosts, so 60 billion packets can be checked from a small report from each machine |
+| [graphblas-and-d4m](graphblas-and-d4m.md) | We take ideas from GraphBLAS and D4M, test against the first and export to both, but run on neither |
+| [guessed-framing](guessed-framing.md) | Where an IP header's place is a guess, it must show two of three signs. No address is now made up in 30,000 test frames |
+| [hand-over](hand-over.md) | A decoder's state passes from piece to piece, so one compressed file is counted on many machines, for 0.4 ms a cut in gzip and 10 ms in zstd |
+| [hash-or-range](hash-or-range.md) | Matrices are cut into key ranges and not hashed. Hashing balances better, but ranges give exact top lists in milliseconds and not seconds |
+| [host-and-hunt-speed](host-and-hunt-speed.md) | `host` sends one request to each node and spreads its load, which more than halved its time without changing where tiles lie |
+| [hunt](hunt.md) | `hunt` judges every row of every hour on the nodes, so it finds scans far too small for a top list |
+| [identity](identity.md) | A capture is identified by its packets, so a converted copy counts once and pieces can be counted apart. That costs 2 to 11 ns a packet |
+| [live-appends](live-appends.md) | An open file is sent every three seconds, and its appends are compacted later. A packet no longer waits up to an hour on its tap |
+| [lost-captures](lost-captures.md) | `salvage` adds up the rest of a day that has lost a capture, and never publishes it. One lost file no longer costs the whole day |
+| [merge-growth](merge-growth.md) | Every level of a round is cut into key ranges, so the largest task stays under 100 MB where one tree's reaches 4.4 GB |
+| [node-cores](node-cores.md) | A node forks a process for each core, which made uploads to an 8-core node 2.5 times as fast |
+| [node-memory](node-memory.md) | Large replies are sent from files, so 500 readers no longer take a node past its limit of memory |
+| [one-key-space](one-key-space.md) | Both orientations and all address families share one key space, so there is one kind of task and a small period is one file |
+| [pieces](pieces.md) | The sender cuts a file into pieces and runs the upload itself, so no one node limits a file's speed or costs all of it by failing |
+| [placement-groups](placement-groups.md) | Records name slots of stored groups, and one loop moves data. No one clock, settings file or disk can now cause a deletion |
+| [pushing-slices](pushing-slices.md) | Leaves are sent to their workers while uploads still run. With other savings, a close's round on 120 machines went from 2 s to under 1.5 |
+| [quiet-nodes](quiet-nodes.md) | Everybody is told who missed the last heartbeat, so a close leaves a paused node without waiting until it is found down |
+| [reading](reading.md) | Every query is one kind of scan, run beside the tiles, so no reader has to hold a day |
+| [rebuild](rebuild.md) | Each node adds up its own leaves before a large round, so the reads follow the number of nodes and not of pieces |
+| [rebuild-against-peers](rebuild-against-peers.md) | A rebuild was 1.4 to 1.7 times as fast as Dask and 3.4 times as fast as Spark. The aim of twice Dask leaves too little beyond decompression |
+| [redundancy](redundancy.md) | A capture is kept as four pieces and two parity shards, made by the sender or by idle nodes. It takes 1.64 times its size, against 2.3 |
+| [restores-and-deleted-days](restores-and-deleted-days.md) | Markers and archives mended the miscounts of restores after deletions, case by case. [set-of-captures](set-of-captures.md) and [catalog-journal](catalog-journal.md) have replaced them |
+| [retries](retries.md) | One attempt's result is taken and nothing is added in place. Retries then give no wrong cell, where adding in place gave 12 million |
+| [set-of-captures](set-of-captures.md) | One rule makes a day a function of its captures, which ends the kind of bug that was about 24 of our first 38. It also says how format 1 is migrated |
+| [simulation](simulation.md) | Whole nodes run on virtual time under seeded faults, so a rare schedule costs about a second and can be replayed |
+| [skew](skew.md) | Ranges are cut from samples in each round. Under a late scanner the busiest task has 1.7 times the mean, against 43 times when partitioned by source |
+| [systemd](systemd.md) | Following the guide under a real systemd led to `Type=notify`, so a node that can't start no longer shows as running |
+| [teams](teams.md) | Each worker gathers the leaves of one team, which halved the busiest worker's peers at 1,000 nodes |
+| [tile-codec](tile-codec.md) | Each word of a key is stored as one tagged value, which makes IPv4 tiles 14 to 23% smaller than the best Parquet on skewed traffic |
+| [tile-copies](tile-copies.md) | A tile's other holders were sent only its new cells, which showed no gain in close time. [additions](additions.md) has replaced it |
+| [tls](tls.md) | Every node issues its own certificate, so joining is one command and renewal needs no operator. The price is that one machine can pose as any other |
+| [watching-tcpdump](watching-tcpdump.md) | A read lease from the kernel shows that a file is closed, so the watcher never removes one that is still being written |
