@@ -158,7 +158,7 @@ def simulate(main, seed, loop=None):
         stack.enter_context(patch("os.urandom", random.randbytes))
         stack.enter_context(patch("asyncio.run_coroutine_threadsafe", _wait_in_thread))
         # A simulated thread is the loop itself, so it may neither wait for that nor change its priority.
-        stack.enter_context(patch.multiple(counting, PASS_S=0, WALK_NICENESS=0))
+        stack.enter_context(patch.object(counting, "PASS_S", 0))
         stack.enter_context(patch.object(transport.Line, "__hash__", lambda line: hash(line.address)))
         stack.enter_context(patch.object(Process, "__init__", remembered))
         stack.callback(random.setstate, random.getstate())

@@ -10,7 +10,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from hypersum.client import link
+from hypersum.client import link, progress
 from hypersum.client.progress import PIECE_BYTES, Progress, cut
 from hypersum.client.spreading import Ask, Put, Reach, Spreading
 from hypersum.errors import Busy, Corrupt, Refused, Unavailable
@@ -211,7 +211,7 @@ def test_idle_nodes_make_all_parity_but_that_of_the_last_runs():
     assert world.run() == ACK and world.sent == size + 2 * sum(map(max, cut(size)[-2:]))
 
 
-@pytest.mark.parametrize(("put_s", "delegated_runs"), [(0.2, 0), (4, 2)])
+@pytest.mark.parametrize(("put_s", "delegated_runs"), [(0.2, 0), (4, 1)])
 def test_a_short_files_first_parity_is_left_to_nodes_only_on_a_slow_link(monkeypatch, put_s, delegated_runs):
     monkeypatch.setitem(globals(), "PUT_S", put_s)
     world = World(size := 232 * MIB, idle=True)
@@ -219,12 +219,18 @@ def test_a_short_files_first_parity_is_left_to_nodes_only_on_a_slow_link(monkeyp
 
 
 @pytest.mark.parametrize("fault", ["stop", "slow"])
-@pytest.mark.parametrize("piece", [4, 7, 15])
-def test_a_stopped_or_slow_node_costs_a_piece_and_little_time(fault, piece):
+@pytest.mark.parametrize(
+    ("pieces_a_file", "piece", "piece_bytes"),
+    [*((32, at, PIECE_BYTES) for at in (4, 7, 15)), *((10, at, cut(232 * MIB)[0][0]) for at in (4, 7, 11))],
+)
+def test_a_stopped_or_slow_node_costs_a_piece_and_little_time(
+    monkeypatch, fault, pieces_a_file, piece, piece_bytes
+):
+    monkeypatch.setattr(progress, "PIECES_A_FILE", pieces_a_file)
     healthy, world = World(232 * MIB, nodes=900), World(232 * MIB, nodes=900)
     world.at(0.1, lambda: (world.stop if fault == "stop" else world.slow.add)(world.holder(piece)))
     assert healthy.run() == world.run() == ACK
-    assert world.sent <= healthy.sent + 1.1 * PIECE_BYTES and world.now_s < healthy.now_s + 2.5
+    assert world.sent <= healthy.sent + 1.1 * piece_bytes and world.now_s < healthy.now_s + 2.5
 
 
 def test_a_zone_that_is_lost_midway_leaves_copies_in_the_others():

@@ -14,6 +14,7 @@ PIECE_BYTES = 2**24
 LATE_RUNS = 2  # A node needs a second or more for a stripe's parity, so the sender makes that of the last.
 SHORT_RUNS = 4  # And all of a short file's, unless its link proves slower than the counting.
 KEEPING_UP = 2  # Pieces that are stored but not counted.
+PIECES_A_FILE = 10  # About, while a piece then has between one and two times PIECE_BYTES.
 MAX_FILE_BYTES = 2**37  # Its receipt then has about 2 MiB, which any catalog can hold.
 
 
@@ -28,9 +29,9 @@ def cut(size: int, *, awaited: bool = True) -> list[tuple[int, ...]]:
     """
     if is_small(size):
         return [(size,)]
-    # Each piece has a carry and leaves, so a large file saves disk with larger ones. So does a compaction.
+    # Each piece has a carry and leaves, so larger ones save time and disk. So does a compaction.
     run_bytes = DATA_SHARDS * min(
-        2 * PIECE_BYTES, max(PIECE_BYTES if awaited else 2 * PIECE_BYTES, size // 32)
+        2 * PIECE_BYTES, max(PIECE_BYTES if awaited else 2 * PIECE_BYTES, size // PIECES_A_FILE)
     )
     full_runs = int(size / run_bytes + 0.1)
     step = max(1, PIECE_BYTES // 128)  # A gzip carry is smallest at multiples of 128 KiB.
@@ -123,18 +124,17 @@ class Progress(Struct):
                 runs += run.placed(offered, is_late=self.all_cut and run in late)
         self.runs, self.settled = runs, 0
 
+    def undecided(self) -> list[Run]:
+        """Return a short file's runs whose parity a node could still make while the rest is sent."""
+        if len(self.runs) > SHORT_RUNS or sum(not p.kept for r in self.runs for p in r.pieces) < DATA_SHARDS:
+            return []
+        return [run for run in self.runs[:-LATE_RUNS] if run.idle]
+
     def delegate_if_slow(self) -> None:
-        """Where the counting keeps up, the link is the limit. So nodes make a short file's first parity."""
-        pieces = [piece for run in self.runs[: SHORT_RUNS + 1] for piece in run.pieces]
-        waiting = sum(bool(piece.kept) and not piece.count for piece in pieces)
-        if (
-            len(self.runs) > SHORT_RUNS
-            or waiting > KEEPING_UP
-            or sum(not p.kept for p in pieces) < DATA_SHARDS
-        ):
-            return
-        for run in self.runs[:-LATE_RUNS]:
-            if run.idle and all(bool(shard.kept) == (shard in run.pieces) for shard in run.shards):
+        """Where the counting keeps up, the link is the limit."""
+        for run in self.undecided():
+            waiting = sum(bool(piece.kept) and not piece.count for r in self.runs for piece in r.pieces)
+            if waiting <= KEEPING_UP and all(bool(s.kept) == (s in run.pieces) for s in run.shards):
                 run.delegated, run.idle = True, False  # Once, since the sender takes over if it fails.
 
     def run_of(self, piece: int) -> Run:

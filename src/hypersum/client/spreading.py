@@ -92,6 +92,7 @@ class Spreading:
         self._failures: Counter[str] = Counter()
         # When each of these failed. It may be our own link that is down, until something else answers.
         self._doubted: dict[str, float] = {}
+        self._is_ending = False
         self._faults = self._stored = 0
         self._may_overtake, self._now_s = 1.0, 0.0
 
@@ -123,6 +124,7 @@ class Spreading:
         if leased and progress.all_cut and progress.settled == len(progress.runs):
             asks.append(self._ending())
         asks = [ask for ask in asks if ask.node not in self._doubted]
+        self._is_ending = any(isinstance(ask.call, EndUpload) for ask in asks)
         on_nodes: list[Put | Ask] = [*self._sending, *asks]
         self._stragglers.watch({job: kind for job in on_nodes if (kind := self._kind_if_ready(job))}, now_s)
         others: list[Job | None] = [self._reaching, self._opening]
@@ -154,6 +156,7 @@ class Spreading:
             progress.ticket,
             nonce=b"" if progress.upload else os.urandom(16),
             resumable=self.resumable,
+            resumed=self.resumable and self._renewed_s == -inf,
             doubted=frozenset(self._doubted),
             avoid=avoid,
             wary=wary,
@@ -161,7 +164,8 @@ class Spreading:
         )
 
     def _puts(self, run: Run) -> Iterator[Put]:
-        for index, shard in enumerate(run.pieces if run.delegated else run.shards):
+        only_pieces = run.delegated or run in self.progress.undecided()
+        for index, shard in enumerate(run.pieces if only_pieces else run.shards):
             if not shard.kept:
                 size, node = shard_size(run.sizes, index), shard.target.node
                 head = PutShard(self.progress.ticket, node, run.first_piece, len(run.sizes), index, size)
@@ -282,13 +286,15 @@ class Spreading:
 
     def _on_lease(self, call: OpenUpload, lease: uploads.Lease) -> None:
         progress = self.progress
+        for node in call.doubted:
+            del self._doubted[node]
+        if self._is_ending:  # It may be recorded already, and its node says if anything is lost.
+            return
         if progress.upload not in ("", lease.upload):
             progress.start_afresh()
         if not progress.upload:  # Another ticket for the same upload would make every job a new one.
             progress.upload, progress.ticket = lease.upload, lease.ticket
         progress.place(lease.placements)
-        for node in call.doubted:
-            del self._doubted[node]
         for run in progress.runs:  # No spare can stand in for a zone.
             if any(shard.target.zone in lease.absent_zones for shard in run.shards):
                 progress.unplace(run)

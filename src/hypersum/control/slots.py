@@ -54,7 +54,7 @@ class Slots:
         else:
             runs = zip(request.runs, count(step))
             placements = tuple(tuple(self._place(pieces, due, request.avoid)) for pieces, due in runs)
-        lapsed = request.resumable and upload not in state.leases  # Or it is from another catalog.
+        lapsed = request.resumed and upload not in state.leases  # Or it is from another catalog.
         if not upload or request.nonce or lapsed or state.watermark.is_aborted(upload):
             state.leases.end(upload)
             upload = state.leases.begin(request)

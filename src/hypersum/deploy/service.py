@@ -28,7 +28,6 @@ RestartSec=1
 # The node stops its own etcd member.
 KillMode=mixed
 LimitNOFILE=65536
-LimitNICE=-5
 # Each core has a process and its threads.
 TasksMax=infinity
 NoNewPrivileges=yes

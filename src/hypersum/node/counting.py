@@ -1,11 +1,10 @@
 """Count one piece on this node. The walk comes first, since the next piece waits for its carry."""
 
 import asyncio
-import os
 import threading
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, asynccontextmanager, contextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, contextmanager
 from typing import BinaryIO, TypeVar
 
 from hypersum.capture.census import PieceCensus
@@ -17,15 +16,9 @@ from hypersum.work.pieces import Packer
 T = TypeVar("T")
 GIVE_WAY_S = 0.05  # For each megabyte or two of shards, so that they move however many walks there are.
 MOVERS = 2  # Shards that are read at once. With twenty, a turn of the event loop took over a second.
-WALK_NICENESS = -5  # Three times another thread's share.
-WALK_S = 0.4  # A longer one, of a flood that compresses well, mustn't starve heartbeats or other walks.
+WALK_S = 0.4  # A longer one, of a flood that compresses well, mustn't hold up shards or other walks.
 PASS_S = 0.05  # How long the sorting waits for the carry to leave.
 COUNTS_PER_CORE = 3  # Each may hold 150 MB.
-
-
-def _set_niceness(thread: int, niceness: int) -> None:
-    with suppress(PermissionError):  # The systemd unit allows it. Without that, only `moving` helps.
-        os.setpriority(os.PRIO_PROCESS, thread, niceness)
 
 
 class Walk:
@@ -34,25 +27,10 @@ class Walk:
     def __init__(self, passed: threading.Event) -> None:
         self.ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self.passed = passed  # Its carry has left.
-        self._lock, self._restore = threading.Lock(), ExitStack()
-
-    def hurry(self) -> None:
-        """Put the calling thread first, until `relax`."""
-        with self._lock:
-            if not self.ended.done():
-                thread = threading.get_native_id()
-                usual = os.getpriority(os.PRIO_PROCESS, thread)
-                self._restore.callback(_set_niceness, thread, usual)
-                _set_niceness(thread, usual + WALK_NICENESS)
-
-    def relax(self) -> None:
-        with self._lock:
-            self._restore.close()
 
     def end(self) -> None:
         if not self.ended.done():
             self.ended.set_result(None)
-        self.relax()
 
 
 class Counting:
@@ -137,9 +115,6 @@ class Counting:
                         walk.passed.wait(PASS_S)
                     turn.enter_context(self._sorting)
 
-                if walk:
-                    walk.hurry()
-                    turn.callback(walk.relax)
                 return count_piece(
                     stream,
                     carry,

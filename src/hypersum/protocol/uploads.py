@@ -74,6 +74,7 @@ class OpenUpload(Call[Lease], frozen=True):
     # If given, that upload is given up and another begins. A repeated call gets the same one.
     nonce: Annotated[bytes, Meta(max_length=16)] = b""
     resumable: bool = False  # Its sender could go on after a restart.
+    resumed: bool = False  # It has just done so. If the lease has lapsed, another upload begins.
     doubted: frozenset[str] = frozenset()  # Nodes that have just failed.
     avoid: frozenset[str] = frozenset()  # Those that keep failing.
     wary: bool = False  # Some node has failed lately.
