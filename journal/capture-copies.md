@@ -18,7 +18,7 @@ The node that counts a file has all of it anyway. If it keeps that copy, the oth
 | Read to repair one lost piece, times the file | 1 | 1 | 1 |
 | Nodes needed | 3 | 6 | 6 |
 
-The first six rows are from `experiments.copies captures`: 8.3 GB through 16 network namespaces with a core and a 2 Gbit/s link each, on one idle machine with disks in memory,
+The first six rows are from `experiments.copies captures` (in release 0.4.0): 8.3 GB through 16 network namespaces with a core and a 2 Gbit/s link each, on one idle machine with disks in memory,
 alternately. The very first run also paid for touching fresh memory. The other rows are arithmetic. The Reed-Solomon node is a prototype without repair, and it fetches
 its fragments to disk before decoding, so its rebuild could be better.
 

@@ -46,7 +46,7 @@ Most of the pause's cost is the 2.5 s that heartbeats take to call a node down.
 
 ## The send path
 
-Median of nine 260 MB uploads over loopback (`python -m experiments.send_path`):
+Median of nine 260 MB uploads over loopback (`python -m experiments.send_path`, in release 0.4.0):
 
 | | CPU-s | s |
 | --- | --- | --- |

@@ -14,7 +14,24 @@ This replaces the choice in [capture-copies.md](capture-copies.md).
 These are times the file, by arithmetic. We built the second and the fourth. Reed-Solomon lost last time because a rebuild had to gather fragments.
 With whole pieces as the data shards, a rebuild reads each where it lies. With its carries and leaves a capture takes 1.64 times its size, against 2.3.
 
-MACHINES
+## On separate machines
+
+The slowest acknowledgement in seconds, with one-core machines. [pieces.md](pieces.md) has the set-up and the rest of the runs.
+
+| | Eight equal files of 245 MB on 24 nodes; floor 2.2 | The largest of eight has 704 MB; floor 6.1 |
+| --- | --- | --- |
+| The sender makes it all | 5.3, 5.1, 5.4 | 14.0 |
+| Nodes make it while the counting keeps up | 6.0, 5.0, 5.8 | 11.5 |
+
+When every tap sends at once, the nodes are the limit. A node then needed 2 to 3 s for one stripe's parity, against 1.3 s when idle, and slowed its own walks. A large file goes on alone, and then its
+tap's core is the limit. With 120 nodes, leaving all but the last two stripes of the equal files to nodes gave 9.3 s, in one run soon after a backlog.
+
+**Chosen: both.** Nodes make the parity of a file of more than four stripes, if they report few uploads. The sender makes that of the last two, after
+all its pieces, while those are being counted. It makes all of a shorter file's, and all in a backlog.
+
+Two rules didn't work. At first a sender took the parity back whenever it was several pieces ahead of the counting. But one late piece gave it such a lead for a
+moment, and a 1.6 GB file then paid for four stripes on its link. And a short file's sender always made its own, so that the slowest tap's parity left 1.6 s
+after its last piece was counted. Now that tap leaves its first stripe to a node, if the counting has kept up. We haven't measured that by itself.
 
 ## The code
 
@@ -35,3 +52,7 @@ secret and the upload's id instead. A sketch would give the seed away, so it tra
 
 4+2 needs three zones. With two, each piece has three copies, in both. A node makes those from the first, so the tap still sends each byte once.
 If a zone goes during an upload, the stripes that had shards there are sent again as copies: an acknowledgement counts no shard on a node that is down.
+
+That is dear. With a zone of 120 nodes paused during a close, the slowest upload took 32.8 s. Six went on finding out, and thirteen on moving three copies over 78 nodes.
+The rest went on sending some pieces twice more, probably because their slots had been moved meanwhile. Such shards now count, and a sender hears of a zone at its
+first missed heartbeat. On one machine that took an upload from 8.7 to 5.6 s. The pieces that survive in the other zones are still sent again, which they needn't be.
