@@ -73,8 +73,8 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger]], epoch: int) -> D
         if (index := ledger.index_of(segment.key)) is not None:
             equal = ledger.receipts[index].segment
             if equal.upload == segment.upload:
-                # The answer to this very offer was lost. If it only brought new bytes, it added nothing.
-                added += [ledger.receipts[index]] * (equal.received_s == segment.received_s)
+                # The answer to this very upload was lost.
+                added += [] if ledger.receipts[index].resent else [ledger.receipts[index]]
             elif index >= day.expired and equal.upload not in offer.whole:
                 equals[equal.upload] = equal
             elif index >= day.expired and not offer.whole[equal.upload]:

@@ -231,6 +231,7 @@ class Receipt(Struct, frozen=True, gc=False):
     other_days: tuple[str, ...] = ()
     overlaps: tuple[str, ...] = ()  # The tap's earlier files that cover the same time with other packets.
     compacts_from: int = 0  # It stands for the receipts of its capture from this number up to its own.
+    resent: bool = False  # Its bytes are those of a later upload, which added nothing.
 
     @property
     def id(self) -> str:
@@ -261,7 +262,7 @@ class Receipt(Struct, frozen=True, gc=False):
         """Return it with the bytes of a later upload of the same packets. Its labels and facts stay."""
         own = self.segment
         labels = {"tap": own.tap, "name": own.name, "received_s": own.received_s}
-        return replace(self, segment=replace(copy, comparisons=own.comparisons, **labels))
+        return replace(self, segment=replace(copy, comparisons=own.comparisons, **labels), resent=True)
 
 
 _NO_PACKETS = PieceCensus(0, 0, b"", b"", b"", (), {}, False, {})
