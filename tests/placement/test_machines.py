@@ -45,7 +45,9 @@ def test_a_machine_that_takes_a_dead_ones_address_counts_once(tmp_path, zones):
         await site.fill([0])
         await until_exact(site)
         assert await count_up(site) == (9, 9)
+        await asyncio.sleep(5)  # The nodes report the last copy, and an audit confirms it.
         assert await site.health() == {}
+        await until_exact(site, patience_s=0)
 
     run(scenario, tmp_path, give_up_node_s=300)
 
