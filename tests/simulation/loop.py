@@ -1,7 +1,7 @@
 """An event loop on virtual time, shared by simulated processes that can be paused or killed.
 
 Inside `simulate`, clocks, random numbers and threads all follow from the seed. So does the order of
-sets of tasks. That of sets of strings also needs a fixed PYTHONHASHSEED.
+sets of tasks and futures. That of sets of strings also needs a fixed PYTHONHASHSEED.
 """
 
 import asyncio
@@ -56,6 +56,15 @@ class _Task(asyncio.Task):
         return self._number
 
 
+class _Future(asyncio.Future):
+    def __init__(self, loop):
+        self._number = next(loop.numbers)
+        super().__init__(loop=loop)
+
+    def __hash__(self):
+        return self._number
+
+
 class Threads(Executor):
     """Runs each job on the loop, after a delay."""
 
@@ -99,6 +108,9 @@ class Loop(asyncio.BaseEventLoop):
 
     def time(self):
         return self.now_s
+
+    def create_future(self):
+        return _Future(self)
 
     def thread_delay_s(self):
         return random.expovariate(1 / 0.003) if random.random() < 0.99 else random.uniform(0, 1.5)

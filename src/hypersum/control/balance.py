@@ -97,6 +97,8 @@ class _Table:
 
     def successor(self, name: str, leaving: str, staying: Sequence[str], size: int) -> str:
         """Prefer the node that has just taken a like slot, while it is below its share."""
+        if self.zone(leaving) not in self._orders:  # With a zone gone, the search grows at each move.
+            return ""
         kin = [
             node
             for node in self.neighbours(staying).difference(self.group(name).nodes)

@@ -167,7 +167,7 @@ class _Relay:
             while not spreading.ack:
                 self._changed.clear()
                 wanted = spreading.jobs(time.monotonic())
-                for job in self._running.keys() - set(wanted):
+                for job in [job for job in self._running if job not in wanted]:
                     self._running.pop(job).cancel()
                 for job in (job for job in wanted if job not in self._running):
                     self._running[job] = asyncio.ensure_future(self._perform(job))
