@@ -6,7 +6,8 @@ It depends only on the file's bytes up to the cut, so counting a piece again giv
 import msgspec
 
 from hypersum.capture.census import COUNTING_RULE, IDENTITY_VERSION
-from hypersum.capture.compression import NoHandOver
+from hypersum.capture.handover import DecoderCarry, NoHandOver
+from hypersum.capture.handover_gzip import is_own_state
 from hypersum.capture.records import Bookmark
 from hypersum.capture.window import Position
 
@@ -37,3 +38,13 @@ def open_carry(data: bytes | None) -> Carry:
     if not carry.position.is_possible() or not carry.bookmark.is_possible():
         raise NoHandOver("the carry is damaged")
     return carry
+
+
+def can_resume(data: bytes) -> bool:
+    """Whether a stored carry suits this release and this machine. One that doesn't must be made again."""
+    try:
+        decoder = open_carry(data).decoder
+        member = DecoderCarry.decode(decoder).member if decoder else None
+    except NoHandOver:
+        return False
+    return not member or member.codec != "gzip" or is_own_state(member.state)

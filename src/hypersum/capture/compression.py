@@ -15,7 +15,7 @@ from typing import Any
 
 import lz4.frame
 
-from hypersum.capture.handover import Carry, NoHandOver, PieceEnd
+from hypersum.capture.handover import DecoderCarry, NoHandOver, PieceEnd
 from hypersum.capture.handover_gzip import gzip_member
 from hypersum.capture.handover_zstd import window_can_be_carried, zstd_frame
 from hypersum.capture.streams import (
@@ -136,7 +136,7 @@ class Content:
     def __init__(
         self, stream: Stream, buffers: Buffers | None = None, *, carry: bytes | None = None, last: bool = True
     ) -> None:
-        self._state = Carry() if carry is None else Carry.decode(carry)
+        self._state = DecoderCarry() if carry is None else DecoderCarry.decode(carry)
         self.source = Input(stream, held=self._state.held, offset=self._state.offset, last=last)
         self.buffers = buffers or Buffers()
         self.cut_short = False

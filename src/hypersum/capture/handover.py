@@ -29,7 +29,7 @@ class PieceEnd(Exception):
         self.member = member
 
 
-class Carry(msgspec.Struct, array_like=True):
+class DecoderCarry(msgspec.Struct, array_like=True):
     offset: int = 0  # Of `held`, in the file.
     held: bytes = b""  # Input that hasn't been decoded.
     compressed: bool | None = None  # Unknown until the magic is whole.

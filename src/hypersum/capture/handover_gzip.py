@@ -45,6 +45,10 @@ def gzip_member(source: Input, buffers: Buffers, state: bytes | None = None) -> 
     source.unread(inflater.data)
 
 
+def is_own_state(saved: bytes) -> bool:
+    return saved.startswith(_TAG)
+
+
 def _step(source: Input, least: int = 1) -> int:
     """The distance to the first multiple of STEP_BYTES that is `least` or more away."""
     return least + -(source.offset + least) % STEP_BYTES
@@ -61,7 +65,7 @@ class _Inflater:
         if saved is None:
             _ISAL.isal_inflate_init(ctypes.byref(ctypes.c_char.from_buffer(self._state)))
             self._state[_CRC_FLAG] = igzip_lib.DECOMP_GZIP
-        elif saved.startswith(_TAG):
+        elif is_own_state(saved):
             state = zstandard.decompress(saved[len(_TAG) :])
             self._state[: len(state)] = state
         else:

@@ -1,6 +1,7 @@
 """How a carry gets from the node of one piece to that of the next. A whole file waits while it does."""
 
 import asyncio
+import re
 import time
 from collections import defaultdict
 from collections.abc import Awaitable
@@ -29,6 +30,11 @@ def commit_once(blobs: Blobs, draft: Draft, blob: str) -> None:
 def _names(upload: str, index: int) -> tuple[str, str]:
     """Return a carry's name once it is synced, and before. The walk doesn't wait for that."""
     return f"{CAPTURES}/{upload}.carry-{index}", f"{CAPTURES}/{upload}.{PARTIAL}-carry-{index}"
+
+
+def is_carry(ref: Ref) -> bool:
+    """Only nodes write under these names. A tap or a reader can shape the bytes of other blobs."""
+    return bool(re.fullmatch(rf"{CAPTURES}/[^.]+\.carry-[0-9]+", ref.blob)) and not ref.offset
 
 
 class Carries:

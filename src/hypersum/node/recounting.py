@@ -11,9 +11,11 @@ from typing import BinaryIO, TypeVar
 
 from msgspec.structs import replace
 
+from hypersum.capture.carry import can_resume
 from hypersum.capture.pieces import identities
-from hypersum.errors import Corrupt, NotFound, Refused, Unavailable
+from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.node.captures import Captures
+from hypersum.node.carries import is_carry
 from hypersum.node.counting import Counting
 from hypersum.node.relay import ask_each
 from hypersum.node.storage import Storage
@@ -74,6 +76,9 @@ class NodePieces:
     @asynccontextmanager
     async def open(self, source: PieceSource) -> AsyncIterator[tuple[BinaryIO, bytes | None]]:
         """Yield a piece's bytes, which any thread but the event loop's may read, and its carry."""
+        # A reader may have written the source, and native code trusts the state in a carry.
+        if not all(is_carry(ref) for *_, ref in source.stretches if ref):
+            raise HypersumError("a job names a carry that belongs to no capture")
         carry = asyncio.ensure_future(self._carry(source))
         try:
             async with self._captures.open(source.stored, *source.stretches[-1][:2]) as stream:
@@ -83,14 +88,16 @@ class NodePieces:
                 carry.exception()  # The piece's own failure is the one to report.
 
     async def _carry(self, source: PieceSource) -> bytes | None:
-        """A lost carry is made again, from the last one before it that can be read."""
+        """A carry that is lost or of another release is made again, from the last good one before it."""
         carry = first_carry(source.parent)
         for at, (_, _, ref) in reversed(list(enumerate(source.stretches))):
             if ref and (member := self._follower.layout.member(ref.holders[0])):
                 with suppress(NotFound, Corrupt, Unavailable):
                     if not self._is_absent(member):
-                        carry = await self._follower.peers.call(member.endpoint, Read(ref, verified=True))
-                        break
+                        stored = await self._follower.peers.call(member.endpoint, Read(ref, verified=True))
+                        if can_resume(stored):
+                            carry = stored
+                            break
             if not at and not source.from_start:
                 raise Unavailable("the piece's carry can't be read")
         for offset, size, _ in source.stretches[at:-1]:

@@ -10,7 +10,7 @@ from typing import Any, BinaryIO, TypeVar
 
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.node.transport import first_answer
-from hypersum.plan.receipt import CAPTURES, Ref
+from hypersum.plan.receipt import Ref
 from hypersum.protocol.jobs import JobRunner
 from hypersum.protocol.messages import PieceSource, Read
 from hypersum.server.node import Node
@@ -76,11 +76,8 @@ class _Site:
 
     @contextmanager
     def open(self, source: PieceSource | int) -> Iterator[tuple[BinaryIO, bytes | None]]:
-        # A carry is a decoder's state, so it must never come from scratch, which a reader can shape.
         if isinstance(source, int) or not (source.stretches and source.stored.stripes):
             raise HypersumError("a job names no stored piece")
-        if not all(carry.blob.startswith(CAPTURES) for *_, carry in source.stretches if carry):
-            raise HypersumError("a job names a carry that belongs to no capture")
         stack = AsyncExitStack()
         try:
             yield self._wait(stack.enter_async_context(self._node.pieces.open(source)))

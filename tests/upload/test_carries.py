@@ -1,0 +1,54 @@
+"""A stored carry is a decoder's state, so only one that a node of this release has made is ever used."""
+
+import gzip
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.capture import carry, handover_gzip
+from hypersum.capture.census import COUNTING_RULE
+from hypersum.errors import HypersumError
+from hypersum.protocol import api
+from hypersum.store.blobs import TRAILER_BYTES, Blobs
+from tests.capture.counting import count_pieces
+from tests.client.commands import cells_of
+from tests.upload.test_cluster import capture, files
+
+pytestmark = pytest.mark.usefixtures("small_pieces")
+
+
+def test_a_carry_of_another_inflater_is_not_resumed(day, monkeypatch):
+    made = count_pieces(gzip.compress(capture(day)[0]), [2**18])[1].carry
+    assert carry.can_resume(made)
+    monkeypatch.setattr(handover_gzip, "_TAG", b"ISA-L 9.0.0 x86_64\n")
+    assert not carry.can_resume(made)
+
+
+def test_a_day_is_rebuilt_though_its_carries_are_of_an_earlier_counting_rule(nine, client, day):
+    plain, cells = capture(day, 20_000)
+    client.upload("tap", "name", plain)
+    client.publish(day, 120)
+    paths = files(nine, f"captures/{client.receipts(day)[0].segment.upload}.carry-*")
+    assert paths
+    for path in paths:
+        data = bytearray(path.read_bytes()[:-TRAILER_BYTES])
+        assert data[1] == COUNTING_RULE
+        data[1] -= 1
+        Blobs(path.parents[2]).put(f"captures/{path.name}", bytes(data))
+    assert client.rebuild(day, 30).version == 2
+    assert cells_of(nine.client_file, day) == cells
+
+
+@pytest.mark.parametrize("blob", ["scratch/0-{}.partial-0", "captures/0-{}.piece-0"])
+def test_a_reader_cannot_pass_other_bytes_off_as_a_carry(nine, client, day, blob):
+    client.upload("tap", "name", capture(day, 20_000)[0])
+    [receipt] = client.receipts(day)
+    client.call(api.Recount(api.Listed.of(receipt)))
+    first, second, *others = receipt.segment.pieces
+    blobs = Blobs(Path(next(node.dir for node in nine.nodes if node.id == second.carry.holders[0])))
+    blobs.put(blob := blob.format("0" * 16), blobs.read(second.carry))
+    forged = replace(second, carry=replace(second.carry, blob=blob))
+    receipt = replace(receipt, segment=replace(receipt.segment, pieces=(first, forged, *others)))
+    with pytest.raises(HypersumError, match="can't be read"):
+        client.call(api.Recount(api.Listed.of(receipt)))
