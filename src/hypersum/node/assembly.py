@@ -31,6 +31,7 @@ def stored_as(upload: str, sent: Sent) -> Stored:
             all((k.blob, k.size) == (stripe.shard(i), shard_size(sizes, i)) for i, k in enumerate(shards)),
             f"the shards of {stripe.blob} are not the ones that belong there",
         )
+        _require(len(set(slots)) == len(slots), f"{stripe.blob} names a slot twice")
         if pieces == 1:
             _require(len(set(checksums)) == 1, f"the copies of {stripe.blob} differ")
         else:

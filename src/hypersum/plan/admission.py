@@ -52,7 +52,7 @@ def require_parent(offer: Offer, ledgers: Mapping[str, Ledger]) -> None:
     ended = "send the file again from its beginning"
     proven, ends = offer.restored, dict(parent.days)
     for name in offer.chain_days:
-        receipt = ledgers[name].ending_with(parent.head, ends[name])
+        receipt = ledgers[name].ending_with(parent.head, ends[name]) if name in ledgers else None
         if not receipt or receipt.segment.start != parent.start:
             raise ChainEnded(f"{name} doesn't hold the packets that this append continues: {ended}")
         own = receipt.segment

@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec.structs import replace
 
-from hypersum.errors import Unavailable
+from hypersum.errors import Refused, Unavailable
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict, judge, require_parent
 from hypersum.plan.compaction import Compaction, compaction
@@ -20,6 +20,7 @@ from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import VOID, Receipt
 from hypersum.store import layout
+from hypersum.store.catalog import MAX_COMMIT_BYTES
 from hypersum.store.commits import Commits
 from hypersum.store.pacing import paced
 
@@ -120,12 +121,17 @@ class DayIndex:
         Its days fall due by `now_s`, if that is given, and not by the clocks of the nodes that took it.
         """
         names = offer.segment.days
-        while missing := [name for name in (*names, *offer.chain_days) if name not in self._ledgers]:
+        known = (name for name in offer.chain_days if name in self.days)  # A tap may name any.
+        wanted = dict.fromkeys((*names, *known))
+        while missing := [name for name in wanted if name not in self._ledgers]:
             await asyncio.gather(*map(self.ledger, missing))
         check()
         require_parent(offer, self._ledgers)
         days = {name: (self.day(name), self._ledgers[name]) for name in names}
         decision, puts = judge(offer, days, epoch=self.commits.head.commit + 1), dict[str, object]()
+        sizes = (len(records.encode(one)) for one in (decision.receipts, decision.relocations))
+        if sum(sizes) > MAX_COMMIT_BYTES // 2:
+            raise Refused(f"it is too large to record in {len(names)} days: split it, as with `editcap -i`")
         for name, receipt in decision.receipts.items():
             self._ledgers[name].append(receipt)
             day = self.days[name] = self.day(name).received(

@@ -1,0 +1,39 @@
+"""No offer can cost the coordinator its term or its memory."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.errors import ChainEnded, Refused
+from hypersum.plan.admission import Offer
+from hypersum.plan.receipt import Stored, Stripe
+from hypersum.store.catalog import MAX_COMMIT_BYTES
+from tests.records.model import DAYS
+from tests.records.test_compaction import PACKETS, chain_of
+
+
+def test_a_file_whose_receipts_fit_in_no_commit_is_refused():
+    async def history():
+        async with chain_of(100) as world:
+            segment = world.pieces.segment(((0, "x"), (1, "y")), [])
+            stripe = Stripe("", (), (1,), (bytes(1000),))
+            large = Stored((stripe,) * (MAX_COMMIT_BYTES // 2000))  # Each of its two days records them all.
+            with pytest.raises(Refused, match="split it"):
+                await world.index.offer(Offer(replace(segment, stored=large)))
+            assert [world.index.day(day).receipts for day in DAYS] == [1, 0]
+            assert (await world.index.offer(Offer(segment))).ack.new_packets == 2
+
+    asyncio.run(history())
+
+
+def test_the_days_that_a_parent_makes_up_are_not_loaded():
+    async def history():
+        async with chain_of(100) as world:
+            parent = world.acknowledged[0][1]
+            parent = replace(parent, days=(*parent.days, ("made up", parent.identity)))
+            with pytest.raises(ChainEnded):
+                await world.index.offer(Offer(world.pieces.segment(PACKETS[:200], [], parent=parent)))
+            assert not world.index.is_loaded("made up")
+
+    asyncio.run(history())
