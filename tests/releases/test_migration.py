@@ -4,18 +4,26 @@ import os
 import random
 import shutil
 import signal
+import sqlite3
 import subprocess
 import tarfile
 import time
 from collections import Counter
+from contextlib import closing
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
 from hypersum.periods import day_of
+from hypersum.plan import records
 from hypersum.protocol import api
+from hypersum.store import layout
+from hypersum.store.catalog import seal
+from hypersum.store.format1 import OldDay
+from hypersum.store.sqlite import read_file
 from tests.capture import forms
 from tests.client.commands import COMMAND, Traffic, cells_of, json_lines, run, wait_for, write
 from tests.releases import history
@@ -94,11 +102,7 @@ def test_uploads_are_compared_with_expired_receipts_by_the_old_digest(stopped):
 
 
 def test_captures_come_from_their_stripes_if_the_whole_copy_and_a_stripe_are_gone(stopped):
-    for pattern in "*.capture", "*.capture-stripe0":
-        paths = list(stopped.glob(f"nodes/*/blobs/*/{pattern}"))
-        assert paths
-        for path in paths:
-            path.unlink()
+    lose(stopped, "*/*.capture", "*/*.capture-stripe0")
     check_cluster(stopped)
 
 
@@ -134,3 +138,93 @@ def test_a_folder_is_read_as_it_is_and_migrated_by_the_next_build(files_are_gone
         assert f"{MISCOUNTED} is published again" in told.err
         assert cells_of("build", MISCOUNTED) == Traffic(MISCOUNTED, 1000).cells()
     run("verify", f"{EXPIRED}..{MISCOUNTED}", "--deep", "--store", "build")
+
+
+def lose(directory, *patterns):
+    for pattern in patterns:
+        paths = list(directory.glob(f"nodes/*/blobs/{pattern}"))
+        assert paths
+        for path in paths:
+            path.unlink()
+
+
+def lost_by_day(store, unreadable=""):
+    """A day whose manifest can't be read never counts as audited."""
+    usages = Cluster(store).call(api.GetStatus()).usage
+    return {one.day: one.lost for one in usages if one.lost and one.audited == (one.day != unreadable)}
+
+
+def forget_snapshots(directory, day):
+    """As if the cluster had stopped before the day's first round."""
+    catalog, key = directory / "catalog.sqlite", layout.day_key(day)
+    old = replace(records.decode(read_file(catalog, key)[key], OldDay), snapshots=())
+    with closing(sqlite3.connect(catalog)) as database, database:
+        database.execute("REPLACE INTO catalog VALUES (?, ?)", (key.encode(), seal(key, records.encode(old))))
+
+
+def test_a_day_whose_archive_is_lost_keeps_its_matrix_and_holds_up_no_other(stopped):
+    lose(stopped, f"{EXPIRED}/*.archive")
+    store = local.up(stopped).client_file
+    wait_for(lambda: versions(store) == {EXPIRED: 1, MISCOUNTED: 2}, "the other days")
+    assert cells_of(store, EXPIRED) == Traffic(EXPIRED, 1000).cells(600)
+    wait_for(lambda: lost_by_day(store).keys() == {EXPIRED}, "the audit")
+    run("send", "captures/a/expired.pcap", "--timeout", 3, "--store", store, code=1)
+    assert Cluster(store).call(api.GetDay(EXPIRED)).packets == 600
+    run("delete", EXPIRED, "--store", store)
+    assert versions(store) == {MISCOUNTED: 2}
+
+
+def test_a_day_whose_matrix_is_lost_is_reported_and_can_be_deleted(stopped):
+    lose(stopped, f"{EXPIRED}/*.manifest")
+    store = local.up(stopped).client_file
+    wait_for(lambda: lost_by_day(store, unreadable=EXPIRED).keys() == {EXPIRED}, "the audit")
+    run("delete", EXPIRED, "--store", store)
+    wait_for(lambda: versions(store) == {MISCOUNTED: 2}, "the other days")
+
+
+def test_a_lost_tile_is_made_redundant_when_a_copy_turns_up(stopped):
+    tile = min(stopped.glob(f"nodes/*/blobs/{EXPIRED}/*.tile-*"))
+    data, pattern = tile.read_bytes(), f"{EXPIRED}/{tile.name}"
+    lose(stopped, pattern)
+    store = local.up(stopped).client_file
+    wait_for(lambda: lost_by_day(store) == {EXPIRED: (pattern,)}, "the audit")
+    local.down(stopped)
+    tile.write_bytes(data)
+    local.up(stopped)
+    wait_for(lambda: len(list(stopped.glob(f"nodes/*/blobs/{pattern}"))) >= 3, "its copies")
+    assert all(group.id for group in Cluster(check_cluster(stopped)).call(api.GetRoster()).groups)
+
+
+@pytest.mark.parametrize("leaves_are_lost", [False, True])
+def test_a_lost_capture_is_published_from_its_leaves_or_can_be_left_out(stopped, leaves_are_lost):
+    forget_snapshots(stopped, UNPUBLISHED)
+    lose(stopped, f"{UNPUBLISHED}/3?-*.capture*", *[f"{UNPUBLISHED}/3?-*.noted-*"] * leaves_are_lost)
+    store, expected = local.up(stopped).client_file, across_midnight(UNPUBLISHED)
+    if leaves_are_lost:
+        assert "growing.pcap" in run("salvage", UNPUBLISHED, "--store", store).out
+        assert Cluster(store).manifest(UNPUBLISHED, so_far=True).left_out == (1, 2)
+        run("send", "captures/a/growing.pcap", "--store", store)
+    run("publish", UNPUBLISHED, "--timeout", 60, "--store", store)
+    assert cells_of(store, UNPUBLISHED) == expected + Traffic(UNPUBLISHED, 1000).cells(900)
+
+
+def test_nothing_is_given_up_that_an_absent_node_may_have(stopped):
+    """One stripe is gone, and the nodes with the whole copy and another stripe start late."""
+    capture = f"{UNPUBLISHED}/40-*.capture"
+    lose(stopped, f"{capture}-stripe0")
+    late = {
+        path.parents[2] for end in ("", "-stripe1") for path in stopped.glob(f"nodes/*/blobs/{capture}{end}")
+    }
+    nodes, log = [node for node in local.read_nodes(stopped) if Path(node.dir) not in late], Path("log")
+    with log.open("w") as errors:
+        processes = [subprocess.Popen(node.command, stderr=errors) for node in nodes]
+    try:
+        told = f"may have {UNPUBLISHED}/40-", f"{UNPUBLISHED} is migrated"
+        wait_for(lambda: any(text in log.read_text() for text in told), "the day's turn")
+    finally:
+        for process in processes:
+            process.terminate()
+            process.wait()
+    store = check_cluster(stopped)
+    assert all(receipt.stored for receipt in Cluster(store).receipts(UNPUBLISHED))
+    run("rebuild", UNPUBLISHED, "--store", store)

@@ -17,7 +17,7 @@ from hypersum.control.holdings import Holdings
 from hypersum.control.reading import Reader
 from hypersum.control.redundancy import Redundancy
 from hypersum.control.state import State
-from hypersum.errors import Busy
+from hypersum.errors import Unavailable
 from hypersum.node.relay import ask_each
 from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol.api import Group
@@ -58,7 +58,7 @@ class Auditor:
         try:
             if removals:
                 await self._journal.secure()
-        except Busy as error:
+        except Unavailable as error:
             log.warning("nothing is deleted for now: %s", error)
             return
         if not state.halted:

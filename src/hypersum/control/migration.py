@@ -9,11 +9,13 @@ import asyncio
 import logging
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.old_disks import IMPORTED, OldDisks
 from hypersum.control.old_records import noted_receipts, recovered_day
 from hypersum.control.state import HALTED, MEMBERS, MIGRATING, State
-from hypersum.errors import HypersumError, Unavailable
+from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node.relay import ask_each
 from hypersum.plan import records
 from hypersum.protocol import api
@@ -24,7 +26,7 @@ from hypersum.store.commits import Commits
 from hypersum.store.format1 import OldDay, OldReceipt, old_receipts
 from hypersum.store.index import DayIndex
 from hypersum.store.journal import Journal
-from hypersum.work.migrating import migrate_day
+from hypersum.work.migrating import Migrated, migrate_day, migrate_matrix
 from hypersum.work.pieces import Pieces
 
 log = logging.getLogger(__name__)
@@ -80,10 +82,12 @@ class Migration:
                 await asyncio.sleep(RETRY_S)
         self.disks = None
 
-    async def _await_nodes(self) -> None:
+    async def _await_nodes(self) -> list[str]:
+        """Return those that it can go on without."""
         state, stored = self._state, await self._catalog.read(OLD + MEMBERS)
         members = [records.decode(value, api.Member) for value in stored.values()]
         await self._heartbeats.fresh()
+        members = [state.members.get(member.id, member) for member in members]  # Some may have left since.
         serving = [member for member in members if member.state != "out" and not member.drained]
         absent = [m for m in serving if m.id not in state.reports or m.id in state.down]
         one_zone = len({m.zone for m in absent}) == 1 < len({m.zone for m in serving})
@@ -92,6 +96,7 @@ class Migration:
             raise Unavailable(
                 f"{len(absent)} nodes have not started with this release, such as {absent[0].id}"
             )
+        return [member.id for member in absent]
 
     async def _migrate(self, disks: OldDisks) -> None:
         state = self._state
@@ -104,22 +109,39 @@ class Migration:
             noted = await noted_receipts(disks, self._pieces, sorted(folders))
             names |= folders | noted.keys()
         for name in sorted(names - self._index.days.keys()):
-            await self._await_nodes()
+            absent = await self._await_nodes()
+            disks.absent = absent if noted is None else ()  # A restore has given those up.
             disks.forget_listings()
             prefixes = [OLD + layout.day_key(name), OLD + layout.receipts_prefix(name)]
             found = await self._catalog.read(prefixes[0]) | await self._catalog.read(prefixes[1])
             entries = {key.removeprefix(OLD): value for key, value in found.items()}
-            if noted is not None:
-                old, olds = await recovered_day(disks, name, entries, noted.get(name, []))
-            else:
-                old = records.decode(entries[layout.day_key(name)], OldDay)
-                olds = old_receipts(old, await disks.part(old.archive) if old.archive else None, entries)
-            disks.expendable = {r.census.digest for r in olds[: max((n for n, _ in old.secured), default=0)]}
             with state.owner() as owner:
-                done = await migrate_day(old, olds, disks, state.storage, self._pieces, owner, state.now_s())
+                done = await self._migrate_day(disks, name, entries, noted, owner)
             for key, value in done.entries().items():
                 state.commits.stage({key: value}, prefixes * (key == layout.day_key(name)))
             self._index.days[name] = done.day
+            if let_go := [n for n, r in enumerate(done.receipts, 1) if r.segment.identity in disks.let_go]:
+                self._index.put(replace(done.day, expired=min(max(let_go), done.day.included)))
             await self._journal.secure()
             log.log(logging.WARNING if done.notice else logging.INFO, done.notice or f"{name} is migrated")
             await disks.drop_replaced()
+
+    async def _migrate_day(
+        self,
+        disks: OldDisks,
+        name: str,
+        entries: Mapping[str, bytes],
+        noted: Mapping[str, list[OldReceipt]] | None,
+        owner: str,
+    ) -> Migrated:
+        state = self._state
+        if noted is not None:
+            old, olds = await recovered_day(disks, name, entries, noted.get(name, []))
+        else:
+            old = records.decode(entries[layout.day_key(name)], OldDay)
+            try:
+                olds = old_receipts(old, await disks.part(old.archive) if old.archive else None, entries)
+            except (NotFound, Corrupt):
+                return await migrate_matrix(old, disks, state.storage, owner)
+        disks.expendable = {r.census.digest for r in olds[: max((n for n, _ in old.secured), default=0)]}
+        return await migrate_day(old, olds, disks, state.storage, self._pieces, owner, state.now_s())

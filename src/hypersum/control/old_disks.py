@@ -3,7 +3,7 @@
 import asyncio
 import os
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
@@ -20,6 +20,7 @@ from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Ack, Ref, Segment
 from hypersum.protocol.api import Call
 from hypersum.protocol.messages import CopyOldBlob, DropOldBlobs, ImportCapture, Inventory, Read
+from hypersum.protocol.placement import COPIES
 from hypersum.store.blobs import TRAILER_BYTES, folder_of, owner_of
 from hypersum.store.format1 import OldReceipt
 
@@ -35,6 +36,8 @@ class OldDisks:
     def __init__(self, state: State, imported: Mapping[str, bytes]) -> None:
         self.tap = os.urandom(16).hex()  # Only uploads under this name are taken while the migration runs.
         self.expendable: set[bytes] = set()  # Digests of published captures, which a full cluster lets go.
+        self.let_go: set[bytes] = set()  # Those of them that there was no room for.
+        self.absent: Sequence[str] = ()  # Nodes that may yet bring what the others lack.
         self._state = state
         self._imported = {key.removeprefix(IMPORTED): value for key, value in imported.items()}
         self._folders: dict[str, dict[str, Ref]] = {}
@@ -43,7 +46,7 @@ class OldDisks:
         self._replaced: set[str] = set()  # Blobs, and owners of captures, that have their new copies.
 
     def forget_listings(self) -> None:
-        self._folders, self._replaced = {}, set()
+        self._folders, self._replaced, self.let_go = {}, set(), set()
 
     async def folder(self, name: str) -> dict[str, Ref]:
         """Return its blobs, each with the nodes that have it."""
@@ -74,7 +77,23 @@ class OldDisks:
         return await first_answer((partial(self._ask, n, Read(ref, verified=True)) for n in holders), None)
 
     async def part(self, part: Part) -> bytes:
-        return records.checked(part, await self.read(part.ref))
+        try:
+            return records.checked(part, await self.read(part.ref))
+        except (NotFound, Corrupt):
+            self._require_all_present(part.ref.blob)
+            raise
+
+    def _require_all_present(self, blob: str) -> None:
+        """What the migration takes for lost is deleted, should it turn up later."""
+        if self.absent:
+            raise Unavailable(
+                f"only node {' or '.join(self.absent)} may have {blob}: "
+                "start each, with an empty folder if its disk is lost"
+            )
+
+    def lost(self, ref: Ref) -> Ref:
+        layout = self._state.layout
+        return replace(ref, holders=tuple(layout.slots(min(layout.groups)))[:COPIES])
 
     async def adopt(self, ref: Ref, prefix: str) -> Ref:
         """A blob that is lost keeps its old name, so that it is missed, and kept if its node comes back."""
@@ -84,7 +103,7 @@ class OldDisks:
                 self._state.require_all_copies([copy])
                 self._replaced.update([ref.blob] * (".tile" in ref.blob))
                 return copy
-        return ref
+        return self.lost(ref)
 
     async def capture(self, receipt: OldReceipt) -> Segment | None:
         if not (stored := receipt.stored):
@@ -93,17 +112,21 @@ class OldDisks:
             whole = await self._found(stored.whole)
             names = (f"{blob}-stripe{at}" for at in range(len(stored.stripe_holders)))
             stripes = tuple([await self._found(Ref(name, (), 0, 0)) for name in names])
-            if not (nodes := [node for ref in (whole, *stripes) for node in ref.holders]):
-                return None
             try:
+                if not (nodes := [node for ref in (whole, *stripes) for node in ref.holders]):
+                    raise NotFound(f"no node has {blob}")
                 await self._ask(
                     nodes[0], ImportCapture(self.tap, _name_of(blob), whole, stripes, stored.checksum)
                 )
-            except (NotFound, Refused):
+            except NotFound:
+                self._require_all_present(blob)
+                return None
+            except Refused:
                 return None
             except DiskFull:
                 if receipt.census.digest not in self.expendable:
                     raise
+                self.let_go.add(receipt.census.digest)
                 return None
         self._replaced.add(owner_of(blob))
         return records.decode(self._imported[blob], Segment)

@@ -192,6 +192,7 @@ async def finish_restore(state: State, index: DayIndex, pieces: Pieces, doubt: D
             for data in await read_lists(day, state.storage.part):
                 orphans += (receipt for receipt in records.each_listed(data) if receipt is not VOID)
     orphans += (records.decode(value, Receipt) for value in (await catalog.read(ORPHAN_RECEIPTS)).values())
+    orphans = [receipt for receipt in orphans if receipt.segment.days]  # Of format 1, some added nothing.
     for receipt in await _uncompacted(index, pieces, orphans):
         if not await _take_in(index, pieces, receipt):
             log.error("%s (receipt %s) can't be compared or read, and is left out", receipt.name, receipt.id)

@@ -221,7 +221,7 @@ class Rounds:
         lost, tried, recounted = failure.lost_leaves, list[str](), dict[tuple[int, int, int], Piece]()
 
         def distrusts(leaf: Ref) -> bool:
-            absent = all(node in state.down or node not in state.members for node in leaf.holders)
+            absent = all(not m or m.id in state.down for m in map(state.layout.member, leaf.holders))
             return rebuild or absent or leaf.holders in lost or len(lost) > LOST_HOLDERS
 
         sums = OwnSums(state.follower, day.day, shape := shape_of(state.settings))

@@ -5,13 +5,12 @@ been counted again, and are compared with each other by today's rule. If that gi
 the snapshot stands. If not, format 1 miscounted, and the day is asked to be published again.
 """
 
-import logging
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Protocol
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import Corrupt, InvariantError, NotFound
@@ -19,8 +18,9 @@ from hypersum.plan import records, snapshot
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Page, Part, ReceiptList
-from hypersum.plan.receipt import CAPTURES, Comparison, OldDigest, Receipt, Ref, Segment
+from hypersum.plan.receipt import CAPTURES, Comparison, OldDigest, Receipt, Ref, Segment, Stored, Stripe
 from hypersum.store import layout
+from hypersum.store.blobs import epoch_of, new_owner
 from hypersum.store.format1 import OldDay, OldManifest, OldReceipt, converted
 from hypersum.store.index import ARCHIVE_RECEIPTS
 from hypersum.work.comparing import compare
@@ -28,8 +28,6 @@ from hypersum.work.gathering import CapturesMissing, gather
 from hypersum.work.pieces import Pieces
 from hypersum.work.round import save_parts
 from hypersum.work.site import Site, all_of
-
-log = logging.getLogger(__name__)
 
 
 class OldStore(Protocol):
@@ -41,6 +39,9 @@ class OldStore(Protocol):
 
     async def adopt(self, ref: Ref, prefix: str) -> Ref:
         """Return where a tile or a leaf is from now on. A copy's name starts with `prefix`."""
+
+    def lost(self, ref: Ref) -> Ref:
+        """Return where a blob that no disk has belongs, so that audits report it."""
 
 
 @dataclass(frozen=True)
@@ -54,6 +55,79 @@ class Migrated:
         day, numbered = self.day, list(enumerate(self.receipts, 1))[self.day.archived :]
         receipts = {layout.receipt_key(day.day, number): receipt for number, receipt in numbered}
         return {**receipts, layout.day_key(day.day): day}
+
+
+def _record_of(old: OldDay) -> Day:
+    """Return the fields that mean the same in both formats."""
+    same = {name: value for name, value in asdict(old).items() if name not in ("snapshots", "archive")}
+    return Day(**same, recounted_for=COUNTING_RULE)
+
+
+class _Snapshots:
+    """Copies a day's snapshots, and each tile that they share once."""
+
+    def __init__(self, old: OldDay, store: OldStore, site: Site, prefix: str) -> None:
+        self._old, self._store, self._site, self._prefix = old, store, site, prefix
+        self._tiles: dict[Ref, Ref] = {}
+
+    async def read(self, before: Snapshot) -> tuple[OldManifest, dict[int, Page]] | None:
+        with suppress(NotFound, Corrupt):
+            manifest = records.decode(await self._store.part(before.manifest), OldManifest)
+            parts = {number: period.page for number, period in manifest.periods.items()}
+            return manifest, {n: records.decode(await self._store.part(p), Page) for n, p in parts.items()}
+        return None
+
+    def lost(self, part: str) -> Part:
+        return Part(self._store.lost(Ref(f"{self._prefix}.lost-{part}", (), 0, 0)), b"lost")
+
+    async def copy(
+        self,
+        before: Snapshot,
+        manifest: OldManifest,
+        pages: dict[int, Page],
+        listed: Sequence[Receipt] | None,
+    ) -> Snapshot:
+        """`listed` is None if its receipts are lost."""
+        prefix, number, tiles = self._prefix, self._old.snapshots.index(before), self._tiles
+        refs = list({tile.ref for page in pages.values() for tile in page.tiles} - tiles.keys())
+        tiles.update(zip(refs, await all_of(self._store.adopt(ref, prefix) for ref in refs), strict=True))
+        moved = [
+            replace(p, tiles=tuple(replace(t, ref=tiles[t.ref]) for t in p.tiles)) for p in pages.values()
+        ]
+        *saved, part = await save_parts(
+            self._site, f"{prefix}.pages-{number}", [*map(records.encode, (*moved, listed))]
+        )
+        new = replace(
+            manifest.converted(
+                [ReceiptList(self.lost("receipts") if listed is None else part, before.cutoff)]
+            ),
+            periods={
+                n: replace(manifest.periods[n], page=page) for n, page in zip(pages, saved, strict=True)
+            },
+            signed_off=tuple(tap for tap in self._old.signed_off if tap not in manifest.unsigned_taps),
+        )
+        if listed is not None:
+            rules = tuple(sorted({rule for receipt in listed for rule in receipt.rules}))
+            new = replace(new, taps=snapshot.tap_hours(listed), rules=rules)
+        [root] = await save_parts(self._site, f"{prefix}.manifest-{number}", [records.encode(new)])
+        return replace(before, manifest=root, rules=new.rules)
+
+
+async def migrate_matrix(old: OldDay, store: OldStore, site: Site, owner: str) -> Migrated:
+    """Keep what can be read of a day whose receipts are lost. Like any such day, it takes no more files."""
+    day, copies = _record_of(old), _Snapshots(old, store, site, f"{old.day}/{owner}")
+    for before in old.snapshots[-1:]:
+        found = await copies.read(before)
+        new = (
+            await copies.copy(before, *found, None)
+            if found
+            else replace(before, manifest=copies.lost("manifest"))
+        )
+        day = replace(day, snapshots=(new,), packets=new.packets, archived=day.receipts, expired=new.cutoff)
+    notice = f"{old.day} has lost its receipts, so it can be read or deleted, but not added to"
+    if late := day.receipts - day.included:
+        notice += f": {late} captures that were acknowledged after its last snapshot are lost"
+    return Migrated(day, (), notice)
 
 
 async def migrate_day(
@@ -70,60 +144,29 @@ async def migrate_day(
     gone = [number for number, r in enumerate(olds[:published], 1) if not (r.stored or r.path)]
     expired = max(gone, default=0)
     ledger = await _identified(old, olds, store, pieces, owner, expired)
-    day = Day(
-        name,
-        receipts=len(olds),
-        first_received_s=old.first_received_s,
-        last_received_s=old.last_received_s,
-        last_version=old.last_version,
-        requested=old.requested,
-        requested_s=old.requested_s,
-        rebuild=old.rebuild,
-        signed_off=old.signed_off,
-        secured=old.secured,
-        expired=expired,
-        deleted=old.deleted,
-        recounted_for=COUNTING_RULE,
-    )
+    day = replace(_record_of(old), expired=expired)
     receipts, right = list(ledger.receipts), None
     if not any(receipt.segment.old and receipt.segment.old.head for receipt in receipts):
         with suppress(CapturesMissing):
             right = (
                 await gather(pieces, day, ledger, start=0, prefix=prefix, distrusts=lambda _: False)
             ).receipts
-    snapshots, tiles, sound = list[Snapshot](), dict[Ref, Ref](), True
-    for number, before in enumerate(old.snapshots):
-        try:
-            manifest = records.decode(await store.part(before.manifest), OldManifest)
-            pages = {n: records.decode(await store.part(p.page), Page) for n, p in manifest.periods.items()}
-        except (NotFound, Corrupt):
+    copies, snapshots, sound = _Snapshots(old, store, site, prefix), list[Snapshot](), True
+    for before in old.snapshots:
+        if not (found := await copies.read(before)):
             sound = False
+            if expired and before is old.snapshots[-1]:  # It can't be made again, so it must be missed.
+                snapshots.append(replace(before, manifest=copies.lost("manifest")))
+                included = receipts[: before.cutoff]
             continue
+        manifest, pages = found
         listed = receipts[: before.cutoff]
         sound = not right or _adds_up(pages, right[: before.cutoff])
         if right and sound:
             listed = right[: before.cutoff]
         elif not (before.version and _adds_up(pages, listed)) and (right or not sound):
             continue  # Nobody is promised a snapshot that was never published.
-        refs = list({tile.ref for page in pages.values() for tile in page.tiles} - tiles.keys())
-        tiles.update(zip(refs, await all_of(store.adopt(ref, prefix) for ref in refs), strict=True))
-        moved = [
-            replace(p, tiles=tuple(replace(t, ref=tiles[t.ref]) for t in p.tiles)) for p in pages.values()
-        ]
-        *saved, part = await save_parts(
-            site, f"{prefix}.pages-{number}", [*map(records.encode, (*moved, listed))]
-        )
-        new = replace(
-            manifest.converted([ReceiptList(part, len(listed))]),
-            periods={
-                n: replace(manifest.periods[n], page=page) for n, page in zip(pages, saved, strict=True)
-            },
-            taps=snapshot.tap_hours(listed),
-            rules=tuple(sorted({rule for receipt in listed for rule in receipt.rules})),
-            signed_off=tuple(tap for tap in old.signed_off if tap not in manifest.unsigned_taps),
-        )
-        [root] = await save_parts(site, f"{prefix}.manifest-{number}", [records.encode(new)])
-        snapshots.append(replace(before, manifest=root, rules=new.rules))
+        snapshots.append(await copies.copy(before, manifest, pages, listed))
         included = listed
     day = replace(day, snapshots=tuple(snapshots))
     receipts = [*(included if snapshots else ()), *(right or receipts)[day.included :]]
@@ -163,15 +206,28 @@ async def _identified(
             facts = [fact for fact in facts if fact.other not in {other.key for other in relatives}]
             labels = {"tap": before.tap, "name": before.name, "received_s": before.received_s}
             segment = replace(segment.within(old.day), comparisons=(*facts, *compared), **labels)
-        else:  # Its leaves can still be added.
-            [piece], prefix = before.pieces, f"{CAPTURES}/{owner}"
-            wanted = piece.leaves if index >= expired else ()
-            leaves = tuple([replace(leaf, ref=await store.adopt(leaf.ref, prefix)) for leaf in wanted])
-            piece = replace(piece, leaves=leaves)
-            segment = replace(before, upload=owner, pieces=(piece,), comparisons=tuple(facts))
+        else:
+            segment = replace(before, comparisons=tuple(facts))
+            segment = (
+                segment.expired()
+                if index < expired
+                else await _without_bytes(segment, olds[index], store, owner)
+            )
         keys[before.key] = segment.key
         ledger.append(replace(receipt, segment=segment))
     return ledger
+
+
+async def _without_bytes(before: Segment, old: OldReceipt, store: OldStore, owner: str) -> Segment:
+    """Its leaves can still be added. In a cluster it counts as a lost upload, which a salvage leaves out."""
+    [piece], upload = before.pieces, new_owner(epoch_of(owner))
+    prefix, stored = f"{CAPTURES}/{upload}", None
+    leaves = [replace(leaf, ref=await store.adopt(leaf.ref, prefix)) for leaf in piece.leaves]
+    if old.stored:
+        lost = store.lost(Ref(f"{prefix}.lost-capture", (), 0, old.stored.whole.size))
+        stored = Stored((Stripe(lost.blob, lost.holders, (lost.size,), (old.stored.checksum,)),))
+        piece = replace(piece, size=lost.size)
+    return replace(before, upload=upload, pieces=(replace(piece, leaves=tuple(leaves)),), stored=stored)
 
 
 def _adds_up(pages: dict[int, Page], receipts: Sequence[Receipt]) -> bool:

@@ -39,6 +39,9 @@ class _OldFolder:
     async def adopt(self, ref: Ref, prefix: str) -> Ref:
         return ref
 
+    def lost(self, ref: Ref) -> Ref:
+        return ref
+
 
 async def migrate_folder(crew: Crew, on_notice: Callable[[str], None]) -> None:
     path: Path = crew.blobs.root / CATALOG_FILE
