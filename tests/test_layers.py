@@ -1,6 +1,7 @@
 """Imports point one way, so a package can be understood from those below it alone."""
 
 import ast
+from graphlib import TopologicalSorter
 from pathlib import Path
 
 import pytest
@@ -21,9 +22,16 @@ def layer_of(path):
     return path.relative_to(ROOT).parts[0].removesuffix(".py")
 
 
-def imports(path):
+def statements(node, *, for_types):
+    for child in ast.iter_child_nodes(node):
+        if for_types or not (isinstance(child, ast.If) and ast.unparse(child.test) == "TYPE_CHECKING"):
+            yield child
+            yield from statements(child, for_types=for_types)
+
+
+def imports(path, *, for_types=True):
     """Yield every name that a file imports, even inside a function, split at its dots."""
-    for node in ast.walk(ast.parse(path.read_bytes())):
+    for node in statements(ast.parse(path.read_bytes()), for_types=for_types):
         if isinstance(node, ast.Import):
             yield from (alias.name.split(".") for alias in node.names)
         elif isinstance(node, ast.ImportFrom):
@@ -41,6 +49,21 @@ def test_a_layer_imports_none_above_it(layer):
         for name in imports(path)
         if name[0] == "hypersum" and set(name[1:2]) & set(above)
     ]
+
+
+def test_no_modules_import_each_other_in_a_circle():
+    paths = {("hypersum", *path.relative_to(ROOT).with_suffix("").parts): path for path in ROOT.rglob("*.py")}
+    modules = {name[:-1] if name[-1] == "__init__" else name: path for name, path in paths.items()}
+
+    def module_of(name):
+        return next(tuple(name[:end]) for end in range(len(name), 0, -1) if tuple(name[:end]) in modules)
+
+    needs = {
+        module: {module_of(name) for name in imports(path, for_types=False) if name[0] == "hypersum"}
+        for module, path in modules.items()
+    }
+    assert ("hypersum", "plan", "receipt") in needs["hypersum", "plan", "ledger"]
+    TopologicalSorter(needs).prepare()  # Its error names the circle.
 
 
 def test_plans_are_made_without_clocks_disks_or_sockets():

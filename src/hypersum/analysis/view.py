@@ -6,8 +6,7 @@ a later publication never shows through. Views are immutable and thread-safe.
 
 import os
 import threading
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from typing import Any, Literal, TypeVar
@@ -21,6 +20,7 @@ from hypersum.analysis.rows import Rows, joined
 from hypersum.analysis.selection import Selection, days_text
 from hypersum.analysis.sites import Clustered
 from hypersum.analysis.sweep import Job, sweep
+from hypersum.analysis.threads import READERS, each
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import NotFound
 from hypersum.matrix.cells import Cells
@@ -30,11 +30,9 @@ from hypersum.periods import DAY_S, parse_day, start_s
 from hypersum.plan.manifest import Manifest, Part
 from hypersum.store.source import Source
 
-T = TypeVar("T")
 R = TypeVar("R")
 
 RECENT_PAGES = 100  # Four days'. A page of 4,000 tiles takes about 2 MB, and an hour's far less.
-_READERS = 8
 
 # A part is named by its digest, so this can't go stale, whichever store or version is opened next.
 _recent: dict[Part, Outline] = {}
@@ -170,7 +168,7 @@ class View:
     def summary(self, sections: Iterable[Section] = Section) -> Summary:
         """Summarize these sections, given in order. It reads no tile where a page has the answer."""
         self.pages()  # Fetched once, before the threads start.
-        return merge(each(self._summary, list(sections), workers=1 if self.is_stored else _READERS))
+        return merge(each(self._summary, list(sections), workers=1 if self.is_stored else READERS))
 
     def _summary(self, section: Section) -> Summary:
         pages = self.pages()
@@ -222,11 +220,3 @@ def pages_of(views: Sequence[View]) -> list[list[Outline]]:
             missing.setdefault((id(view.source), part.ref.blob), []).append((part, view))
     each(fetch, list(missing.values()))
     return [[view._pages[part] for part in own] for view, own in zip(views, parts, strict=True)]
-
-
-def each(function: Callable[[T], R], items: Sequence[T], workers: int = _READERS) -> list[R]:
-    """Map over items that wait on the store, several at a time."""
-    if min(len(items), workers) <= 1:
-        return [function(item) for item in items]
-    with ThreadPoolExecutor(workers) as pool:
-        return list(pool.map(function, items))

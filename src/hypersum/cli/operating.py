@@ -134,7 +134,7 @@ def delete(
     as_json: Json = False,
 ) -> None:
     """Delete a published day from a cluster. Refuses while any of it is unpublished."""
-    from hypersum.analysis.view import each
+    from hypersum.analysis.threads import each
     from hypersum.protocol import api
 
     cluster = connect(store)

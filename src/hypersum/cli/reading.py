@@ -175,7 +175,7 @@ def stats(
     """Print the Graph Challenge's nine quantities, over addressed packets."""
     from hypersum.analysis.query import stats as measures
     from hypersum.analysis.selection import days_text, hour_text
-    from hypersum.analysis.view import each as in_parallel
+    from hypersum.analysis.threads import each as in_parallel
     from hypersum.analysis.view import pages_of
 
     if tsv and (as_json or degrees):

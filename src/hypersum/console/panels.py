@@ -16,7 +16,8 @@ from hypersum.analysis.query import host, stats, top
 from hypersum.analysis.query.diff import largest_changes
 from hypersum.analysis.reductions import Tabulate
 from hypersum.analysis.selection import hours_text
-from hypersum.analysis.view import Totals, View, each
+from hypersum.analysis.threads import each
+from hypersum.analysis.view import Totals, View
 from hypersum.console.heat import heat
 from hypersum.console.query import Query, narrowed, prefix_of, read
 from hypersum.errors import HypersumError

@@ -13,7 +13,8 @@ from msgspec.structs import astuple
 
 from hypersum.analysis.query.top import top
 from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View, each
+from hypersum.analysis.threads import each
+from hypersum.analysis.view import View
 from hypersum.errors import InvariantError
 from hypersum.generate.flows import Network
 from hypersum.generate.laws import Words

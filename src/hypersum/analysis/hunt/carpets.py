@@ -13,7 +13,7 @@ from hypersum.analysis.notation import Range, prefix_range
 from hypersum.analysis.reductions import Tabulate
 from hypersum.analysis.rows import Rows, concatenate, joined, largest, prefix_ends
 from hypersum.analysis.selection import Filter, Lengths
-from hypersum.analysis.view import each
+from hypersum.analysis.threads import each
 from hypersum.matrix.keys import Section
 from hypersum.periods import WHOLE_DAY
 

@@ -30,7 +30,8 @@ from hypersum.analysis.kept.tap import OfTaps
 from hypersum.analysis.reductions import Tabulate
 from hypersum.analysis.rows import Rows, concatenate, joined, largest
 from hypersum.analysis.selection import MAX_DAYS, Lengths, Rollup, Selection
-from hypersum.analysis.view import View, each, pages_of
+from hypersum.analysis.threads import each
+from hypersum.analysis.view import View, pages_of
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY, start_s

@@ -19,7 +19,7 @@ from hypersum.analysis.kept.jobs import (
 from hypersum.analysis.kept.sites import Here, open_site
 from hypersum.analysis.receipts import NotKept, Receipts
 from hypersum.analysis.selection import Filter, Rollup, Selection
-from hypersum.analysis.view import each
+from hypersum.analysis.threads import each
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.periods import start_s

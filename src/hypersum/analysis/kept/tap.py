@@ -22,7 +22,7 @@ from hypersum.analysis.receipts import Receipts
 from hypersum.analysis.scan import answer
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.spill import Spill
-from hypersum.analysis.view import each
+from hypersum.analysis.threads import each
 from hypersum.capture.census import LEAF_WINDOWS, WINDOW_PACKETS
 from hypersum.errors import Corrupt, InvariantError, NotFound, Unavailable
 from hypersum.matrix.add import Tile, add_tiles

@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 
 from hypersum.analysis.reductions import Bin, Histogram
 from hypersum.analysis.rows import joined
-from hypersum.analysis.view import View, each
+from hypersum.analysis.threads import each
+from hypersum.analysis.view import View
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Summary
 

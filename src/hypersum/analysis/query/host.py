@@ -14,7 +14,8 @@ from hypersum.analysis.reductions import Tabulate, Take
 from hypersum.analysis.rows import joined
 from hypersum.analysis.selection import Lengths, Rollup
 from hypersum.analysis.sweep import Group, Job, by_holder, sweep_together
-from hypersum.analysis.view import View, each, pages_of
+from hypersum.analysis.threads import each
+from hypersum.analysis.view import View, pages_of
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import addressed_sections
 from hypersum.periods import HOURS

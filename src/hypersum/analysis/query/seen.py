@@ -19,7 +19,8 @@ from hypersum.analysis.reductions import Locate, Take
 from hypersum.analysis.rows import Indexes, column_of, join, row_of, rows_of, run_starts
 from hypersum.analysis.selection import hour_text
 from hypersum.analysis.spill import summed
-from hypersum.analysis.view import View, each, pages_of
+from hypersum.analysis.threads import each
+from hypersum.analysis.view import View, pages_of
 from hypersum.matrix.cells import Cells, count_keys
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.periods import HOURS

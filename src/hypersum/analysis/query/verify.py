@@ -7,7 +7,8 @@ from msgspec import Struct
 from hypersum.analysis.receipts import NotKept, Receipts
 from hypersum.analysis.scan import Check, pack
 from hypersum.analysis.sites import parallelism
-from hypersum.analysis.view import View, each
+from hypersum.analysis.threads import each
+from hypersum.analysis.view import View
 from hypersum.errors import Corrupt, InvariantError, NotFound, Refused
 from hypersum.matrix.summary import Summary, merge
 from hypersum.periods import WHOLE_DAY
