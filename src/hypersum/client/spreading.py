@@ -27,7 +27,6 @@ OVERTAKE_EVERY = 16  # Shards. In a crowded cluster many nodes look slow, and mo
 IDLE_STREAMS = 5  # Idle nodes take more of each, and streams that end together leave the counting behind.
 OPEN_RUNS = 8  # How far sending may run ahead of counting.
 RUNS_AT_ONCE = 4  # In one call for places. A tap's usual file then needs no coordinator until its end.
-RENEW_S = uploads.LEASE_S / 4
 IDLE_RENEW_S = 1.5  # While no node is at work on an upload, only this shows that it is under way.
 WARY_S, WARY_RENEW_S = 6.0, 0.5  # After a failure, to learn soon of any others.
 PROOF_S = 1.0  # A reply this soon after a failure shows that the link was up.
@@ -92,6 +91,7 @@ class Spreading:
         self._failures: Counter[str] = Counter()
         # When each of these failed. It may be our own link that is down, until something else answers.
         self._doubted: dict[str, float] = {}
+        self._asked_s, self._lease_took_s, self._term_s = 0.0, 0.0, uploads.LEASE_S
         self._is_ending = False
         self._faults = self._stored = 0
         self._may_overtake, self._now_s = 1.0, 0.0
@@ -146,10 +146,13 @@ class Spreading:
             4 * unsent <= self.link.streams() + 1 or not all(run.shards for run in ahead[:2])
         )
         wary = now_s < self._wary_until_s or bool(self._doubted)
-        wait_s = WARY_RENEW_S if wary else IDLE_RENEW_S if self._reaching else RENEW_S
+        # Thousands of uploads may be under way, and the coordinator hears from them all.
+        wary_s = max(WARY_RENEW_S, self._lease_took_s) * max(1, len(self.link.sending))
+        wait_s = min(self._term_s / 3, wary_s if wary else inf, IDLE_RENEW_S if self._reaching else inf)
         if not (needs_places or self._doubted or now_s - self._renewed_s > wait_s):
             return None
         avoid = frozenset(node for node, failures in self._failures.items() if failures > 1)
+        self._asked_s = now_s
         return OpenUpload(
             self._tap,
             unplaced[:RUNS_AT_ONCE],
@@ -238,7 +241,8 @@ class Spreading:
             return self._on_reach(reply, ended=reply < job.end)
         at_fault = [node for node, failed_s in self._doubted.items() if now_s - failed_s < PROOF_S]
         if isinstance(job, OpenUpload):
-            self._opening, self._renewed_s = None, now_s
+            self._opening, self._renewed_s, self._lease_took_s = None, now_s, now_s - self._asked_s
+            self._term_s = uploads.RESUMABLE_LEASE_S if job.resumable else uploads.LEASE_S
             for node in job.doubted.difference(at_fault):  # The link was down, so it has another chance.
                 self._failures[node] = min(1, self._failures[node])
             self._on_lease(job, reply)

@@ -4,6 +4,7 @@ import re
 import socket
 import ssl
 import sys
+import threading
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -75,7 +76,6 @@ class Transport:
         if not re.fullmatch(r"[!-~]+", config.token):
             raise Denied("the token is malformed: give it as `hypersum token create` printed it")
         self.cluster = config.ca_certificate  # No two clusters have the same.
-        self.link = Link()
         self.headers = {"Authorization": f"Bearer {config.token}"}
         self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         # Some systems prefer P-384, which makes a handshake five times dearer at both ends.
@@ -87,6 +87,7 @@ class Transport:
         per_process(self, Transport._start_pool)
 
     def _start_pool(self) -> None:
+        self.link, self.leasing = Link(), threading.Lock()
         self._idle: defaultdict[str, deque[HTTPSConnection]] = defaultdict(deque)
 
     def connect(self, address: str, timeout_s: float) -> HTTPSConnection:

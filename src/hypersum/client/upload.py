@@ -24,7 +24,7 @@ from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Un
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol.api import Call
 from hypersum.protocol.stripes import Bytes
-from hypersum.protocol.uploads import DropUpload, EndUpload, OpenUpload, PutFile
+from hypersum.protocol.uploads import LEASE_S, DropUpload, EndUpload, Lease, OpenUpload, PutFile
 
 T = TypeVar("T")
 TICK_S = 0.25
@@ -203,12 +203,7 @@ class Upload:
         if isinstance(job, Reach):
             return self._reach(job.end)
         if isinstance(job, OpenUpload):
-            time.sleep(pause_s(self._spreading.setbacks) if self._spreading.setbacks else 0)
-            # A cluster that has never answered is more likely a mistake than a link that will come back.
-            left_s = max(self._left_s(), TICK_S)
-            return self.call(
-                job, patience_s=left_s if job.ticket else min(left_s, self.patience_s), busy_s=left_s
-            )
+            return self._lease(job)
         assert exchange
         if isinstance(job, Put):
             reply = exchange.run("PUT", job.head.path("/v1"), job.head.size, self._shard(job))
@@ -216,6 +211,18 @@ class Upload:
         request = msgspec.msgpack.encode(job.call)
         reply = exchange.run("POST", job.call.route(), len(request), [request])
         return msgspec.msgpack.decode(reply, type=job.call.reply())
+
+    def _lease(self, call: OpenUpload) -> Lease:
+        time.sleep(pause_s(self._spreading.setbacks) if self._spreading.setbacks else 0)
+        with ExitStack() as stack:
+            # One file asks at a time, so that a busy coordinator has a queue of senders, not of files.
+            if self.transport.leasing.acquire(timeout=min(self._left_s(), LEASE_S / 3)):
+                stack.callback(self.transport.leasing.release)
+            # A cluster that has never answered is more likely a mistake than a link that will come back.
+            left_s = max(self._left_s(), TICK_S)
+            return self.call(
+                call, patience_s=left_s if call.ticket else min(left_s, self.patience_s), busy_s=left_s
+            )
 
     def _shard(self, put: Put) -> Iterator[Bytes]:
         head, sent = put.head, 0

@@ -42,6 +42,9 @@ class Leases:
     def __contains__(self, upload: str) -> bool:
         return upload in self._leases
 
+    def __len__(self) -> int:
+        return len(self._leases)
+
     def begin(self, request: OpenUpload) -> str:
         """Return a new id, unless the request is a repeat: its twin's lease would hold up a sign-off."""
         upload = self._by_nonce.get((request.tap, request.nonce)) or new_owner(self._commits.head.commit)

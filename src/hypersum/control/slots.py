@@ -121,6 +121,7 @@ class Slots:
         copies = max(layout.copies, min(COPIES, state.follower.control_count))
         may_code = pieces == DATA_SHARDS and state.settings.data_stripes > 1
         shapes = [(SHARDS, True)] * may_code + [(copies, False)]
+        wanted = CHOICES if len(state.leases) < len(layout.ring) else 2  # In a backlog all are busy.
         for turn in range(len(self._turns)):
             self._turns.rotate(-1)
             ranks = {
@@ -137,7 +138,7 @@ class Slots:
                     )
                     if not avoided:
                         break
-            if turn + 1 >= CHOICES and choices and (not min(choices).avoided or turn > 4 * CHOICES):
+            if turn + 1 >= wanted and choices and (not min(choices).avoided or turn > 4 * CHOICES):
                 break
         if choices:
             return min(choices)
