@@ -4,7 +4,12 @@ import shutil
 
 import pytest
 
+from hypersum.analysis.kept.conditions import Conditions
+from hypersum.analysis.kept.groups import Group
+from hypersum.analysis.kept.reading import Reading
+from hypersum.analysis.kept.sites import open_site
 from hypersum.analysis.receipts import NotKept, Receipts
+from hypersum.analysis.selection import Selection
 from hypersum.client.windows import progress
 from hypersum.deploy import local
 from hypersum.plan.compaction import RUN_APPENDS
@@ -83,6 +88,9 @@ def test_a_full_run_becomes_one_receipt_that_serves_every_reader(begin, tmp_path
     assert tap.link._more_receipts(tap.day, first_page) == tap.link.receipts(tap.day)
     with pytest.raises(NotKept, match="have since been compacted"):
         pinned.use(pinned.included[7], lambda receipt: tap.link.capture(receipt).read())
+    with open_site(tap.link) as site:  # A drill finds those packets in the compacted segment.
+        found = Reading({tap.day: pinned}, Selection((tap.day,)), Conditions()).read(site, Group(("src",)))
+    assert (found.chosen, found.missing) == (COUNTS[49], {})
     assert tap.link.upload("west", "early", capture.data(555)).duplicate
     tap.link.rebuild(tap.day)
     assert cells_of(tap.store, tap.day) == capture.cells()

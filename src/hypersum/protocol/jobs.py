@@ -14,6 +14,8 @@ from hypersum.errors import NotFound
 from hypersum.plan.receipt import Ref, Segment, Stored
 from hypersum.protocol.messages import PieceSource
 
+JOBS_PER_CORE = 2  # One computes while the other waits for the disk, a peer or the reader.
+
 
 class JobSite(Protocol):
     """What a job may do, on a node or in a folder. Every method blocks."""

@@ -11,14 +11,13 @@ from typing import Any, BinaryIO, TypeVar
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.node.transport import first_answer
 from hypersum.plan.receipt import Ref
-from hypersum.protocol.jobs import JobRunner
+from hypersum.protocol.jobs import JOBS_PER_CORE, JobRunner
 from hypersum.protocol.messages import PieceSource, Read
 from hypersum.server.node import Node
 from hypersum.store.blobs import PARTIAL, SCRATCH
 
 T = TypeVar("T")
 
-JOBS_PER_CORE = 2  # One computes while the other waits for a peer, and a short one passes a long one.
 TURN_S = 0.01  # How long a job works before it looks for an upload or a round again.
 SCRATCH_S = 3600  # What a reader hasn't deleted by then, it has abandoned.
 

@@ -32,6 +32,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 JOB_PACKETS = 1 << 21  # Under a second's work, so that idle nodes can take over a slow one's last jobs.
+MAX_JOBS = 6000  # Each costs the reader a millisecond or two, so a larger day gets larger jobs.
 
 
 class Capture(NamedTuple):
@@ -172,9 +173,10 @@ class Reading:
             for stretch, near in self._stretches(site, share, segment):
                 by_node[site.node_of(near)].append((stretch, near))
         batches = list[list[tuple[Stretch, Ref | None]]]()
+        most = max(JOB_PACKETS, sum(s.end - s.skip for own in by_node.values() for s, _ in own) // MAX_JOBS)
         for node, own in by_node.items():
-            sizes = [max(stretch.end - stretch.skip, JOB_PACKETS // MAX_PIECES) for stretch, _ in own]
-            batches += _batches(site, node, own, sizes, JOB_PACKETS)
+            sizes = [max(stretch.end - stretch.skip, -(-most // MAX_PIECES)) for stretch, _ in own]
+            batches += _batches(site, node, own, sizes, most)
         jobs = [(self._job([stretch for stretch, _ in batch], collector), batch[0][1]) for batch in batches]
         for (job, _), outcome in zip(jobs, site.try_all(jobs), strict=True):
             if isinstance(outcome, Outcome):

@@ -2,11 +2,13 @@
 
 import os
 import random
+import resource
 import threading
 from collections import defaultdict, deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from itertools import cycle, islice
 from time import monotonic
 from typing import TYPE_CHECKING, Any, BinaryIO, Self, TypeVar
 
@@ -18,7 +20,7 @@ from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.tile import slice_tile
 from hypersum.plan import records
 from hypersum.plan.receipt import Ref, Segment
-from hypersum.protocol.jobs import source_of
+from hypersum.protocol.jobs import JOBS_PER_CORE, source_of
 from hypersum.protocol.messages import PieceSource
 from hypersum.protocol.uploads import unwrap
 from hypersum.store.originals import open_original
@@ -30,12 +32,15 @@ if TYPE_CHECKING:
 
 R = TypeVar("R")
 
-MAX_REQUESTS = 512  # At once. Each has a connection, and most systems allow a process 1,024 files.
+MAX_REQUESTS = 4096  # At once. Each has a thread and a connection.
+FEW_NODES = 32
 HELP_AFTER_S = FORGET_S = LEAF_PATIENCE_S = 2.0
 
 
 class Here:
     """A `JobSite` in the reader's process. All of a folder's jobs run here."""
+
+    jobs_per_core = 1
 
     def __init__(self, source: Source) -> None:
         self._source, self._spill, self._closed = source, Spill(), False
@@ -114,9 +119,12 @@ class Here:
                 except HypersumError as error:
                     results[at] = error
 
-        cores = [node for node, count in self.cores.items() for _ in range(count)]
+        cores = [node for node, count in self.cores.items() for _ in range(count * self.jobs_per_core)]
         drains = random.sample(cores, min(len(cores), len(anywhere)))
-        drains += (h for h in homes if h for _ in range(min(self.cores.get(h, 1), len(queues[h]))))
+        if len(anywhere) < len(cores):  # No core gets a second job while another has none.
+            drains = list(islice(cycle(random.sample(list(self.cores), len(self.cores))), len(anywhere)))
+        for home in filter(None, homes):
+            drains += [home] * min(self.cores.get(home, 1) * self.jobs_per_core, len(queues[home]))
         pool = ThreadPoolExecutor(MAX_REQUESTS)
         try:
             list(pool.map(drain, drains))
@@ -133,11 +141,15 @@ class Here:
 
 
 class Nodes(Here):
+    jobs_per_core = JOBS_PER_CORE
+
     def __init__(self, cluster: "Cluster") -> None:
         super().__init__(cluster)
         self._cluster, self._query, self.cores = cluster, os.urandom(8).hex(), cluster.live_cores()
         self._holders: set[str] = set()  # Of scratch.
         self._silent: set[str] = set()
+        if len(self.cores) > FEW_NODES:  # Most systems start a process with room for 1,024 connections.
+            resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 
     def locate(self, segment: Segment, index: int, *, alone: bool) -> tuple[PieceSource | int, Ref | None]:
         """Nearly all pieces can be read at once, so only a job of one has what a lost carry would need."""
