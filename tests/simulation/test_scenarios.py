@@ -1,12 +1,14 @@
 """Bugs that a seed once found, as short schedules that don't depend on one."""
 
 import asyncio
+import lzma
 from collections import Counter
 from unittest.mock import patch
 
 import pytest
 
 from hypersum.client.spreading import NODE_FAULTS
+from hypersum.control.rounds import Rounds
 from hypersum.errors import Unavailable
 from hypersum.node.ingest import Ingest
 from hypersum.plan.receipt import CAPTURES
@@ -152,6 +154,27 @@ def test_an_upload_goes_on_though_a_disk_loses_many_of_its_pieces(fault):
         assert (await cluster.send_once(file)).packets == 130 and len(failures) == NODE_FAULTS
         await cluster.publish(api.Rebuild, DAY)
         assert not cluster.judge.broken
+
+    simulate(scenario(), 0)
+
+
+def test_a_rebuild_counts_a_capture_whole_that_is_sent_again_in_other_pieces_between_two_of_its_tries():
+    async def scenario():
+        file, lead, tries = file_of(0, start_s=0, packets=130, cells=5), Rounds._lead, []
+        await (cluster := Cluster([file], "abcabc", Settings(), piece_bytes=1024)).start_all()
+        await cluster.send(file)
+
+        async def fail_once(rounds, band):
+            tries.append(band)
+            if len(tries) > 1:
+                return await lead(rounds, band)
+            cluster.lose_everywhere(CAPTURES)
+            await cluster.send(file, form=lzma.compress)
+            raise Unavailable("no lead answers")
+
+        with patch.object(Rounds, "_lead", fail_once):
+            await asyncio.wait_for(cluster.publish(api.Rebuild, DAY), 60)
+        assert (cluster.judge.day(DAY).publication.packets, cluster.judge.broken) == (130, [])
 
     simulate(scenario(), 0)
 

@@ -218,7 +218,7 @@ class Rounds:
         except (Unavailable, NotFound, Corrupt):
             self._failures[day.day].afresh = True
             raise
-        lost, tried, recounted = failure.lost_leaves, list[str](), dict[tuple[int, int, int], Piece]()
+        lost, tried, recounted = failure.lost_leaves, list[str](), dict[tuple[str, int, int], Piece]()
 
         def distrusts(leaf: Ref) -> bool:
             absent = all(not m or m.id in state.down for m in map(state.layout.member, leaf.holders))

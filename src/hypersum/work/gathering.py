@@ -44,21 +44,20 @@ async def gather(
     distrusts: Callable[[Ref], bool],
     owed: Sequence[int] = (),
     may_leave_out: Collection[str] | None = None,
-    recounted: dict[tuple[int, int, int], Piece] | None = None,
+    recounted: dict[tuple[str, int, int], Piece] | None = None,
 ) -> Gathered:
     """Gather the day's receipts after the first `start`. Leaves that it `distrusts` are made again.
 
     The `owed` come first: the indexes below `start` that a salvage left out. A salvage `may_leave_out` those
     again, and the receipts with the given ids.
-    `recounted` has the pieces that were made again for an earlier try, and gains those of this one.
+    `recounted` has the pieces that were made again for an earlier try, and gains those of this one. It goes
+    by upload, since a re-send may have given a receipt other bytes since, which are cut in other places.
     """
     recounted = {} if recounted is None else recounted
     indexes = [*owed, *range(start, day.receipts)]
     receipts = {at: receipt for at in indexes if (receipt := ledger.receipts[at]) is not VOID}
     salvages = may_leave_out is not None
-    counted: dict[tuple[int, int, int], Piece | None] = {
-        **recounted
-    }  # By receipt, piece, skip. None if lost.
+    counted: dict[tuple[int, int, int], Piece | None] = {}  # By receipt, piece and skip. None if lost.
     lost: set[int] = set()
     while True:
         firsts = ledger.share_out(start, day.receipts, lost, adds_last=not salvages, owed=owed)
@@ -70,6 +69,8 @@ async def gather(
                 piece = receipt.segment.counted(*key[1:])
                 if at < day.expired:
                     counted[key] = None
+                elif again := recounted.get((receipt.segment.upload, *key[1:])):
+                    counted[key] = again
                 elif piece and not any(distrusts(leaf.ref) for leaf in piece.leaves):
                     counted[key] = piece
                 elif at not in left:
@@ -77,7 +78,8 @@ async def gather(
         results = await pieces.count(list(jobs.values()), prefix) if jobs else []
         for (key, job), piece in zip(jobs.items(), results, strict=True):
             counted[key] = piece and checked(job, piece.within(day.day))
-        recounted |= {key: piece for key in jobs if (piece := counted[key])}
+            if again := counted[key]:
+                recounted[job.segment.upload, job.index, job.skip] = again
         missing = {
             at for at, keys in wanted.items() if keys and (at in left or not all(map(counted.get, keys)))
         }
@@ -95,6 +97,11 @@ async def gather(
     async for at, receipt in paced(receipts.items()):
         own = [] if at in missing else [piece for key in wanted[at] if (piece := counted[key])]
         added[at] = receipt if at in missing else receipt.adding(firsts[at], own)
+        new = added[at]
+        if (new.first, new.rules) == (receipt.first, receipt.rules) and new.packets != receipt.packets:
+            raise InvariantError(
+                f"{receipt.segment.origin} no longer counts as its receipt {receipt.id} says"
+            )
         leaves += (leaf for piece in own for leaf in piece.leaves)
     return Gathered([added.get(at, VOID) for at in indexes], leaves, tuple(at + 1 for at in sorted(missing)))
 
