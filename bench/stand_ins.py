@@ -246,7 +246,7 @@ class Fleet:
         return await self._free.spawn(self._relay(me, call))
 
     async def _relay(self, me: api.Member, call: messages.Relay) -> list[bytes | None]:
-        kinds = repairs.ListSections, repairs.Survey, repairs.Remove, repairs.Repair
+        kinds = repairs.ListSections, repairs.Survey, repairs.Remove, repairs.Repair, messages.AddOwn
         kinds, replies = {peer_route(kind): kind for kind in kinds}, []
         for endpoint, route, body in call.calls:
             address = endpoint.rpartition("@")[2]
@@ -266,6 +266,10 @@ class Fleet:
             case repairs.Survey(sections=wanted):
                 sizes = disk if wanted is None else {b: n for b, n in disk.items() if section_of(b) in wanted}
                 return repairs.Stock(sizes, frozenset(self._verified[node] & sizes.keys()))
+            case messages.AddOwn():
+                sizes = [sum(one.ref.size for one in order.inputs) for order in call.orders]
+                refs = (Ref(f"{DAY}/{random.randbytes(8).hex()}.leaves", (node,), 0, size) for size in sizes)
+                return [Result((TileEntry(FIRST, LAST, ref, ref.size),)) for ref in refs]
             case repairs.Remove():
                 self._used[node] -= sum(disk.pop(blob, 0) for blob in call.blobs)
             case repairs.Repair():

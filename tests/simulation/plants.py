@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from hypersum.control import merging
 from hypersum.control.audit import Audit
 from hypersum.control.auditor import Auditor
+from hypersum.control.days import Days
 from hypersum.control.losses import Losses
 from hypersum.control.redundancy import Loss
 from hypersum.plan import snapshot
-from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.schedule import Schedule
 from hypersum.protocol import stripes
@@ -105,7 +105,13 @@ def _surplus_deleted_too_soon():
 
 
 def _false_progress():
-    return [patch.object(Day, "published", property(lambda day: day.receipts if day.publication else 0))]
+    """A day with any publication is reported as having all its receipts in it."""
+    status = Days.status
+    return [patch.object(Days, "status", lambda *given: _all_published(status(*given)))]
+
+
+def _all_published(status):
+    return replace(status, published=status.receipts if status.version else 0)
 
 
 def _give_up_unchecked():
