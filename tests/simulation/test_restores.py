@@ -284,18 +284,18 @@ def test_a_catalog_that_lacks_only_a_publication_since_the_last_heartbeat_is_not
 
 def test_a_node_may_join_while_a_restore_reads_the_journal():
     async def scenario():
-        cluster, take = await started(), recovery._list_journal
+        cluster, take = await started(), recovery.list_blobs
         await publish(cluster, FILES[:1], DAY)
         cluster.host(late := cluster.members[3]).kill(silent=False)
         await cluster.lose_the_catalog({})
 
-        async def join_first(state):
+        async def join_first(state, folder):
             if cluster.host(late).process.dead:
                 cluster.start(late)
                 await state.follower.ask(Join(cluster.host(late).node.follower.me, restarted=True), 5)
-            return await take(state)
+            return await take(state, folder)
 
-        with patch.object(recovery, "_list_journal", join_first):
+        with patch.object(recovery, "list_blobs", join_first):
             [status] = await cluster.ask(api.Restore())
         assert status.published == 1 and not cluster.judge.broken
 

@@ -17,6 +17,7 @@ from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Segment
 from hypersum.protocol.messages import Compact
 from hypersum.store.index import DayIndex
+from hypersum.store.waiting import wait_at_most
 
 log = logging.getLogger(__name__)
 
@@ -60,9 +61,7 @@ class Compactor:
         state = self._state
         async with asyncio.TaskGroup() as group:
             while True:
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(TICK_S):
-                        await self._stored.wait()
+                await wait_at_most(self._stored, TICK_S)
                 self._stored.clear()
                 self._index.release(before_s=state.now_s() - state.settings.keep_snapshots_s)
                 room = max(1, len(state.members) // NODES_A_RUN) - self._storing

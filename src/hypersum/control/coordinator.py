@@ -6,7 +6,6 @@ committed, and none about data before that is on the nodes too.
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from time import monotonic
 from typing import Any, TypeVar
 
@@ -33,6 +32,7 @@ from hypersum.protocol.witness import journal_blob
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex
 from hypersum.store.journal import Journal
+from hypersum.store.waiting import wait_at_most
 from hypersum.work.pieces import Pieces
 
 T = TypeVar("T")
@@ -140,8 +140,8 @@ class Coordinator:
         state = self.state
         self._days.doubt = await finish_restore(state, self.index, self._pieces, self._days.doubt)
         owed = await self._migration.is_owed()
-        with suppress(TimeoutError):  # For the operator's next call, which may be their token's last.
-            await asyncio.wait_for(self._asked.wait(), RESTORE_WAIT_S)
+        # For the operator's next call, which may be their token's last.
+        await wait_at_most(self._asked, RESTORE_WAIT_S)
         for name in [name for name in state.grants if name.startswith(INTERIM)]:
             state.put_grant(name, None)
         state.put_halted(MIGRATING if owed else "", state.lineage)
@@ -159,8 +159,7 @@ class Coordinator:
 
     async def _await_proof(self) -> None:
         while not self._serving.is_set():
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._serving.wait(), 1)
+            await wait_at_most(self._serving, 1)
             if self._unheard:
                 raise Busy(waiting_text(self._unheard))
 

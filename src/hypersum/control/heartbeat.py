@@ -8,7 +8,6 @@ import logging
 import os
 from collections import Counter
 from collections.abc import Container, Sequence
-from contextlib import suppress
 from functools import partial
 from itertools import chain
 from time import monotonic
@@ -27,6 +26,7 @@ from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Echo, Heartbeat, HeartbeatTeam, Join, Refusal
 from hypersum.protocol.placement import Layout
 from hypersum.store.journal import Journal
+from hypersum.store.waiting import wait_at_most
 
 log = logging.getLogger(__name__)
 
@@ -98,8 +98,7 @@ class Heartbeats:
             async with self._ended:
                 self.beats += 1
                 self._ended.notify_all()
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._hurry.wait(), max(0.05, started_s + HEARTBEAT_S - monotonic()))
+            await wait_at_most(self._hurry, max(0.05, started_s + HEARTBEAT_S - monotonic()))
 
     async def _beat(self) -> None:
         state, me = self._state, self._state.follower.me

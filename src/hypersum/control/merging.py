@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from hypersum.control.state import TOKENS
 from hypersum.plan import records
 from hypersum.plan.changes import Changes
 from hypersum.plan.day import Day
@@ -20,7 +21,6 @@ from hypersum.store.journal import Batch
 
 ORPHAN_RECEIPTS, ORPHAN_DAYS = "orphan/receipt/", "orphan/day/"
 OF_DAYS = (layout.DAYS, layout.RECEIPTS, layout.RESENT)
-TOKENS = "token/"
 
 
 @dataclass(frozen=True)

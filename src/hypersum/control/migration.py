@@ -12,14 +12,13 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from hypersum.control.heartbeat import Heartbeats
+from hypersum.control.listing import list_folders
 from hypersum.control.old_disks import IMPORTED, OldDisks
 from hypersum.control.old_records import noted_receipts, recovered_day
 from hypersum.control.state import HALTED, MEMBERS, MIGRATING, State
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
-from hypersum.node.relay import ask_each
 from hypersum.plan import records
 from hypersum.protocol import api
-from hypersum.protocol.messages import ListFolders
 from hypersum.protocol.placement import COPIES
 from hypersum.store import layout
 from hypersum.store.commits import Commits
@@ -104,8 +103,7 @@ class Migration:
         names = {key.removeprefix(OLD + layout.DAYS) for key in await self._catalog.read(OLD + layout.DAYS)}
         noted: dict[str, list[OldReceipt]] | None = None
         if await self._catalog.read(FROM_DISKS):
-            listed = await ask_each(state.follower, dict.fromkeys(state.members, ListFolders()))
-            folders = {name for names in listed.values() for name in names if name[:1].isdigit()}
+            folders = {name for name in await list_folders(state) if name[:1].isdigit()}
             noted = await noted_receipts(disks, self._pieces, sorted(folders))
             names |= folders | noted.keys()
         for name in sorted(names - self._index.days.keys()):

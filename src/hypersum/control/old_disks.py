@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from hypersum.control.listing import list_blobs
 from hypersum.control.state import State
 from hypersum.errors import Corrupt, DiskFull, NotFound, Refused, Unavailable
 from hypersum.node.relay import ask_each
@@ -19,9 +20,9 @@ from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Ack, Ref, Segment
 from hypersum.protocol.api import Call
-from hypersum.protocol.messages import CopyOldBlob, DropOldBlobs, ImportCapture, Inventory, Read
+from hypersum.protocol.messages import CopyOldBlob, DropOldBlobs, ImportCapture, Read
 from hypersum.protocol.placement import COPIES
-from hypersum.store.blobs import TRAILER_BYTES, folder_of, owner_of
+from hypersum.store.blobs import folder_of, owner_of
 from hypersum.store.format1 import OldReceipt
 
 T = TypeVar("T")
@@ -52,14 +53,9 @@ class OldDisks:
         """Return its blobs, each with the nodes that have it."""
         async with self._listing:
             if name not in self._folders:
-                state, refs = self._state, dict[str, Ref]()
-                inventories = await ask_each(state.follower, dict.fromkeys(state.members, Inventory(name)))
-                if silent := state.members.keys() - inventories.keys() - state.down:
+                refs, answered = await list_blobs(state := self._state, name)
+                if silent := state.members.keys() - answered - state.down:
                     raise Unavailable(f"node {min(silent)} didn't list its disk")
-                for node, inventory in inventories.items():
-                    for blob, size in inventory.items():
-                        holders = refs[blob].holders if blob in refs else ()
-                        refs[blob] = Ref(blob, (*holders, node), 0, size - TRAILER_BYTES)
                 self._folders[name] = refs
         return self._folders[name]
 

@@ -17,22 +17,22 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.control.heartbeat import Heartbeats
+from hypersum.control.listing import list_blobs, list_folders
 from hypersum.control.merging import ORPHAN_DAYS, ORPHAN_RECEIPTS, histories, merge
 from hypersum.control.migration import FROM_DISKS, OLD, moved_aside
 from hypersum.control.old_disks import OldDisks
 from hypersum.control.state import HALTED, LINEAGE, MEMBERS, TOKENS, WATERMARK, State
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
-from hypersum.node.relay import ask_each
 from hypersum.periods import start_s
 from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.receipt import VOID, Receipt, Ref, Segment
 from hypersum.protocol import api
-from hypersum.protocol.messages import Inventory, ListFolders, Read
+from hypersum.protocol.messages import Read
 from hypersum.protocol.placement import COPIES, SPARE_CONTROL_FROM
 from hypersum.protocol.watermark import Watermark
 from hypersum.protocol.witness import Lineage
-from hypersum.store.blobs import JOURNAL, TRAILER_BYTES
+from hypersum.store.blobs import JOURNAL
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex, read_lists
@@ -100,8 +100,8 @@ async def plan_restore(state: State, heartbeats: Heartbeats, call: api.Restore) 
     give_up_s, read = monotonic() + JOIN_S, dict[str, Batch]()
     while True:
         await heartbeats.fresh()
-        listed, answered = await _list_journal(state)
-        read |= await _read_journal(state, [ref for ref in listed if ref.blob not in read])
+        listed, answered = await list_blobs(state, JOURNAL)
+        read |= await _read_journal(state, [ref for ref in listed.values() if ref.blob not in read])
         entries = await state.commits.catalog.read("")
         batches = [*read.values(), *backups]
         current = Batch.of_catalog(entries, entries[LINEAGE])
@@ -111,9 +111,9 @@ async def plan_restore(state: State, heartbeats: Heartbeats, call: api.Restore) 
             kept = {key: value for key, value in call.backup.items() if not key.startswith(UNJOURNALLED)}
             merged |= moved_aside(kept) | {FROM_DISKS: b""}
         bad, expected = _bad_disks(merged, answered - heartbeats.unaware)
-        folders = await ask_each(state.follower, dict.fromkeys(state.members, ListFolders()))
+        folders = await list_folders(state)
         reached = max((batch.through for batch in batches), default=0)
-        gap = not found[0].whole or (not batches and not old and any(folders.values()))
+        gap = not found[0].whole or (not batches and not old and bool(folders))
         gap |= reached < heartbeats.journalled
         many = len(bad) >= COPIES and (len({m.zone for m in bad}) > 1 or len({m.zone for m in expected}) == 1)
         if not (gap or many) or call.without >= max(1, len(bad)):
@@ -147,23 +147,11 @@ def _bad_disks(entries: Mapping[str, bytes], good: set[str]) -> tuple[list[api.M
 
 
 async def _has_format_1(state: State) -> bool:
-    listed = await ask_each(state.follower, dict.fromkeys(state.members, ListFolders()))
     disks = OldDisks(state, {})
-    for folder in sorted({name for names in listed.values() for name in names}, reverse=True):
+    for folder in sorted(await list_folders(state), reverse=True):
         if any(".noted-" in blob or blob.endswith(".archive") for blob in await disks.folder(folder)):
             return True
     return False
-
-
-async def _list_journal(state: State) -> tuple[list[Ref], set[str]]:
-    inventories = await ask_each(state.follower, dict.fromkeys(state.members, Inventory(JOURNAL)))
-    refs: dict[str, Ref] = {}
-    for node, inventory in inventories.items():
-        for blob, size in inventory.items():
-            refs[blob] = Ref(
-                blob, (*(refs[blob].holders if blob in refs else ()), node), 0, size - TRAILER_BYTES
-            )
-    return list(refs.values()), set(inventories)
 
 
 async def _read_journal(state: State, refs: Sequence[Ref]) -> dict[str, Batch]:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections import defaultdict
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import partial
 from math import inf
@@ -32,6 +32,7 @@ from hypersum.protocol.messages import Lead
 from hypersum.protocol.placement import COPIES
 from hypersum.store.blobs import owner_of
 from hypersum.store.index import DayIndex
+from hypersum.store.waiting import wait_at_most
 from hypersum.work.gathering import CapturesMissing, Gathered, gather
 from hypersum.work.pieces import Pieces
 from hypersum.work.round import Contents, Round, read_contents
@@ -140,10 +141,7 @@ class Rounds:
                     day, salvage = self._index.day(name), self.failure(name).salvage is not None
                     task, awaited = group.create_task(self._attempt(name)), day.awaited and not salvage
                     self._running[name] = _Running(task, day, ready[name], awaited, salvage, monotonic())
-                # Python 3.11's `wait_for` loses a cancellation that comes together with the event.
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(TICK_S):
-                        await self.wake.wait()
+                await wait_at_most(self.wake, TICK_S)
 
     def _consider(self, day: Day) -> Need | None:
         """Return how urgent a day's round is, if one may start now."""

@@ -24,6 +24,7 @@ from hypersum.protocol.messages import CountInService, Echo, GetView, Heartbeat,
 from hypersum.protocol.placement import SPARE_CONTROL_FROM, Layout
 from hypersum.protocol.view import View
 from hypersum.protocol.witness import Witness, witness_of
+from hypersum.store.waiting import wait_at_most
 from hypersum.work.site import all_of
 
 T = TypeVar("T")
@@ -210,9 +211,7 @@ class Follower:
         while True:
             self._save_now.clear()
             await self.save()
-            with suppress(TimeoutError):
-                async with asyncio.timeout(SAVE_WITNESS_S):
-                    await self._save_now.wait()
+            await wait_at_most(self._save_now, SAVE_WITNESS_S)
 
     async def _stay_joined(self) -> None:
         """Join, and join again whenever the heartbeats stop."""

@@ -30,6 +30,7 @@ from hypersum.protocol import api, uploads
 from hypersum.protocol.messages import Admit, Compact, Place, Release
 from hypersum.protocol.placement import COPIES
 from hypersum.protocol.stripes import Bytes
+from hypersum.store.waiting import wait_at_most
 from hypersum.work.intake import admit
 from hypersum.work.pieces import Pieces, first_carry
 
@@ -176,9 +177,7 @@ class _Relay:
                 if done := next((job for job, task in self._running.items() if task.done()), None):
                     self._report(done, self._running.pop(done))
                     continue
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(TICK_S):
-                        await self._changed.wait()
+                await wait_at_most(self._changed, TICK_S)
             return spreading.ack
         finally:
             spreading.link.sending.discard(spreading)

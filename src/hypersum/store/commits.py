@@ -8,15 +8,15 @@ import asyncio
 import os
 from collections import deque
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
 from typing import Protocol
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.plan import records
 from hypersum.store.catalog import HEAD, MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, Catalog
+from hypersum.store.waiting import wait_at_most
 
 CATALOG_FORMAT = 2
 BEAT_S = 0.5  # An idle writer commits this often, to show that it is alive.
@@ -38,9 +38,9 @@ class Head(Struct, frozen=True):
 
 class _OldHead(Struct, frozen=True):
     term: int
-    reign: str
     writer: str
     commit: int
+    term_id: str = field(name="reign")
 
 
 def decode_head(data: bytes) -> Head:
@@ -48,7 +48,7 @@ def decode_head(data: bytes) -> Head:
         raise HypersumError(f"the catalog has format {found}, from a newer hypersum: upgrade this one")
     if found == 1:
         old = records.decode(data, _OldHead)
-        return Head(old.term, old.reign, old.writer, old.commit, found)
+        return Head(old.term, old.term_id, old.writer, old.commit, found)
     return records.decode(data, Head)
 
 
@@ -112,9 +112,7 @@ class Commits:
         """Commit until deposed."""
         try:
             while True:
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(BEAT_S):
-                        await self._wake.wait()
+                await wait_at_most(self._wake, BEAT_S)
                 await self._commit(*self._take_batch())
                 while self._waiters and self._waiters[0][0] <= self._committed_count:
                     if not (waiter := self._waiters.popleft()[1]).done():

@@ -10,7 +10,6 @@ The catalog notes which keys are committed but not yet here, and the next coordi
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from contextlib import suppress
 
 import zstandard
 from msgspec import Struct
@@ -21,6 +20,7 @@ from hypersum.plan.changes import Changes
 from hypersum.plan.receipt import Ref
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits, decode_head
+from hypersum.store.waiting import wait_at_most
 
 log = logging.getLogger(__name__)
 
@@ -146,9 +146,7 @@ class Journal:
             while True:
                 if self._changed > self.written:
                     await self._advance(await self._persistently(lambda: self._batch(save)))
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(LAZY_S):
-                        await self._wanted.wait()
+                await wait_at_most(self._wanted, LAZY_S)
                 self._wanted.clear()
 
     async def _persistently(self, write: Callable[[], Awaitable[int]]) -> int:
