@@ -48,8 +48,8 @@ def pinned(*arguments: object, start=crew._start_process) -> None:
     start(*arguments)
 
 
-def on_two_threads(*fields: object) -> crew.Counting:
-    return crew.Counting(*fields[:-1], threads=2)
+def on_two_threads(*fields: object) -> crew.FileCount:
+    return crew.FileCount(*fields[:-1], threads=2)
 
 
 class SortedBatches:
@@ -83,7 +83,7 @@ VARIANTS = {
     "a sort for 8 windows": [(leaves, "Pile", partial(SortedBatches, 8))],
     "twice the workers": [(build, "Crew", doubled)],
     "pinned workers": [(crew, "_start_process", pinned)],
-    "two threads for each file": [(build, "Counting", on_two_threads)],
+    "two threads for each file": [(build, "FileCount", on_two_threads)],
     "a table of 512 KiB": [(piles, "TABLE_BYTES", 1 << 19)],
     "a table of 8 MiB": [(piles, "TABLE_BYTES", 8 << 20)],
 }

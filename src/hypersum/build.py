@@ -32,7 +32,7 @@ from hypersum.store.folder import CATALOG_FILE, is_old
 from hypersum.store.index import DayIndex
 from hypersum.store.sqlite import SqliteCatalog
 from hypersum.work.band import drive
-from hypersum.work.crew import HERE, Counting, Crew
+from hypersum.work.crew import HERE, Crew, FileCount
 from hypersum.work.gathering import CapturesMissing, gather
 from hypersum.work.intake import admit
 from hypersum.work.old_folder import migrate_folder
@@ -158,7 +158,7 @@ class _Builder:
         async def count_file(path: Path, tap: str, name: str) -> Ack:
             # A file that is much of the input gets as much of the cores.
             threads = max(1, min(self.jobs, self.jobs * _size(path) // max(1, all_bytes)))
-            job = Counting(path.absolute(), tap, name, self.shape.sample_stride, threads)
+            job = FileCount(path.absolute(), tap, name, self.shape.sample_stride, threads)
             try:
                 ack = await admit(await self.crew.take(job), self.crew, self.index.offer)
             except (NotFound, Unavailable) as error:

@@ -15,7 +15,7 @@ class NoHandOver(HypersumError):
     """The file can't be decoded in pieces, or not from this carry. Count it whole."""
 
 
-class Member(msgspec.Struct, array_like=True, frozen=True):
+class OpenMember(msgspec.Struct, array_like=True, frozen=True):
     """A member that a piece ended in, and the state of its decoder."""
 
     codec: str
@@ -25,7 +25,7 @@ class Member(msgspec.Struct, array_like=True, frozen=True):
 class PieceEnd(Exception):
     """Nothing more can be decoded without the next piece, and the input holds what is left."""
 
-    def __init__(self, member: Member | None = None) -> None:
+    def __init__(self, member: OpenMember | None = None) -> None:
         self.member = member
 
 
@@ -34,7 +34,7 @@ class DecoderCarry(msgspec.Struct, array_like=True):
     held: bytes = b""  # Input that hasn't been decoded.
     compressed: bool | None = None  # Unknown until the magic is whole.
     size: int = 0  # Content decompressed so far.
-    member: Member | None = None
+    member: OpenMember | None = None
     zeros_from: int | None = None  # Where the last member ended, if padding has begun.
 
     def encode(self) -> bytes:

@@ -12,7 +12,7 @@ from collections.abc import Iterator
 import zstandard
 from isal import ISAL_VERSION, igzip_lib
 
-from hypersum.capture.handover import Member, NoHandOver, PieceEnd
+from hypersum.capture.handover import NoHandOver, OpenMember, PieceEnd
 from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, undecodable
 from hypersum.native import _loops
 
@@ -41,7 +41,7 @@ def gzip_member(source: Input, buffers: Buffers, state: bytes | None = None) -> 
     if inflater.status:
         raise undecodable(source, _FAULTS.get(inflater.status, "an invalid header"))
     if not inflater.finished:
-        raise CutShort if source.last else PieceEnd(Member("gzip", inflater.save()))
+        raise CutShort if source.last else PieceEnd(OpenMember("gzip", inflater.save()))
     source.unread(inflater.data)
 
 

@@ -20,7 +20,7 @@ import msgspec
 import zstandard
 
 from hypersum.capture import handover_blocks as blocks
-from hypersum.capture.handover import Member, NoHandOver, PieceEnd
+from hypersum.capture.handover import NoHandOver, OpenMember, PieceEnd
 from hypersum.capture.handover_blocks import BLOCK_BYTES, COMPRESSED, HEAD_BYTES, OLDEST_OFFSET, RAW, RLE
 from hypersum.capture.handover_checksum import Xxh64
 from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, undecodable
@@ -115,7 +115,7 @@ def _skip(source: Input, size: int) -> None:
 
 
 def _piece_end(state: _State | int) -> PieceEnd:
-    return PieceEnd(Member("zstd", msgspec.msgpack.encode(state)))
+    return PieceEnd(OpenMember("zstd", msgspec.msgpack.encode(state)))
 
 
 class _Starved(Exception):

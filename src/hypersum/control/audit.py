@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from hypersum.control.holdings import Kept
+from hypersum.control.holdings import Holding
 from hypersum.plan.receipt import Stripe
 from hypersum.protocol.placement import Homes, Layout
 from hypersum.protocol.repairs import Stock, Want
@@ -20,7 +20,7 @@ class Trouble:
 
     missing: Counter[str] = field(default_factory=Counter)  # Copies that redundancy lacks, by day.
     weak: set[str] = field(default_factory=set)  # Days whose newest matrix is short of full redundancy.
-    lost: dict[Kept, int] = field(default_factory=dict)  # With the copies that each lacks.
+    lost: dict[Holding, int] = field(default_factory=dict)  # With the copies that each lacks.
     waiting: int = 0  # Missing copies that belong on silent nodes.
     repairs: Counter[str] = field(default_factory=Counter)  # The other missing copies, by node.
     inflow: Counter[str] = field(default_factory=Counter)  # Bytes to be copied, by node.
@@ -63,7 +63,7 @@ class Audit:
                 return True
         return all(map(layout.is_safe, members[: len(stripe.sizes)]))
 
-    def add(self, kept: Kept) -> int:
+    def add(self, kept: Holding) -> int:
         """Return the bytes that it takes on the disks."""
         stripe, blobs = kept.stripe, kept.blobs
         if not (plan := self._plans.get(key := (stripe.holders, len(stripe.sizes)))):
@@ -78,7 +78,7 @@ class Audit:
             self._stocks[n].sizes[blob] for blob, nodes in zip(blobs, have, strict=True) for n in nodes
         )
 
-    def _mend(self, kept: Kept, homes: Homes, have: list[list[str]], *, sound: bool) -> None:
+    def _mend(self, kept: Holding, homes: Homes, have: list[list[str]], *, sound: bool) -> None:
         stripe, blobs = kept.stripe, kept.blobs
         absent = [(i, node) for i, home in enumerate(homes) for node in home if node not in have[i]]
         surplus = [(i, node) for i, nodes in enumerate(have) for node in nodes if node not in homes[i]]
@@ -127,7 +127,7 @@ class Audit:
                 self.removals[node].append(blobs[index])
                 trouble.orders += 1
 
-    def _may_return(self, kept: Kept, homes: Homes, have: list[list[str]]) -> bool:
+    def _may_return(self, kept: Holding, homes: Homes, have: list[list[str]]) -> bool:
         """Whether enough of it may be on nodes that are silent, and not yet given up on."""
         members, group = self._layout.members, self._layout.groups.get(kept.group)
 

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from hypersum.control.audit import Audit, Trouble
 from hypersum.control.holdings import Holdings
-from hypersum.control.reading import Reader
+from hypersum.control.reading import CatalogReader
 from hypersum.control.redundancy import Redundancy
 from hypersum.control.state import State
 from hypersum.errors import Unavailable
@@ -35,7 +35,12 @@ MAX_WANTS = 20_000  # For one node at a time.
 
 class Auditor:
     def __init__(
-        self, state: State, journal: Journal, holdings: Holdings, reader: Reader, redundancy: Redundancy
+        self,
+        state: State,
+        journal: Journal,
+        holdings: Holdings,
+        reader: CatalogReader,
+        redundancy: Redundancy,
     ) -> None:
         self._state, self._journal, self._holdings = state, journal, holdings
         self._reader, self._redundancy = reader, redundancy

@@ -24,7 +24,7 @@ _decode_rows = msgspec.msgpack.Decoder(list[tuple[str, bytes, int]]).decode
 _decode_upload = msgspec.msgpack.Decoder(tuple[list[Stripe], str, str]).decode
 
 
-class Kept(Struct, frozen=True, gc=False):
+class Holding(Struct, frozen=True, gc=False):
     """A stripe, or a blob with copies, which is a stripe of one shard."""
 
     stripe: Stripe
@@ -69,9 +69,9 @@ class _Upload(Struct, gc=False):
     groups: tuple[str, ...]
     days: tuple[str, ...] = ()  # Those that keep it.
 
-    def kept(self) -> Iterator[Kept]:
+    def kept(self) -> Iterator[Holding]:
         stripes, receipt, origin = _decode_upload(self.packed)
-        return (Kept(stripe, "capture", self.days, receipt, origin) for stripe in stripes)
+        return (Holding(stripe, "capture", self.days, receipt, origin) for stripe in stripes)
 
 
 class Holdings:
@@ -141,11 +141,11 @@ class Holdings:
         uploads = self._uploads.get(capture_section(epoch_of(owner)), {})
         return uploads.get(owner) if folder_of(blob) == CAPTURES else None
 
-    def kept(self, sections: Sequence[str] | None, groups: Set[str] | None) -> Iterator[Kept]:
+    def kept(self, sections: Sequence[str] | None, groups: Set[str] | None) -> Iterator[Holding]:
         """Yield what is in some sections and groups, where None means all. Nothing may be put meanwhile."""
         for section in self.sections() if sections is None else sections:
             if section == JOURNAL:
-                yield from (Kept(s, "journal") for s in Packed(self._journal).stripes(JOURNAL, groups))
+                yield from (Holding(s, "journal") for s in Packed(self._journal).stripes(JOURNAL, groups))
             for upload in self._uploads.get(section, {}).values():
                 if groups is None or not groups.isdisjoint(upload.groups):
                     yield from (kept for kept in upload.kept() if groups is None or kept.group in groups)
@@ -154,9 +154,9 @@ class Holdings:
                 for stripe in packed.stripes(section, groups):
                     if stripe.blob not in seen:
                         seen.add(stripe.blob)
-                        yield Kept(stripe, "replaced" if age else "matrix", days)
+                        yield Holding(stripe, "replaced" if age else "matrix", days)
 
-    def near(self, blobs: Collection[str]) -> Iterator[Kept]:
+    def near(self, blobs: Collection[str]) -> Iterator[Holding]:
         """Yield at least those that have these blobs."""
         for upload in {id(upload): upload for blob in blobs if (upload := self._upload(blob))}.values():
             yield from upload.kept()

@@ -21,7 +21,7 @@ from hypersum.control.balancer import Balancer
 from hypersum.control.draining import Draining
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.holdings import Holdings
-from hypersum.control.reading import UNREADABLE, Reader
+from hypersum.control.reading import UNREADABLE, CatalogReader
 from hypersum.control.redundancy import Redundancy
 from hypersum.control.rounds import Rounds
 from hypersum.control.state import State
@@ -63,7 +63,7 @@ class Janitor:
     ) -> None:
         self._state, self._heartbeats, self._index = state, heartbeats, index
         self._journal, self._rounds, self._holdings = journal, rounds, (holdings := Holdings())
-        self._reader = Reader(state.storage, index, holdings, rounds.is_running)
+        self._reader = CatalogReader(state.storage, index, holdings, rounds.is_running)
         self.redundancy = Redundancy(state, index, holdings, self._reader)
         self._auditor = Auditor(state, journal, holdings, self._reader, self.redundancy)
         self._balancer = Balancer(state, holdings, self.redundancy)

@@ -20,7 +20,7 @@ READERS = 4
 UNREADABLE = Unavailable, NotFound, Corrupt
 
 
-class Reader:
+class CatalogReader:
     def __init__(
         self, site: Site, index: DayIndex, holdings: Holdings, is_busy: Callable[[str], bool]
     ) -> None:

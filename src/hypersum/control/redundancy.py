@@ -10,8 +10,8 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from hypersum.control.audit import Trouble
-from hypersum.control.holdings import Holdings, Kept
-from hypersum.control.reading import Reader
+from hypersum.control.holdings import Holding, Holdings
+from hypersum.control.reading import CatalogReader
 from hypersum.control.state import State
 from hypersum.plan.day import Day
 from hypersum.protocol import api
@@ -34,7 +34,7 @@ class _Totals:
 
     def __init__(self, troubles: Iterable[Trouble], sizes: Mapping[str, Mapping[str, int]]) -> None:
         self.missing, self.capture_bytes = Counter[str](), Counter[str]()
-        self.weak, self.lost = set[str](), defaultdict[str, dict[Kept, int]](dict)
+        self.weak, self.lost = set[str](), defaultdict[str, dict[Holding, int]](dict)
         for trouble in troubles:
             self.missing.update(trouble.missing)
             self.weak |= trouble.weak
@@ -46,7 +46,7 @@ class _Totals:
 
 
 class Redundancy:
-    def __init__(self, state: State, index: DayIndex, holdings: Holdings, reader: Reader) -> None:
+    def __init__(self, state: State, index: DayIndex, holdings: Holdings, reader: CatalogReader) -> None:
         self._state, self._index, self._holdings, self._reader = state, index, holdings, reader
         self.troubles: dict[str, Trouble] = {}  # By group.
         self.owed_sections: set[str] = set()
@@ -114,7 +114,7 @@ class Redundancy:
     def damaged_days(self) -> Collection[str]:
         return self._totals.lost.keys()
 
-    def lost(self, day: str) -> dict[Kept, int]:
+    def lost(self, day: str) -> dict[Holding, int]:
         """Return the copies that each lacks. A capture whose packets all lie in sound ones is no loss."""
         lost = self._totals.lost.get(day, {})
         if (ids := {kept.receipt for kept in lost} - {""}) and (ledger := self._index.loaded(day)):

@@ -12,10 +12,10 @@ from msgspec import Struct
 from hypersum.errors import Unavailable
 from hypersum.etcd.members import WRITE_S, Members, Status
 from hypersum.etcd.process import member_name, peer_url
-from hypersum.store.etcd import BARRIER, Answer, Json
+from hypersum.store.etcd import BARRIER, EtcdReply, Json
 
 
-class Listed(Struct, rename={"id": "ID", "peer_urls": "peerURLs", "client_urls": "clientURLs"}):
+class ListedMember(Struct, rename={"id": "ID", "peer_urls": "peerURLs", "client_urls": "clientURLs"}):
     id: int
     peer_urls: list[str]
     name: str = ""  # A member that was added has neither of these until it first serves.
@@ -23,15 +23,15 @@ class Listed(Struct, rename={"id": "ID", "peer_urls": "peerURLs", "client_urls":
 
 
 class Listing(Struct):
-    members: tuple[Listed, ...]
+    members: tuple[ListedMember, ...]
 
 
 async def prepare(members: Members, via: str) -> dict[str, str]:
     """Make it safe to start behind the member at `via`, and return every member's peer URL by name."""
-    before = await members.post(via, *BARRIER, Answer, WRITE_S)
+    before = await members.post(via, *BARRIER, EtcdReply, WRITE_S)
     others = await _take_place(members, via)
     await _move_leadership(members, others)
-    after = await members.post(via, *BARRIER, Answer, WRITE_S)
+    after = await members.post(via, *BARRIER, EtcdReply, WRITE_S)
     if after.header.raft_term <= before.header.raft_term:
         raise Unavailable("the leader hasn't changed")
     mine = {member_name(members.me): peer_url(members.config.etcd_members[members.me])}
@@ -48,7 +48,7 @@ async def promote(members: Members) -> None:
         return
 
 
-async def _take_place(members: Members, via: str) -> list[Listed]:
+async def _take_place(members: Members, via: str) -> list[ListedMember]:
     """Become a member at this address, and return the others. They may be more than the settings name."""
     urls = [peer_url(members.config.etcd_members[members.me])]
     listed = (await members.post(via, "cluster/member/list", {}, Listing)).members
@@ -60,7 +60,7 @@ async def _take_place(members: Members, via: str) -> list[Listed]:
     return [member for member in listed if member is not mine]
 
 
-async def _move_leadership(members: Members, others: list[Listed]) -> None:
+async def _move_leadership(members: Members, others: list[ListedMember]) -> None:
     """A new leader has no record of how far our log reached.
 
     That record is what makes etcd panic on a shorter log, or apply writes that were never committed.

@@ -27,7 +27,7 @@ from hypersum.etcd.members import ASK_S, Members, Status
 from hypersum.protocol.config import ClusterConfig
 from hypersum.protocol.tls import Identity
 from hypersum.store.catalog import Catalog
-from hypersum.store.etcd import Answer, EtcdCatalog, TooLarge
+from hypersum.store.etcd import EtcdCatalog, EtcdReply, ReplyTooLarge
 from hypersum.store.sqlite import SqliteCatalog
 
 log = logging.getLogger(__name__)
@@ -237,7 +237,7 @@ class EtcdMember:
                     continue
                 if self.waiting:
                     # A member answers a read only once it has applied all that was committed before.
-                    await members.post(members.own_address, "kv/range", {"key": b"unused"}, Answer)
+                    await members.post(members.own_address, "kv/range", {"key": b"unused"}, EtcdReply)
                     await asyncio.to_thread(etcd_folder.give_up_suspect, self._folder)
                     self.waiting, self._failures = False, 0
                 if upkeep.is_over_quota(status) and led_at >= room_at:
@@ -249,7 +249,7 @@ class EtcdMember:
                     audit_at, self._backoff_s = monotonic() + AUDIT_EVERY_S, 0
             except Corrupt as error:
                 return f"is damaged: {error}"
-            except (Unavailable, TooLarge, OSError) as error:
+            except (Unavailable, ReplyTooLarge, OSError) as error:
                 log.info("etcd's upkeep is put off: %s", error)
         if process.returncode in (-9, -15):  # A kill says nothing of the disk.
             log.warning("etcd was killed by signal %d", -process.returncode)

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.etcd.members import WRITE_S, Members, Status
-from hypersum.store.etcd import Answer, EtcdCatalog, Json
+from hypersum.store.etcd import EtcdCatalog, EtcdReply, Json
 
 log = logging.getLogger(__name__)
 
@@ -25,10 +25,10 @@ async def audit(members: Members) -> None:
     if len(others) < 2:
         raise Unavailable("too few members serve to compare with")
 
-    async def count(revision: int) -> list[Answer]:
+    async def count(revision: int) -> list[EtcdReply]:
         everything = {"key": b"\0", "range_end": b"\0", "count_only": True, "revision": revision}
         return [
-            await members.post(at, "kv/range", everything, Answer) for at in (*others, members.own_address)
+            await members.post(at, "kv/range", everything, EtcdReply) for at in (*others, members.own_address)
         ]
 
     *theirs, ours = (answer.header.revision for answer in await count(0))

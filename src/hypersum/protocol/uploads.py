@@ -86,7 +86,7 @@ class DropUpload(Call[None], frozen=True):
     ticket: bytes
 
 
-class Head(Struct, frozen=True, array_like=True):
+class PathHead(Struct, frozen=True, array_like=True):
     """What goes with the bytes of a PUT, in its path."""
 
     folder: ClassVar[str]
@@ -102,7 +102,7 @@ class Head(Struct, frozen=True, array_like=True):
             raise HypersumError(f"the request is malformed: {error}") from None
 
 
-class PutFile(Head, frozen=True):
+class PutFile(PathHead, frozen=True):
     """Heads a small file, whose sender the node then is. The reply is the acknowledgement."""
 
     folder = "files"
@@ -112,7 +112,7 @@ class PutFile(Head, frozen=True):
     parent: Parent | None
 
 
-class PutShard(Head, frozen=True):
+class PutShard(PathHead, frozen=True):
     """Heads a shard's bytes. The reply is sealed, and says that they are synced."""
 
     folder = "shards"

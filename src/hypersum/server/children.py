@@ -23,7 +23,7 @@ from hypersum.errors import HypersumError
 from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.node.transport import peer_route
 from hypersum.protocol import api, messages, uploads
-from hypersum.server.links import Child, CountAcknowledged, Link, LinkedFollower
+from hypersum.server.links import Child, CountAcknowledged, LinkedFollower, ProcessLink
 from hypersum.server.node import BACKLOG, DISK_THREADS, ROUTINE_S, Node, start
 from hypersum.server.routes import Routes
 from hypersum.store.source import Scanner
@@ -44,7 +44,7 @@ LOCAL = (
 PR_SET_PDEATHSIG = 1
 
 
-def fork_children(node: Node, front: Link, scanner: Scanner) -> list[Child]:
+def fork_children(node: Node, front: ProcessLink, scanner: Scanner) -> list[Child]:
     """Start one for each core. Only the front returns from this."""
     front_pid, children = os.getpid(), [Child(node) for _ in range(node.me.cores)]
     for child in children:
@@ -68,7 +68,9 @@ def _tether(front_pid: int) -> None:
         signal.signal(number, signal.SIG_IGN)
 
 
-async def _serve(node: Node, front: Link, child: Child, children: Sequence[Child], scanner: Scanner) -> None:
+async def _serve(
+    node: Node, front: ProcessLink, child: Child, children: Sequence[Child], scanner: Scanner
+) -> None:
     """Turn this process's copy of the node into a child."""
     loop = asyncio.get_running_loop()
     loop.set_default_executor(ThreadPoolExecutor(DISK_THREADS, "disk"))
@@ -105,7 +107,7 @@ async def _serve(node: Node, front: Link, child: Child, children: Sequence[Child
 class _ChildRoutes(Routes):
     """Those of the connections that a child is dealt."""
 
-    def __init__(self, node: Node, scanner: Scanner, front: Link, children: Sequence[Child]) -> None:
+    def __init__(self, node: Node, scanner: Scanner, front: ProcessLink, children: Sequence[Child]) -> None:
         super().__init__(node, scanner)
         self._front, self._children = front, children
         calls = (peer_route(kind) for kind in node.handlers if kind not in LOCAL)

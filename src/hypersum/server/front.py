@@ -31,8 +31,8 @@ from hypersum.server.links import (
     POLL_S,
     Child,
     CountAcknowledged,
-    Link,
     LinkedFollower,
+    ProcessLink,
     Remember,
     SharedBlobs,
     awake,
@@ -64,7 +64,7 @@ class Front(Node):
 
     def __init__(self, config: ClusterConfig, config_dir: Path, folder: Path, me: api.Member) -> None:
         super().__init__(config, config_dir, folder, me, LinkedFollower, SharedBlobs)
-        self._link, self._children = Link(self), list[Child]()
+        self._link, self._children = ProcessLink(self), list[Child]()
         self._accepted = asyncio.Queue[socket.socket]()
         self._lost_child = False
 

@@ -44,7 +44,7 @@ class CountAcknowledged(api.Call[int], frozen=True):
     """Return the packets that a child has acknowledged."""
 
 
-class Link(Peers):
+class ProcessLink(Peers):
     """Calls to one of this node's processes, over a socket that is bound before they fork."""
 
     def __init__(self, node: Node) -> None:
@@ -84,7 +84,7 @@ class Child:
     """The front's view of a child."""
 
     def __init__(self, node: Node) -> None:
-        self.link = Link(node)
+        self.link = ProcessLink(node)
         self.dealing, self.dealt = socket.socketpair(type=socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         self.pid = self.jobs = self.acknowledged_packets = 0
         self.report: api.NodeReport | None = None
@@ -118,7 +118,7 @@ class LinkedFollower(Follower):
     """The front's passes each heartbeat on to the children's. Only the front's writes the disk's label."""
 
     children: Sequence[Child] = ()
-    front: Link | None = None
+    front: ProcessLink | None = None
 
     async def on_heartbeat(self, heartbeat: messages.Heartbeat) -> messages.Echo:
         echo = await super().on_heartbeat(heartbeat)

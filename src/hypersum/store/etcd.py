@@ -36,7 +36,7 @@ BARRIER = "kv/deleterange", {"key": b"unused"}
 Json = dict[str, Any]
 
 
-class TooLarge(HypersumError):
+class ReplyTooLarge(HypersumError):
     """The reply passes the gateway's limit."""
 
 
@@ -59,7 +59,9 @@ class Gateway:
             raise Unavailable(f"{url}: {error or type(error).__name__}") from error
         if response.status != 200:
             if b"received message larger than max" in data:
-                raise TooLarge(f"{url}: this etcd can't send a record of over 4 MiB; install 3.4.17 or newer")
+                raise ReplyTooLarge(
+                    f"{url}: this etcd can't send a record of over 4 MiB; install 3.4.17 or newer"
+                )
             raise Unavailable(f"{url}: {data[:300].decode(errors='replace').strip()}")
         return data
 
@@ -80,7 +82,7 @@ class Header(Struct):
     raft_term: int = 0
 
 
-class Answer(Struct):
+class EtcdReply(Struct):
     header: Header
     count: int = 0
 
@@ -111,24 +113,24 @@ def parse(data: bytes, kind: type[T]) -> T:
         raise Unavailable(f"etcd's reply can't be read: {error}") from error
 
 
-class Batch(Struct):
+class Fetched(Struct):
     records: dict[str, bytes]
     remaining: int  # The keys from this batch's first to the end of the range.
     succeeded: bool = False
 
 
-def _range_batch(found: Range) -> Batch:
-    return Batch(dict(unseal(pair.key[len(NAMESPACE) :], pair.value) for pair in found.kvs), found.count)
+def _range_batch(found: Range) -> Fetched:
+    return Fetched(dict(unseal(pair.key[len(NAMESPACE) :], pair.value) for pair in found.kvs), found.count)
 
 
-def _parse_range(data: bytes) -> Batch:
+def _parse_range(data: bytes) -> Fetched:
     return _range_batch(parse(data, Range))
 
 
-def _parse_txn(data: bytes) -> Batch:
+def _parse_txn(data: bytes) -> Fetched:
     txn = parse(data, Txn)
     batch = _range_batch(txn.responses[0].response_range)
-    return Batch(batch.records, batch.remaining, txn.succeeded)
+    return Fetched(batch.records, batch.remaining, txn.succeeded)
 
 
 def _span(prefix: str) -> Json:
@@ -150,14 +152,14 @@ class EtcdCatalog:
     async def _read_pages(self, prefix: str) -> dict[str, bytes] | None:
         """Return None if pages came from members that disagree, as when one has a damaged key."""
         # A plain read can be stale after a pause, before etcd 3.5.28. One at the barrier's revision can't.
-        barrier, _ = await self._hedged(*BARRIER, lambda data: parse(data, Answer))
+        barrier, _ = await self._hedged(*BARRIER, lambda data: parse(data, EtcdReply))
         span = _span(prefix) | {"revision": barrier.header.revision, "limit": FIRST_PAGE_KEYS}
         records: dict[str, bytes] = {}
         totals = set()
         while True:
             try:
                 page, _ = await self._hedged("kv/range", span, _parse_range, PAGE_BYTES)
-            except TooLarge:
+            except ReplyTooLarge:
                 if span["limit"] == 1:
                     raise
                 span["limit"] = max(1, span["limit"] // 8)

@@ -18,14 +18,14 @@ import msgspec
 from hypersum.errors import Unavailable
 from hypersum.store import sqlite_worker
 from hypersum.store.catalog import HEAD, key_range, seal, sealed_puts, unseal
-from hypersum.store.sqlite_worker import Commit, Read, Reply, Rows
+from hypersum.store.sqlite_worker import Commit, Reply, Rows, Select
 
 
 def read_file(path: Path, prefix: str) -> dict[str, bytes]:
     """Read at once in this process, as a folder's readers do. It needs no permission to write."""
     try:
         with contextlib.closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)) as database:
-            return dict(unseal(*row) for row in sqlite_worker.perform(database, Read(*key_range(prefix))))
+            return dict(unseal(*row) for row in sqlite_worker.perform(database, Select(*key_range(prefix))))
     except sqlite3.Error as error:
         raise Unavailable(f"{path}: can't read the catalog: {error}") from error
 
@@ -40,7 +40,7 @@ class SqliteCatalog:
         self._thread = ThreadPoolExecutor(1, "catalog")
 
     async def read(self, prefix: str) -> dict[str, bytes]:
-        return await asyncio.wrap_future(self._thread.submit(self._ask, Read(*key_range(prefix))))
+        return await asyncio.wrap_future(self._thread.submit(self._ask, Select(*key_range(prefix))))
 
     async def commit(
         self, *, old_head: bytes | None, new_head: bytes, puts: Mapping[str, bytes], deletes: Sequence[str]
@@ -57,7 +57,7 @@ class SqliteCatalog:
         await asyncio.wrap_future(self._thread.submit(self._disconnect))
         self._thread.shutdown()
 
-    def _ask(self, request: Read | Commit) -> dict[str, bytes]:
+    def _ask(self, request: Select | Commit) -> dict[str, bytes]:
         try:
             rows = self._ask_worker(request) if self._shared else self._ask_here(request)
         except (OSError, EOFError, sqlite3.Error) as error:
@@ -65,11 +65,11 @@ class SqliteCatalog:
             raise Unavailable(f"{self._path}: can't use the catalog: {error}") from error
         return dict(unseal(*row) for row in rows)
 
-    def _ask_here(self, request: Read | Commit) -> Rows:
+    def _ask_here(self, request: Select | Commit) -> Rows:
         self._database = self._database or sqlite_worker.connect(self._path)
         return sqlite_worker.perform(self._database, request)
 
-    def _ask_worker(self, request: Read | Commit) -> Rows:
+    def _ask_worker(self, request: Select | Commit) -> Rows:
         self._worker = self._worker or subprocess.Popen(
             [sys.executable, "-P", sqlite_worker.__file__, str(self._path)],
             stdin=subprocess.PIPE,

@@ -18,7 +18,7 @@ LENGTH_BYTES = 8
 Rows = list[tuple[bytes, bytes]]
 
 
-class Read(Struct, tag=True):
+class Select(Struct, tag=True):
     lo: bytes
     hi: bytes
 
@@ -60,8 +60,8 @@ def connect(path: Path) -> sqlite3.Connection:
     return database
 
 
-def perform(database: sqlite3.Connection, request: Read | Commit) -> Rows:
-    if isinstance(request, Read):
+def perform(database: sqlite3.Connection, request: Select | Commit) -> Rows:
+    if isinstance(request, Select):
         query = "SELECT key, value FROM catalog WHERE key >= ? AND key < ? ORDER BY key"
         return database.execute(query, (request.lo, request.hi)).fetchall()
     head = "SELECT key, value FROM catalog WHERE key = ?", (request.head_key,)
@@ -74,7 +74,7 @@ def perform(database: sqlite3.Connection, request: Read | Commit) -> Rows:
 
 
 def serve(path: Path) -> None:
-    decoder = msgspec.msgpack.Decoder(Read | Commit)
+    decoder = msgspec.msgpack.Decoder(Select | Commit)
     database = None
     try:
         while True:

@@ -44,7 +44,7 @@ _own = threading.local()  # A worker's site.
 
 
 @dataclass(frozen=True)
-class Counting:
+class FileCount:
     """The job of counting one capture, which is read where it lies."""
 
     path: Path
@@ -91,7 +91,7 @@ class Crew(_WorkerSite):
             self._pool = ProcessPoolExecutor(processes, context, _start_process, (root, *self._lifeline))
             self._pool.submit(int)  # The first job starts them all.
 
-    async def take(self, job: Counting) -> Segment:
+    async def take(self, job: FileCount) -> Segment:
         """Count a file and store its leaves."""
         segment = await self._run(partial(_read, job))
         self._uploads.add(segment.upload)
@@ -103,7 +103,7 @@ class Crew(_WorkerSite):
         path, census = Path(os.fsdecode(receipt.path or b"")), receipt.census
         if not path.is_file() or await self._run(partial(_old_digest, path)) != (census.digest, census.size):
             raise NotFound(f"{receipt.name} has changed since `build` read it")
-        return await self.take(Counting(path, receipt.tap, receipt.name, self._sample_stride, 1))
+        return await self.take(FileCount(path, receipt.tap, receipt.name, self._sample_stride, 1))
 
     async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
         assert prefix
@@ -181,7 +181,7 @@ def _start_process(root: Path, lifeline: Connection, parents_end: Connection) ->
     _settle_in(root)
 
 
-def _read(job: Counting) -> Segment:
+def _read(job: FileCount) -> Segment:
     async def count(size: int, *, may_grow: bool) -> Segment:
         packer = Packer(f"{CAPTURES}/{(upload := new_owner(0))}", partial(_own.site.save, durable=True))
         with open_start(job.path, size, may_grow=may_grow) as file:
