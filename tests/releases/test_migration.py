@@ -28,7 +28,7 @@ from tests.capture import forms
 from tests.client.commands import COMMAND, Traffic, cells_of, json_lines, run, wait_for, write
 from tests.releases import history
 from tests.releases.history import DELETED, EXPIRED, MISCOUNTED, NEXT, UNPUBLISHED
-from tests.releases.stores import make_blank_cluster
+from tests.releases.stores import SETTINGS, make_blank_cluster
 
 MIDNIGHT = forms.bulk_cells(history.SECONDS, history.SOURCES)
 
@@ -228,3 +228,20 @@ def test_nothing_is_given_up_that_an_absent_node_may_have(stopped):
     store = check_cluster(stopped)
     assert all(receipt.stored for receipt in Cluster(store).receipts(UNPUBLISHED))
     run("rebuild", UNPUBLISHED, "--store", store)
+
+
+def test_published_captures_that_find_no_room_expire_and_are_not_called_lost(stopped):
+    fillers = [Path(node.dir, "blobs", NEXT, f"1-{0:016}.filler") for node in local.read_nodes(stopped)]
+    for filler in fillers:
+        with write(filler, b"").open("r+b") as file:
+            file.truncate(9 * 10**7)
+    nodes = local.up(stopped, settings=replace(SETTINGS, disk_bytes=10**8)).nodes
+    wait_for(lambda: any(f"{MISCOUNTED} is migrated" in Path(n.log).read_text() for n in nodes), "its turn")
+    local.down(stopped)
+    for filler in fillers:
+        filler.unlink()
+    store = local.up(stopped).client_file
+    assert [receipt.stored for receipt in Cluster(store).receipts(MISCOUNTED)] == [None] * 3
+    assert cells_of(store, MISCOUNTED).total() == 2600
+    assert "no longer kept" in run("rebuild", MISCOUNTED, "--store", store, code=1).err
+    wait_for(lambda: not subprocess.run([*COMMAND, "health", "--store", store]).returncode, "full redundancy")
