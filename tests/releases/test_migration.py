@@ -26,6 +26,7 @@ from hypersum.store.format1 import OldDay
 from hypersum.store.sqlite import read_file
 from tests.capture import forms
 from tests.client.commands import COMMAND, Traffic, cells_of, json_lines, run, wait_for, write
+from tests.faults.captures import as_pcapng
 from tests.releases import history
 from tests.releases.history import DELETED, EXPIRED, MISCOUNTED, NEXT, UNPUBLISHED
 from tests.releases.stores import SETTINGS, make_blank_cluster
@@ -94,6 +95,9 @@ def test_uploads_are_compared_with_expired_receipts_by_the_old_digest(stopped):
 
     assert json_lines(send("same.pcap", forms.COMPRESSORS["zstd"](traffic.pcap(600))))[0]["duplicate"]
     assert "no longer kept to compare with" in send("early.pcap", traffic.pcap(450), code=1).err
+    for packets in 300, 600:
+        copy = as_pcapng(traffic.pcap(packets))
+        assert "no longer kept to compare with" in send(f"{packets}.pcapng", copy, code=1).err
     assert Cluster(store).call(api.GetDay(EXPIRED)).receipts == 2
     assert json_lines(send("grown.pcap", traffic.pcap()))[0]["new_packets"] == 400
     run("publish", EXPIRED, "--store", store)

@@ -80,9 +80,8 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger]], epoch: int) -> D
             elif index >= day.expired and not offer.whole[equal.upload]:
                 relocations[name] = index, segment.within(name)
             continue
-        others = [
-            (index, ledger.receipts[index].segment) for index in ledger.relatives(segment, offer.old_head)
-        ]
+        related = {*ledger.relatives(segment, offer.old_head), *ledger.old_lookalikes(segment)}
+        others = [(index, ledger.receipts[index].segment) for index in sorted(related)]
         if unseen := [(index, other) for index, other in others if other.key not in shared]:
             relatives |= {other.key: other for index, other in unseen if index >= day.expired}
             relatives = {other.key: other.expired() for _, other in unseen} | relatives

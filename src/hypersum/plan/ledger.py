@@ -11,8 +11,9 @@ from bisect import insort
 from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 
+from hypersum.capture.census import HourCount
 from hypersum.capture.pieces import SHARED_START
-from hypersum.plan.receipt import VOID, Receipt, Segment
+from hypersum.plan.receipt import VOID, Receipt, Segment, join_hours
 
 ROTATION_S = 2  # A tap's consecutive files may share this much time.
 MAX_OVERLAPS = 3  # Named in one receipt.
@@ -94,6 +95,27 @@ class Ledger:
             if not start or other.start in (start, b"")
         ]
 
+    def old_lookalikes(self, segment: Segment) -> list[int]:
+        """Return the indexes of those known only by their bytes, of which a segment may be a conversion.
+
+        They have as many packets as it has, and in each hour the same cells and first and last second.
+        """
+        if not self.has_old or segment.parent or segment.end < SHARED_START:
+            return []
+        own = _outline(hour for piece in segment.pieces for hour in piece.census.hours)
+
+        def looks_alike(index: int) -> bool:
+            """A file that had grown has its hours in several receipts."""
+            parts = (
+                self.receipts[at] for at in self.family(self.receipts[index].segment.head) if at <= index
+            )
+            return set() < _outline(hour for part in parts for hour in part.hours) <= own
+
+        olds = (index for index, other in enumerate(self.receipts) if other.segment.old)
+        return [
+            index for index in olds if self.receipts[index].segment.end == segment.end and looks_alike(index)
+        ]
+
     def first_new(self, segment: Segment) -> int:
         """Return where the own packets begin of a segment that comes after all these."""
         shared = {fact.other: fact.shared for fact in segment.comparisons}
@@ -160,6 +182,10 @@ class Ledger:
         others = (self.receipts[index].segment for index in indexes)
         names = (other.name for other in others if other.head != receipt.segment.head)
         return tuple(dict.fromkeys(names))[:MAX_OVERLAPS]
+
+
+def _outline(hours: Iterable[HourCount]) -> set[tuple[int, int, int, int]]:
+    return {(hour.packets, hour.fingerprint, hour.first_s, hour.last_s) for hour in join_hours(hours)}
 
 
 class _Counted:
