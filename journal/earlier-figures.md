@@ -269,7 +269,7 @@ After each episode the cluster must return to full redundancy by itself, which i
 | `--scenario rounds --count 300` | None | 1,954 | 436 | 360 | | None |
 
 Disk use stays small over those 300 rounds. Less 6 kB for each receipt, which is kept for good, blobs took 5.2 MB in the middle third and 5.9 MB in the last.
-etcd's three members took 22 MB by then. [They level off later](operations.md#room-for-the-catalog).
+etcd's three members took 22 MB by then. [They level off later](../docs/operations.md#room-for-the-catalog).
 
 `python -m tests.simulation TIER 0 500` broke no promise in any of `rounds`, `nodes`, `losses`, `restores` and `drains`, which is 2,500 schedules.
 
