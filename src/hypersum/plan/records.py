@@ -28,6 +28,8 @@ class Versioned(msgspec.Struct):
 def decode_manifest(data: bytes) -> Manifest:
     if (found := decode(data, Versioned).format) > FORMAT_VERSION:
         raise HypersumError(f"the manifest has format {found}, from a newer hypersum: upgrade this one")
+    if found < FORMAT_VERSION:
+        raise HypersumError(f"the manifest has format {found}, from an older hypersum: upgrade its cluster")
     return decode(data, Manifest)
 
 
