@@ -14,7 +14,7 @@ from hypersum.control.state import TOKENS
 from hypersum.plan import records
 from hypersum.plan.changes import Changes
 from hypersum.plan.day import Day
-from hypersum.plan.receipt import Receipt
+from hypersum.plan.receipt import Receipt, Segment
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store import layout
 from hypersum.store.journal import Batch
@@ -80,7 +80,7 @@ def _by_day(entries: Mapping[str, bytes]) -> dict[str, dict[str, bytes]]:
 
 
 def _merge_day(name: str, versions: Sequence[Mapping[str, bytes]]) -> dict[str, bytes]:
-    key, prefix = layout.day_key(name), layout.receipts_prefix(name)
+    key, prefix, resent = layout.day_key(name), layout.receipts_prefix(name), layout.resent_prefix(name)
     days = [records.decode(entries[key], Day) if key in entries else Day(name) for entries in versions]
     # A history with a gap may have a day without some of its receipts, which then can't be numbered.
     sound = [
@@ -107,6 +107,12 @@ def _merge_day(name: str, versions: Sequence[Mapping[str, bytes]]) -> dict[str, 
         ):
             if (receipt := records.decode(value, Receipt)).epoch >= day.deleted:
                 merged[f"{ORPHAN_RECEIPTS}{name}/{receipt.epoch:020}-{receipt.segment.upload}"] = value
+        for value in (
+            value for k, value in entries.items() if k.startswith(resent) and merged.get(k) != value
+        ):
+            if other.deleted == day.deleted:  # It sorts after the receipts, whose bytes it may replace.
+                copy = Receipt(records.decode(value, Segment), day.deleted, 0, (), ())
+                merged[f"{ORPHAN_RECEIPTS}{name}/resent-{copy.segment.upload}"] = records.encode(copy)
         if other.archived and other.deleted == day.deleted and other.newest not in day.snapshots:
             merged[f"{ORPHAN_DAYS}{name}/{records.digest(entries[key]).hex()}"] = entries[key]
     return merged

@@ -216,11 +216,14 @@ async def _uncompacted(index: DayIndex, pieces: Pieces, orphans: Sequence[Receip
 
 
 async def _take_in(index: DayIndex, pieces: Pieces, receipt: Receipt) -> bool:
-    [day] = receipt.segment.days
+    [day] = (segment := receipt.segment).days
     for _ in range(ORPHAN_TRIES):
         try:
-            if (await index.ledger(day)).index_of(receipt.segment.key) is None:
-                await admit(receipt.segment, pieces, lambda offer: index.offer(replace(offer, restored=True)))
+            at = (ledger := await index.ledger(day)).index_of(segment.key)
+            # One that the day has already may have healed a loss, so its bytes must not be dropped.
+            other_bytes = at is not None and ledger.receipts[at].segment.upload != segment.upload
+            if at is None or (other_bytes and await pieces.is_whole(segment)):
+                await admit(segment, pieces, lambda offer: index.offer(replace(offer, restored=True)))
             return True
         except (Refused, NotFound, Corrupt):
             break
