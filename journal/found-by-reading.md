@@ -1,27 +1,46 @@
-# What reading found that the fault runs didn't
+# Found by reading
 
-After some 700 injected faults had given no wrong answer, the code was read for ways to lose or miscount packets. Each of these
-was reproduced before it was fixed, unless it says otherwise, and each has a test.
+The data path and the control plane were rewritten together, and their tests passed. We then read `plan`, `store`, `work`, `control`, `node`,
+`protocol`, `client` and `server` from end to end, looking for wrong counts, losses, endless waits and what a token shouldn't allow.
 
-| What went wrong | Why the fault runs missed it | Fix |
+Reading found no wrong count. It missed one that the simulation found in the same hour: a round's second try reused recounted pieces by their index, though
+a re-send had replaced them. Most of what it did find lay where one part relies on another's habits, and needs a loss or a lie to show.
+
+## Mended
+
+Each has a test that failed before the change.
+
+| Fault | Cause | Now |
 | --- | --- | --- |
-| `cluster restore` with 3 of 12 nodes up said "Restored". When the others returned, their blobs were garbage, and the day was published with 6 of its 24 acknowledged captures | The runs restore with at most one node away | Each disk remembers how many nodes were in service. More than two absent need `--without` |
-| A growing file was told to skip the packets of a shorter version whose receipt wasn't committed. After a change of coordinator, the shorter would skip them too | It needs both offers and a failover within one commit | Every verdict waits for a commit, not only an acknowledgement |
-| `build` counts a growing file twice, the second time with a skip. A file rewritten in between was counted twice or in part | `build` has no fault runs | If the digest has changed, the skip must come out the same, or the file is refused |
-| `build --out` or `node --dir` in a folder with a `drafts` folder deleted all of it, and `build` would write into a cluster's folder | Tests start in empty folders | Drafts have a suffix of their own. Each command refuses the other's folder |
-| An expired capture that crosses midnight, sent again into a deleted second day, was listed as kept while nothing kept its blobs | No tap sends to a deleted day | Its first day keeps it again |
-| A tap that sent its last file and signed off during a round wasn't named as unsigned, though the manifest lacked that file (not reproduced on a cluster) | The checker asks only that silent taps are named | A sign-off counts if it came before the cutoff, or if no file of that tap came after |
-| A blob on a bad sector stayed in the inventory, and passed for a copy | The runs flip bits, and never fail a read | `EIO` quarantines it |
+| One lost archive of format 1 halted the whole cluster for ever | The migration retried every error | That day keeps its matrix, is reported as damaged, and can be deleted |
+| A lost tile of format 1 stopped every repair and deletion | It kept node ids where audits expect slots. With numeric ids, as in our tests, it made a placement group without a name instead | It gets slots and keeps its name, so a copy that turns up is used |
+| A day with a lost capture of format 1 could be neither published nor salvaged | Rounds distrusted leaves that lie in slots, and no audit knew of the capture | It is migrated as an ordinary lost upload, and its leaves count |
+| An expired day with a lost manifest could not be deleted | Its snapshot was dropped, so nothing was known to be lost | The snapshot stays, and is reported |
+| The migration gave up a capture that an absent node had | It goes on without two nodes, and an earlier loss made that three | It waits, and names the nodes |
+| A restore could drop the only whole copy of a capture | A side history's re-send was skipped if the main one had the receipt | It is offered again by the ordinary rule |
+| A restore's term could fail to end | Python 3.11's `wait_for` loses a cancellation that comes with its event, and heartbeats used it | One helper does all such waits with `asyncio.timeout` |
+| No file of several pieces could be rebuilt after a change of the counting rule or of ISA-L | A stored carry of another version was an error. The rebuild that a new rule starts would never have ended | Such a carry is made again, like a lost one |
+| A reader could feed native code a decoder state of its own making | Only jobs checked a carry's name, and too loosely. The recount call didn't | The one place that opens a piece takes only names that nodes alone write |
+| Receipts of over 16 MiB ended the coordinator's term at every retry | Each of a file's days records all its stripes, and one commit holds them all | The file is refused |
+| A tap could fill the coordinator's memory | Every day that an append's parent named was loaded, and never evicted | Only days that exist are loaded |
 
-## The restore
+These were mended without a failing test. Repairs stopped while the journal couldn't be written, since the wrong exception was caught. A receipt of format 1 that
+added nothing would have crashed a restore. An upload could name one slot twice. Captures that a full cluster lets go during the migration were not marked as expired.
+`isal` had no upper bound, though we rely on the layout of one of its structures.
 
-The first idea was to halt again whenever a node turns up that the restore didn't see. But one machine that is away during a restore
-is a tolerated fault, and its return would then stop the cluster. The roster can't say who is absent either, since without a backup
-it holds only the nodes that have joined. One number on every disk works with or without a backup. Its cost is that a restore with
-a whole zone away needs `--without`, though it would lose nothing.
+For the absent node we weighed going on against waiting. Going on keeps the cluster's stop short, but the janitor deletes the old blobs as soon as their node is back.
+Waiting happens only after a third loss, and an empty folder under the node's id ends it.
 
-## A check that had been loosened
+## Left as they are
 
-A shorter file that arrives after its longer self adds no packet, so its receipt names only its first day, and it expired before its
-second day was published. No packet was at risk, and the checker was changed to allow it. But the promise is about the capture,
-and the new check accepted strictly more than the old. The old one is back, and such a file now waits for its relatives' days.
+- A tap that still has its ticket can put other bytes under one of its own shards' names, on another node or in a race with the first. Reads check the receipt's
+  checksum, so no count is wrong. But audits check only a blob's own trailer, so that capture can have less redundancy than they report. Repairs would have to carry checksums.
+- Carries that are made again aren't stored. After a change of the counting rule, each piece walks all the pieces before it, so a file of n pieces costs about n/2 times as much.
+- If a day of format 1 has lost its archive, the files acknowledged after its last snapshot are dropped with a warning. Nothing can say which of their packets are new.
+- A re-send of a lost capture of format 1 that is already published is acknowledged as a duplicate, and doesn't replace it.
+
+## Structure
+
+A search for repeated lines found only lists of fields and imports. Reading found one timed wait written nine times and one listing of the disks written twice, and each is now one function.
+One circle of imports ran through `analysis/view.py`, and `tests/test_layers.py` now refuses any. Twelve classes that shared a name with another were renamed.
+About thirty names are still used twice, mostly once in `analysis` and once below it.
