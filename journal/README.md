@@ -24,6 +24,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [console](console.md) | The console uses bearer tokens and pins each page to a version, so revocation needs no code of its own and a page never mixes versions |
 | [control-majority](control-majority.md) | A majority of control nodes restarts the catalog after 15 s, so an outage that used to wait for an operator ends in 17 to 19 s |
 | [control-plane](control-plane.md) | The coordinator works in short turns and sends only changes, so at 2,000 simulated nodes it no longer stalls for long enough to be replaced |
+| [drill](drill.md) | `drill`, `packets` and windows run as jobs beside the pieces, and pass large results through scratch on the nodes. The reader adds up `--tap` |
 | [earlier-figures](earlier-figures.md) | The benchmarks of releases up to 0.4.0, with the runs that failed |
 | [etcd-gate](etcd-gate.md) | A supervisor doubts etcd's disk at every start, since plain etcd lost a write in 4 of 5 trials with an old disk. [control-majority](control-majority.md) has replaced its rule for starting |
 | [etcd-growth](etcd-growth.md) | etcd's files level off by themselves over a year's receipts, so they get no routine defragmenting |

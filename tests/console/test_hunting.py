@@ -219,7 +219,7 @@ def test_an_address_leads_to_its_ports_and_bytes(browser, running):
     found = [[*row[:3], *row[-2:]] for row in rows(browser, ".drill")]
     assert found == [[OTHER, "253", "\u2013", "3,400", "100"], [SERVER, "253", "\u2013", "1,802", "53"]]
     assert texts(browser, ".drill tbody a") == [OTHER, SERVER]
-    enter(browser, "by", "hour,tap")
+    enter(browser, "fields", "hour,tap")
     wait_for(browser, ".drill tbody", "T09tap")
     assert [(*row[:2], row[-1]) for row in rows(browser, ".drill")] == [
         (f"{TUESDAY}T07", "tap", "103"),
@@ -227,4 +227,4 @@ def test_an_address_leads_to_its_ports_and_bytes(browser, running):
     ]
     enter(browser, "port", "99999")
     wait_for(browser, ".drill-by .mistake", "0 to 65535")
-    assert link(browser).items() >= {"src": "10.0.0.3", "by": "hour,tap"}.items()
+    assert link(browser).items() >= {"src": "10.0.0.3", "fields": "hour,tap"}.items()

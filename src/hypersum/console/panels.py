@@ -84,7 +84,7 @@ def one_host(view: View, query: Query) -> object:
 
 
 def drilled(view: View, query: Query) -> object:
-    days, by = view.selection.days, read(query, "by", parse_fields) or parse_fields("")
+    days, by = view.selection.days, read(query, "fields", parse_fields) or ("proto", "dport")
     options = {"proto": "proto", "port": "port", "from": "start", "to": "end"}
     for field, option in options.items():  # One by one first, so that a mistake names its field.
         read(query, field, lambda text: Conditions.parse(days, **{option: text}))  # noqa: B023

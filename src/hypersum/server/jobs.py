@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 from collections.abc import Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, contextmanager, suppress
@@ -30,6 +31,8 @@ class Jobs:
     async def run(self, query: str, job: bytes) -> bytes:
         if (run_job := self._node.run_job) is None:
             raise Unavailable(f"node {self._node.me.id} runs no readers' jobs")
+        if not re.fullmatch("[0-9a-f]{16}", query):
+            raise HypersumError("a job's query is named by 16 hexadecimal digits")
         site = _Site(self._node, query)
         try:
             return await asyncio.wrap_future(self._threads.submit(site.run, run_job, job))

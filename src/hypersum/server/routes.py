@@ -89,7 +89,7 @@ class Routes:
         add("POST", "/v1/captures", "read", self._download)
         add("GET", "/v1/blobs/{day}/{name}", "read", self._read)
         add("POST", "/v1/scan", "read", self._scan)
-        add("POST", "/v1/jobs/{query:[0-9a-f]{16}}", "read", self._job)
+        add("POST", "/v1/jobs/{query}", "read", self._job)
         add("GET", "/v1/metrics", "read", self._metrics)
         add("*", "/{anything:.*}", "read", self._unknown)
         return app

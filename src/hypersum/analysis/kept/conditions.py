@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, timedelta
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Annotated
 
 import numpy as np
@@ -72,10 +72,13 @@ class Conditions(Struct, frozen=True, dict=True):
         return marks
 
 
-def time_text(time_us: int, unit: str = "microseconds") -> str:
-    """Write a time in UTC, to the `hours`, `minutes`, `seconds` or `microseconds`."""
-    text = (datetime(1970, 1, 1) + timedelta(microseconds=time_us)).isoformat(timespec=unit)
-    return text + "Z" * unit.endswith("seconds")
+@lru_cache(maxsize=DAY_S)
+def second_text(second: int) -> str:
+    return (datetime(1970, 1, 1) + timedelta(seconds=second)).isoformat()
+
+
+def time_text(time_us: int) -> str:
+    return f"{second_text(time_us // 10**6)}.{time_us % 10**6:06}Z"
 
 
 def _words(items: Items) -> list[str]:

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from hypersum.analysis.kept import groups
-from hypersum.analysis.kept.conditions import PROTOCOLS, Conditions, time_text
+from hypersum.analysis.kept.conditions import PROTOCOLS, Conditions, second_text, time_text
 from hypersum.analysis.kept.groups import (
     FIELDS,
     RANKED_WORDS,
@@ -26,6 +26,7 @@ from hypersum.analysis.kept.groups import (
 from hypersum.analysis.kept.jobs import Run
 from hypersum.analysis.kept.reading import start, twice_if_need_be
 from hypersum.analysis.kept.sites import Here
+from hypersum.analysis.notation import address_text
 from hypersum.analysis.view import View
 from hypersum.capture.cursor import TRANSPORT_MASK, TRANSPORT_SHIFTS
 from hypersum.errors import HypersumError, InvariantError
@@ -123,22 +124,37 @@ def _fetched(site: Here, run: Run, step: int) -> Iterator[list[int]]:
 
 
 def _namer(group: Group, taps: Sequence[str]) -> Callable[[list[int]], dict[str, Any]]:
-    def field(name: Field, row: list[int]) -> str | int | None:
-        if name in TRANSPORT_SHIFTS:
-            value = (row[7] >> TRANSPORT_SHIFTS[name] & TRANSPORT_MASK) - 1
-            return None if value < 0 else PROTOCOLS.get(value, str(value)) if name == "proto" else value
-        if name == "tap":
-            return taps[row[6] >> TAP_SHIFT]
-        if name in ("hour", "minute"):
-            return time_text(row[6] % (1 << TAP_SHIFT) * 60 * 10**6, f"{name}s")
-        if row[1] == Section.UNADDRESSED:
-            return "unaddressed" if name == "src" else reason_text(row[2])
-        key = b"".join(word.to_bytes(8) for word in row[2 : 3 if row[1] == Section.SRC4 else 6])
-        half = len(key) // 2
-        return group.rollup.src.text(key[:half]) if name == "src" else group.rollup.dst.text(key[half:])
+    fields = [(name, _reader(name, group, taps)) for name in group.by]
 
     def named(row: list[int]) -> dict[str, Any]:
-        values = zip(VALUES, (row[8], row[9], time_text(row[10]), time_text(row[11])), strict=True)
-        return {name: field(name, row) for name in group.by} | dict(values)
+        found: dict[str, Any] = {name: read(row) for name, read in fields}
+        found.update(packets=row[8], bytes=row[9], first=time_text(row[10]), last=time_text(row[11]))
+        return found
 
     return named
+
+
+def _reader(name: Field, group: Group, taps: Sequence[str]) -> Callable[[list[int]], str | int | None]:
+    """Return what reads one field from a ranked row."""
+
+    def transport(row: list[int]) -> str | int | None:
+        value = (row[7] >> TRANSPORT_SHIFTS[name] & TRANSPORT_MASK) - 1
+        return None if value < 0 else PROTOCOLS.get(value, str(value)) if name == "proto" else value
+
+    def address(row: list[int]) -> str:
+        if row[1] == ipv4:
+            return address_text((row[2] >> 32 * is_src & 0xFFFFFFFF).to_bytes(4), lengths.v4)
+        if row[1]:
+            high, low = row[2:4] if is_src else row[4:6]
+            return address_text((high << 64 | low).to_bytes(16), lengths.v6)
+        return "unaddressed" if is_src else reason_text(row[2])
+
+    if name in TRANSPORT_SHIFTS:
+        return transport
+    if name == "tap":
+        return lambda row: taps[row[6] >> TAP_SHIFT]
+    if name in ("hour", "minute"):
+        end = len("2027-01-04T14" if name == "hour" else "2027-01-04T14:03")
+        return lambda row: second_text(row[6] % (1 << TAP_SHIFT) * 60)[:end]
+    is_src, lengths, ipv4 = name == "src", group.rollup.rows(name == "dst"), int(Section.SRC4)
+    return address

@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import asdict
 
 from hypersum.analysis.kept import shapes
-from hypersum.analysis.kept.conditions import Conditions, time_text
+from hypersum.analysis.kept.conditions import Conditions, second_text
 from hypersum.analysis.kept.jobs import Run
 from hypersum.analysis.kept.reading import start, twice_if_need_be
 from hypersum.analysis.kept.shapes import AddBlock, AddTiles, Block, KeepKeys, Measure, Shape
@@ -92,7 +92,7 @@ def windows(view: View, sizes: Sequence[int], *, degrees: bool = False) -> Itera
         if shape.packets != size and measure.min_packets <= 1:
             raise InvariantError(f"{tap}: a window of {size:,} packets adds up to {shape.packets:,}")
         laws = dict(zip(NAMES, map(fitted, shape.histograms), strict=True)) if degrees else {}
-        first, last = (time_text(second * 10**6, "seconds") for second in seconds)
+        first, last = (second_text(second) + "Z" for second in seconds)
         yield Window(tap, size, index, first, last, shape.stats, laws)
 
 

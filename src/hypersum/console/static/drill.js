@@ -6,12 +6,12 @@ import { FIRST_ROWS, list } from "./lists.js";
 
 const USUAL = "proto,dport";
 const FIELDS = {
-  by: ["By", "src,dst,sport,dport,proto,tap,hour,minute"],
+  fields: ["By", "src,dst,sport,dport,proto,tap,hour,minute"],
   proto: ["Protocols", "tcp,udp"], port: ["Ports", "53,1024-2047"], from: ["From", "14:03"], to: ["To", "14:05"],
 };
 
 export function drillView(state, { panel }) {
-  const asked = { ...state, by: state.by || USUAL };
+  const asked = { ...state, fields: state.fields || USUAL };
   const sort = state.sort === "bytes" ? "bytes" : "packets";
   const load = (n) => panel("drill", { ...Object.fromEntries(Object.keys(FIELDS).map((name) => [name, asked[name]])), sort, n });
   const form = (error) => h("form", { class: "filters drill-by", onsubmit: submitTo(state) },

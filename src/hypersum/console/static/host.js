@@ -15,7 +15,7 @@ export function hostView(state, { panel }) {
     const series = (field, unit, end) => hourBars(hours.map((hour) => hour[field]), unit,
       { height: 110, link: (hour) => hunt(end, { hour }) || null, chosen: chosenHours(state.hour) });
     const explore = (text, end) => hunt(end) ? h("a", { class: "button", href: hunt(end) }, text) : null;
-    const drill = (end, by) => hunt(end) && h("footer", {}, h("a", { class: "button", href: hunt(end, { view: "drill", by }) }, "Ports and bytes"));
+    const drill = (end, fields) => hunt(end) && h("footer", {}, h("a", { class: "button", href: hunt(end, { view: "drill", fields }) }, "Ports and bytes"));
     const peers = (key, end) => list(state, `${host.address}-${key}`, { address: end, value: "packets" },
       (n) => ask({ n }).then((found) => ({ entries: found[key] })), Promise.resolve({ entries: host[key] }));
     const { sent, destinations, received, sources } = host.total;
