@@ -2,7 +2,9 @@
 
 The coordinator has one core, and is deposed if its loop stands still for 2 s. `python -m bench.control_plane` runs the real coordinator and leads on
 virtual time, among workers that only keep sizes. Times are CPU seconds of single runs on a busy machine, and the same step varied by up to half.
-They leave out TLS and HTTP. Every run has 60,000 receipts.
+They leave out TLS and HTTP. Those runs have 60,000 receipts.
+
+Down to [With pieces and groups](#with-pieces-and-groups), the figures are those of release 0.4.0 and before.
 
 ## The first stalls
 
@@ -53,7 +55,7 @@ altogether, since it turns collection off so that one simulated node doesn't pay
 The audit ran on the node's compute thread. On a one-core coordinator there is only one, and a close's planning would have queued behind it for 2 to 11 s.
 It now runs on the loop in short stretches, and rests between them during a close. That costs up to twice the CPU.
 
-## Left
+## Left by 0.4.0
 
 | What grows | Measured | What would remove it |
 | --- | --- | --- |
@@ -65,3 +67,41 @@ It now runs on the loop in short stretches, and rests between them during a clos
 | The day's receipts: each close adds up all of them to check the sum | 0.3 s | Running totals, at the price of a less independent check |
 | The day's blobs: an audit visits each | 2.4 s, and 12 s with a zone given up on | Auditing by group |
 | Nodes × days: after any node restarts, every kept day is audited again | Not measured: the benchmark has one day | Asking only that node's group |
+
+## With pieces and groups
+
+A day is now 11,520 receipts with about 190,000 pieces, each with a leaf. The janitor, the balancer and the journal run for real, and the stand-ins keep
+what they are told to. In the whole day's round only the first band reads each leaf by itself. The load average was 45 to 130, and the same step
+took 31 to 58 s of CPU in different runs. Both runs came before nodes summed their own leaves ([rebuild.md](rebuild.md)).
+
+| Step, and the coordinator's cost | 2,000: CPU s | Stall s | Its MB | All nodes' MB | 20,000: CPU s | Stall s | Its MB | All nodes' MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| All nodes join | 6.8 | 0.09 | 52 | 824 | 113 | 0.60 | 2,692 | 81,094 |
+| Heartbeats, 5 s | 0.4 | 0.01 | 7 | 13 | 4.4 | 0.07 | 72 | 133 |
+| One more node joins | 0.2 | 0.05 | 2 | 4 | 4.2 | 0.53 | 22 | 86 |
+| The day's files are placed and recorded | 40 | 0.18 | 355 | 216 | 85 | 0.59 | 632 | 710 |
+| The whole day in one round | 7.9 | 0.42 | 349 | 340 | 8.0 | 0.42 | 541 | 516 |
+| A close | 0.4 | 0.10 | 17 | 33 | 1.3 | 0.34 | 28 | 132 |
+| 40 taps send every 5 s, for 30 s | 18 | 0.68 | 458 | 667 | 57 | 1.71 | 1,101 | 3,943 |
+| A failover, to its first close | 1.9 | 0.21 | 170 | 134 | 6.6 | 0.65 | 236 | 299 |
+| The audits after that | 19 | 0.92 | 198 | 274 | 45 | 1.62 | 709 | 3,029 |
+| A zone is down, 10 s | 9.4 | 0.05 | 44 | 81 | 25 | 0.87 | 128 | 661 |
+| It is given up on, and repaired | 104 | 1.13 | 1,771 | 3,183 | Stopped unfinished | | | |
+
+The failover's 38 GB are gone, since view numbers now outlast a term. The runs showed these too:
+
+| What grew | Before | After | Change |
+| --- | --- | --- | --- |
+| Bands × leaves, in planning | Nine million entries at 2,000 nodes | 3.7 s for all the planning | The leaves are encoded once, and a band gets its own samples |
+| Nodes × nodes, in evening out disks | Each move looked at every disk, and 20,000 nodes didn't finish in ten minutes | Not timed: the benchmark's disks now hold earlier days, so nothing moves | The fullest come from the sorted lists |
+| Tasks × tasks, in a lead | Sorting the finished tasks' times was up to 46% of the process | Not in the profile | They are kept sorted |
+| Commits in a close | 86 in a row, at 200 nodes | 11, at 2,000 | Deletions of leases share commits |
+| Groups, and nodes, for each batch of the journal | 11% and 22% of the process while files came | Not timed | The ranking is kept for each layout, and nodes are counted only if copies are few |
+
+| Left | What would remove it |
+| --- | --- |
+| Nodes × nodes: at a founding every node gets the whole view, several times | Giving a node only its own groups |
+| The janitor is about half of the coordinator's work while taps send. It reads each new snapshot whole, and visits every blob of the newest section | Reading only the pages that changed |
+| Repairing a zone lists whole disks again for each batch of groups | Surveys by group |
+| A failover reads the day's receipts, about 150 MB, before its first acknowledgement | Compressed lists, or a standby that follows them |
+| Each heartbeat brings every node's whole report | Reports only when they change |

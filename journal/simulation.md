@@ -70,9 +70,13 @@ Porting the old scenarios found about as much as new seeds did. The rewrite had 
 | `nodes` 73, 167 | The third piece that one disk lost ended the upload with a 404 or a 502 | Lost pieces are sent again |
 | `drains` 147 | A file was refused for good, because its relative's bytes were replaced during the comparison | It is refused only if a second offer names the same bytes |
 | `live` 2 | **A version went back, and nothing halted.** The catalog lost less than one heartbeat of commits, so no node knew of them | A journal blob's name has its term, so its three holders are witnesses |
+| `drains` 18 | **A wrong count that passed the round's check.** A later try of a rebuild reused recounted pieces by index, though a re-send had replaced the bytes with ones cut elsewhere | They go by upload, and each receipt's total is checked |
 | `live` 254 | A restore marked every day as doubtful, over appends that had been compacted and had expired | They are matched by tap, name, range and time |
 
 My first fix for the salvage kept the last whole snapshot as the base. That still lost a capture which only a salvage had added.
+
+The wrong count showed in only 4 of 70 runs of its seed, because replay had stopped being exact: a sender cancelled its jobs in the order of a set,
+and that followed addresses in memory. Futures now hash by their number too.
 
 One refusal remains by design. If a catalog goes back by less than a heartbeat, three sound disks may have seen nothing that it lacks, and can't be told from
 disks that went back with it. The `sets` and `live` tiers then pass `--without`, and the judge still demands everything.
