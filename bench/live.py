@@ -130,15 +130,17 @@ def run_taps(args: argparse.Namespace) -> dict[str, Any]:
             )
             stack.enter_context(watcher)
             stack.callback(watcher.kill)
-            watchers.append(watcher.pid)
+            watchers.append(watcher)
             writer = write(plan, tap, folder)
             due[writer] = next(writer)
         while due:
             writer = min(due, key=due.__getitem__)
             time.sleep(max(0, due[writer] - time.time()))
+            if ended := [watcher.returncode for watcher in watchers if watcher.poll() is not None]:
+                raise RuntimeError(f"watchers have ended, with {ended}")
             late_s = max(late_s, time.time() - due[writer])
             if not used and due[writer] >= args.at + WARM_S:
-                used = {pid: cpu_s(pid) for pid in watchers}
+                used = {watcher.pid: cpu_s(watcher.pid) for watcher in watchers}
             due[writer] = next(writer, 0)
             due = {writer: at_s for writer, at_s in due.items() if at_s}
         shares = [(cpu_s(pid) - before) / (args.seconds - WARM_S) for pid, before in used.items()]
@@ -148,7 +150,7 @@ def run_taps(args: argparse.Namespace) -> dict[str, Any]:
                 and time.time() < args.at + args.seconds + GIVE_UP_S
             ):
                 time.sleep(1)
-        peak = max(map(peak_mib, watchers))
+        peak = max(peak_mib(watcher.pid) for watcher in watchers)
     return {"watcher_cpu": round(max(shares), 4), "watcher_mib": peak, "writer_late_s": round(late_s, 2)}
 
 
@@ -160,7 +162,7 @@ def observe(args: argparse.Namespace) -> dict[str, Any]:
             cluster.call(api.SetTap(name, listed=True))
         while not (manifest and manifest.version):
             if time.time() > end_s + GIVE_UP_S:
-                raise SystemExit(f"{args.day} was not published: the cluster has fallen behind")
+                raise SystemExit(f"{args.day} has fallen behind: {cluster.call(api.GetDay(args.day))}")
             time.sleep(TICK_S if time.time() < end_s else TICK_S / 5)
             with suppress(NotFound, Unavailable):
                 manifest, now_s = cluster.manifest(args.day, so_far=True), time.time()
@@ -217,7 +219,7 @@ def run_local(args: argparse.Namespace) -> dict[str, Any]:
                 (cpu_s(n.pid) - then) / (args.seconds - WARM_S)
                 for n, then in zip(cluster.nodes, before, strict=True)
             ]
-            found, results = observed.result(), list(taps)
+            results, found = list(taps), observed.result()
         found["written_bytes_a_packet"] = round(
             sum(written_bytes(n.pid) for n in cluster.nodes) / found["packets"]
         )

@@ -7,6 +7,7 @@ what was appended is left to be sent whole, which counts nothing twice.
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
@@ -171,7 +172,15 @@ class Following:
             append = track.unanswered or chain.cut(closed=track.closed)
             if append and (again or self._is_worth_sending(track, append)):
                 track.unanswered, name = append, names.name_of(track.path)
-                ack = cluster.upload(track.tap, name, append.body, timeout_s=timeout_s, parent=append.parent)
+                say_once = cache(self._sender.on_note)
+                ack = cluster.upload(
+                    track.tap,
+                    name,
+                    append.body,
+                    timeout_s=timeout_s,
+                    on_retry=lambda error: say_once(f"{track.path}: trying again: {error}"),
+                    parent=append.parent,
+                )
                 chain.advance(append, ack)
                 track.unanswered = None
                 chain.is_behind |= again
