@@ -14,7 +14,7 @@ demo: install
 	$(BIN)/hypersum demo
 
 test: lint
-	$(BIN)/pytest -n $(JOBS) -ra $(TESTS)
+	$(BIN)/pytest -n $(JOBS) --dist worksteal -ra $(TESTS)
 
 lint: test-tools
 	$(BIN)/ruff check
