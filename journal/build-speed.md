@@ -248,3 +248,20 @@ zstandard 0.26 already carries libzstd 1.6.0, which is newer than conda-forge's.
 
 The best is 6% less, needs the whole file's content in memory, and any peer could do the same. Three times the Graph Challenge's method would leave `build` 4% of decompression's time for everything else, so it stays
 out of reach. Nothing in this pass changed one core's time.
+
+## After the identity by packets
+
+Two series of `python -m bench.build DIR --files 8 --cores 1` at `546a8e5`, in turn with 0.4.0, on a machine with a load average of 26 to 71. Median (worst) in seconds:
+
+| | First, three runs | Second, five runs |
+| --- | --- | --- |
+| Decompression alone | 6.18 (7.06) | 4.10 (4.55) |
+| `build` | 11.92 (12.83) | 7.36 (8.08) |
+| 0.4.0 | 9.79 (21.42) | 7.10 (7.56) |
+| The Graph Challenge's method | 17.30 (20.06) | 16.39 (16.53) |
+| GraphBLAS, fed cells that NumPy has counted | 11.03 (11.44) | 7.19 (9.38) |
+| Polars | 13.74 (13.75) | 8.38 (9.30) |
+| DuckDB | 17.06 (25.75) | 10.06 (11.48) |
+
+By mistake, a demo and an upgrade ran on the same core during part of the first series, which is why there is a second. In that one `build` takes 6.5 ns a packet more than 0.4.0.
+That is within the noise, and also about what [the identity](identity.md) costs.
