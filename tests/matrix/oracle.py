@@ -82,5 +82,10 @@ def transposed(matrix):
 
 
 def summed(tiles):
-    """The items of the tiles' sum, by Python's own addition."""
-    return sorted(sum((Counter(dict(items(decode(tile)))) for tile in tiles), Counter()).items())
+    """The items of the tiles' sum, by Python's own addition. Each tile must be well formed by itself."""
+    total = Counter()
+    for tile in tiles:
+        cells = items(decode(tile))
+        assert cells == sorted((+Counter(dict(cells))).items()), "cells are out of order, repeated or zero"
+        total.update(dict(cells))
+    return sorted(total.items())

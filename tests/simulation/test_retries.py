@@ -26,22 +26,32 @@ class PausingSite(Site):
         return result
 
 
-async def add_twice(kind):
-    """Return the tiles after two rounds, and how many attempts there were beyond one for each task."""
-    world, contents, extra = World(), Contents(), 0
+async def add_in_rounds(kind):
+    """Return the tiles after each round, and how many attempts there were beyond one for each task.
+
+    The second round only stores additions, and the third also merges them.
+    """
+    world, contents, tiles, extra = World(), Contents(), [], 0
     sites = {name: kind(world, name) for name in "abc"}
-    files = [file_of(stream, start_s=3600 - 5 * stream, packets=20) for stream in range(10)]
-    batches, receipts = [await world.gathered(some) for some in (files[:6], files[6:])], []
+    files = [file_of(stream, start_s=3600 - 5 * stream, packets=20) for stream in range(14)]
+    batches, receipts = [await world.gathered(some) for some in (files[:6], files[6:10], files[10:])], []
 
     def lead(band):
         return drive(band, lambda worker, order: perform(sites[worker], order), frozenset)
 
-    for new in batches:
+    for new, merge in zip(batches, (False, False, True), strict=True):
         round_ = Round(Site(world, "x"), day=DAY, round_id="1", shape=Shape(tile_cells=64, fan_in=3))
-        contents = await round_.add(contents, receipts, new, [Worker(name, 8) for name in sites], lead)
+        contents = await round_.add(
+            contents, receipts, new, [Worker(name, 8) for name in sites], lead, merge=merge
+        )
         receipts += new.receipts
         extra += sum(band.attempts - sum(level.tasks for level in band.levels) for band in round_.bands)
-    tiles = {
+        tiles.append(stored_tiles(world, contents))
+    return tiles, extra
+
+
+def stored_tiles(world, contents):
+    return {
         period: (
             page.summary,
             [
@@ -51,19 +61,20 @@ async def add_twice(kind):
         )
         for period, page in contents.pages.items()
     }
-    return tiles, extra
 
 
 @pytest.fixture(scope="module")
 def undisturbed():
-    tiles, extra = simulate(add_twice(Site), 0)
-    assert len(tiles[WHOLE_DAY][1]) > 3 and not extra
+    tiles, extra = simulate(add_in_rounds(Site), 0)
+    _, added, merged = ([layers for *_, layers in pages[WHOLE_DAY][1]] for pages in tiles)
+    assert len(added) > 3 and not extra
+    assert any(len(old) > 1 and all(old[0] != new[0] for new in merged) for old in added)
     return tiles
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_workers_paused_in_mid_merge(undisturbed, seed):
-    tiles, extra = simulate(add_twice(PausingSite), seed)
+    tiles, extra = simulate(add_in_rounds(PausingSite), seed)
     assert extra > 5 and tiles == undisturbed
 
 
@@ -74,5 +85,5 @@ def test_every_attempt_duplicated_on_purpose(undisturbed, seed, monkeypatch):
         return [task for task in alone if task.id not in self.results]
 
     monkeypatch.setattr(schedule.Schedule, "_slow", all_running)
-    tiles, extra = simulate(add_twice(Site), seed)
+    tiles, extra = simulate(add_in_rounds(Site), seed)
     assert extra > 30 and tiles == undisturbed
