@@ -24,7 +24,7 @@ from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Un
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol.api import Call
 from hypersum.protocol.stripes import Bytes
-from hypersum.protocol.uploads import LEASE_S, DropUpload, EndUpload, Lease, OpenUpload, PutFile
+from hypersum.protocol.uploads import DropUpload, EndUpload, Lease, OpenUpload, PutFile
 
 T = TypeVar("T")
 TICK_S = 0.25
@@ -216,7 +216,7 @@ class Upload:
         time.sleep(pause_s(self._spreading.setbacks) if self._spreading.setbacks else 0)
         with ExitStack() as stack:
             # One file asks at a time, so that a busy coordinator has a queue of senders, not of files.
-            if self.transport.leasing.acquire(timeout=min(self._left_s(), LEASE_S / 3)):
+            if self.transport.leasing.acquire(timeout=self._left_s()):
                 stack.callback(self.transport.leasing.release)
             # A cluster that has never answered is more likely a mistake than a link that will come back.
             left_s = max(self._left_s(), TICK_S)
