@@ -147,7 +147,8 @@ def test_status_names_each_window_across_hours_and_days(way, day, tmp_path):
 @pytest.mark.parametrize("kind", ["build", "cluster"])
 def test_public_captures_match_tshark(kind, start_cluster, tmp_path):
     way = ByBuild(tmp_path) if kind == "build" else ByCluster(start_cluster(6))
-    # Each has a tap of its own, since one of them is the start of another.
+    # These have all the packets of erf-ethernet.erf, or its first five, in other forms. So they add nothing.
+    copies = {"erf-in-pcap.pcap", "erf-provenance.erf", "xz.erf.xz"}
     for path in public.CAPTURES:
         write(tmp_path / "taps" / path.name / path.name, path.read_bytes())
     done = way.deliver_despite_refusals(tmp_path / "taps")
@@ -157,6 +158,6 @@ def test_public_captures_match_tshark(kind, start_cluster, tmp_path):
         with path.open("rb") as file:
             cells = public.count(file).cells
         public.check(path, cells)
-        expected += cells
+        expected += Counter() if path.name in copies else cells
     days = {day_of(hour) for hour, _, _ in expected}
     assert sum(map(way.cells, days), Counter()) == expected
