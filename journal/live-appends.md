@@ -63,6 +63,9 @@ The model test of the counting rule now compacts too, with uploads and failovers
 that a run doesn't inherit, and a commit that doesn't check its run again. Tests of their own find the other two: a fork from the middle of a lost run taken as proof of the packets before it,
 and the new bytes of a run's last append standing in for the whole run.
 
+A half-hour run gave no result. Twenty minutes in, shared libraries on the machine were overwritten in place and dozens of processes crashed, very likely its watchers among them.
+Its logs weren't kept, so that isn't proven. The benchmark now stops when a watcher ends. The longest run that finished took eight minutes.
+
 What is left uncompacted:
 
 - Each tap's last run of a day, once that is published. A snapshot would then be a new version with nothing new.
