@@ -2,6 +2,7 @@
 
 import random
 import socket
+import threading
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
@@ -158,3 +159,18 @@ def test_a_roster_that_names_no_holder_is_fetched_again():
     rosters = iter([[], [], ["holder:1"]])
     race = Race("tile", lambda address, _: address, Suspects())
     assert race.run(lambda _: next(rosters), silence_s=1, patience_s=5) == "holder:1"
+
+
+def test_many_silent_nodes_are_asked_ever_more_slowly():
+    asked, answer = [], threading.Event()
+
+    def ask(address, _):
+        asked.append(address)
+        answer.wait()
+
+    with pytest.raises(Unavailable, match="no node answered"):
+        Race("call", ask, Suspects()).run(
+            lambda _: "abcdefghij", silence_s=1, handshake_s=0.1, patience_s=1.4
+        )
+    answer.set()
+    assert asked in (list("abc"), list("abcd")), "at 0, 0.1, 0.3 and 0.7 s"

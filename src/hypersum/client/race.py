@@ -1,7 +1,8 @@
 """Asks several nodes for one answer, without waiting to learn which of them have failed.
 
 An attempt that falls silent is left running while the next one starts, and the first answer wins.
-This is safe because every request may be repeated.
+This is safe because every request may be repeated. Each further silent node doubles the wait for the next,
+since many silent nodes are more likely busy than dead, and a thousand senders' attempts would keep them so.
 """
 
 import random
@@ -20,6 +21,7 @@ Sign = Literal["connected", "receiving"]
 Ask = Callable[[str, Callable[[Sign], None]], T]
 
 HANDSHAKE_SILENCE_S = 0.25
+MAX_DOUBLINGS = 4
 SUSPECT_S = 30.0
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 1.0
@@ -85,14 +87,14 @@ class Race(Generic[T]):
                     queue = self._suspects.last(a for a in find(True) if a not in self._running)
                 if queue:
                     self._start(queue.pop(0))
-                next_s = monotonic() + handshake_s
+                next_s = monotonic() + handshake_s * self._stretch
             try:
                 address, event = self._events.get(timeout=max(min(next_s, give_up_s) - monotonic(), 0))
             except Empty:
                 continue
             now = monotonic()
             if isinstance(event, str):
-                next_s = now + silence_s
+                next_s = now + silence_s * self._stretch
                 if event == "receiving":
                     give_up_s = max(give_up_s, now + patience_s)
                 continue
@@ -112,6 +114,10 @@ class Race(Generic[T]):
                 refusals += 1
                 give_up_s = max(give_up_s, min(now + patience_s, started + busy_s))
         raise self._verdict(monotonic() - started)
+
+    @property
+    def _stretch(self) -> int:
+        return 1 << min(max(0, len(self._running) - 1), MAX_DOUBLINGS)
 
     def _start(self, address: str) -> None:
         def attempt() -> None:
