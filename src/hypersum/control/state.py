@@ -36,7 +36,7 @@ log = logging.getLogger(__name__)
 
 LINEAGE, WATERMARK, HALTED = "state/lineage", "state/watermark", "state/halted"
 MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS = "member/", "group/", "token/", "tap/", "settings"
-MIGRATING = "the data of format 1 is being migrated, which waits while more than two nodes are absent"
+MIGRATING = "the data of format 1 is being migrated. If that waits for a node, the coordinator's log says so"
 PREFIXES = "state/", MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS, LEASES
 
 
