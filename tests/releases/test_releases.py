@@ -20,7 +20,7 @@ from tests.client.commands import json_lines, run
 from tests.releases.stores import DAY, NEXT_DAY, make_blank_cluster
 
 # Listed, not searched for, so that an archive can't go missing unnoticed.
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
 FIRST = ["north/first.pcap", "south/second.pcapng.gz"]
 SECOND = [*FIRST, "north/third.erf"]
 UNPUBLISHED, GROWN = "south/fourth.pcap", "north/grown.pcap"
