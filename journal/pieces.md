@@ -87,6 +87,13 @@ It overtakes at most one shard in sixteen. And finished shards stand until the u
 That is 0.25 million packets a second for each node, against a target of 0.8, and 0.4.0 took 52 s. The nodes are half idle. The run ends with its largest file, of 2.3 GB,
 whose pieces are walked one after another on busy nodes.
 
+### A thousand senders
+
+On 1,000 machines, 954 senders of eight files each brought the five control nodes to a stop. A sender knew only their addresses, and asked them all when one was slow, with a new
+handshake each time. Heartbeats and etcd starved, and it never recovered. Now only a process's first lease goes to a control node. Later ones go, one at a time, to two nodes that an
+earlier lease named, which forward them over open connections. A further file waits three times as long as the last lease took. A node forwards twelve calls at once, and tells the
+rest to wait. **We have not run these changes on 1,000 machines.**
+
 ### Faults
 
 With 18 nodes on one machine, a file of 232 MB took 1.7 to 1.9 s, 1.7 to 2.0 s with a holder killed, and 2.4 to 2.9 s with one paused. A file of 10 GB got through

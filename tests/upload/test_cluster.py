@@ -170,6 +170,13 @@ def test_small_files_take_one_request_each_until_their_node_fails(start_cluster,
         assert published(cluster, client, day) == traffic.cells()
 
 
+def test_only_a_senders_first_lease_needs_a_node_of_its_client_file(client, day):
+    plain = capture(day)[0]
+    client.upload("tap", "start", plain[: 24 + 36 * 10_000])
+    client._addresses = []
+    assert client.upload("tap", "whole", plain).new_packets == PACKETS - 10_000
+
+
 def test_a_node_spreads_a_whole_file_that_it_is_given(nine, client, day):
     plain, cells = capture(day, 600_000)
     connection = client._transport.connect(client.call(api.Reserve()), 60)

@@ -100,15 +100,25 @@ class Cluster:
     def close(self) -> None:
         self._transport.close()
 
-    def call(self, call: api.Call[T], *, patience_s: float | None = None, busy_s: float = 0) -> T:
-        """Return a call's reply. A cluster that says "not yet" is asked again for up to `busy_s`."""
+    def call(
+        self,
+        call: api.Call[T],
+        *,
+        patience_s: float | None = None,
+        busy_s: float = 0,
+        via: Sequence[str] = (),
+    ) -> T:
+        """Return a call's reply. A cluster that says "not yet" is asked again for up to `busy_s`.
+
+        The nodes at `via` are asked before those of the client file.
+        """
         if isinstance(call, api.Recount):
             return cast(T, self._recount(call))
         # Repeating a slow call is harmless, but would only add to what makes it slow.
         slow = call.role == "admin" and not isinstance(call, api.Publish)
         route = call.route()
         reply = Race(route.rpartition("/")[2], self._asker(route, _encode(call)), self._suspects).run(
-            lambda _: self._addresses,
+            lambda _: [*via, *self._addresses],
             silence_s=SLOW_SILENCE_S if slow else CALL_SILENCE_S,
             patience_s=patience_s or self._patience_s,
             busy_s=busy_s,

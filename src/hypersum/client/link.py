@@ -1,12 +1,16 @@
 """What all the uploads of one sender share: its link, and what they have learnt of the cluster's pace."""
 
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from math import exp
+
+from hypersum.protocol.uploads import Lease
 
 STREAMS = 8  # Shards on their way at once, from all files together. A busy node takes only 20 MB/s of one.
 # A shard takes about ten round trips to connect and to reach full speed, so a far sender needs more.
 ROUND_TRIP_A_STREAM_S, MAX_STREAMS = 0.01, 20
 SILENCE_S, MAX_SILENCE_S = 1.25, 15.0  # A node that is at work says so twice a second.
+REST_FACTOR, MAX_REST_S = 3, 5.0  # So at most a quarter of the senders are in the coordinator's queue.
 GAP_FACTOR, FORGET_GAP_S = 2.0, 20.0
 
 
@@ -16,12 +20,27 @@ class Link:
 
     round_trip_s: float = 0  # The least that any connection has had.
     sending: set[object] = field(default_factory=set)  # The uploads that have shards to send.
+    via: dict[str, str] = field(default_factory=dict)  # The addresses of the nodes to ask for leases, by id.
+    lease_took_s: float = 0
     _gap: tuple[float, float] = 0, 0  # The longest recent silence, and when it was.
 
     def streams(self, nearby: int | None = None) -> int:
         """Return one upload's share. More than the link needs would only make every node's queue longer."""
         total = min(MAX_STREAMS, (nearby or STREAMS) + int(self.round_trip_s / ROUND_TRIP_A_STREAM_S))
         return max(1, total // max(1, len(self.sending)))
+
+    def note_lease(self, lease: Lease, doubted: Collection[str], took_s: float) -> None:
+        """Keep two of its nodes, in different zones. A thousand senders would swamp the control nodes."""
+        targets = [target for run in lease.placements for place in run for target in place.targets]
+        via = {node: address for node, address in self.via.items() if node not in {*doubted, *lease.down}}
+        if len(via) < 2 and targets:
+            other = next((target for target in targets if target.zone != targets[0].zone), targets[-1])
+            via = {target.node: target.endpoint.rpartition("@")[2] for target in (targets[0], other)}
+        self.via, self.lease_took_s = via, took_s
+
+    def rest_s(self) -> float:
+        """Return how long another file should wait for its lease. The link is busy meanwhile anyway."""
+        return min(MAX_REST_S, REST_FACTOR * self.lease_took_s) if self.sending else 0
 
     def _gap_s(self, now_s: float) -> float:
         gap_s, at_s = self._gap

@@ -28,7 +28,7 @@ IDLE_STREAMS = 5  # Idle nodes take more of each, and streams that end together 
 OPEN_RUNS = 8  # How far sending may run ahead of counting.
 RUNS_AT_ONCE = 4  # In one call for places. A tap's usual file then needs no coordinator until its end.
 IDLE_RENEW_S = 1.5  # While no node is at work on an upload, only this shows that it is under way.
-WARY_S, WARY_RENEW_S = 6.0, 0.5  # After a failure, to learn soon of any others.
+WARY_S, WARY_RENEW_S, WARY_GROWTH = 6.0, 0.4, 1.3  # After a failure, to learn soon of any others.
 PROOF_S = 1.0  # A reply this soon after a failure shows that the link was up.
 NODE_FAULTS = 3  # Failures of one upload that no outage explains, such as a bad disk's.
 
@@ -93,7 +93,7 @@ class Spreading:
         self._doubted: dict[str, float] = {}
         self._asked_s, self._lease_took_s, self._term_s = 0.0, 0.0, uploads.LEASE_S
         self._is_ending = False
-        self._faults = self._stored = 0
+        self._faults = self._stored = self._wary_calls = 0
         self._may_overtake, self._now_s = 1.0, 0.0
 
     def silence_s(self, node: str) -> float:
@@ -147,12 +147,14 @@ class Spreading:
         )
         wary = now_s < self._wary_until_s or bool(self._doubted)
         # Thousands of uploads may be under way, and the coordinator hears from them all.
-        wary_s = max(WARY_RENEW_S, self._lease_took_s) * max(1, len(self.link.sending))
+        self._wary_calls *= wary
+        wary_s = max(WARY_RENEW_S * WARY_GROWTH**self._wary_calls, self._lease_took_s)
+        wary_s *= max(1, len(self.link.sending))
         wait_s = min(self._term_s / 3, wary_s if wary else inf, IDLE_RENEW_S if self._reaching else inf)
         if not (needs_places or self._doubted or now_s - self._renewed_s > wait_s):
             return None
         avoid = frozenset(node for node, failures in self._failures.items() if failures > 1)
-        self._asked_s = now_s
+        self._asked_s, self._wary_calls = now_s, min(self._wary_calls + wary, 20)
         return OpenUpload(
             self._tap,
             unplaced[:RUNS_AT_ONCE],

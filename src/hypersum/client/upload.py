@@ -3,7 +3,7 @@
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from queue import Empty, SimpleQueue
@@ -34,7 +34,9 @@ DROP_PATIENCE_S = 1.0
 
 
 class Caller(Protocol):
-    def __call__(self, call: Call[T], *, patience_s: float | None = None, busy_s: float = 0) -> T: ...
+    def __call__(
+        self, call: Call[T], *, patience_s: float | None = None, busy_s: float = 0, via: Sequence[str] = ()
+    ) -> T: ...
 
 
 @dataclass(eq=False)
@@ -218,11 +220,14 @@ class Upload:
             # One file asks at a time, so that a busy coordinator has a queue of senders, not of files.
             if self.transport.leasing.acquire(timeout=self._left_s()):
                 stack.callback(self.transport.leasing.release)
+            link = self.transport.link
+            time.sleep(0 if call.ticket else link.rest_s())
             # A cluster that has never answered is more likely a mistake than a link that will come back.
-            left_s = max(self._left_s(), TICK_S)
-            return self.call(
-                call, patience_s=left_s if call.ticket else min(left_s, self.patience_s), busy_s=left_s
-            )
+            left_s, began_s = max(self._left_s(), TICK_S), monotonic()
+            patience_s = left_s if call.ticket else min(left_s, self.patience_s)
+            lease = self.call(call, patience_s=patience_s, busy_s=left_s, via=list(link.via.values()))
+            link.note_lease(lease, call.doubted, monotonic() - began_s)
+            return lease
 
     def _shard(self, put: Put) -> Iterator[Bytes]:
         head, sent = put.head, 0
