@@ -98,9 +98,14 @@ class Disks:
             places = [{n for n, got in holders[name].items() if want in (None, got)} for name, want in shards]
             for lost in self._tolerated:
                 if sum(bool(nodes - lost) for nodes in places) < enough:
-                    return f"{shards[0][0]} is on {places}: losing {lost} would lose it"
+                    again = [self._holders_now(name) for name, _ in shards]
+                    return f"{shards[0][0]} is on {places} (then on {again}): losing {lost} would lose it"
         self.checked += len(needed)
         return ""
+
+    def _holders_now(self, name):
+        """A survey reads one disk after another, so it can miss a copy that moves. This excuses nothing."""
+        return {machine.id for machine in self.machines if (machine.disk / "blobs" / name).exists()}
 
     def shortfall(self):
         """Name a weakness, or any damage."""
