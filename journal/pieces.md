@@ -92,7 +92,8 @@ whose pieces are walked one after another on busy nodes.
 On 1,000 machines, 954 senders of eight files each brought the five control nodes to a stop. A sender knew only their addresses, and asked them all when one was slow, with a new
 handshake each time. Heartbeats and etcd starved, and it never recovered. Now only a process's first lease goes to a control node. Later ones go, one at a time, to two nodes that an
 earlier lease named, which forward them over open connections. A further file waits three times as long as the last lease took. A node forwards twelve calls at once, and tells the
-rest to wait. **We have not run these changes on 1,000 machines.**
+rest to wait. With one file a sender, the one-core coordinator was still saturated, at 20 files a second. Comparing eight groups for each stripe was a tenth of
+its work, so it compares two while over 100 uploads are open. **We have not run these changes on 1,000 machines.**
 
 ### Faults
 

@@ -19,6 +19,7 @@ from hypersum.protocol.uploads import Lease, Placement, Target
 
 STEP_S = 0.6  # About how long a tap takes to send four pieces.
 USUAL_STEPS = 50
+FEW_LEASES = 100  # With more, comparing many groups took a tenth of a saturated coordinator.
 CHOICES = 8  # Groups to compare. Looking at all would cost nodes times stripes.
 # Work, in units of receiving one shard.
 PIECE_WORK, CODING_WORK, CONTROL_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 3.0, 0.5, 10.0, 100.0
@@ -121,7 +122,7 @@ class Slots:
         copies = max(layout.copies, min(COPIES, state.follower.control_count))
         may_code = pieces == DATA_SHARDS and state.settings.data_stripes > 1
         shapes = [(SHARDS, True)] * may_code + [(copies, False)]
-        wanted = CHOICES if len(state.leases) < len(layout.ring) else 2  # In a backlog all are busy.
+        wanted = CHOICES if len(state.leases) < FEW_LEASES else 2  # In a backlog all are busy.
         for turn in range(len(self._turns)):
             self._turns.rotate(-1)
             ranks = {
