@@ -9,7 +9,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [additions](additions.md) | A round stores its new cells beside the tiles, so a late file of 2,000 packets writes 88 kB and not 119 MB |
 | [address-lists](address-lists.md) | A list's columns are decided from its first rows, and a line with two meanings is refused. Masks are no longer misread, and a million entries take a tenth of the time |
 | [associative-array](associative-array.md) | Python's arrays are lazy, and stream in key order, so algebra works on a day that doesn't fit in memory |
-| [band-weights](band-weights.md) | An IPv6 cell weighs four when a round is shared out. The busiest team went from 4.2 times the mean bytes to 1.4 |
+| [band-weights](band-weights.md) | An IPv6 cell weighs four when a round is shared out. The busiest team went from about twice the mean CPU to 1.4 times |
 | [baseline](baseline.md) | Commit `fd20fd8`, the first that published a checked day, is what later figures are compared with |
 | [bottlenecks](bottlenecks.md) | The limits that we met on separate machines up to release 0.4.0, in order, and what removing each one gained |
 | [build-speed](build-speed.md) | Four passes over `build`'s speed. It reached about twice the Graph Challenge's method, and decompression keeps three times out of reach |
@@ -61,7 +61,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [retries](retries.md) | One attempt's result is taken and nothing is added in place. Retries then give no wrong cell, where adding in place gave 12 million |
 | [set-of-captures](set-of-captures.md) | One rule makes a day a function of its captures, which ends the kind of bug that was about 24 of our first 38. It also says how format 1 is migrated |
 | [simulation](simulation.md) | Whole nodes run on virtual time under seeded faults, so a rare schedule costs about a second and can be replayed |
-| [skew](skew.md) | Ranges are cut from samples in each round. Under a late scanner the busiest task has 1.7 times the mean, against 43 times when partitioned by source |
+| [skew](skew.md) | Ranges are cut from samples in each round. Under a late scanner the busiest task has 3.9 times the mean input, against 52 times when partitioned by source |
 | [systemd](systemd.md) | Following the guide under a real systemd led to `Type=notify`, so a node that can't start no longer shows as running |
 | [teams](teams.md) | Each worker gathers the leaves of one team, which halved the busiest worker's peers at 1,000 nodes |
 | [tile-codec](tile-codec.md) | Each word of a key is stored as one tagged value, which makes IPv4 tiles 14 to 23% smaller than the best Parquet on skewed traffic |

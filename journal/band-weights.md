@@ -29,3 +29,17 @@ The figures are the busiest band over the mean:
 Scaled to 320 machines, the bytes went from 1.8 to 1.3: the fewer the bands, the more IPv4 each has to dilute it. bottlenecks.md has the comparison on separate machines.
 
 **Left alone.** The first close after a round of the whole day moves a third of the tiles. That round cuts by leaves, whose cells mostly repeat, and the next by tiles.
+
+## With additions
+
+One more run, at `546a8e5`. The figures are again the busiest band over the mean:
+
+| | The whole day | Close 1 | Close 2 | Close 3 |
+| --- | --- | --- | --- | --- |
+| CPU, by cells | 1.81 | 1.66 | 2.10 | 1.65 |
+| CPU, by words | 1.36 | 1.44 | 1.44 | 1.38 |
+| Bytes written, by cells | 3.94 | 4.75 | 4.01 | 3.97 |
+| Bytes written, by words | 1.31 | 3.01 | 3.66 | 1.35 |
+| Share of tiles whose base lies outside their team, by words | | 0.35 | 0.34 | 0.34 |
+
+The CPU is as even as before, and the bytes are not. A close no longer rewrites a tile, so one that changes team leaves its base behind, and the last row stays at a third. We haven't looked into what either costs.

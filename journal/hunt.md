@@ -77,3 +77,9 @@ Most of the survey's time went to looking up every prefix with a cell above a hu
 packet total finds the same prefixes, and brought it to 2.1 to 3.2 s against 1.9 to 2.2. The benchmark's findings were the same before and after.
 
 `--follow` runs this same hunt on each new snapshot. A hunt of only the new cells would be cheaper, but every rule compares with other hours.
+
+## A smaller day of the query benchmark
+
+`python -m bench.queries DIR --cells 4e7 --nodes 4 --clients 4` failed its check that `hunt` finds only the scanner, at `546a8e5`. The scanner came first, and was followed by floods on ordinary hosts
+with about 2,000 sources an hour and just under two packets from each. That is the rule for a flood's shape, and that day's links have 1.6 packets before any recur.
+The benchmark's day was made for 200 million cells. We didn't run that size again, nor 0.4.0 at this one.

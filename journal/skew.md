@@ -53,3 +53,17 @@ A tile that is split is shipped whole. In ordinary closes that share didn't chan
 
 The ratio is a poor measure on a small day. At 100 million packets, before that change, level 1 gave 2.25 with no task above 0.92 million cells: files there span
 several hours, and the small hours pull the mean down.
+
+## With additions
+
+At `546a8e5` a task adds to a whole run of tiles, and only reads their old cells. One run each, for 64 machines, at the last level:
+
+| Day | Packets | Tasks | Mean input | Largest | Ratio | Slowest task |
+| --- | --- | --- | --- | --- | --- | --- |
+| Late scanner | 300 million | 109 | 0.99 M | 3.66 M | 3.68 | 0.10 |
+| | A billion | 100 | 2.21 M | 8.63 M | 3.90 | 0.19 |
+| Late flood | 300 million | 115 | 1.34 M | 5.34 M | 3.99 | 0.21 |
+| | A billion | 191 | 1.90 M | 16.9 M | 8.93 | 0.38 |
+
+**So the target of 2 is now missed.** The planner weighs a cell that is only read at a sixth, and this measure counts it whole, which may explain much of it. We didn't confirm that.
+The slowest tasks take about as long as those of the first table.
