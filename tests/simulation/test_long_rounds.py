@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hypersum.control import rounds
 from hypersum.errors import NotFound, Unavailable
 from hypersum.plan.bands import Shape, Worker
-from hypersum.plan.schedule import SILENT_INPUT_S, InputLost
+from hypersum.plan.schedule import LONG_ROUND_S, SILENT_INPUT_S, InputLost
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Add
@@ -23,16 +23,17 @@ from tests.simulation.whole_nodes import Cluster
 FILES = [file_of(stream, start_s=0, packets=5) for stream in range(2)]
 
 
-async def add_while_a_leaf_fails(error, lasting_s):
+async def add_while_a_leaf_fails(error, lasting_s, holders=("a", "b", "c"), noticed_s=0):
     world, clock = World(), asyncio.get_running_loop().time
     new = await world.gathered(FILES[:1])
-    # What has one copy is made again at once, so only an input with several is waited for.
-    new.leaves[:] = [replace(leaf, ref=replace(leaf.ref, holders=("a", "b", "c"))) for leaf in new.leaves]
+    new.leaves[:] = [replace(leaf, ref=replace(leaf.ref, holders=holders)) for leaf in new.leaves]
     back_s = clock() + lasting_s
 
     class Failing(Site):
         async def slice(self, ref, lo, hi):
             if clock() < back_s:
+                if noticed_s:
+                    await asyncio.sleep(noticed_s)
                 raise error("no answer")
             return await super().slice(ref, lo, hi)
 
@@ -49,6 +50,13 @@ async def add_while_a_leaf_fails(error, lasting_s):
 
 def test_a_round_outlasts_the_silence_of_a_leafs_holders():
     assert simulate(add_while_a_leaf_fails(Unavailable, SILENT_INPUT_S - 1), 0).cutoff == 1
+
+
+def test_a_leaf_with_one_copy_is_waited_for_only_in_a_long_round():
+    lasting_s = SILENT_INPUT_S - 1
+    assert simulate(add_while_a_leaf_fails(Unavailable, lasting_s, ("a",), LONG_ROUND_S + 1), 0).cutoff == 1
+    with pytest.raises(InputLost):
+        simulate(add_while_a_leaf_fails(Unavailable, lasting_s, ("a",)), 0)
 
 
 @pytest.mark.parametrize(("error", "lasting_s"), [(Unavailable, SILENT_INPUT_S + 5), (NotFound, 3)])

@@ -8,6 +8,7 @@ from bisect import insort
 from collections import Counter, defaultdict, deque
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
+from math import inf
 
 from hypersum.errors import Unavailable
 from hypersum.plan.bands import Worker
@@ -24,6 +25,7 @@ MAX_FAILURES = 8
 LONG_QUEUE = 6  # A task this far back is done sooner elsewhere, though its old tile must then travel.
 REST_S = 1.0  # For a worker whose attempt failed, so that a dead one doesn't eat the queue.
 SILENT_INPUT_S = 8.0  # A loaded machine may be called down for six, and giving up costs the whole round.
+LONG_ROUND_S = 3.0
 
 
 class InputLost(Unavailable):
@@ -52,6 +54,7 @@ class Schedule:
         self._free = {worker: TASKS_PER_CORE * cores for worker, cores in self._cores.items()}
         self._queues: dict[str, deque[Task]] = {worker: deque() for worker in self._cores}
         self._down: Collection[str] = ()
+        self._started_s = inf
         self._blocked: list[Task] = []  # Waiting for a lost partial to be made again.
         self._running: dict[int, list[Attempt]] = defaultdict(list)
         self._took_s: dict[int, list[float]] = defaultdict(list)
@@ -82,7 +85,7 @@ class Schedule:
 
     def start(self, now_s: float, down: Collection[str]) -> list[Attempt]:
         """Return the attempts to start now."""
-        self._down = down
+        self._down, self._started_s = down, min(self._started_s, now_s)
         usable = [w for w in self._free if w not in down and self._rests_until_s.get(w, 0) <= now_s]
         if all(worker in down for worker in self._team):
             raise Unavailable(f"no worker of {', '.join(self._team)} answers")
@@ -118,8 +121,8 @@ class Schedule:
         if producer is None:
             # One worker may be cut off from the holders, so a second must agree.
             self._rests_until_s[attempt.worker] = now_s + REST_S
-            # A leaf has one copy, and is sooner counted again than waited for.
-            hoped = result.silent and len(result.lost.holders) > 1
+            # A leaf has one copy, and in a short round is sooner counted again than waited for.
+            hoped = result.silent and (len(result.lost.holders) > 1 or now_s > self._started_s + LONG_ROUND_S)
             hoped = hoped and now_s < self._silent_since_s.setdefault(task.id, now_s) + SILENT_INPUT_S
             self._retry(task, InputLost(result.lost), cost=0 if hoped else MAX_FAILURES // 2)
             return
