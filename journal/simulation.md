@@ -78,6 +78,9 @@ My first fix for the salvage kept the last whole snapshot as the base. That stil
 The wrong count showed in only 4 of 70 runs of its seed, because replay had stopped being exact: a sender cancelled its jobs in the order of a set,
 and that followed addresses in memory. Futures now hash by their number too.
 
+With exact replay, `nodes` seed 128 broke P2 at 6047068: it counted 81 packets, and not 72. It passes there with only c2922c9's patch applied, which never mixes
+the pieces of two uploads in one receipt. The two traces are the same up to the retry that follows a re-send, so the patch mends that failure and doesn't merely change the schedule.
+
 One refusal remains by design. If a catalog goes back by less than a heartbeat, three sound disks may have seen nothing that it lacks, and can't be told from
 disks that went back with it. The `sets` and `live` tiers then pass `--without`, and the judge still demands everything.
 No tier uses an old catalog before it is noticed: `tests/ops/test_restore.py` has that case.
