@@ -1,5 +1,6 @@
 """Each packet counts once, however its file is delivered: through `build` and through a cluster."""
 
+import re
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
@@ -152,7 +153,7 @@ def test_public_captures_match_tshark(kind, start_cluster, tmp_path):
     for path in public.CAPTURES:
         write(tmp_path / "taps" / path.name / path.name, path.read_bytes())
     done = way.deliver_despite_refusals(tmp_path / "taps")
-    assert all(f"{name}: " in done.err for name in public.REFUSED)
+    assert set(re.findall(r"^hypersum: \S*/taps/([^/]+)/", done.err, re.MULTILINE)) == public.REFUSED.keys()
     expected = Counter()
     for path in public.READABLE:
         with path.open("rb") as file:

@@ -221,7 +221,7 @@ def test_a_short_files_first_parity_is_left_to_nodes_only_on_a_slow_link(monkeyp
 @pytest.mark.parametrize("fault", ["stop", "slow"])
 @pytest.mark.parametrize(
     ("pieces_a_file", "piece", "piece_bytes"),
-    [*((32, at, PIECE_BYTES) for at in (4, 7, 15)), *((10, at, cut(232 * MIB)[0][0]) for at in (4, 7, 11))],
+    [*((32, at, PIECE_BYTES) for at in (4, 7, 15)), *((10, at, 23.125 * MIB) for at in (4, 7, 11))],
 )
 def test_a_stopped_or_slow_node_costs_a_piece_and_little_time(
     monkeypatch, fault, pieces_a_file, piece, piece_bytes
