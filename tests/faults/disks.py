@@ -98,14 +98,18 @@ class Disks:
             places = [{n for n, got in holders[name].items() if want in (None, got)} for name, want in shards]
             for lost in self._tolerated:
                 if sum(bool(nodes - lost) for nodes in places) < enough:
-                    again = [self._holders_now(name) for name, _ in shards]
-                    return f"{shards[0][0]} is on {places} (then on {again}): losing {lost} would lose it"
+                    again = [self._copies_now(name) for name, _ in shards]
+                    return f"{shards[0][0]} is on {places}: losing {lost} would lose it. Now: {again}"
         self.checked += len(needed)
         return ""
 
-    def _holders_now(self, name):
+    def _copies_now(self, name):
         """A survey reads one disk after another, so it can miss a copy that moves. This excuses nothing."""
-        return {machine.id for machine in self.machines if (machine.disk / "blobs" / name).exists()}
+        copies = {}
+        for machine in self.machines:
+            with contextlib.suppress(FileNotFoundError):
+                copies[machine.id] = "sound" if self._checksum(machine.disk / "blobs" / name) else "damaged"
+        return copies
 
     def shortfall(self):
         """Name a weakness, or any damage."""
