@@ -7,9 +7,10 @@ from itertools import groupby
 from pathlib import Path
 
 import matplotlib.pyplot as plt
+import numpy as np
 
 DOCS = Path(__file__).parent.parent / "docs"
-CLOSE_TARGET_S, PACKETS_TARGET = 10, 0.5  # The second is 60 million packets in 120 s.
+CLOSE_TARGET, PACKETS_TARGET = 1.3 + 1.5 / 2.7, 0.8  # The first is for a floor of 2.7 s.
 
 
 def rows() -> list[tuple[str, list[float]]]:
@@ -22,18 +23,18 @@ def main() -> None:
     plt.rcParams["svg.fonttype"] = "none"
     figure, (close, rate) = plt.subplots(1, 2, figsize=(9, 3.4), layout="constrained")
     for where, group in groupby(rows(), lambda row: row[0]):
-        machines, median_s, worst_s, packets = zip(*(numbers for _, numbers in group), strict=True)
-        above_s = [worst - median for worst, median in zip(worst_s, median_s, strict=True)]
-        close.errorbar(machines, median_s, [[0] * len(above_s), above_s], marker="o", capsize=3)
+        machines, floor_s, median_s, worst_s, packets = np.array([numbers for _, numbers in group]).T
+        above = (worst_s - median_s) / floor_s
+        close.errorbar(machines, median_s / floor_s, [0 * above, above], marker="o", capsize=3)
         rate.plot(machines, packets, marker="o", label=where.replace("`", ""))
     for axes, title, target in (
-        (close, "Close time, s: median and worst", CLOSE_TARGET_S),
-        (rate, "Million packets a second for each machine", PACKETS_TARGET),
+        (close, "Close time over the floor: median and worst", CLOSE_TARGET),
+        (rate, "Million packets a second for each node", PACKETS_TARGET),
     ):
         axes.axhline(target, color="gray", linestyle=":", label="Target")
         axes.margins(y=0.4)
-        axes.set(title=title, xlabel="Machines", xscale="log", xlim=(4, 1100), ylim=(0, None))
-        axes.set_xticks(ticks := [4, 16, 64, 300, 1000], map(str, ticks))
+        axes.set(title=title, xlabel="Nodes", xscale="log", xlim=(16, 1300), ylim=(0, None))
+        axes.set_xticks(ticks := [24, 120, 959], map(str, ticks))
     rate.legend()
     figure.savefig(DOCS / "machines.svg", metadata={"Date": None, "Creator": None})
 
