@@ -60,3 +60,10 @@ at the revision of that answer. That is one more round trip, and works under the
 
 etcd limits a page only by keys. The first page asks for 128, and each later one for as many as would fill 2 MiB at the last page's sizes. A page that the
 gateway refuses is asked for again at an eighth. One record of over 4 MiB can't be read before 3.4.17, and the error says so.
+
+## Two members that join together
+
+A run of the tests failed once because two of five members never served. Both had missed the founding and joined with empty folders in the same hundredth of a second.
+In a new folder, etcd 3.4 asks each peer for its version before it answers such questions itself. A peer that is also starting accepts the connection, and neither request has a time limit. That is our reading of the hang, from its symptoms.
+A test that starts both at one moment hung for its 40 s. Now the member with the higher number ends its etcd after 5 s and starts again, and the test passes in under 20 s.
+A plain limit on the start was rejected, since absent members can rightly make a start take tens of seconds.

@@ -125,6 +125,7 @@ class Rig:
         old = self.directory / f"old-{member}"
         shutil.rmtree(old, ignore_errors=True)
         self.signal(member, signal.SIGSTOP)
+        os.waitpid(self.pids[member], os.WUNTRACED)  # Until then a file may still be renamed.
         shutil.copytree(self.disk(member), old)
         self.signal(member, signal.SIGCONT)
 

@@ -236,6 +236,19 @@ def test_five_members_survive_any_two_disks(tmp_path):
     under_writes(tmp_path, scenario, members=5)
 
 
+def test_two_members_that_join_with_empty_folders_at_the_same_moment_both_serve(tmp_path):
+    async def scenario(rig, writer):
+        rig.kill(3, 4)
+        for member in 3, 4:
+            rig.spoil(member, "empty")
+        both = f"touch {tmp_path}/ready-$$; until [ $(ls {tmp_path} | grep -c ^ready-) -ge 2 ]; do :; done"
+        rig.wrap_etcd(f'case "$*" in *--version*) ;; *) {both} ;; esac')
+        rig.start(3, 4)
+        await writer.check(rig)
+
+    under_writes(tmp_path, scenario, members=5)
+
+
 def test_three_members_grow_to_five_under_writes(tmp_path):
     async def scenario(rig, writer):
         rig.configure(control=(*rig.config.control, new_control(3), new_control(4)))

@@ -36,6 +36,7 @@ GATE_POLL_S = 0.1
 RECORD_S = 0.1  # A folder's record of its progress is at most about this far behind.
 WATCH_POLL_S = 0.5
 CATCH_UP_S = 300.0  # For a member to serve once the others do, with a whole snapshot to fetch.
+GIVE_WAY_S = 5.0
 AUDIT_EVERY_S = 600.0
 AGAIN_S = 5.0  # Before an audit that too few answered, or another try at making room.
 REPORT_EVERY_S = 10.0
@@ -117,7 +118,7 @@ class EtcdMember:
         async with etcd_process.running(command, lock) as process, asyncio.TaskGroup() as group:
             ended = asyncio.Event()
             group.create_task(self._keep_recording(ended))
-            failure = await self._watch(process)
+            failure = await self._watch(process, joins=bool(peer_urls))
             ended.set()
         return failure
 
@@ -209,7 +210,15 @@ class EtcdMember:
                 else:
                     self._advert = replace(self._advert, progress=progress)
 
-    async def _watch(self, process: subprocess.Popen[bytes]) -> str:
+    def _blocks_an_earlier_member(self) -> bool:
+        """In a new folder, etcd waits with no limit for each listening peer's version, and tells none yet.
+
+        So two that join together wait for each other until one of them ends.
+        """
+        new = any(a and a.state == "running" and not a.progress.revision for a in self._adverts[: self._me])
+        return new and not (self._folder / "member" / "wal").exists()
+
+    async def _watch(self, process: subprocess.Popen[bytes], *, joins: bool) -> str:
         """Return how etcd failed, or nothing if it should only be started again."""
         members = self._members
         led_at = excused_at = audit_at = room_at = monotonic()
@@ -219,6 +228,9 @@ class EtcdMember:
             status = await members.status(members.own_address)
             if not (status and status.leader):
                 self.waiting = True
+                if joins and monotonic() - led_at > GIVE_WAY_S and self._blocks_an_earlier_member():
+                    log.info("etcd gives way to another member that is joining")
+                    return ""
                 if (
                     self.count > 1
                     and monotonic() - led_at > gate.ABSENT_S
