@@ -18,7 +18,7 @@ Each has a test that failed before the change.
 | An expired day with a lost manifest could not be deleted | Its snapshot was dropped, so nothing was known to be lost | The snapshot stays, and is reported |
 | The migration gave up a capture that an absent node had | It goes on without two nodes, and an earlier loss made that three | It waits, and names the nodes |
 | A restore could drop the only whole copy of a capture | A side history's re-send was skipped if the main one had the receipt | It is offered again by the ordinary rule |
-| A restore's term could fail to end | Python 3.11's `wait_for` loses a cancellation that comes with its event, and heartbeats used it | One helper does all such waits with `asyncio.timeout` |
+| A restore's term could fail to end | Python 3.11's `wait_for` loses a cancellation that comes with its event, and heartbeats used it | One function does all such waits with `asyncio.timeout` |
 | No file of several pieces could be rebuilt after a change of the counting rule or of ISA-L | A stored carry of another version was an error. The rebuild that a new rule starts would never have ended | Such a carry is made again, like a lost one |
 | A reader could feed native code a decoder state of its own making | Only jobs checked a carry's name, and too loosely. The recount call didn't | The one place that opens a piece takes only names that nodes alone write |
 | Receipts of over 16 MiB ended the coordinator's term at every retry | Each of a file's days records all its stripes, and one commit holds them all | The file is refused |
