@@ -47,7 +47,8 @@ class Run:
 
     def captures(self, name: str) -> list[Path]:
         if not (self.folder / name).exists():
-            hypersum("generate", self.folder / name, "--day", DAY, *INPUTS[name].split())
+            hypersum("generate", draft := self.folder / f"{name}.draft", "--day", DAY, *INPUTS[name].split())
+            draft.rename(self.folder / name)
         return sorted((self.folder / name).glob("*/*.pcap*"))
 
     def timed(self, name: str, *arguments: object) -> bytes:
