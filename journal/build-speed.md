@@ -265,3 +265,22 @@ Two series of `python -m bench.build DIR --files 8 --cores 1` at `546a8e5`, in t
 
 By mistake, a demo and an upgrade ran on the same core during part of the first series, which is why there is a second. In that one `build` takes 6.5 ns a packet more than 0.4.0.
 That is within the noise, and also about what [the identity](identity.md) costs.
+
+## Against 0.4.0 on an idle machine
+
+The 20% of the first series above did not appear on an idle machine ([the figures](../docs/benchmarks.md#against-040-on-one-machine)). Two series of zstd files gave 7% slower and 1% faster. Uncompressed files were 10% slower, or 10 ns a packet.
+
+`perf record -e cpu-clock` of the uncompressed build, once, on one core of a busy machine, in ns a packet:
+
+| | 0.4.0 | Now |
+| --- | ---: | ---: |
+| The walk | 4.0 | 7.3 |
+| The hash: `XXH3_update_avx512`, then `hash_512` | 2.5 | 5.7 |
+| All of the project's native loops | 30 | 44 |
+| Python's interpreter | 30 | 34 |
+| NumPy | 13 | 10 |
+
+So the walk and the identity explain about 6.5 ns. The rest seems to be in adding and unpacking tiles, where 0.4.0's profile shows AVX-512 loops that are gone. No fix was tried.
+
+The first idle series also had one large uncompressed file. A time limit cut its generation short, so every run failed that last check and it has no figure. The earlier rows' checks had passed.
+The benchmark now renames an input only when it is whole. In the second series `baseline` ran too, but passed its limit of 45 s each time, and its figures were lost.
