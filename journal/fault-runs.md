@@ -357,7 +357,55 @@ So the probe is the likely cause, and that redundancy was never confirmed in tim
 The load had fallen by the next run, so its pass doesn't show which of the two helped.
 
 The recoveries of 112 s and 176 s had the slow probe too, and spent most of their time in it. In each, one probe found a tile on only two disks after the cluster had reported no missing copy.
-A later probe found nothing lacking. A survey isn't atomic, so it can miss a copy that is being moved, but we didn't establish that this was the cause.
+A later probe found nothing lacking. A survey isn't atomic, so it can miss a copy that is being moved, and [a later experiment](#a-tile-on-two-disks) showed just that.
 The 99 s of `growth` followed a restart of all 42 nodes, in which twelve were given up on. Uploads and publications were back within 20 s, and what else was owed wasn't recorded yet.
 
 No run gave a wrong cell. The long run of 1,000 faults hasn't been repeated on this design.
+
+## The check of 0.5.0
+
+Each ran once, on a frozen copy of the source, and none was repeated. The five at da86b75 ran side by side, at a load average of 12 to about 40, and the others at up to 60.
+After da86b75, `etcd/member.py` got a fix for members that join together, which no run here has.
+
+| Commit | Run | Faults | Uploads, reads of cells, versions | Recovery: median, worst | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| ca02339 | `mixed`, seed 5 | 23 | 2,298, 917, 150 | 13.0 s, 66.7 s | Passed |
+| ca02339 | `stripes`, seed 2 | 24 | 563, 743, 52 | 6.9 s, 29.9 s | Passed |
+| about ca02339 | The experiment with a slow survey, below | 2 | 757, 496, 48 | 8.6 s, 10.1 s | Passed |
+| da86b75 | `power`, seed 2 | 16 | 1,072, 537, 51 | 9.3 s, 14.4 s | Passed |
+| da86b75 | `beyond`, seed 2 | 3 | 1,055, 405, 38 | 6.8 s, 10.5 s | Passed |
+| da86b75 | `catalog`, seed 2 | 5 | 656, 605, 43 | 2.9 s, 3.3 s | Passed |
+| da86b75 | `mixed`, seed 6 | 23 | 1,414, 632, 75 | 10.9 s, 15.6 s | **Failed**: shared packets went to the wrong tap. Not fixed |
+| da86b75 | `lagging`, seed 2 | 8 | 236, 85, 19 | 5.0 s, and then none | **Failed**: a restore refused, and the run was cut off after nine minutes. Not fixed |
+
+No run gave a wrong cell.
+
+### Credit went to the later tap
+
+One tap was acknowledged for 1,872 packets. A tenth of a second later, another sent the first 1,616 of them, and was told that they were a duplicate. Then the node with the first file's leaves was killed.
+The round's snapshot gave those 1,616 packets to the second tap, and only the last 256 to the first. That broke P4 in two receipts and P2 in five reads of the manifest. Every cell and total was right.
+
+`gather` takes a receipt last if it can't be counted again, so that a lost capture costs nothing when others hold its packets. It does so after one failed attempt.
+This capture wasn't lost, since the same round counted its end. The logs show the missing leaf, but not why counting the whole again failed.
+The remedy would be to reorder only those that an audit has found lost, as a salvage does. The judge still demands the first tap.
+
+### A restore that refused with one old disk
+
+In the second episode, one control node lagged, one got a disk from 4.5 s earlier, and the other seven nodes were off for 40 s. When they came back, the cluster halted, as it should.
+But `cluster restore` then refused 21 times with all nine nodes up, saying that three were absent or had new or old disks, and asking for `--without 3`.
+
+Two are the control nodes that were behind. The message doesn't name the third. It probably saw no commit that the catalog lacks, or hadn't saved one before its kill,
+which is [the refusal that remains by design](simulation.md#porting-it-to-pieces-stripes-and-the-journal). The episode gives no `--without`, so service never returned, and nothing was read back afterwards.
+Nobody was told anything wrong. But one old disk and some kills can cost more than time: they can need an override, after which readers call sound days possibly incomplete.
+
+### A tile on two disks
+
+A probe can find a blob short of copies after the cluster has reported none missing, for two reasons. It now looks again at once, and notes each copy and whether that is sound. It excuses nothing by this.
+
+**The survey races a move.** It reads one disk after another. A copy that moves from a disk it has yet to read, to one that it has read, is seen on neither.
+To test that, a survey rested 0.8 s after each disk, after two nodes had been given up on and had returned. One inotify queue recorded the order of every creation and deletion on all nine disks.
+Three of four probes found 97 weaknesses, in 40 blobs. In all 97, a copy had moved during the probe, the blob had three copies in two zones or more throughout, and the second look found three.
+The two earlier sightings each came while the log showed slots moving to even out the disks. Their disks are gone, so for them this is the likely cause, and not a proven one.
+
+**Damage that nobody has read yet.** `mixed` had three sightings at seed 5 and one at seed 6, each after bits were flipped on a node. That node's log later quarantined each of the four blobs, 19 to 47 s after the flip, and the copy was made again.
+That loss of redundancy is real. `missing_copies` can't count it until a read or the scrub finds it.
