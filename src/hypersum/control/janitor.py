@@ -65,6 +65,7 @@ class Janitor:
         self._journal, self._rounds, self._holdings = journal, rounds, (holdings := Holdings())
         self._reader = CatalogReader(state.storage, index, holdings, rounds.is_running)
         self.redundancy = Redundancy(state, index, holdings, self._reader)
+        rounds.is_lost = self.redundancy.is_lost
         self._auditor = Auditor(state, journal, holdings, self._reader, self.redundancy)
         self._balancer = Balancer(state, holdings, self.redundancy)
         self.drain = Draining(state, heartbeats, self.redundancy).drain

@@ -14,6 +14,7 @@ from hypersum.control.holdings import Holding, Holdings
 from hypersum.control.reading import CatalogReader
 from hypersum.control.state import State
 from hypersum.plan.day import Day
+from hypersum.plan.receipt import Receipt
 from hypersum.protocol import api
 from hypersum.store.index import DayIndex
 
@@ -113,6 +114,9 @@ class Redundancy:
 
     def damaged_days(self) -> Collection[str]:
         return self._totals.lost.keys()
+
+    def is_lost(self, day: str, receipt: Receipt) -> bool:
+        return any(kept.receipt == receipt.id for kept in self._totals.lost.get(day, ()))
 
     def lost(self, day: str) -> dict[Holding, int]:
         """Return the copies that each lacks. A capture whose packets all lie in sound ones is no loss."""

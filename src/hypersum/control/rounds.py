@@ -25,7 +25,7 @@ from hypersum.plan.bands import Band, Worker
 from hypersum.plan.compaction import Compaction
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Piece, Ref
+from hypersum.plan.receipt import Piece, Receipt, Ref
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
 from hypersum.protocol.messages import Lead
@@ -88,6 +88,7 @@ class Rounds:
         self.swapped = asyncio.Event()  # Set and cleared at once, whenever a pointer has been swapped.
         self._state, self._index, self._pieces = state, index, pieces
         self.compactor = Compactor(state, index)
+        self.is_lost: Callable[[str, Receipt], bool] = lambda *_: False  # Of a day, by the audits.
         self._failures: dict[str, Failure] = defaultdict(Failure)
         self._running: dict[str, _Running] = {}
         self._asked: set[str] = set()
@@ -235,6 +236,7 @@ class Rounds:
                 owed=[number - 1 for number in base.left_out],
                 prefix=round_.prefix,
                 distrusts=distrusts,
+                is_lost=partial(self.is_lost, day.day),
                 may_leave_out=failure.salvage if running.salvage else None,
                 recounted=recounted,
             )

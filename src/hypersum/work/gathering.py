@@ -42,12 +42,14 @@ async def gather(
     start: int,
     prefix: str,
     distrusts: Callable[[Ref], bool],
+    is_lost: Callable[[Receipt], bool] = lambda _: True,
     owed: Sequence[int] = (),
     may_leave_out: Collection[str] | None = None,
     recounted: dict[tuple[str, int, int], Piece] | None = None,
 ) -> Gathered:
     """Gather the day's receipts after the first `start`. Leaves that it `distrusts` are made again.
 
+    Other captures stand in for an unreadable one only if it `is_lost`, since their taps then get its credit.
     The `owed` come first: the indexes below `start` that a salvage left out. A salvage `may_leave_out` those
     again, and the receipts with the given ids.
     `recounted` has the pieces that were made again for an earlier try, and gains those of this one. It goes
@@ -85,6 +87,9 @@ async def gather(
         }
         if missing <= lost | left:
             break
+        kept = (receipts[at] for at in sorted(missing - lost) if at >= day.expired and not salvages)
+        if silent := [receipt for receipt in kept if receipt.stored and not is_lost(receipt)]:
+            raise CapturesMissing(silent)
         lost |= missing
     gone = (
         [at for at, receipt in receipts.items() if at in owed or receipt.id in may_leave_out]
