@@ -70,7 +70,7 @@ The median of the earlier days would have gone silent on an event's fifth day, s
 - **A slow scan** is a source whose peers of today and of yesterday don't overlap. The nodes test that, and the client checks the week's union for those that pass.
   At first the 2,000 candidates with most peers were kept, and one flood's reflectors crowded out every scan of 100 a day. Those that were active on both days now go first.
 - **A carpet** is judged before anything else, and takes its hosts, subnets and sources with it. Otherwise twelve reflectors are twelve scanners, and a /22 is 1,024 floods.
-- **A reflection** at 1.5 packets a source stood exactly on the old limit of "under 1.5", which is now 2. On a busy host it hides among the usual packets, so a second rule looks only at sources.
+- **A reflection** at 1.5 packets a source stood exactly on the old limit of "under 1.5", which is now 1.6. On a busy host it hides among the usual packets, so a second rule looks only at sources.
 
 All this made a hunt of a folder with six earlier days slower: 3.1 to 3.5 s against 0.4.0's 1.9 to 2.3, in alternating runs on a loaded machine.
 Most of the survey's time went to looking up every prefix with a cell above a hundredth of the least size. Sampling at each step of the running
@@ -82,4 +82,5 @@ packet total finds the same prefixes, and brought it to 2.1 to 3.2 s against 1.9
 
 `python -m bench.queries DIR --cells 4e7 --nodes 4 --clients 4` failed its check that `hunt` finds only the scanner, at `546a8e5`. The scanner came first, and was followed by floods on ordinary hosts
 with about 2,000 sources an hour and just under two packets from each. That is the rule for a flood's shape, and that day's links have 1.6 packets before any recur.
-The benchmark's day was made for 200 million cells. We didn't run that size again, nor 0.4.0 at this one.
+The benchmark's day was made for 200 million cells. Release 0.4.0 found only the scanner on the same day, so raising the limit from 1.5 to 2 was the cause.
+The limit is now 1.6. That day then gives only the scanner, and `bench.hunt` finds the same events as with 2.
