@@ -364,7 +364,7 @@ No run gave a wrong cell. The long run of 1,000 faults hasn't been repeated on t
 
 ## The check of 0.5.0
 
-Each ran once, on a frozen copy of the source, and none was repeated. The five at da86b75 ran side by side, at a load average of 12 to about 40, and the others at up to 60.
+Each ran once, on a frozen copy of the source, and none was repeated without a fix. The five at da86b75 ran side by side, at a load average of 12 to about 40, and the others at up to 60.
 After da86b75, `etcd/member.py` got a fix for members that join together, which no run here has.
 
 | Commit | Run | Faults | Uploads, reads of cells, versions | Recovery: median, worst | Outcome |
@@ -388,6 +388,9 @@ The round's snapshot gave those 1,616 packets to the second tap, and only the la
 `gather` takes a receipt last if it can't be counted again, so that a lost capture costs nothing when others hold its packets. It does so after one failed attempt.
 This capture wasn't lost, since the same round counted its end. The logs show the missing leaf, but not why counting the whole again failed.
 The remedy would be to reorder only those that an audit has found lost, as a salvage does. The judge still demands the first tap.
+
+A narrower fix, which gave such a capture one more attempt, was tried and dropped for 94ef633. `mixed` at seed 6 passed with it: 23 faults, 1,378 uploads, 650 reads and 82 versions.
+The failure depends on timing, so that shows little, and it says nothing of 94ef633, which none of these runs had.
 
 ### A restore that refused with one old disk
 
