@@ -365,7 +365,7 @@ No run gave a wrong cell. The long run of 1,000 faults hasn't been repeated on t
 ## The check of 0.5.0
 
 Each ran once, on a frozen copy of the source, and none was repeated without a fix. The five at da86b75 ran side by side, at a load average of 12 to about 40, and the others at up to 60.
-After da86b75, `etcd/member.py` got a fix for members that join together, which no run here has.
+After da86b75, `etcd/member.py` got a fix for members that join together, which only the later runs of seed 6 have.
 
 | Commit | Run | Faults | Uploads, reads of cells, versions | Recovery: median, worst | Outcome |
 | --- | --- | --- | --- | --- | --- |
@@ -377,6 +377,7 @@ After da86b75, `etcd/member.py` got a fix for members that join together, which 
 | da86b75 | `catalog`, seed 2 | 5 | 656, 605, 43 | 2.9 s, 3.3 s | Passed |
 | da86b75 | `mixed`, seed 6 | 23 | 1,414, 632, 75 | 10.9 s, 15.6 s | **Failed**: shared packets went to the wrong tap. 94ef633 fixes it |
 | da86b75 | `lagging`, seed 2 | 8 | 236, 85, 19 | 5.0 s, and then none | **Failed**: a restore refused, and the run was cut off after nine minutes. Not fixed |
+| 94ef633 | `mixed`, seed 6 | 23 | 1,519, 717, 80 | 9.1 s, 34.0 s | Passed. The failure depends on timing, so its direct test is the better evidence |
 
 No run gave a wrong cell.
 
