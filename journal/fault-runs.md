@@ -381,6 +381,9 @@ After da86b75, `etcd/member.py` got a fix for members that join together, which 
 
 No run gave a wrong cell.
 
+`clients` ran three times on 100 separate machines at da86b75, each under a plan of its own, and passed each time. [Benchmarks](../docs/benchmarks.md#faults) has the rows.
+The fixes for the credit and for two etcd members that join together came after that commit.
+
 ### Credit went to the later tap
 
 One tap was acknowledged for 1,872 packets. A tenth of a second later, another sent the first 1,616 of them, and was told that they were a duplicate. Then the node with the first file's leaves was killed.
