@@ -53,7 +53,7 @@ def _run(args: argparse.Namespace) -> None:
     for folder in args.dir, args.out:
         folder.mkdir(parents=True, exist_ok=True)
     folders = (path.resolve() for path in (args.dir, args.data or args.dir / "node", args.config))
-    machine = Machine(_job(args), args.index, args.hosts, args.port, *folders)
+    machine = Machine(_job(args), args.index, args.hosts, args.port, *folders, args.first_host)
     node = OwnNode(machine, args.module, args.out / "node.log")
     steps.Run(machine, node, args.out / REPORTS, args.timeout).run(args.steps.split())
 
@@ -104,6 +104,7 @@ def _parser() -> argparse.ArgumentParser:
     own = {
         "index": {"type": int, "required": True, "help": "this machine's number"},
         "hosts": {"required": True, "help": "a machine's host, with {} for its number"},
+        "first-host": {"type": int, "default": 0, "help": "the number in the first machine's host"},
         "port": {"type": int, "default": local.PORT, "help": "the nodes'; the next four are used too"},
         "config": path | {"help": "the folder that `hypersum cluster init` wrote"},
         "dir": path | {"help": "for the generated files"},

@@ -88,9 +88,10 @@ class Machine(Struct, frozen=True):
     folder: Path
     data: Path  # Its node's.
     config: Path  # What `hypersum cluster init` wrote.
+    first_host: int = 0  # The number in the first machine's host.
 
     def host(self, index: int) -> str:
-        return self.hosts.format(index)
+        return self.hosts.format(self.first_host + index)
 
     def address(self, index: int) -> str:
         return f"{self.host(index)}:{self.port}"
