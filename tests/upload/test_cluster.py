@@ -19,7 +19,6 @@ from hypersum.client.spreading import Spreading
 from hypersum.errors import Busy, Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import start_s
 from hypersum.protocol import api
-from hypersum.protocol.placement import Layout
 from hypersum.protocol.uploads import DropUpload
 from tests.capture import forms
 from tests.client.commands import Traffic, cells_of, wait_for
@@ -296,21 +295,33 @@ def test_an_upload_outlasts_a_loss(start_cluster, day, tmp_path, victims, how):
         assert client.capture(client.receipts(day)[0]).read() == plain
 
 
-def test_with_a_zone_away_copies_outlast_the_loss_of_another(start_cluster, day):
+@pytest.mark.parametrize("also_away", [0, 1])
+def test_with_a_zone_away_a_file_outlasts_another_zone_or_any_two_machines(start_cluster, day, also_away):
+    """Six nodes keep stripes with two second copies, and five keep three copies."""
     cluster, (plain, _) = start_cluster(9), capture(day)
     zones = {member.id: member.zone for member in cluster.status.roster.members}
+    workers = [member.id for member in cluster.status.roster.members if not member.control]
     away = {node for node in zones if zones[node] == "c"}
+    away |= {*[node for node in workers if node not in away][:also_away]}
     for node in cluster.nodes:
         if node.id in away:
             os.kill(node.pid, signal.SIGKILL)
+    live = {node.id: Path(node.dir, "blobs") for node in cluster.nodes if node.id not in away}
+    losses = [*combinations(live, 2), *([node for node in live if zones[node] == zone] for zone in "ab")]
     with Cluster(cluster.client_file) as client:
         wait_for(lambda: client.call(api.GetRoster()).down == away, "the zone's being missed")
         client.upload("tap", "name", plain)
-        roster = client.call(api.GetRoster())
-        for stripe in client.receipts(day)[0].stored.stripes:
-            holders = [Layout(roster.members, roster.groups).member(slot) for slot in stripe.holders]
-            assert len(stripe.sizes) == 1 and {holder.zone for holder in holders} == {"a", "b"}
-            assert len(files(cluster, stripe.blob)) >= len({holder.id for holder in holders}) == 3
+        (receipt,) = client.receipts(day)
+        for stripe in receipt.stored.stripes:
+            blobs = set(map(stripe.shard, range(len(stripe.holders))))
+            held = [(node, blob) for node in live for blob in blobs if (live[node] / blob).exists()]
+            assert (len(stripe.sizes), len(held)) == ((1, 3) if also_away else (4, 8))
+            for lost in losses:
+                assert len({blob for node, blob in held if node not in lost}) >= len(stripe.sizes)
+        for zone in "ab":
+            pattern = f"captures/{receipt.segment.upload}.*"
+            with hidden([path for node in live if zones[node] == zone for path in live[node].glob(pattern)]):
+                assert also_away or client.capture(receipt).read() == plain
 
 
 def test_the_timeout_ends_an_upload_that_cannot_be_made_safe(start_cluster, day):

@@ -166,11 +166,14 @@ class World:
             raise self.refusals.pop()
         pieces, by_slot = 0, {target.slot: target for target in self.targets}
         for stripe in call.stripes:
-            targets, coded = [by_slot[slot] for slot, _ in stripe], len(stripe) == 6
-            for index, (target, (_, kept)) in enumerate(zip(targets, stripe, strict=True)):
+            coded = len(stripe) >= 6
+            held = [(by_slot[slot], kept.decode().split()) for slot, kept in stripe]
+            for index, (target, (node, blob)) in enumerate(held[:6]):
                 part = f"stripe-{pieces}-{index}" if coded else f"piece-{pieces}"
-                assert kept.decode() == f"{target.node} captures/{self.upload}.{part}"
-            assert len(set(targets)) == len(stripe) and max(Counter(t.zone for t in targets).values()) <= 2
+                assert (node, blob) == (target.node, f"captures/{self.upload}.{part}")
+            assert len({target for target, _ in held[:6]}) == len(held[:6]) in (3, 6)
+            for zone in "abc":
+                assert len({blob for target, (_, blob) in held if target.zone != zone}) >= (4 if coded else 1)
             pieces += 4 if coded else 1
         assert list(map(int, call.counts)) in ([], list(range(pieces)))
         assert sum(sum(run.sizes) for run in self.sender.progress.runs) == self.size
@@ -233,11 +236,15 @@ def test_a_stopped_or_slow_node_costs_a_piece_and_little_time(
     assert world.sent <= healthy.sent + 1.1 * piece_bytes and world.now_s < healthy.now_s + 2.5
 
 
-def test_a_zone_that_is_lost_midway_leaves_copies_in_the_others():
+def test_a_zone_that_is_lost_midway_leaves_all_that_is_needed_in_each_of_the_others():
     world = World(500 * MIB)
-    world.at(2, lambda: world.stop(*(target.node for target in world.targets if target.zone == "a")))
+    lost = [target for target in world.targets if target.zone == "a"]
+    world.at(2, lambda: world.stop(*(target.node for target in lost)))
     assert world.run() == ACK
-    assert {len(stripe) for stripe in world.ended.stripes} == {3}
+    assert {len(stripe) for stripe in world.ended.stripes} == {8}
+    assert not {slot for stripe in world.ended.stripes for slot, _ in stripe} & {
+        target.slot for target in lost
+    }
 
 
 def test_ten_gigabytes_get_through_a_link_that_keeps_dropping():
@@ -331,3 +338,11 @@ def test_every_upload_ends_well_once_the_faults_do(seed):
         world.at(start_s, begin)
         world.at(end_s, end)
     assert world.run(until_s=300) == ACK
+
+
+def test_a_sender_leaves_a_silent_zone_before_the_coordinator_has_missed_it(monkeypatch):
+    monkeypatch.setitem(globals(), "FOUND_DOWN_S", 1000)
+    world = World(size := 232 * MIB)
+    world.at(0.7, lambda: world.stop(*(target.node for target in world.targets if target.zone == "a")))
+    assert world.run() == ACK and world.sent < 2.8 * size
+    assert {len(stripe) for stripe in world.ended.stripes} == {8}

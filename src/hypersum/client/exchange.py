@@ -67,6 +67,7 @@ class Exchange:
                 check(response := connection.getresponse())
                 for part in read_body(response):
                     link.note_gap(monotonic() - heard_s, heard_s := monotonic())
+                    link.heard_s = heard_s
                     parts.append(part)
                 value = unwrap(b"".join(parts))
         except BaseException as error:

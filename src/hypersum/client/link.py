@@ -22,6 +22,7 @@ class Link:
     sending: set[object] = field(default_factory=set)  # The uploads that have shards to send.
     via: dict[str, str] = field(default_factory=dict)  # The addresses of the nodes to ask for leases, by id.
     lease_took_s: float = 0
+    heard_s: float = 0  # When any node last sent anything.
     _gap: tuple[float, float] = 0, 0  # The longest recent silence, and when it was.
 
     def streams(self, nearby: int | None = None) -> int:

@@ -7,7 +7,7 @@ from itertools import pairwise
 from msgspec import Struct
 
 from hypersum.errors import Refused
-from hypersum.protocol.stripes import DATA_SHARDS
+from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
 from hypersum.protocol.uploads import Placement, Target
 
 PIECE_BYTES = 2**24
@@ -43,6 +43,7 @@ def cut(size: int, *, awaited: bool = True) -> list[tuple[int, ...]]:
 
 class Shard(Struct, eq=False):
     target: Target
+    index: int  # In its stripe.
     kept: bytes = b""  # Its node's reply.
     count: bytes = b""  # That to counting it, if it is a piece.
     passed_to: str | None = None  # The node that has the carry from it.
@@ -54,7 +55,7 @@ class Run(Struct, eq=False):
     first_piece: int
     offset: int
     sizes: tuple[int, ...]
-    shards: list[Shard] = []
+    shards: list[Shard] = []  # Any after the sixth are second copies: see `cover`.
     spares: list[Target] = []
     most_in_zone: int = 0
     delegated: bool = False  # A node makes its parity or its copies.
@@ -65,9 +66,28 @@ class Run(Struct, eq=False):
     def pieces(self) -> list[Shard]:
         return self.shards[: len(self.sizes)]
 
-    def spares_for(self, shard: Shard) -> list[Target]:
-        zones = Counter(other.target.zone for other in self.shards if other is not shard)
-        return [spare for spare in self.spares if zones[spare.zone] < self.most_in_zone]
+    def spares_for(self, shard: Shard, *, crowded: bool = False) -> list[Target]:
+        """With `crowded`, a zone may get one shard of a stripe more than is safe by itself."""
+        if shard in self.shards[SHARDS:]:
+            return self._outside(self.shards[shard.index].target.zone)
+        zones = Counter(other.target.zone for other in self.shards[:SHARDS] if other is not shard)
+        most = self.most_in_zone + (crowded and len(self.sizes) > 1)
+        return [spare for spare in self.spares if zones[spare.zone] < most]
+
+    def _outside(self, zone: str) -> list[Target]:
+        return [shard.target for shard in self.shards[:SHARDS] if shard.target.zone != zone]
+
+    def cover(self) -> None:
+        """Where a zone has three shards, copy one of them to another zone, so that four outlast it."""
+        own, copies = self.shards[:SHARDS], self.shards[SHARDS:]
+        self.shards = own[:]
+        for zone, count in Counter(shard.target.zone for shard in own).items():
+            if count > self.most_in_zone:
+                inside, outside = [s.index for s in own if s.target.zone == zone], self._outside(zone)
+                fitting = (copy for copy in copies if copy.index in inside and copy.target in outside)
+                self.shards.append(
+                    next(fitting, Shard(outside[-1], inside[0]))
+                )  # A piece is cheapest to send.
 
     def placed(self, placements: Sequence[Placement], *, is_late: bool) -> Iterator["Run"]:
         at = 0
@@ -75,11 +95,12 @@ class Run(Struct, eq=False):
             run = Run(
                 self.first_piece + at, self.offset + sum(self.sizes[:at]), self.sizes[at:][: place.pieces]
             )
-            run.shards, run.spares = list(map(Shard, place.targets)), list(place.spares)
+            run.shards, run.spares = list(map(Shard, place.targets, range(SHARDS))), list(place.spares)
             # Copies cost a sender three times the piece.
             worthwhile = len(run.shards) > 1 and not is_small(run.sizes[0])
             run.delegated = place.idle and not is_late if place.pieces > 1 else worthwhile
             run.most_in_zone, run.is_late, run.idle = place.most_in_zone, is_late, place.idle and is_late
+            run.cover()
             at += place.pieces
             yield run
 
@@ -182,7 +203,25 @@ class Progress(Struct):
 
     def move(self, run: Run, shard: Shard, spare: Target) -> None:
         self.forget(run, shard)
-        run.spares[run.spares.index(spare)], shard.target = shard.target, spare
+        run.spares = [shard.target if other == spare else other for other in run.spares]
+        shard.target = spare
+        run.cover()
+
+    def zone_of(self, node: str) -> str:
+        targets = (target for run in self.runs for target in (*(s.target for s in run.shards), *run.spares))
+        return next((target.zone for target in targets if target.node == node), "")
+
+    def leave(self, zone: str, *, sure: bool) -> None:
+        """Give a zone's shards to the other zones' spares. What is stored elsewhere stays."""
+        for run in self.runs[0 if sure else self.settled :]:
+            while shard := next((shard for shard in run.shards if shard.target.zone == zone), None):
+                spares = (spare for spare in run.spares_for(shard, crowded=True) if spare.zone != zone)
+                if spare := next(spares, None):
+                    self.move(run, shard, spare)
+                elif sure:
+                    self.unplace(run)
+                else:
+                    break
 
     def unplace(self, run: Run) -> None:
         for shard in run.shards:

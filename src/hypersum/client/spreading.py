@@ -16,10 +16,11 @@ from msgspec import Struct
 from hypersum.client.link import MAX_SILENCE_S, Link
 from hypersum.client.progress import Progress, Run, Shard
 from hypersum.client.stragglers import Stragglers
+from hypersum.client.zones import Zones
 from hypersum.errors import Busy, Corrupt, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol import uploads
-from hypersum.protocol.stripes import shard_size
+from hypersum.protocol.stripes import SHARDS, shard_size
 from hypersum.protocol.uploads import CountPiece, EndUpload, OpenUpload, Protect, PutShard, Target
 
 COUNTS_AHEAD = 4  # Calls that wait for a carry.
@@ -88,6 +89,7 @@ class Spreading:
         self._renewed_s = self._wary_until_s = -inf
         self._sending: list[Put] = []
         self._stragglers = Stragglers[Put | Ask]()
+        self._zones = Zones()
         self._failures: Counter[str] = Counter()
         # When each of these failed. It may be our own link that is down, until something else answers.
         self._doubted: dict[str, float] = {}
@@ -104,6 +106,8 @@ class Spreading:
         # Silence is noticed first: a stopped node holds up the count before its own too.
         for job in self._stragglers.late(now_s, self.silence_s("")):
             self._overtake(job, now_s)
+        if zone := self._zones.gone(self.link.heard_s, self.silence_s("") / 2):
+            progress.leave(zone, sure=False)
         if needed := progress.cut_more(self._size, self._arrived, awaited=self._tap != uploads.COMPACTION):
             # To cancel one would lose bytes. The last reads past the end, where a stream may yet fail.
             self._reaching = self._reaching or Reach(needed + (needed == self._size))
@@ -170,16 +174,16 @@ class Spreading:
 
     def _puts(self, run: Run) -> Iterator[Put]:
         only_pieces = run.delegated or run in self.progress.undecided()
-        for index, shard in enumerate(run.pieces if only_pieces else run.shards):
+        for shard in run.pieces + run.shards[SHARDS:] if only_pieces else run.shards:
             if not shard.kept:
-                size, node = shard_size(run.sizes, index), shard.target.node
+                size, node = shard_size(run.sizes, index := shard.index), shard.target.node
                 head = PutShard(self.progress.ticket, node, run.first_piece, len(run.sizes), index, size)
                 yield Put(
                     shard.target.endpoint,
                     head,
                     run.offset,
                     run.sizes,
-                    run.is_late and index >= len(run.sizes),
+                    run.is_late and shard not in run.pieces,
                 )
 
     def _counts(self, uncounted: Iterable[tuple[int, Shard, Shard | None]]) -> Iterator[Ask]:
@@ -193,7 +197,7 @@ class Spreading:
         for run in (self.progress.runs[at] for at in window):
             if not (run.delegated and all(kept := tuple(piece.kept for piece in run.pieces))):
                 continue
-            targets = [shard.target for shard in run.shards[len(kept) :]]
+            targets = [shard.target for shard in run.shards[len(kept) : SHARDS]]
             call = Protect(
                 self.progress.ticket, run.first_piece, kept, tuple(target.node for target in targets)
             )
@@ -241,6 +245,7 @@ class Spreading:
     def on_reply(self, job: Job, reply: Any, now_s: float) -> None:
         if isinstance(job, Reach):
             return self._on_reach(reply, ended=reply < job.end)
+        self.link.heard_s = now_s
         at_fault = [node for node, failed_s in self._doubted.items() if now_s - failed_s < PROOF_S]
         if isinstance(job, OpenUpload):
             self._opening, self._renewed_s, self._lease_took_s = None, now_s, now_s - self._asked_s
@@ -261,8 +266,11 @@ class Spreading:
 
     def _on_done(self, job: Put | Ask, reply: Any, now_s: float) -> None:
         self._stragglers.end(job, now_s)
+        self._zones.note_reply(self.progress.zone_of(job.node), now_s)
         if isinstance(job, Put):
-            self.progress.run_of(job.head.first_piece).shards[job.head.index].kept = reply
+            for shard in self.progress.run_of(job.head.first_piece).shards:
+                if (shard.index, shard.target.node) == (job.head.index, job.node):
+                    shard.kept = reply
             self._failures[job.node] = self.setbacks = 0
             self._stored += 1
             self._may_overtake = min(2, self._may_overtake + 1 / OVERTAKE_EVERY)
@@ -270,7 +278,7 @@ class Spreading:
             self._on_count(job.call, reply, now_s)
         elif isinstance(job.call, Protect):
             run = self.progress.run_of(job.call.first_piece)
-            for shard, kept in zip(run.shards[len(run.sizes) :], reply, strict=True):
+            for shard, kept in zip(run.shards[len(run.sizes) : SHARDS], reply, strict=True):
                 shard.kept, run.delegated = kept, False
         else:
             self.ack = reply.ack
@@ -301,14 +309,14 @@ class Spreading:
         if not progress.upload:  # Another ticket for the same upload would make every job a new one.
             progress.upload, progress.ticket = lease.upload, lease.ticket
         progress.place(lease.placements)
-        for run in progress.runs:  # No spare can stand in for a zone.
-            if any(shard.target.zone in lease.absent_zones for shard in run.shards):
-                progress.unplace(run)
+        for zone in lease.absent_zones:
+            progress.leave(zone, sure=True)
         for node in lease.down:  # What it has finished stands for now, since it may soon be back.
             self._failures[node] = max(2, self._failures[node])
         for node in call.doubted | lease.down:
             if self._failures[node] > 1:
                 self._move_from(node)
+                self._move_from(node, crowded=True)
                 for run, _ in progress.shards_on(node, outstanding=True):  # These have no spare.
                     progress.unplace(run)
 
@@ -349,11 +357,12 @@ class Spreading:
             self._doubted[node], self._wary_until_s = now_s, now_s + WARY_S
             self._failures[node] += 1
             self.setbacks += 1
+            self._zones.note_failure(self.progress.zone_of(node), node, now_s)
         self._move_from(node, kept_too=False)
 
-    def _move_from(self, node: str, *, kept_too: bool = True) -> None:
+    def _move_from(self, node: str, *, kept_too: bool = True, crowded: bool = False) -> None:
         for run, shard in self.progress.shards_on(node, outstanding=True):
-            spares = [spare for spare in run.spares_for(shard) if self._mistrust(spare) <= 1]
+            spares = [spare for spare in run.spares_for(shard, crowded=crowded) if self._mistrust(spare) <= 1]
             best = min([shard.target, *spares], key=self._mistrust)
             if best != shard.target and (kept_too or not shard.kept):
                 self.progress.move(run, shard, best)

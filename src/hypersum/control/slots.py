@@ -132,7 +132,10 @@ class Slots:
             }
             usable = sorted(ranks, key=ranks.__getitem__)
             for shards, striped in shapes:
-                if chosen := layout.choose(usable, shards, striped=striped):
+                chosen = layout.choose(usable, shards, striped=striped)
+                if not chosen and striped and self._absent_zones:
+                    chosen = layout.choose(usable, shards, striped=True, crowded=True)
+                if chosen:
                     avoided, work = (sum(ranks[slot][at] for slot in chosen) for at in (0, 1))
                     choices.append(
                         _Choice(int(avoided), not striped, work / shards, random.random(), chosen, usable)

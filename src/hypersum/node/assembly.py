@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from hypersum.errors import Corrupt
 from hypersum.node.seals import Counted, Kept
 from hypersum.plan.receipt import Piece, Stored, Stripe
+from hypersum.protocol.api import Member
 from hypersum.protocol.placement import Layout, group_of
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS, is_true, shard_size
 from hypersum.protocol.uploads import stripe_blob
@@ -23,7 +24,7 @@ def stored_as(upload: str, sent: Sent) -> Stored:
     _require(sent and all(sent), "the upload has no bytes")
     stripes, first_piece = [], 0
     for pairs in sent:
-        slots, shards = tuple(slot for slot, _ in pairs), [kept for _, kept in pairs]
+        slots, shards = tuple(slot for slot, _ in pairs[:SHARDS]), [kept for _, kept in pairs[:SHARDS]]
         pieces = DATA_SHARDS if shards[0].sketch else 1
         sizes, checksums = tuple(kept.size for kept in shards[:pieces]), tuple(k.checksum for k in shards)
         stripe = Stripe(stripe_blob(upload, first_piece, pieces), slots, sizes, checksums)
@@ -32,6 +33,10 @@ def stored_as(upload: str, sent: Sent) -> Stored:
             f"the shards of {stripe.blob} are not the ones that belong there",
         )
         _require(len(set(slots)) == len(slots), f"{stripe.blob} names a slot twice")
+        _require(
+            {(k.blob, k.checksum) for _, k in pairs[SHARDS:]} <= {(k.blob, k.checksum) for k in shards},
+            f"the copies of {stripe.blob} differ",
+        )
         if pieces == 1:
             _require(len(set(checksums)) == 1, f"the copies of {stripe.blob} differ")
         else:
@@ -48,11 +53,7 @@ def lost_nodes(sent: Sent, layout: Layout, down: Collection[str], copies: int) -
     for pairs in sent:
         group, slots = layout.groups.get(name := group_of([pairs[0][0]])), {slot for slot, _ in pairs}
         # A node whose slot has moved stays in `leaving` until the uploads of that time have been audited.
-        known = (
-            (*group.nodes, *group.leaving)
-            if group and len(slots & layout.slots(name).keys()) == len(pairs)
-            else ()
-        )
+        known = (*group.nodes, *group.leaving) if group and slots <= layout.slots(name).keys() else ()
         members = [
             member
             for _, kept in pairs
@@ -62,9 +63,21 @@ def lost_nodes(sent: Sent, layout: Layout, down: Collection[str], copies: int) -
         nodes = {kept.node for _, kept in pairs}
         if len(members) < len(pairs):
             lost |= nodes - {member.id for member in members} or nodes
-        elif len(nodes) < copies or not layout.is_safe(members, striped=bool(pairs[0][1].sketch)):
+        elif len(nodes) < copies or not _is_safe([kept for _, kept in pairs], members, layout):
             lost |= nodes
     return lost
+
+
+def _is_safe(shards: Sequence[Kept], members: Sequence[Member], layout: Layout) -> bool:
+    """A stripe's first six outlast any two machines. Second copies may help it to outlast a zone."""
+    if not shards[0].sketch:
+        return layout.is_safe(members)
+    left = (
+        {kept.blob for kept, member in zip(shards, members, strict=True) if member.zone != zone}
+        for zone in {member.zone for member in members if layout.zoned}
+    )
+    apart = len({member.id for member in members[:SHARDS]}) == SHARDS
+    return apart and all(len(blobs) >= DATA_SHARDS for blobs in left)
 
 
 def chained(stored: Stored, counts: Sequence[Counted], first_carry: bytes) -> tuple[Piece, ...]:

@@ -113,15 +113,22 @@ class Layout:
         return max(zones.values()) <= self.zone_limit(len(members), striped=striped)
 
     def choose(
-        self, slots: Sequence[str], count: int, *, striped: bool = False, taken: Sequence[str] = ()
+        self,
+        slots: Sequence[str],
+        count: int,
+        *,
+        striped: bool = False,
+        taken: Sequence[str] = (),
+        crowded: bool = False,
     ) -> list[str] | None:
         """Add to `taken` from `slots`, which are of its group and best first, until there are `count`.
 
-        Returns only those added, or None if no safe set can be made.
+        Returns only those added, or None if no safe set can be made. With `crowded`, a zone may get one more
+        shard than is safe, and the writer must copy one of those to another zone.
         """
         members = {slot: member for slot in (*taken, *slots) if (member := self.member(slot))}
         zones = Counter(members[slot].zone for slot in taken if slot in members)
-        limit, chosen = self.zone_limit(count, striped=striped), list[str]()
+        limit, chosen = self.zone_limit(count, striped=striped) + crowded, list[str]()
         for slot, member in members.items():
             if len(taken) + len(chosen) < count and slot not in taken and zones[member.zone] < limit:
                 chosen.append(slot)
