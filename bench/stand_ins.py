@@ -27,7 +27,7 @@ from hypersum.plan import records, snapshot
 from hypersum.plan.admission import Offer
 from hypersum.plan.bands import Band, Shape, pack_leaves
 from hypersum.plan.manifest import Page, TileEntry
-from hypersum.plan.receipt import CAPTURES, LeafEntry, Piece, Ref, Segment, Stored, Stripe
+from hypersum.plan.receipt import CAPTURES, LeafEntry, Piece, Ref, Segment, Stored, Stripe, pack
 from hypersum.plan.task import Result
 from hypersum.protocol import api, messages, repairs
 from hypersum.protocol.config import ClusterConfig, Control
@@ -184,7 +184,7 @@ class Fleet:
                 pieces.append(self._piece(f"{prefix}.%s-{len(pieces)}", target.node, offset, size, hour))
                 offset += size
         segment = Segment(
-            lease.upload, tap, f"{number:016}.pcap.zst", time.time(), tuple(pieces), Stored(tuple(stripes))
+            lease.upload, tap, f"{number:016}.pcap.zst", time.time(), pack(pieces), Stored(tuple(stripes))
         )
         assert (await self.ask(self._anyone(), messages.Admit(node.id, Offer(segment)))).verdict.ack
 

@@ -13,7 +13,7 @@ from hypersum.client.transport import Unreachable, Untrusted
 from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Unavailable
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Part
-from hypersum.plan.receipt import Receipt, Ref, Segment, Stored, Stripe
+from hypersum.plan.receipt import VOID, Receipt, Ref, Segment, Stored, Stripe
 from hypersum.protocol import api
 from hypersum.protocol.tls_issue import Authority
 from tests.client.fakes import Request, answer, fail, in_turn
@@ -139,7 +139,7 @@ def test_a_capture_download_resumes_where_it_was_cut(fakes):
 
     node = fakes.node(captures=in_turn(lambda request: request.reply(DATA, cut_at=1_234_567), rest))
     stored = Stored((Stripe("captures/a.b", (node.address,), (len(DATA),), (b"",)),))
-    receipt = Receipt(Segment("a", "tap", "name", 0, (), stored), 0, 0, (), ())
+    receipt = Receipt(Segment("a", "tap", "name", 0, VOID.segment.packed, stored), 0, 0, (), ())
     assert fakes.client(node).capture(receipt).read() == DATA
 
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from hypersum.deploy import local
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.plan import records
+from hypersum.plan.receipt import pack
 from hypersum.protocol import api
 from hypersum.store import layout
 from hypersum.store.catalog import seal
@@ -148,7 +149,7 @@ def test_a_count_that_does_not_add_up_is_an_alarm_and_is_not_tried_again(start_c
         local.down(cluster.directory)
         [piece], path = receipt.segment.pieces, cluster.directory / "catalog.sqlite"
         false = replace(piece, leaves=piece.leaves[:1] * 2)
-        false = replace(receipt, segment=replace(receipt.segment, pieces=(false,)))
+        false = replace(receipt, segment=replace(receipt.segment, packed=pack([false])))
         day = replace(layout.days(read_file(path, layout.DAYS))[DAY], snapshots=())
         for key, value in {layout.receipt_key(DAY, 1): false, layout.day_key(DAY): day}.items():
             sealed = seal(key, records.encode(value))

@@ -14,7 +14,7 @@ from hypersum.matrix.summarize import summarize
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import snapshot
 from hypersum.plan.manifest import Page, TileEntry
-from hypersum.plan.receipt import Receipt, Ref, Segment
+from hypersum.plan.receipt import VOID, Receipt, Ref
 from hypersum.plan.task import OLD, Input, refuse_overlap
 from tests.matrix.oracle import to_cells, to_chunks, transposed
 
@@ -30,7 +30,7 @@ def page(by_source, by_destination=None, cuts=(FIRST, B, LAST)):
 
 def receipt(hour, cells):
     counted = HourCount(hour, cells.total(), fingerprint(to_cells(cells, Section.SRC4)), ((0, 1),), 0, 0)
-    return Receipt(Segment("0-0", "tap", "name", 0, ()), 0, 0, (counted,), (2,))
+    return Receipt(VOID.segment, 0, 0, (counted,), (2,))
 
 
 PAGES = {hour: page(cells) for hour, cells in HOURS.items()} | {WHOLE_DAY: page(HOURS[3] + HOURS[4])}

@@ -12,7 +12,7 @@ from xxhash import xxh3_128_digest
 from hypersum.capture.census import HourCount, PieceCensus
 from hypersum.capture.pieces import SHARED_START
 from hypersum.errors import NotFound
-from hypersum.plan.receipt import LeafEntry, Parent, Piece, Ref, Segment, Stored
+from hypersum.plan.receipt import LeafEntry, Parent, Piece, Ref, Segment, Stored, pack
 from hypersum.store.catalog import HEAD
 
 DAYS = ("1970-01-01", "1970-01-02")
@@ -81,7 +81,7 @@ class MemoryPieces:
         edges = [first, *sorted(cut for cut in cuts if first <= cut <= len(packets)), len(packets)]
         pieces = [self._piece(upload, at, edges[at], edges[at + 1], 0) for at in range(len(edges) - 1)]
         return Segment(
-            upload, tap, upload, float(len(self.contents)), tuple(pieces), Stored(()), parent=parent
+            upload, tap, upload, float(len(self.contents)), pack(pieces), Stored(()), parent=parent
         )
 
     def _piece(self, upload, offset, first, end, skip):

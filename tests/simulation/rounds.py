@@ -12,7 +12,7 @@ from hypersum.errors import NotFound, Unavailable
 from hypersum.matrix.tile import slice_tile
 from hypersum.plan import records
 from hypersum.plan.bands import Shape, Worker
-from hypersum.plan.receipt import LeafEntry, Piece, Receipt, Ref, Segment
+from hypersum.plan.receipt import LeafEntry, Piece, Receipt, Ref, Segment, pack
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex
@@ -83,7 +83,7 @@ class Pieces:
     async def segment(self, file):
         self._data[file.name], upload = file.data, os.urandom(8).hex()
         pieces = (await self._piece(file.data, 0),)
-        return Segment(upload, file.tap, file.name, random.random(), pieces, path=b"path")
+        return Segment(upload, file.tap, file.name, random.random(), pack(pieces), path=b"path")
 
     async def _piece(self, data, skip):
         (census, leaves), entries = _count(data, skip), []

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from hypersum.capture import carry, handover_gzip
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import HypersumError
+from hypersum.plan.receipt import pack
 from hypersum.protocol import api
 from hypersum.store.blobs import TRAILER_BYTES, Blobs
 from tests.capture.counting import count_pieces
@@ -49,6 +50,6 @@ def test_a_reader_cannot_pass_other_bytes_off_as_a_carry(nine, client, day, blob
     blobs = Blobs(Path(next(node.dir for node in nine.nodes if node.id == second.carry.holders[0])))
     blobs.put(blob := blob.format("0" * 16), blobs.read(second.carry))
     forged = replace(second, carry=replace(second.carry, blob=blob))
-    receipt = replace(receipt, segment=replace(receipt.segment, pieces=(first, forged, *others)))
+    receipt = replace(receipt, segment=replace(receipt.segment, packed=pack([first, forged, *others])))
     with pytest.raises(HypersumError, match="can't be read"):
         client.call(api.Recount(api.Listed.of(receipt)))

@@ -27,7 +27,7 @@ class Admin:
             self._state.now_s(),
         )
         if acknowledged:
-            times_s = (hour.last_s for piece in acknowledged.pieces for hour in piece.census.hours)
+            times_s = (hour.last_s for hour in acknowledged.census.hours)
             # A packet from a wrong clock's future would hide any lag until then.
             newest_s = max((at_s for at_s in times_s if at_s < now_s + CLOCK_ALLOWANCE_S), default=0)
             if newest_s and newest_s >= tap.newest_packet_s:

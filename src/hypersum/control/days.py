@@ -15,6 +15,7 @@ from hypersum.plan.manifest import DayInfo
 from hypersum.plan.receipt import VOID
 from hypersum.protocol import api
 from hypersum.store.index import DayIndex
+from hypersum.store.pacing import paced
 
 GOAL_WAIT_S = 1.0
 LATE_S = 600
@@ -67,7 +68,7 @@ class Days:
             api.Listed.of(
                 replace(receipt, segment=receipt.segment.expired()) if number <= expired else receipt, number
             )
-            for number, receipt in page
+            async for number, receipt in paced(list(page))
         ]
 
     async def get_day(self, call: api.GetDay) -> api.DayStatus:

@@ -13,7 +13,7 @@ from hypersum.errors import Corrupt, NotFound
 from hypersum.plan import records
 from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Page, Part
-from hypersum.plan.receipt import Ref, join_hours
+from hypersum.plan.receipt import Ref
 from hypersum.store import layout
 from hypersum.store.blobs import epoch_of, owner_of
 from hypersum.store.format1 import OldCensus, OldDay, OldManifest, OldReceipt, OldStored
@@ -55,7 +55,7 @@ async def noted_receipts(
             if segment := await disks.capture(receipt):
                 digest = await pieces.read(segment, digest_all)
                 for day in segment.days:
-                    hours = join_hours(h for piece in segment.within(day).pieces for h in piece.census.hours)
+                    hours = segment.within(day).census.hours
                     census = OldCensus(*digest, segment.end, segment.cut_short, 0, hours, {})
                     days.setdefault(day, []).append(replace(receipt, census=census, days=segment.days))
     return days

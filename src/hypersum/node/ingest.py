@@ -25,7 +25,7 @@ from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
 from hypersum.node.shards import SENDER_SILENCE_S, WRITE_BYTES, Shards
 from hypersum.node.storage import Storage
 from hypersum.plan.admission import Offer, Verdict
-from hypersum.plan.receipt import CAPTURES, Ack, Parent, Piece, Segment, Stored
+from hypersum.plan.receipt import CAPTURES, Ack, Parent, Piece, Segment, Stored, pack
 from hypersum.protocol import api, uploads
 from hypersum.protocol.messages import Admit, Compact, Place, Release
 from hypersum.protocol.placement import COPIES
@@ -81,7 +81,8 @@ class Ingest:
             else:
                 pieces = (await self._count_whole(upload, stored, call.parent),)
             times_s, checked_s = [kept.stored_s for pairs in sent for _, kept in pairs], time.time()
-            segment = Segment(upload, ticket.tap, call.name, max(times_s), pieces, stored, parent=call.parent)
+            packed = pack(pieces)
+            segment = Segment(upload, ticket.tap, call.name, max(times_s), packed, stored, parent=call.parent)
             if record:
                 return uploads.Ending(record(segment))
             ack = await admit(segment, self._pieces, self._offer)

@@ -92,11 +92,12 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger]], epoch: int) -> D
         ):
             continue  # It is equal to a capture of format 1.
         own, first = segment.within(name), ledger.first_new(segment)
-        pieces = {wanted: own.counted(*wanted) for wanted in own.added_from(first)}
-        recounts.update(wanted for wanted, piece in pieces.items() if piece is None)
         other_days = tuple(other for other in days if other != name)
-        receipt = Receipt(own, max(epoch, day.deleted), first, (), (), other_days)
-        receipt = receipt.adding(first, [piece for piece in pieces.values() if piece])
+        receipt = Receipt(own, max(epoch, day.deleted), first, own.census.hours, own.packed.rules, other_days)
+        if first > own.first or own.old:  # Otherwise it adds all, and its pieces stay packed.
+            pieces = {wanted: own.counted(*wanted) for wanted in own.added_from(first)}
+            recounts.update(wanted for wanted, piece in pieces.items() if piece is None)
+            receipt = receipt.adding(first, [piece for piece in pieces.values() if piece])
         added.append(receipts.setdefault(name, replace(receipt, overlaps=ledger.overlaps(receipt))))
     if relatives or equals or recounts:
         return Decision(

@@ -102,7 +102,7 @@ class Ledger:
         """
         if not self.has_old or segment.parent or segment.end < SHARED_START:
             return []
-        own = _outline(hour for piece in segment.pieces for hour in piece.census.hours)
+        own = _outline(segment.census.hours)
 
         def looks_alike(index: int) -> bool:
             """A file that had grown has its hours in several receipts."""

@@ -4,17 +4,22 @@ All are immutable. They can't form cycles, and are hidden from the garbage colle
 over a day's receipts would stop the coordinator for most of a second.
 """
 
+import zlib
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
+from functools import lru_cache
 
-from msgspec import Struct
+from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
 from hypersum.capture.census import WINDOW_PACKETS, HourCount, PieceCensus
+from hypersum.errors import Corrupt
 from hypersum.periods import day_of
 
 CAPTURES = "captures"  # The folder of every blob of an upload, since those belong to no one day.
+MAX_UNPACKED_BYTES = 2**27
+UNPACKED_KEPT = 16
 
 
 class Ref(Struct, frozen=True, array_like=True, gc=False):
@@ -86,6 +91,47 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
         return replace(self, census=replace(self.census, hours=hours), leaves=leaves)
 
 
+class PackedPieces(Struct, frozen=True, array_like=True, gc=False):
+    """A segment's pieces, compressed, beside their sum.
+
+    The node that ends an upload packs them. The coordinator judges by the sum, and copies the rest as bytes,
+    so that its time and memory for a file hardly depend on the number of pieces.
+    """
+
+    census: PieceCensus  # As if they were one piece.
+    rules: tuple[int, ...]  # The counting rules of those that have hours.
+    data: bytes
+
+
+def pack(pieces: Sequence[Piece]) -> PackedPieces:
+    each = [piece.census for piece in pieces]
+    census = PieceCensus(
+        first=each[0].first,
+        end=each[-1].end,
+        identity=each[-1].identity,
+        head=b"".join(one.head for one in each),
+        start=b"".join(one.start for one in each),
+        hours=join_hours(hour for one in each for hour in one.hours),
+        unaddressed=dict(sum((Counter(one.unaddressed) for one in each), Counter())),
+        cut_short=each[-1].cut_short,
+        tunnelled=dict(sum((Counter(one.tunnelled) for one in each), Counter())),
+        rule=each[-1].rule,
+    )
+    rules = tuple(sorted({one.rule for one in each if one.hours}))
+    return PackedPieces(census, rules, zlib.compress(msgpack.encode(pieces), 1))
+
+
+@lru_cache(UNPACKED_KEPT)
+def _unpack(data: bytes) -> tuple[Piece, ...]:
+    """A client may quote a receipt, so the bytes can be anything."""
+    try:
+        return msgpack.decode(
+            zlib.decompressobj().decompress(data, MAX_UNPACKED_BYTES), type=tuple[Piece, ...]
+        )
+    except (zlib.error, DecodeError) as error:
+        raise Corrupt(f"a receipt's pieces can't be read: {error}") from None
+
+
 class Comparison(Struct, frozen=True, array_like=True, gc=False):
     """A fact about two contents, which is true for ever."""
 
@@ -121,7 +167,7 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     tap: str
     name: str
     received_s: float
-    pieces: tuple[Piece, ...]
+    packed: PackedPieces
     stored: Stored | None = None  # None in a `build` folder.
     path: bytes | None = None  # Where `build` read it. A path needn't be UTF-8.
     parent: Parent | None = None
@@ -130,28 +176,37 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     old: OldDigest | None = None
 
     @property
+    def pieces(self) -> tuple[Piece, ...]:
+        """Unpacking takes about 5 µs a piece, unless it was done just before."""
+        return _unpack(self.packed.data)
+
+    @property
+    def census(self) -> PieceCensus:
+        return self.packed.census
+
+    @property
     def first(self) -> int:
-        return self.pieces[0].census.first
+        return self.census.first
 
     @property
     def end(self) -> int:
-        return self.pieces[-1].census.end
+        return self.census.end
 
     @property
     def identity(self) -> bytes:
-        return self.old.digest if self.old else self.pieces[-1].census.identity
+        return self.old.digest if self.old else self.census.identity
 
     @property
     def head(self) -> bytes:
         """The identity after one packet."""
         if self.old:
             return self.old.head
-        return self.parent.head if self.parent else b"".join(piece.census.head for piece in self.pieces)
+        return self.parent.head if self.parent else self.census.head
 
     @property
     def start(self) -> bytes:
         """The identity after `SHARED_START` packets, or nothing if it has fewer."""
-        return self.parent.start if self.parent else b"".join(piece.census.start for piece in self.pieces)
+        return self.parent.start if self.parent else self.census.start
 
     @property
     def id(self) -> str:
@@ -170,12 +225,11 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     @property
     def days(self) -> tuple[str, ...]:
         """Those of its hours. A day's own copy has only that day's."""
-        hours = (hour.epoch_hour for piece in self.pieces for hour in piece.census.hours)
-        return tuple(map(day_of, (24 * day for day in sorted({hour // 24 for hour in hours}))))
+        return tuple(day_of(24 * day) for day in sorted({h.epoch_hour // 24 for h in self.census.hours}))
 
     @property
     def cut_short(self) -> bool:
-        return self.pieces[-1].census.cut_short
+        return self.census.cut_short
 
     @property
     def windows(self) -> int:
@@ -200,14 +254,16 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
 
     def expired(self) -> "Segment":
         """Return what is remembered of a capture that is no longer kept."""
-        pieces = tuple(replace(piece, leaves=(), carry=None) for piece in self.pieces)
-        return replace(self, pieces=pieces, trimmed=(), stored=None, path=None)
+        packed = pack([replace(piece, leaves=(), carry=None) for piece in self.pieces])
+        return replace(self, packed=packed, trimmed=(), stored=None, path=None)
 
     def within(self, day: str) -> "Segment":
         """Return it with only one day's hours and leaves."""
+        if self.days == (day,):
+            return self
         return replace(
             self,
-            pieces=tuple(piece.within(day) for piece in self.pieces),
+            packed=pack([piece.within(day) for piece in self.pieces]),
             trimmed=tuple(piece.within(day) for piece in self.trimmed),
         )
 
@@ -265,11 +321,6 @@ class Receipt(Struct, frozen=True, gc=False):
         return replace(self, segment=replace(copy, comparisons=own.comparisons, **labels), resent=True)
 
 
-_NO_PACKETS = PieceCensus(0, 0, b"", b"", b"", (), {}, False, {})
-# Holds the number of an append that has been compacted into a later receipt. It adds nothing.
-VOID = Receipt(Segment("", "", "", 0, (Piece(0, 0, _NO_PACKETS, ()),)), 0, 0, (), ())
-
-
 class Ack(Struct, frozen=True):
     """What a tap gets back for a file."""
 
@@ -287,7 +338,6 @@ class Ack(Struct, frozen=True):
 
     @classmethod
     def of(cls, segment: Segment, new_packets: int, overlaps: Iterable[str] = ()) -> "Ack":
-        censuses = [piece.census for piece in segment.pieces]
         return cls(
             file=segment.name,
             receipt=segment.id,
@@ -296,9 +346,9 @@ class Ack(Struct, frozen=True):
             windows=segment.windows,
             duplicate=segment.end > 0 and not new_packets,
             cut_short=segment.cut_short,
-            unaddressed=dict(sum((Counter(census.unaddressed) for census in censuses), Counter())),
+            unaddressed=segment.census.unaddressed,
             days=segment.days,
-            tunnelled=dict(sum((Counter(census.tunnelled) for census in censuses), Counter())),
+            tunnelled=segment.census.tunnelled,
             overlaps=tuple(overlaps),
         )
 
@@ -321,3 +371,8 @@ def join_hours(hours: Iterable[HourCount]) -> tuple[HourCount, ...]:
             )
         joined[hour.epoch_hour] = hour
     return tuple(hour for _, hour in sorted(joined.items()))
+
+
+_NO_PACKETS = PieceCensus(0, 0, b"", b"", b"", (), {}, False, {})
+# Holds the number of an append that has been compacted into a later receipt. It adds nothing.
+VOID = Receipt(Segment("", "", "", 0, pack([Piece(0, 0, _NO_PACKETS, ())])), 0, 0, (), ())

@@ -14,7 +14,7 @@ from hypersum.errors import InvariantError
 from hypersum.plan import records
 from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Manifest, Part, Period, ReceiptList, TapHours
-from hypersum.plan.receipt import Comparison, LeafEntry, OldDigest, Piece, Receipt, Ref, Segment
+from hypersum.plan.receipt import Comparison, LeafEntry, OldDigest, Piece, Receipt, Ref, Segment, pack
 from hypersum.store import layout
 
 RULE = 1
@@ -116,7 +116,7 @@ def converted(day: OldDay, olds: Sequence[OldReceipt]) -> list[Receipt]:
             tap=old.tap,
             name=old.name,
             received_s=old.received_s,
-            pieces=(Piece(0, 0, counted, old.leaves, skip=census.skipped),),
+            packed=pack([Piece(0, 0, counted, old.leaves, skip=census.skipped)]),
             path=old.path,
             comparisons=tuple(Comparison(key, n) for key, n in shared.items() if n <= census.skipped),
             old=OldDigest(census.digest, census.size, census.head),

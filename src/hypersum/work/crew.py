@@ -28,7 +28,7 @@ from hypersum.capture.pieces import count_piece
 from hypersum.errors import HypersumError, NotFound
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import CAPTURES, Piece, Ref, Segment
+from hypersum.plan.receipt import CAPTURES, Piece, Ref, Segment, pack
 from hypersum.plan.task import Order, Result
 from hypersum.store import durable
 from hypersum.store.blobs import Blobs, new_owner
@@ -196,7 +196,7 @@ def _read(job: FileCount) -> Segment:
                 )
             )
         piece = Piece(0, size, census, await packer.finish())
-        return Segment(upload, job.tap, job.name, time.time(), (piece,), path=bytes(job.path))
+        return Segment(upload, job.tap, job.name, time.time(), pack([piece]), path=bytes(job.path))
 
     segment = asyncio.run(count(size := job.path.stat().st_size, may_grow=False))
     if size != (size := job.path.stat().st_size):  # Its tap is writing, so say exactly what is counted.

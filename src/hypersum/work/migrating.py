@@ -18,7 +18,7 @@ from hypersum.plan import records, snapshot
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Page, Part, ReceiptList
-from hypersum.plan.receipt import CAPTURES, Comparison, OldDigest, Receipt, Ref, Segment, Stored, Stripe
+from hypersum.plan.receipt import CAPTURES, Comparison, OldDigest, Receipt, Ref, Segment, Stored, Stripe, pack
 from hypersum.store import layout
 from hypersum.store.blobs import epoch_of, new_owner
 from hypersum.store.format1 import OldDay, OldManifest, OldReceipt, converted
@@ -227,7 +227,7 @@ async def _without_bytes(before: Segment, old: OldReceipt, store: OldStore, owne
         lost = store.lost(Ref(f"{prefix}.lost-capture", (), 0, old.stored.whole.size))
         stored = Stored((Stripe(lost.blob, lost.holders, (lost.size,), (old.stored.checksum,)),))
         piece = replace(piece, size=lost.size)
-    return replace(before, upload=upload, pieces=(replace(piece, leaves=tuple(leaves)),), stored=stored)
+    return replace(before, upload=upload, packed=pack([replace(piece, leaves=tuple(leaves))]), stored=stored)
 
 
 def _adds_up(pages: dict[int, Page], receipts: Sequence[Receipt]) -> bool:
