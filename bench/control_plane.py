@@ -18,6 +18,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
+from bench.made_up import FILE_PACKETS
 from bench.stand_ins import Fleet
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
@@ -26,7 +27,7 @@ from tests.simulation.loop import DAY, Loop, process_of, simulate
 from tests.simulation.network import CATALOG, Network
 
 EARLIER_BYTES = 30 * 10**12  # Six days. On empty disks, one day would be uneven enough to move.
-TAPS, FILE_PACKETS = 40, 5_200_000
+TAPS = 40
 COLUMNS = (
     *("Step", "Virtual s", "Messages", "Peers", "MB", "Loop s", "Thread s", "Stall s"),
     *("Commits", "Catalog MB", "Busiest lead or relay: s", "its peers", "its MB", "All nodes' MB"),

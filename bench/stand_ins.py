@@ -13,8 +13,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from hypersum.capture.census import HourCount, PieceCensus
-from hypersum.client.progress import cut
+from bench.made_up import SPACE, marks, runs_of, segment_of
 from hypersum.control import coordinator
 from hypersum.control.election import Election
 from hypersum.matrix.keys import FIRST, LAST, Section
@@ -25,9 +24,9 @@ from hypersum.node.transport import peer_route
 from hypersum.periods import WHOLE_DAY, start_s
 from hypersum.plan import records, snapshot
 from hypersum.plan.admission import Offer
-from hypersum.plan.bands import Band, Shape, pack_leaves
+from hypersum.plan.bands import Band, pack_leaves
 from hypersum.plan.manifest import Page, TileEntry
-from hypersum.plan.receipt import CAPTURES, LeafEntry, Piece, Ref, Segment, Stored, Stripe, pack
+from hypersum.plan.receipt import LeafEntry, Ref
 from hypersum.plan.task import Result
 from hypersum.protocol import api, messages, repairs
 from hypersum.protocol.config import ClusterConfig, Control
@@ -38,29 +37,18 @@ from hypersum.work.band import drive
 from tests.simulation.loop import DAY, Process
 from tests.simulation.network import Host, MemoryCatalog, MemoryPeers, Records
 
-BYTES_A_PACKET = 50
-LEAF_CELLS_A_PACKET = 0.4  # Both orientations.
 KEPT_SHARE = 0.62  # Four levels then leave about 2 billion cells in each orientation.
 CELLS_A_SECOND = 10**7
 DISK_BYTES = 2**39
 MANY_LEAVES = 10_000  # With more, only the first band reads each by itself. All would take an hour.
-SPACE = 2**64
 REPORT = api.NodeReport("", "0" * 16, 0, DISK_BYTES, False, (), 0, 2e9, 2**29, 100.0, spare_bytes=DISK_BYTES)
 _RANKING = tuple((rank.to_bytes(4), 10**6 - rank) for rank in range(TOP))
 _ROW = Row(bytes(4), 1, 1)
 _SECTION = SectionSummary(0, 0, 0, _RANKING, _ROW, Rows(_RANKING, _RANKING, (1,) * 24), _ROW)
 
 
-def _key(at: int) -> bytes:
-    return Section.SRC4.prefix + at.to_bytes(8)
-
-
 def _place(key: bytes) -> int:
     return SPACE if key == LAST else int.from_bytes(key[1:])
-
-
-def _marks(lo: int, hi: int, cells: int) -> list[bytes]:
-    return sorted(_key(random.randrange(lo, hi)) for _ in range(max(1, cells // Shape().sample_stride)))
 
 
 async def _with_joined_leaves(band: Band) -> Band:
@@ -168,43 +156,19 @@ class Fleet:
 
     async def upload(self, packets: int, hour: int) -> None:
         """Have the coordinator place a file's stripes, and then record it."""
-        number, self._sent, runs = self._sent, self._sent + 1, cut(packets * BYTES_A_PACKET)
-        node, tap = self._anyone(), f"tap{number % 40:02}"
-        lease = await self.ask(node, messages.Place("", OpenUpload(tap, tuple(map(len, runs)))))
-        hour, prefix, stripes, pieces = start_s(DAY) // 3600 + hour, f"{CAPTURES}/{lease.upload}", [], []
-        sizes, offset = [size for run in runs for size in run], 0
-        for placement in (placement for some in lease.placements for placement in some):
-            own = tuple(sizes[len(pieces) :][: placement.pieces])
-            slots = tuple(target.slot for target in placement.targets)
-            checksums = tuple(random.randbytes(16) for _ in slots[: 1 if len(own) == 1 else None])
-            stripes.append(stripe := Stripe(f"{prefix}.stripe-{len(pieces)}", slots, own, checksums))
+        node, tap, self._sent = self._anyone(), f"tap{self._sent % 40:02}", self._sent + 1
+        lease = await self.ask(node, messages.Place("", OpenUpload(tap, runs_of(packets))))
+        segment = segment_of(lease, tap, packets, start_s(DAY) // 3600 + hour)
+        placements = (placement for some in lease.placements for placement in some)
+        for stripe, placement in zip(segment.stored.stripes, placements, strict=True):
             for index, target in enumerate(placement.targets):
-                self._store(target.node, stripe.shard(index), max(own))
-            for size, target in zip(own, placement.targets, strict=False):
-                pieces.append(self._piece(f"{prefix}.%s-{len(pieces)}", target.node, offset, size, hour))
-                offset += size
-        segment = Segment(
-            lease.upload, tap, f"{number:016}.pcap.zst", time.time(), pack(pieces), Stored(tuple(stripes))
-        )
+                self._store(target.node, stripe.shard(index), max(stripe.sizes))
+        for ref in (ref for piece in segment.pieces for ref in (piece.leaves[0].ref, piece.carry)):
+            self._store(ref.holders[0], ref.blob, ref.size)
         assert (await self.ask(self._anyone(), messages.Admit(node.id, Offer(segment)))).verdict.ack
 
     def _anyone(self) -> api.Member:
         return next(w for w in iter(partial(random.choice, self.workers), None) if w.id not in self.dead)
-
-    def _piece(self, name: str, node: str, offset: int, size: int, hour: int) -> Piece:
-        first, end = offset // BYTES_A_PACKET, (offset + size) // BYTES_A_PACKET
-        cells, second = int((end - first) * LEAF_CELLS_A_PACKET), hour * 3600
-        # With a leaf's cells for its packets, a lead can state the totals that the coordinator checks.
-        counted, head = (
-            HourCount(hour, cells, 0, ((0, 3),), second, second),
-            random.randbytes(16 * (not first)),
-        )
-        census = PieceCensus(first, end, random.randbytes(16), head, head, (counted,), {}, False, {})
-        leaf = LeafEntry(hour, Ref(name % "leaves", (node,), 0, cells), cells, tuple(_marks(0, SPACE, cells)))
-        carry = Ref(name % "carry", (node,), 0, 2**19)
-        for ref in leaf.ref, carry:
-            self._store(node, ref.blob, ref.size)
-        return Piece(offset, size, census, (leaf,), carry)
 
     async def _beat(self, me: api.Member, call: messages.HeartbeatTeam) -> dict[str, messages.Echo]:
         """Only the relay really fetches a new view. What its team would fetch is counted."""
@@ -328,7 +292,7 @@ class Fleet:
         result = Result(
             tiles=tuple(grown) or (TileEntry(order.lo, order.hi, ref, size),),
             summary=Summary({Section.SRC4: _SECTION}) if order.final else None,
-            marks=tuple((key, order.sample_stride) for key in _marks(lo, hi, 0 if order.final else size)),
+            marks=tuple((key, order.sample_stride) for key in marks(lo, hi, 0 if order.final else size)),
         )
         return records.encode(result)
 
