@@ -33,7 +33,7 @@ from hypersum.errors import NotFound, Unavailable
 from hypersum.generate.check import compare_sums, sum_tiles
 from hypersum.generate.flows import Network
 from hypersum.generate.records import Compression, stream
-from hypersum.generate.traffic import File, Traffic, late_files, plan_files
+from hypersum.generate.traffic import File, Late, Traffic, late_files, plan_files
 from hypersum.generate.truth import Truth, truth_of
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.receipt import VOID
@@ -52,7 +52,7 @@ class Plan:
         self.args, self.day, self.rate = args, args.day, args.rate / args.taps
         self.traffic = Traffic(args.day, args.backlog or 60 * 10**9)
         self.network = Network(self.traffic)
-        shapes = [(int(self.rate * args.seconds), min(60, -(-args.seconds // 60)))] * args.taps
+        shapes = [Late(int(self.rate * args.seconds), min(60, -(-args.seconds // 60)))] * args.taps
         self.stretches = [file.stretches[0] for file in late_files(self.traffic, shapes)]
 
     def name(self, tap: int) -> str:

@@ -15,7 +15,7 @@ import pyarrow.parquet as pq
 
 from bench.plain_captures import draw_pairs
 from hypersum.generate.flows import Network
-from hypersum.generate.traffic import Traffic, late_files
+from hypersum.generate.traffic import Late, Traffic, late_files
 from hypersum.matrix.add import Tile, add_tiles
 from hypersum.matrix.cells import (
     Cells,
@@ -47,7 +47,7 @@ def packets(shape: str, number: int) -> Words:
     traffic = Traffic("2027-01-04", 200_000_000)
     network, file = (
         Network(traffic),
-        list(late_files(traffic, [(PACKETS * (8 if shape == "ipv6" else 1), 5)] * (number + 1)))[-1],
+        list(late_files(traffic, [Late(PACKETS * (8 if shape == "ipv6" else 1), 5)] * (number + 1)))[-1],
     )
     flows = [flow for batch in file.batches() for flow in network.draw(batch)]
     words = SHAPES[shape].words

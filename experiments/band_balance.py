@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from experiments import memory_rounds
 from experiments.memory_rounds import Counted, Memory, add_files, ingest
 from hypersum.cli.common import print_table
-from hypersum.generate.traffic import Traffic, late_files, plan_files
+from hypersum.generate.traffic import Late, Traffic, late_files, plan_files
 from hypersum.matrix.keys import Section
 from hypersum.plan import bands, cuts, tiling
 from hypersum.plan.bands import Band, Shape
@@ -84,7 +84,7 @@ def main(packets: int, machines: int, jobs: int) -> None:
     shape = memory_rounds.SHAPE = Shape(tile_cells=int(3 * scale * Shape().tile_cells))
     traffic = Traffic("2027-01-04", packets, file_packets=10**6)
     files, site, rows = plan_files(traffic), Memory(), []
-    last = late_files(traffic, [(int(5_200_000 * scale), 5)] * CLOSES * LAST_FILES)
+    last = late_files(traffic, [Late(int(5_200_000 * scale), 5)] * CLOSES * LAST_FILES)
     counted = ingest(site, traffic, [*files, *last], jobs)
     for way in "cells", "words":
         with ExitStack() as stack:

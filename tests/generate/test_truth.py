@@ -18,9 +18,19 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from hypersum.errors import HypersumError
-from hypersum.generate.flows import SCANNER, SERVER, VICTIM, Network
+from hypersum.generate.flows import SCANNER, SECOND_SCANNER, SERVER, VICTIM, Network
 from hypersum.generate.records import Compression, stream
-from hypersum.generate.traffic import Kind, Stretch, Traffic, late_files, parse_minutes, plan_files, totals
+from hypersum.generate.traffic import (
+    Kind,
+    Late,
+    Stretch,
+    Traffic,
+    late_files,
+    parse_minutes,
+    plan_files,
+    sparse_files,
+    totals,
+)
 from hypersum.generate.truth import ARP, Truth, checksum, every_cell, truth_of
 from hypersum.periods import WHOLE_DAY, start_s
 
@@ -54,7 +64,7 @@ def generate(folder, *options):
 
 def test_the_truth_describes_the_files_late_ones_included():
     traffic = Traffic(DAY, 60_000, taps=3, scanner=(1435, 1440), flood=(90, 200), file_packets=9000)
-    files = [*plan_files(traffic), *late_files(traffic, [(2000, 5), (2000, 5), (5000, 60)])]
+    files = [*plan_files(traffic), *late_files(traffic, [Late(2000, 5), Late(2000, 5), Late(5000, 60)])]
     truth, cells = truth_of(Network(traffic), files), count(made(traffic, files))
     assert sum(truth.packets) == cells.total() == 69_000
     for hour in range(24):
@@ -96,9 +106,26 @@ def test_parts_make_the_same_files_and_truth_as_the_whole(tmp_path):
     assert listed == count(zstandard.open(io.BytesIO(data)).read() for data in whole.values())
 
 
+def test_a_second_scanner_and_a_flood_can_be_in_late_files_alone():
+    traffic = Traffic(DAY, 20_000, taps=2)
+    late = list(late_files(traffic, [Late(3000, 5, scan=1000), Late(3000, 5, 700, 900)]))
+    truth, cells = truth_of(Network(traffic), late), count(made(traffic, [*plan_files(traffic), *late]))
+    assert truth.fan_out == {str(SECOND_SCANNER): 1700} and truth.fan_in[str(VICTIM)] == 900
+    assert [hour for hour, src, _ in cells if src == str(SECOND_SCANNER)] == [23] * 1700
+    assert [hour for hour, _, dst in cells if dst == str(VICTIM)] == [23] * 900
+
+
+def test_sparse_files_multiply_the_cells():
+    traffic = Traffic(DAY, 20_000, taps=2, file_packets=5000)
+    day, sparse = plan_files(traffic), sparse_files(traffic, 10, parts=3)
+    before, after = ({key[1:] for key in count(made(traffic, files))} for files in (day, day + sparse))
+    assert len(after) == pytest.approx(10 * len(before), rel=0.05)
+    assert len(sparse) % 3 == 0
+
+
 def test_files_are_in_time_order_and_about_50_bytes_a_packet():
     traffic = Traffic(DAY, 60 * 10**9)
-    (file,) = late_files(traffic, [(70_000, 5)])
+    (file,) = late_files(traffic, [Late(70_000, 5)])
     plain, zipped, zstd = (
         b"".join(stream(Network(traffic), file, Compression(c))) for c in ("none", "gzip", "zstd")
     )

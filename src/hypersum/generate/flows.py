@@ -1,7 +1,7 @@
 """Who talks to whom: the bursts of packets in a batch, with their addresses.
 
-Three planted hosts lie above every drawn address, and their peers are numbered one to one. So the
-scanner's fan-out and the two fan-ins are known exactly, however large the day.
+The planted hosts lie above every drawn address, and their peers are numbered one to one. So the
+scanners' fan-outs and the two fan-ins are known exactly, however large the day.
 """
 
 from ipaddress import IPv4Address
@@ -25,6 +25,7 @@ from hypersum.generate.traffic import Kind, Stretch, Traffic, totals
 from hypersum.periods import start_s
 
 SCANNER = IPv4Address("203.0.113.9")
+SECOND_SCANNER = IPv4Address("203.0.113.77")
 SERVER = IPv4Address("198.51.100.7")
 VICTIM = IPv4Address("192.0.2.80")
 _FIRST_ADDRESS, _ADDRESSES = 1 << 24, 191 << 24  # 1.0.0.0 to 191.255.255.255
@@ -54,20 +55,27 @@ class Network:
 
     def draw(self, batch: Stretch) -> list[Flows]:
         random = self.random(batch, purpose=0)
-        return [self._draw(kind, batch.kinds[kind], random) for kind in Kind if batch.kinds[kind]]
+        return [self._draw(kind, batch, random) for kind in Kind if batch.kinds[kind]]
 
-    def _draw(self, kind: Kind, numbers: range, random: np.random.Generator) -> Flows:
+    def _draw(self, kind: Kind, batch: Stretch, random: np.random.Generator) -> Flows:
+        numbers = batch.kinds[kind]
+        if batch.sparse:
+            src, dst = (
+                self.hosts(law.ranks(random.random(len(numbers))) + int(law.size), side, ipv6=False)
+                for side, law in enumerate((SOURCES, DESTINATIONS))
+            )
+            return Flows(kind, _pair(src, dst), np.ones(len(numbers), np.int64))
         if kind == Kind.ARP:
             return Flows(kind, np.empty((len(numbers), 0), np.uint64), np.ones(len(numbers), np.int64))
         if kind in (Kind.SCAN, Kind.FLOOD, Kind.NEW_CLIENT):
             if numbers.stop > _ADDRESSES:
                 raise HypersumError("the scan or flood has used up the IPv4 addresses: make fewer packets")
             ranks = np.arange(numbers.start, numbers.stop, dtype=np.uint64)
-            return Flows(kind, self._planted(kind, ranks), np.ones(len(ranks), np.int64))
+            return Flows(kind, self._planted(kind, batch, ranks), np.ones(len(ranks), np.int64))
         packets = _bursts(len(numbers), random)
         uniform = random.random(len(packets))
         if kind == Kind.SERVER:
-            return Flows(kind, self._planted(kind, self._clients.ranks(uniform)), packets)
+            return Flows(kind, self._planted(kind, batch, self._clients.ranks(uniform)), packets)
         links = LINKS.ranks(uniform)
         ipv6 = kind == Kind.IPV6
         src, dst = (
@@ -87,11 +95,17 @@ class Network:
         prefix = (network >> 32) * (_ADDRESSES >> 12) >> 32 << 12
         return np.asarray(prefix + (host >> 52) + _FIRST_ADDRESS, np.uint64)[:, None]
 
-    def _planted(self, kind: Kind, ranks: Words) -> Words:
+    def _planted(self, kind: Kind, batch: Stretch, ranks: Words) -> Words:
+        host = int(planted_host(kind, batch))
         if kind == Kind.SCAN:
-            return _pair(int(SCANNER), _distinct_addresses(ranks, self._salts[5]))
-        target, salt = (VICTIM, self._salts[6]) if kind == Kind.FLOOD else (SERVER, self._salts[7])
-        return _pair(_distinct_addresses(ranks, salt), int(target))
+            return _pair(host, _distinct_addresses(ranks, self._salts[5]))
+        return _pair(_distinct_addresses(ranks, self._salts[6 if kind == Kind.FLOOD else 7]), host)
+
+
+def planted_host(kind: Kind, batch: Stretch) -> IPv4Address:
+    if kind == Kind.SCAN:
+        return SECOND_SCANNER if batch.second_scanner else SCANNER
+    return VICTIM if kind == Kind.FLOOD else SERVER
 
 
 def _pair(src: Words | int, dst: Words | int) -> Words:

@@ -59,8 +59,13 @@ def expected_links(packets: float) -> float:
 
 def expected_cells(packets: float) -> float:
     """Return the cells in this many ordinary packets. Links between busy hosts may share one."""
+    return expected_pairs(expected_links(packets))
+
+
+def expected_pairs(draws: float) -> float:
+    """Return the distinct pairs among so many draws of a source and a destination."""
     (rows, row_chances), (columns, column_chances) = SOURCES.classes(), DESTINATIONS.classes()
-    filled = -np.expm1(-expected_links(packets) * np.outer(row_chances, column_chances))
+    filled = -np.expm1(-draws * np.outer(row_chances, column_chances))
     return float(rows @ filled @ columns)
 
 

@@ -14,7 +14,7 @@ import numpy as np
 from msgspec import Struct
 
 from hypersum.errors import HypersumError
-from hypersum.generate.laws import Floats, expected_cells
+from hypersum.generate.laws import Floats, expected_cells, expected_pairs
 
 DAY_MINUTES = 1440
 FILE_PACKETS = 5_200_000  # Five minutes of an average tap, on a day of 60 billion packets.
@@ -66,6 +66,8 @@ class Stretch(NamedTuple):
     start_us: int  # From midnight.
     end_us: int
     kinds: tuple[range, ...]  # Each kind's packets are numbered through the day.
+    second_scanner: bool = False  # Its scan comes from an address that the rest of the day doesn't have.
+    sparse: bool = False  # Its hosts are others, and pair up anew for each packet, so most are new cells.
 
     @property
     def packets(self) -> int:
@@ -84,7 +86,7 @@ class Stretch(NamedTuple):
             first, last = (len(numbers) * edge // max(left, 1) for edge in (start, stop))
             kinds.append(numbers[first:last])
             start, stop, left = start - first, stop - last, left - len(numbers)
-        return Stretch(start_us, end_us, tuple(kinds))
+        return self._replace(start_us=start_us, end_us=end_us, kinds=tuple(kinds))
 
 
 class File(NamedTuple):
@@ -198,13 +200,40 @@ def plan_files(traffic: Traffic, part: int = 0, parts: int = 1) -> list[File]:
     return sorted(mine, key=lambda file: file.stretches[-1].end_us)
 
 
-def late_files(traffic: Traffic, shapes: Iterable[tuple[int, int]]) -> Iterator[File]:
-    """Yield further files, beyond the day's own, for each (packets, last minutes of the last hour)."""
+class Late(NamedTuple):
+    """The shape of a file that comes after the day's own."""
+
+    packets: int
+    minutes: int  # The last of the last hour.
+    scan: int = 0  # So many of its packets are a second scanner's.
+    flood: int = 0
+
+
+def late_files(traffic: Traffic, shapes: Iterable[Late]) -> Iterator[File]:
+    """Yield a further file for each shape."""
     day_totals, rates = totals(traffic), _rates(traffic)
     firsts = day_totals
-    for number, (packets, minutes) in enumerate(shapes):
-        mix = _deal(packets, rates[:, -minutes:].sum(axis=1) * day_totals)
-        kinds = tuple(range(first, first + len(share)) for first, share in zip(firsts, mix, strict=True))
+    for number, (packets, minutes, scan, flood) in enumerate(shapes):
+        mix = list(map(len, _deal(packets - scan - flood, rates[:, -minutes:].sum(axis=1) * day_totals)))
+        mix[Kind.SCAN] += scan
+        mix[Kind.FLOOD] += flood
+        kinds = tuple(range(first, first + share) for first, share in zip(firsts, mix, strict=True))
         firsts = [numbers.stop for numbers in kinds]
-        stretch = Stretch((DAY_MINUTES - minutes) * 60_000_000, DAY_MINUTES * 60_000_000, kinds)
+        stretch = Stretch((DAY_MINUTES - minutes) * 60_000_000, DAY_MINUTES * 60_000_000, kinds, scan > 0)
         yield File(_tap_name(number % traffic.taps), f"{traffic.day}-late{number:04}", (stretch,))
+
+
+def sparse_files(traffic: Traffic, factor: float, parts: int) -> list[File]:
+    """Return further files, as many for each part, that make the day's cells `factor` times as many."""
+    counts = totals(traffic)
+    planted = counts[Kind.SCAN] + counts[Kind.FLOOD] + counts[Kind.NEW_CLIENT]
+    packets = wanted = (factor - 1) * (planted + expected_cells(sum(counts[Kind.TCP :])))
+    for _ in range(8):  # Some pairs come again.
+        packets *= wanted / expected_pairs(packets)
+    count, files = max(1, round(packets / traffic.file_packets / parts)) * parts, []
+    for number, numbers in enumerate(_deal(round(packets), np.ones(count))):
+        kinds = tuple(numbers if kind == Kind.TCP else range(0) for kind in Kind)
+        start_us = number * 24 // count * 3_600_000_000
+        stretch = Stretch(start_us, start_us + 3_600_000_000, kinds, sparse=True)
+        files.append(File(_tap_name(number % traffic.taps), f"{traffic.day}-sparse{number:04}", (stretch,)))
+    return files

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct, field
 
-from hypersum.generate.flows import SCANNER, SERVER, VICTIM, Counts, Flows, Network
+from hypersum.generate.flows import Counts, Flows, Network, planted_host
 from hypersum.generate.laws import DESTINATIONS, SOURCES, Words, expected_links, scramble
 from hypersum.generate.traffic import File, Kind, Stretch, Traffic
 from hypersum.periods import HOURS, WHOLE_DAY
@@ -114,7 +114,7 @@ class Tally:
                 continue
             truth.checksums[hour] = (truth.checksums[hour] + checksum(keys, packets)) % 2**64
             if kind in (Kind.SCAN, Kind.FLOOD, Kind.NEW_CLIENT):
-                host = {Kind.SCAN: SCANNER, Kind.FLOOD: VICTIM, Kind.NEW_CLIENT: SERVER}[kind]
+                host = planted_host(kind, batch)
                 _add_counts(truth.fan_out if kind == Kind.SCAN else truth.fan_in, [(str(host), len(keys))])
             self._sample(keys, packets)
 
