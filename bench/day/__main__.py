@@ -30,7 +30,10 @@ OPTIONS: dict[str, dict[str, Any]] = {
     "backlog-from": {"choices": ("taps", "nodes"), "default": "taps"},
     "file-packets": {"type": parse_count, "default": FILE_PACKETS, "help": "in backlog and equal last files"},
     "largest": {"type": parse_count, "default": 34_000_000, "help": "packets in the largest file of `power`"},
-    "largest-mixed": {"type": parse_count, "default": 200_000_000, "help": "the same, of `mixed`"},
+    "largest-mixed": {"type": parse_count, "default": 34_000_000, "help": "the same, of `mixed`"},
+    "largest-huge": {"type": parse_count, "default": 200_000_000, "help": "the same, of `huge`"},
+    "backlog-files": {"type": int, "default": 0, "help": "cut the backlog into so many, with smaller pieces"},
+    "senders": {"type": int, "default": 1, "help": "`send` commands that share each machine's backlog"},
     "seed": {"type": int, "default": 0},
     "scanner": {"default": "14", "help": "when it runs, as for `hypersum generate`"},
     "flood": {"default": "none"},
@@ -44,9 +47,11 @@ def _job(args: argparse.Namespace) -> Job:
     if not scanner:
         raise HypersumError("the top fan-out is known only on a day with a scanner")
     packets = args.packets_each * args.nodes
-    traffic = Traffic(args.day, packets, args.taps, args.seed, scanner, flood, args.file_packets)
+    file_packets = packets // args.backlog_files if args.backlog_files else args.file_packets
+    traffic = Traffic(args.day, packets, args.taps, args.seed, scanner, flood, file_packets)
+    sizes = args.largest, args.largest_mixed, args.largest_huge, args.file_packets
     machines = args.nodes, args.controls, args.analysts
-    return Job(traffic, *machines, args.backlog_from, args.largest, args.largest_mixed)
+    return Job(traffic, *machines, args.backlog_from, *sizes, args.senders)
 
 
 def _run(args: argparse.Namespace) -> None:
@@ -55,6 +60,8 @@ def _run(args: argparse.Namespace) -> None:
     folders = (path.resolve() for path in (args.dir, args.data or args.dir / "node", args.config))
     machine = Machine(_job(args), args.index, args.hosts, args.port, *folders, args.first_host)
     node = OwnNode(machine, args.module, args.out / "node.log")
+    if args.index > machine.job.client:
+        return node.kill()  # This run needs fewer machines than there are.
     steps.Run(machine, node, args.out / REPORTS, args.timeout).run(args.steps.split())
 
 
@@ -63,7 +70,7 @@ def _judge(args: argparse.Namespace) -> None:
     if args.json:
         print(json.dumps({"steps": verdict.rows, "problems": verdict.problems}))
     else:
-        showing.show(verdict, args.first)
+        showing.show(verdict, args.first, is_brief=args.brief)
     for number in args.explain:
         showing.explain(run[number], verdict.rows[number], args.file.with_name(f"logs-{number}"))
     sys.exit(bool(verdict.problems))
@@ -113,6 +120,7 @@ def _parser() -> argparse.ArgumentParser:
     }
     shown = {
         "json": {"action": "store_true"},
+        "brief": {"action": "store_true", "help": "leave out costs, timelines and warnings"},
         "first": {"type": int, "default": 0, "help": "the number of the first step to show"},
         "explain": {"type": int, "nargs": "*", "default": [], "help": "closes whose slowest upload to show"},
     }

@@ -7,13 +7,17 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from hypersum.generate.records import Compression
-from hypersum.generate.traffic import File, Traffic, late_files, plan_files
+from hypersum.generate.traffic import FILE_PACKETS, File, Late, Traffic, late_files, plan_files, sparse_files
 
-MIXES = ("equal", "power", "mixed")
+MIXES = ("equal", "power", "mixed", "huge", "scan", "flood", "late")
 POWER = 0.8  # Of 40 taps whose largest file has 34 million packets, the mean then has 5.2 million.
 ROTATION_MINUTES = (60, 1, 5, 15, 5, 1, 30)
 COMPRESSIONS = (Compression.GZIP, Compression.ZSTD, Compression.NONE)
 ZONES = 3
+ATTACK_SHARE = 500_000 / FILE_PACKETS  # A full day's scanner reaches 500,000 destinations for each node.
+CELLS_FACTOR = 10
+LATE_PACKETS = 2000
+TINY_PACKETS = 20
 
 
 class Capture(NamedTuple):
@@ -32,6 +36,9 @@ class Job(Struct, frozen=True):
     backlog_from: str  # "taps" or "nodes"
     largest: int  # Packets in the largest last file of the mix "power".
     largest_mixed: int
+    largest_huge: int
+    file_packets: int  # In an equal last file. The backlog's files may have fewer.
+    senders: int  # How many `send` commands share a machine's backlog.
 
     @property
     def nodes(self) -> range:
@@ -53,31 +60,51 @@ class Job(Struct, frozen=True):
     def backlog_senders(self) -> range:
         return self.taps if self.backlog_from == "taps" else self.nodes[self.controls :] or self.nodes
 
-    def backlog(self, machine: int) -> list[Capture]:
+    def backlog(self, machine: int, kind: str = "") -> list[Capture]:
         if machine not in (senders := self.backlog_senders):
             return []
-        return [
-            Capture(file, level=1) for file in plan_files(self.traffic, senders.index(machine), len(senders))
-        ]
+        part, parts = senders.index(machine), len(senders)
+        if kind == "sparse":
+            found = sparse_files(self.traffic, CELLS_FACTOR, parts)[part::parts]
+        else:
+            found = plan_files(self.traffic, part, parts)
+        return [Capture(file, level=1) for file in found]
 
-    def _shape(self, mix: str, tap: int) -> tuple[int, int, Compression]:
-        """Return a last file's packets, minutes and compression."""
-        if mix == "equal":
-            return self.traffic.file_packets, 5, Compression.ZSTD
-        if mix == "power":
-            return int(self.largest / (tap + 1) ** POWER), 5, Compression.ZSTD
-        rank = len(self.taps) - 1 - tap  # So that another tap has the largest file to generate.
-        minutes = ROTATION_MINUTES[rank % len(ROTATION_MINUTES)]
-        packets = int(self.largest_mixed / (rank + 1) ** POWER * minutes / 60)
-        return packets, minutes, COMPRESSIONS[rank % len(COMPRESSIONS)]
+    def _shape(self, mix: str, tap: int) -> tuple[Late, Compression]:
+        taps = len(self.taps)
+        if mix in ("mixed", "huge"):
+            # Each unequal mix has its largest file on another tap, so that they are generated side by side.
+            rank = (taps - 1 - tap + (mix == "huge") * taps // 2) % taps
+            largest = self.largest_mixed if mix == "mixed" else self.largest_huge
+            minutes = ROTATION_MINUTES[rank % len(ROTATION_MINUTES)]
+            packets = int(largest / (rank + 1) ** POWER * minutes / 60)
+            return Late(packets, minutes), COMPRESSIONS[rank % len(COMPRESSIONS)]
+        attack = min(self.file_packets // 2, int(self.file_packets * ATTACK_SHARE * self.node_count / taps))
+        shapes = {
+            "equal": Late(self.file_packets, 5),
+            "power": Late(int(self.largest / (tap + 1) ** POWER), 5),
+            "scan": Late(self.file_packets, 5, scan=attack),
+            "flood": Late(self.file_packets, 5, flood=attack),
+            "late": Late(LATE_PACKETS, 5),
+        }
+        return shapes[mix], Compression.ZSTD
 
     def last_file(self, machine: int, mix: str, number: int) -> Capture:
         """Return a tap's file for the close with that number among those of its mix."""
         tap, taps = self.taps.index(machine), len(self.taps)
         places = product(range(number + 1), MIXES, range(taps))
-        files = late_files(self.traffic, (self._shape(mix, tap)[:2] for _, mix, tap in places))
+        files = late_files(self.traffic, (self._shape(mix, tap)[0] for _, mix, tap in places))
         place = (number * len(MIXES) + MIXES.index(mix)) * taps + tap
-        return Capture(next(islice(files, place, None)), self._shape(mix, tap)[2])
+        return Capture(next(islice(files, place, None)), self._shape(mix, tap)[1])
+
+    def tiny_files(self, machine: int, number: int) -> list[Capture]:
+        """Return a further file of the mix `late`, cut into many."""
+        file = self.last_file(machine, "late", number).file
+        (whole,) = file.stretches
+        return [
+            Capture(File(file.tap, f"{file.stem}-{at}", (whole.cut(at, at + TINY_PACKETS),)))
+            for at in range(0, whole.packets, TINY_PACKETS)
+        ]
 
 
 class Machine(Struct, frozen=True):

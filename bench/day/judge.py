@@ -8,20 +8,25 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from bench.day import reports, steps
+from bench.day import analysts, faults, reports, steps
 from bench.day.reports import Began, Published, Sent, Used
 from hypersum.errors import InvariantError
 from hypersum.generate import check
+from hypersum.generate.flows import VICTIM
 from hypersum.generate.truth import Truth
 
 T = TypeVar("T")
 Row = dict[str, Any]
 FLOOR_FACTOR, ALLOWANCE_S = 1.3, 1.5  # The target for a close.
+FAULT_ALLOWANCE_S, BACKLOG_FACTOR, READERS_FACTOR = 5, 2, 1.2
+LIVE_TARGET_S = 3
+CALLED_DOWN = "node N is down"
 
 
 class Step:
     def __init__(self, began: Began) -> None:
         self.job, self.text, self.at_s = began.job, began.step, began.at_s
+        self.coordinator = began.coordinator
         self.name, self.mix, self.condition = steps.parse(began.step)
         self.reports: list[reports.Report] = []
 
@@ -59,6 +64,18 @@ def _costs(step: Step, packets: int) -> Row:
     }
 
 
+def _machines(step: Step, seconds: float) -> Row:
+    """Return the median and the highest of the nodes' shares of a core, and of their peaks of memory."""
+    job, found = step.job, {}
+    for name, machines in ("workers", job.nodes[job.controls :]), ("control", job.nodes[: job.controls]):
+        if used := step.used(machines):
+            cpu, memory = [u.node_cpu_s / seconds for u in used], [u.memory_bytes >> 20 for u in used]
+            found[name] = (
+                f"{median(cpu):.2f} to {max(cpu):.2f} cores, {median(memory):.0f} to {max(memory)} MiB"
+            )
+    return found
+
+
 class Judge:
     """`problems` gathers every reason why the run's figures don't count."""
 
@@ -66,6 +83,10 @@ class Judge:
         self.problems: list[str] = []
         self._truth = Truth(run[0].job.traffic)
         self._sent_bytes = 0
+        self._listed = 0, 0
+        self._counts: Counter[str] = Counter()
+        self._before = ""  # The name of the last step.
+        self._has_backlog = False
         self._answers: dict[int, tuple[int, int]] = {}  # By version.
         self._floors: dict[str, float] = {}
         for step in run:
@@ -82,12 +103,19 @@ class Judge:
         nodes, before = step.used(step.job.nodes), sum(self._truth.packets)
         for offered in step.all(reports.Offered):
             self._truth.add(offered.truth)
+            self._listed = self._listed[0] + offered.listed[0], self._listed[1] + offered.listed[1]
+        self._has_backlog |= step.text == "backlog"
         row: Row = {
             "step": step.text,
             "at_s": step.at_s,
             "seconds": step.all(reports.Ended)[0].at_s - step.at_s,
         }
-        row["busy"] = sum(used.cpu_s for used in nodes) / len(nodes) / max(row["seconds"], 0.1)
+        seconds = max(row["seconds"] + steps.AHEAD_S.get(step.condition or step.name, 0), 0.1)
+        row["busy"] = sum(used.cpu_s for used in nodes) / len(nodes) / seconds
+        row["nodes"] = _machines(step, seconds)
+        row["called_down"] = sum(used.warnings.get(CALLED_DOWN, 0) for used in nodes)
+        row["new_terms"] = sum(used.terms for used in nodes)
+        row["coordinator"] = next((f"machine {used.machine}" for used in nodes if used.terms), "")
         row["node_MiB"] = max(used.memory_bytes for used in nodes) >> 20
         row["warnings"] = dict(sum((Counter(used.warnings) for used in nodes), Counter()).most_common(5))
         if times := [found.seconds for found in step.all(reports.Probed)]:
@@ -100,6 +128,12 @@ class Judge:
             row |= self._published(step, published)
         if step.name in ("close", "live"):
             row |= self._close(step)
+        if "round_s" in row and "acknowledged_s" in row:
+            row["after_ack_s"] = row["seconds"] - row["acknowledged_s"]
+        if step.name == "ask":
+            row["commands"] = self._commands(step)
+        steps.advance(self._counts, step.text)
+        self._before = step.name
         return row | (self._verified(step) if step.name == "verify" else {})
 
     def _sent(self, step: Step, packets: int) -> Row:
@@ -109,14 +143,19 @@ class Judge:
         row = {"packets": packets, "median_s": median(times), "acknowledged_s": times[-1]}
         if step.name == "backlog":
             row |= {"seconds": times[-1], "Mpps_a_node": packets / times[-1] / len(step.job.nodes) / 1e6}
+        if step.name in ("backlog", "tiny"):
+            count, nodes = sum(found.files for found in sent), step.used(step.job.nodes)
+            node_ms = sum(used.node_cpu_s for used in nodes) * 1000 / count
+            row["files"] = {"count": count, "a_second": count / times[-1], "node_ms_each": node_ms}
         slowest = f"machine {sent[-1].machine}, {sent[-1].file}, {sent[-1].size / 1e6:.0f} MB"
         costs = {} if step.name == "live" else _costs(step, packets)  # Most of those came before the step.
         return row | {"slowest": slowest, "slowest_file": sent[-1].file, "costs": costs}
 
     def _published(self, step: Step, published: Published) -> Row:
         truth, got = self._truth, published.answers
-        if not truth.fan_out:  # Without the backlog there is no scanner, and the top lists aren't known.
-            truth = replace(truth, fan_out=dict([got.top_fan_out]), fan_in=dict([got.top_fan_in]))
+        if not self._has_backlog:  # Then only a scanner or a flood in the last files makes a top list known.
+            fan_in = truth.fan_in if str(VICTIM) in truth.fan_in else dict([got.top_fan_in])
+            truth = replace(truth, fan_out=truth.fan_out or dict([got.top_fan_out]), fan_in=fan_in)
         self._expect(step, "answers", got, check.expected(truth, samples=1))
         self._answers[published.version] = reports.in_brief(published.answers)
         return {
@@ -130,11 +169,53 @@ class Judge:
     def _close(self, step: Step) -> Row:
         self._expect(step, "senders", len(step.all(Sent)), len(step.job.taps))
         failed = sorted(found.machine for found in step.all(reports.Faulted))
-        self._expect(step, "failed machines", len(failed), len(steps.failing(step.job, step.condition, 0, 0)))
+        close, lost = self._counts.total() + 1, self._counts["lost"]
+        wanted = faults.failing(step.job, step.condition, step.coordinator, close, lost)
+        self._expect(step, "failed machines", failed, sorted(wanted))
         row: Row = {"failed": failed[:12]} if failed else {}
-        if floor_s := self._floors.get(step.mix):
-            row |= {"floor_s": floor_s, "target_s": FLOOR_FACTOR * floor_s + ALLOWANCE_S}
-        return row | ({"readers": self._readers(step)} if step.condition == "readers" else {})
+        if step.name == "live":
+            row["target_s"] = LIVE_TARGET_S
+        elif floor_s := self._floors.get(step.mix):
+            row |= {"floor_s": floor_s} | self._target(step, floor_s)
+        if step.condition in ("readers", "heavy"):
+            row["readers"] = self._readers(step)
+        if step.condition == "cut":
+            row["cut"] = self._cut(step)
+        for repaired in step.all(reports.Repaired):
+            row["repair"] = {"seconds": repaired.seconds, "missing_copies": repaired.missing_copies}
+        for first in step.all(reports.Recovered):
+            got = reports.in_brief(first.answers)
+            self._expect(step, "first answers", got, self._answers.setdefault(first.version, got))
+            row["first_answers_s"] = first.answered_s - step.at_s
+        return row
+
+    def _target(self, step: Step, floor_s: float) -> Row:
+        target_s = FLOOR_FACTOR * floor_s + ALLOWANCE_S
+        if step.condition == "restart" or step.mix == "late":
+            return {}
+        if step.condition in ("readers", "heavy"):
+            return {"target_s": target_s * READERS_FACTOR}
+        if step.condition:
+            return {"target_s": target_s + FAULT_ALLOWANCE_S}
+        return {"target_s": target_s * (BACKLOG_FACTOR if self._before == "backlog" else 1)}
+
+    def _cut(self, step: Step) -> Row:
+        """A partition counts if it began during the uploads, and lasted until the answers were in."""
+        cuts = [found.cut_s for found in step.all(reports.Faulted) if found.cut_s] or [(0, 0)]
+        from_s, until_s = max(cut[0] for cut in cuts), min(cut[1] for cut in cuts)
+        for published in step.all(Published):
+            in_order = step.at_s < from_s < published.requested_s < published.answered_s < until_s
+            self._expect(step, "the partition covers the close", in_order, True)
+        return {"from_s": from_s - step.at_s, "until_s": until_s - step.at_s}
+
+    def _commands(self, step: Step) -> Row:
+        right = analysts.right_answers(self._truth, self._listed)
+        for asked in step.all(reports.Asked):
+            got = asked.answer
+            if asked.command == "hunt":  # Only of the planted scanners is it known that they must be found.
+                got = [address for address in got if address in right["hunt"]]
+            self._expect(step, asked.command, got, right[asked.command])
+        return {asked.command: asked.seconds for asked in step.all(reports.Asked)}
 
     def _readers(self, step: Step) -> Row:
         """Every reader of a version must get the same answers, and a later version never fewer packets."""

@@ -57,12 +57,13 @@ class OwnNode:
             time.sleep(0.05)
 
     def wipe(self) -> None:
+        self.kill()
         for folder in self._machine.data, self._machine.notes:
             shutil.rmtree(folder, ignore_errors=True)
-        self.log.unlink(missing_ok=True)
 
     @contextmanager
     def failed(self, how: str) -> Iterator[None]:
+        """Fail in that way until the block ends."""
         if how == "slow":  # Each loop has a session, as Linux shares a core by those.
             loop = [sys.executable, "-c", f"import os\nwhile os.getppid() == {os.getpid()}: pass"]
             loops = [subprocess.Popen(loop, start_new_session=True) for _ in range(SLOW_FACTOR - 1)]
@@ -74,6 +75,7 @@ class OwnNode:
             if how == "slow":
                 for process in loops:
                     process.kill()
+                    process.wait()
             elif how == "kill":
                 self.start()
             else:
@@ -136,4 +138,5 @@ class Meter:
         events = (json.loads(line) for line in lines if '"info"' not in line.lower())
         warnings = Counter(re.sub(r"\S*\d\S*", "N", event["message"])[:120] for event in events)
         used = ticks * TICK_S, sent, node_ticks * TICK_S, written, memory
-        return Used(self._machine.index, *used, dict(warnings), lines if with_log else [])
+        terms = sum("coordinating term" in line for line in lines)
+        return Used(self._machine.index, *used, dict(warnings), terms, lines if with_log else [])

@@ -2,6 +2,7 @@
 
 import zlib
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from msgspec import Struct
@@ -17,6 +18,7 @@ class Began(Struct, tag=True):
     job: Job
     step: str
     at_s: float
+    coordinator: int  # Its machine, if the step needs to know.
 
 
 class Sent(Struct, tag=True):
@@ -26,10 +28,12 @@ class Sent(Struct, tag=True):
     acknowledged_s: float
     cpu_s: float = 0
     memory_bytes: int = 0
+    files: int = 1
 
 
 class Offered(Struct, tag=True):
     truth: Truth
+    listed: tuple[int, int]  # Packets with a listed address at either end, and such ends.
 
 
 class Probed(Struct, tag=True):
@@ -50,6 +54,28 @@ class Published(Struct, tag=True):
 
 class Faulted(Struct, tag=True):
     machine: int
+    cut_s: tuple[float, float] | None = None  # From when until when it couldn't reach the client.
+
+
+class Recovered(Struct, tag=True):
+    """The first answers after all nodes were started again."""
+
+    answered_s: float
+    version: int
+    answers: Answers
+
+
+class Repaired(Struct, tag=True):
+    seconds: float  # From the machines' loss.
+    missing_copies: int  # The most that the cluster reported.
+
+
+class Asked(Struct, tag=True):
+    """One of an analyst's commands."""
+
+    command: str
+    seconds: float
+    answer: Any
 
 
 class Queried(Struct, tag=True):
@@ -68,6 +94,7 @@ class Used(Struct, tag=True):
     written_bytes: int  # By its node, as are the rest.
     memory_bytes: int  # The peak since it started.
     warnings: dict[str, int]
+    terms: int  # How often it became the coordinator.
     log: list[str]  # Only in a close.
 
 
@@ -87,7 +114,8 @@ class Ended(Struct, tag=True):
     at_s: float
 
 
-Report = Began | Sent | Offered | Probed | Published | Faulted | Queried | Used | Verified | Failed | Ended
+Result = Sent | Offered | Probed | Published | Faulted | Recovered | Repaired | Asked | Queried | Verified
+Report = Began | Result | Used | Failed | Ended
 
 
 def in_brief(answers: Answers) -> tuple[int, int]:

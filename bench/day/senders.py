@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -20,20 +21,26 @@ from hypersum.errors import HypersumError
 
 HELD_BYTES = 4 * 2**20  # About three seconds of a tap's traffic.
 HELD_PACKETS = HELD_BYTES // 40  # At most, with the record that is cut.
+SMALLER_PIECES = """
+from hypersum.cli.main import main
+from hypersum.client import progress
+progress.PIECE_BYTES = int(progress.PIECE_BYTES * {})
+main()
+"""
 
 
-def _start(machine: Machine, *arguments: str | Path) -> subprocess.Popen[bytes]:
-    command = [sys.executable, "-m", "hypersum", "send", "--store", machine.client_file, "--json", *arguments]
+def _start(machine: Machine, *arguments: str | Path, scale: float = 1) -> subprocess.Popen[bytes]:
+    program = ("-m", "hypersum") if scale == 1 else ("-c", SMALLER_PIECES.format(scale))
+    command = [sys.executable, *program, "send", "--store", machine.client_file, "--json", *arguments]
     environment = os.environ | dict.fromkeys(("XDG_STATE_HOME", "XDG_CACHE_HOME"), str(machine.notes))
     return subprocess.Popen(command, stdout=subprocess.PIPE, env=environment)
 
 
-def send(
-    machine: Machine, captures: Sequence[Capture], at_s: float, timeout_s: float, options: Sequence[str]
-) -> Sent:
+def send(machine: Machine, captures: Sequence[Capture], at_s: float, *options: str, scale: float = 1) -> Sent:
+    """Run one command. Its pieces are `scale` times their usual size."""
     paths = [files.path(machine, capture) for capture in captures]
     sleep_until(at_s)
-    with _start(machine, "--timeout", str(timeout_s), *options, *paths) as process:
+    with _start(machine, *options, *paths, scale=scale) as process:
         acks = [(time.time(), json.loads(line)) for line in process.stdout or ()]
         _, status, usage = os.wait4(process.pid, 0)
     got = status, sum(ack["packets"] for _, ack in acks)
@@ -41,7 +48,16 @@ def send(
         raise HypersumError(f"`send` ended with status {got[0]}, and {got[1]} packets acknowledged")
     (acknowledged_s, last), size = acks[-1], sum(path.stat().st_size for path in paths)
     used = usage.ru_utime + usage.ru_stime, usage.ru_maxrss * 1024
-    return Sent(machine.index, Path(last["file"]).name, size, acknowledged_s, *used)
+    return Sent(machine.index, Path(last["file"]).name, size, acknowledged_s, *used, len(paths))
+
+
+def send_backlog(machine: Machine, captures: Sequence[Capture], at_s: float, *options: str) -> list[Sent]:
+    job = machine.job
+    count, scale = min(job.senders, len(captures)), job.traffic.file_packets / job.file_packets
+    with ThreadPoolExecutor(count) as pool:
+        return list(
+            pool.map(lambda n: send(machine, captures[n::count], at_s, *options, scale=scale), range(count))
+        )
 
 
 @contextmanager

@@ -2,6 +2,7 @@
 
 import json
 from pathlib import Path
+from statistics import median
 
 from bench import timeline
 from bench.day.judge import Judge, Row, Step
@@ -13,6 +14,7 @@ TIMES = (
     "target_s",
     "median_s",
     "acknowledged_s",
+    "after_ack_s",
     "round_s",
     "read_s",
     "busy",
@@ -20,13 +22,22 @@ TIMES = (
 )
 DETAILS = (
     "Mpps_a_node",
+    "files",
+    "first_answers_s",
+    "repair",
+    "cut",
+    "commands",
+    "verified",
+    "disk_over_sent",
+    "called_down",
+    "new_terms",
+    "coordinator",
+    "nodes",
     "costs",
     "slowest",
     "timeline",
     "failed",
     "readers",
-    "verified",
-    "disk_over_sent",
     "warnings",
 )
 
@@ -39,14 +50,27 @@ def _text(value: object) -> str:
     return f"{value:,}" if isinstance(value, int) else str(value)
 
 
-def show(judge: Judge, first: int) -> None:
+def _summarize(rows: list[Row]) -> None:
+    """Print the median and the worst of each kind of close that was repeated."""
+    for step in dict.fromkeys(row["step"] for row in rows):
+        if len(same := [row for row in rows if row["step"] == step and "after_ack_s" in row]) > 1:
+            times = {
+                name: [row[name] for row in same] for name in ("seconds", "acknowledged_s", "after_ack_s")
+            }
+            texts = (f"{name} {median(found):.2f} ({max(found):.2f})" for name, found in times.items())
+            print(f"{step}, median (worst) of {len(same)}:", ", ".join(texts))
+
+
+def show(judge: Judge, first: int, *, is_brief: bool) -> None:
     rows = list(enumerate(judge.rows))[first:]
     print(f"{'':26}", *(f"{name.removesuffix('_s')[:8]:>8}" for name in TIMES))
     for number, row in rows:
         print(f"{number:3} {row['step']:22}", *(f"{_text(row.get(name, '')):>8}" for name in TIMES))
     for number, row in rows:
-        if details := [f"{name}: {_text(row[name])}" for name in DETAILS if row.get(name)]:
+        names = DETAILS[: DETAILS.index("nodes")] if is_brief else DETAILS
+        if details := [f"{name}: {_text(row[name])}" for name in names if row.get(name)]:
             print(f"{number:3} {row['step']}", *details, sep="\n      ")
+    _summarize([row for _, row in rows])
     print(*(f"PROBLEM: {problem[:600]}" for problem in judge.problems[:20]), sep="\n")
     print("FAILED" if judge.problems else "Every answer is right.")
 

@@ -1,17 +1,15 @@
 """One machine's part in each step of a run. All machines go through the same steps together."""
 
 import json
-import os
-import random
-import threading
 import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from bench.day import files, floor, reports, senders
-from bench.day.job import MIXES, ZONES, Capture, Job, Machine
+from bench.day import analysts, faults, files, floor, reports, senders
+from bench.day.job import MIXES, Capture, Machine
 from bench.day.meeting import Go, Meeting, sleep_until
 from bench.day.node import Meter, OwnNode
 from hypersum.analysis.selection import Selection
@@ -20,45 +18,33 @@ from hypersum.client.cluster import Cluster, api  # Release 0.4.0 has `api` else
 from hypersum.errors import HypersumError
 from hypersum.generate import check
 
-STEPS = (
-    "start",
-    "restart",
-    "stop",
-    "floor",
-    "backlog",
-    "close",
-    "live",
-    "publish",
-    "rebuild",
-    "verify",
-    "wait",
-    "until",
-)
-CONDITIONS = ("", "kill", "pause", "zone", "slow", "readers")
+PLAIN_STEPS = ("start", "restart", "stop", "live", "tiny", "publish", "rebuild", "ask", "verify")
+CONDITIONS = ("", *faults.FAULTS, "restart", "readers", "heavy")
 FLOOR_TRIES = 3
-FAULT_AFTER_S = 1.5  # Into a close, when its uploads are under way.
-AHEAD_S = {"slow": 10.0, "readers": 3.0, "live": 10.0}  # These begin before the close.
-SLOW_MACHINES = 3
+AHEAD_S = {"slow": 10.0, "repair": 10.0, "readers": 3.0, "heavy": 3.0, "live": 10.0}  # Before the close.
 READERS = 30
-READER_PAUSE_S = 0.25
-READER_ERRORS = 5  # One is enough to fail the run.
+SERIES = {"live": "equal", "tiny": "late"}  # These steps take the next files of that mix.
 
 
 def parse(step: str) -> tuple[str, str, str]:
     name, first, second, *_ = *step.split(":"), "", ""
-    if name not in STEPS or (name in ("floor", "close") and (first not in MIXES or second not in CONDITIONS)):
+    if not (
+        name in (*PLAIN_STEPS, "wait", "until")
+        or (name in ("floor", "close") and first in MIXES and second in CONDITIONS)
+        or (name == "backlog" and first in ("", "sparse"))
+    ):
         raise HypersumError(f"{step!r} is not a step: bench/README.md lists them")
     return name, first, second
 
 
-def failing(job: Job, condition: str, coordinator: int, close: int) -> Sequence[int]:
-    """Return the machines that fail in a close. Any node holds pieces, so the holder is drawn too."""
-    if condition == "zone":
-        return job.nodes[coordinator % ZONES :: ZONES]
-    workers, share = job.nodes[job.controls :], round(len(job.nodes) / 100)
-    count = max(share, SLOW_MACHINES) if condition == "slow" else share + 1
-    drawn = random.Random(f"{job.traffic.seed} {close}").sample(workers, min(count, len(workers)))
-    return {"kill": [coordinator, *drawn], "pause": [coordinator, *drawn], "slow": drawn}.get(condition, [])
+def advance(counts: Counter[str], step: str) -> None:
+    """Count the closes of each mix that a cluster has had, and the machines that it has lost."""
+    name, mix, condition = parse(step)
+    if name == "start":
+        counts.clear()
+    if name == "close" or name in SERIES:
+        counts[SERIES.get(name, mix)] += 1
+    counts["lost"] += faults.LOST_MACHINES * (condition == "repair")
 
 
 class Run:
@@ -66,38 +52,45 @@ class Run:
         self._machine, self._job, self._node, self._timeout_s = machine, machine.job, node, timeout_s
         self._report_file, self._day = report_file, machine.job.traffic.day
         self._reports: list[reports.Report] = []
-        self._closes_file = machine.folder / "closes.json"  # How many of each mix the cluster has had.
-        self._closes = Counter(
-            json.loads(self._closes_file.read_text()) if self._closes_file.exists() else {}
+        self._counts_file = machine.folder / "counts.json"  # A step that a power cut ends isn't in it.
+        self._counts = Counter(
+            json.loads(self._counts_file.read_text()) if self._counts_file.exists() else {}
         )
-        self._own = self._job.backlog(machine.index)
 
     def run(self, steps: Sequence[str]) -> None:
-        self._steps = [parse(step) for step in steps]
+        counts, wanted = self._counts.copy(), []
+        for step in steps:
+            wanted.append(self._captures_of(step, counts))
+            advance(counts, step)
+        maker = files.Maker(self._machine, [capture for captures in wanted for capture in captures])
         # A tap that sends no backlog has time during it, for the files of all closes but the first.
-        names = [name for name, *_ in self._steps]
-        has_time = not self._own and names.count("backlog") == 1 and names[0] == "start"
-        self._generate(self._steps[: names.index("backlog") + 2] if has_time else self._steps)
+        if "backlog" in steps and self._job.backlog_from == "nodes" and self._machine.is_tap:
+            maker.wait([capture for captures in wanted[: steps.index("backlog") + 2] for capture in captures])
+        else:
+            maker.wait()
         self._meeting = Meeting(self._machine, self._report_file)
-        for self._step in steps:
+        for self._step, self._captures in zip(steps, wanted, strict=True):
             name, *arguments = parse(self._step)
-            getattr(self, f"_{name}")(*filter(None, arguments))
-            self._closes_file.write_text(json.dumps(self._closes))
+            with maker.paused(self._captures):
+                getattr(self, f"_{name}")(*filter(None, arguments))
+            advance(self._counts, self._step)
+            self._counts_file.write_text(json.dumps(self._counts))
 
-    def _generate(self, steps: Sequence[tuple[str, str, str]]) -> None:
-        closes = self._closes.copy()
-        for name, mix, _ in steps:
-            if name == "start":
-                closes.clear()
-            if name == "live":
-                name, mix = "close", "equal"
-            wanted = self._own if name == "backlog" else []
-            if name in ("floor", "close") and self._machine.is_tap:
-                wanted = [self._job.last_file(self._machine.index, mix, closes[mix] * (name == "close"))]
-            closes[mix] += name == "close"
-            for capture in wanted:
-                files.generate(self._machine, capture)
-        os.sync()  # Otherwise the nodes' first fsyncs would wait for these files.
+    def _captures_of(self, step: str, counts: Counter[str]) -> list[Capture]:
+        (name, mix, _), job, index = parse(step), self._job, self._machine.index
+        if name == "backlog":
+            return job.backlog(index, mix)
+        if not self._machine.is_tap or name not in ("floor", "close", *SERIES):
+            return []
+        if name == "tiny":
+            return job.tiny_files(index, counts["late"])
+        mix = SERIES.get(name, mix)
+        return [job.last_file(index, mix, 0 if name == "floor" else counts[mix])]
+
+    @property
+    def _nodes(self) -> range:
+        """Those that aren't lost for good."""
+        return self._job.nodes[: len(self._job.nodes) - self._counts["lost"]]
 
     @contextmanager
     def _recording_failure(self) -> Iterator[None]:
@@ -118,7 +111,7 @@ class Run:
             coordinator = [machine.address(index) for index in self._job.nodes].index(address)
         go = self._meeting.release(ahead_s + 0.1 + len(self._job.nodes) / 2000, coordinator)
         if machine.is_client:
-            self._meeting.note(reports.Began(self._job, self._step, go.at_s))
+            self._meeting.note(reports.Began(self._job, self._step, go.at_s, coordinator))
         meter = Meter(machine, self._node)
         yield go
         self._meeting.gather(self._reports)
@@ -134,9 +127,9 @@ class Run:
         self._node.kill()
 
     def _start(self) -> None:
-        self._node.kill()
         self._node.wipe()
-        self._closes.clear()
+        self._node.log.unlink(missing_ok=True)
+        self._counts.clear()
         self._report_file.unlink(missing_ok=True)
         self._restart()
         if self._machine.is_client:
@@ -147,7 +140,7 @@ class Run:
     def _restart(self) -> None:
         self._node.kill()
         with self._together():
-            if self._machine.is_node:
+            if self._machine.index in self._nodes:
                 self._node.start()
             self._await_nodes()
 
@@ -158,7 +151,7 @@ class Run:
         with self._cluster() as cluster:
             while time.time() < give_up_s:
                 roster = cluster.call(api.GetStatus(), patience_s=self._timeout_s).roster
-                if len(roster.members) == len(self._job.nodes) and not roster.down:
+                if sum(member.id not in roster.down for member in roster.members) == len(self._nodes):
                     return
                 time.sleep(0.5)
         raise HypersumError(f"the nodes are not all up after {self._timeout_s:g} s")
@@ -171,14 +164,14 @@ class Run:
             if self._machine.is_client:
                 sleep_until(float(at_s))
 
-    def _floor(self, mix: str) -> None:
+    def _floor(self, _: str) -> None:
         machine, job = self._machine, self._job
         port = machine.port + floor.PORT_OFFSET
         with ExitStack() as stack:
             if machine.is_node:
                 stack.enter_context(floor.receiving((machine.host(machine.index), port), machine.folder))
             if machine.is_tap:
-                files.cache(path := files.path(machine, job.last_file(machine.index, mix, 0)))
+                files.cache(path := files.path(machine, *self._captures))
             for attempt in range(FLOOR_TRIES):
                 with self._together() as go, self._recording_failure():
                     if machine.is_tap:
@@ -188,21 +181,24 @@ class Run:
                         floor.send(path, [(host, port) for host in hosts])
                         self._reports.append(reports.Probed(machine.index, time.time() - go.at_s))
 
-    def _send(self, captures: Sequence[Capture], at_s: float, *options: str) -> None:
+    def _send(self, at_s: float, *options: str) -> None:
         with self._recording_failure():
-            self._reports.append(senders.send(self._machine, captures, at_s, self._timeout_s, options))
+            options = "--timeout", str(self._timeout_s), *options
+            self._reports.append(senders.send(self._machine, self._captures, at_s, *options))
+
+    def _offered(self) -> list[reports.Offered]:
+        return [files.offered(self._machine, self._captures)] if self._captures else []
 
     def _live(self) -> None:
         """Close files that `send --watch` has followed while they were written."""
-        machine, job, number = self._machine, self._job, self._closes["equal"]
-        self._closes["equal"] += 1
+        machine, job, offered = self._machine, self._job, self._offered()
         with ExitStack() as stack, self._cluster() as cluster:
+            self._meeting.gather()
             before = cluster.call(api.GetDay(self._day)).packets if machine.is_client else 0
             self._meeting.release()
             if machine.is_tap:
-                capture = job.last_file(machine.index, "equal", number)
-                close_file = stack.enter_context(senders.watching(machine, capture))
-            written = before + len(job.taps) * (job.traffic.file_packets - senders.HELD_PACKETS)
+                close_file = stack.enter_context(senders.watching(machine, *self._captures))
+            written = before + len(job.taps) * (job.file_packets - senders.HELD_PACKETS)
             give_up_s = time.time() + self._timeout_s
             while machine.is_client and cluster.call(api.GetDay(self._day)).packets < written:
                 if time.time() > give_up_s:
@@ -213,49 +209,82 @@ class Run:
                     with self._recording_failure():
                         self._reports.append(close_file(go.at_s))
                 self._publish_after(job.taps, go.at_s)
-                if machine.is_tap:
-                    self._reports.append(reports.Offered(files.truth(machine, [capture])))
+                self._reports += offered
 
-    def _backlog(self) -> None:
-        offered = [reports.Offered(files.truth(self._machine, self._own))] if self._own else []
-        with self._together() as go:
-            if self._own:
-                self._send(self._own, go.at_s)
-            elif self._steps[0][0] == "start":
-                self._generate(self._steps)
+    def _backlog(self, _: str = "") -> None:
+        offered, options = self._offered(), ("--timeout", str(self._timeout_s))
+        with self._together() as go, self._recording_failure():
             self._reports += offered
+            if self._captures:
+                self._reports += senders.send_backlog(self._machine, self._captures, go.at_s, *options)
 
-    def _close(self, mix: str, condition: str = "") -> None:
-        machine, job = self._machine, self._job
-        if machine.is_tap:
-            capture = job.last_file(machine.index, mix, self._closes[mix])
+    def _tiny(self) -> None:
+        offered = self._offered()
+        with self._together() as go:
+            self._reports += offered
+            if self._captures:
+                self._send(go.at_s)
+
+    def _close(self, _: str, condition: str = "") -> None:
+        machine, offered, is_fault = self._machine, self._offered(), condition in faults.FAULTS
+        for capture in self._captures:
             files.cache(files.path(machine, capture))
-        self._closes[mix] += 1
-        is_fault = condition not in ("", "readers")
+        if condition == "restart":
+            self._node.kill()
         with (
             self._together(AHEAD_S.get(condition, 0), finds_coordinator=is_fault) as go,
             ExitStack() as stack,
         ):
-            if machine.index in failing(job, condition, go.coordinator, self._closes.total()):
-                sleep_until(0 if condition == "slow" else go.at_s + FAULT_AFTER_S)
-                stack.enter_context(self._node.failed(condition))
-                self._reports.append(reports.Faulted(machine.index))
-            hosts = job.analysts or job.nodes[::-1]
-            for reader in range(READERS * (condition == "readers")):
-                if hosts[reader % len(hosts)] == machine.index:
-                    stack.enter_context(self._reading())
+            self._begin(condition, go, stack)
             if machine.is_tap:
-                self._send([capture], go.at_s, "--done", self._day)
-            self._publish_after(job.taps, go.at_s)
+                self._send(go.at_s, "--done", self._day)
+            self._publish_after(self._job.taps, go.at_s)
             self._meeting.release()  # Failed nodes stay away until the answers are in.
-            if machine.is_tap:
-                self._reports.append(reports.Offered(files.truth(machine, [capture])))
-        if is_fault:
+            self._reports += offered
+        if condition not in ("", "repair", "readers", "heavy"):
             self._await_nodes()
 
-    def _ask(self, cluster: Cluster, samples: int | None = 1) -> tuple[View, check.Answers]:
-        view = View.open(cluster, Selection((self._day,)))
-        return view, check.ask(view, self._job.traffic, samples)
+    def _begin(self, condition: str, go: Go, stack: ExitStack) -> None:
+        """Bring about a close's condition on this machine, until the stack is closed."""
+        machine, lost = self._machine, self._counts["lost"]
+        failing = faults.failing(self._job, condition, go.coordinator, self._counts.total() + 1, lost)
+        if machine.index in failing:
+            self._fail(condition, go, stack)
+        if condition == "repair" and machine.is_client:
+            self._beside(stack, lambda: faults.repair(machine, failing, self._timeout_s))
+        if condition == "restart":
+            sleep_until(go.at_s)
+            if machine.index in self._nodes:
+                self._node.start()
+            if machine.is_client:
+                self._beside(stack, self._first_answers)
+        hosts = self._job.analysts or self._job.nodes[::-1]
+        for reader in range(READERS * (condition in ("readers", "heavy"))):
+            if hosts[reader % len(hosts)] == machine.index:
+                reading = analysts.reading(machine, is_heavy=condition == "heavy")
+                self._reports.append(stack.enter_context(reading))
+
+    def _fail(self, how: str, go: Go, stack: ExitStack) -> None:
+        if how == "cut":
+            return self._beside(stack, lambda: faults.watch_cut(self._machine, go.at_s))
+        if how == "repair":
+            self._node.wipe()
+        else:
+            sleep_until(0 if how == "slow" else go.at_s + faults.FAULT_AFTER_S)
+            stack.enter_context(self._node.failed(how))
+        self._reports.append(reports.Faulted(self._machine.index))
+
+    def _beside(self, stack: ExitStack, function: Callable[[], reports.Report]) -> None:
+        def report() -> None:
+            with self._recording_failure():
+                self._reports.append(function())
+
+        stack.callback(stack.enter_context(ThreadPoolExecutor(1)).submit(report).result)
+
+    def _first_answers(self) -> reports.Recovered:
+        with Cluster(self._machine.client_file, patience_s=self._timeout_s) as cluster:
+            view, answers = analysts.ask(cluster, self._job.traffic)
+            return reports.Recovered(time.time(), view.manifests[self._day].version, answers)
 
     def _publish_after(self, taps: range, at_s: float, *, rebuild: bool = False) -> None:
         """Have the day published once those taps have ended, and read the answers with a new client."""
@@ -268,7 +297,7 @@ class Run:
             (cluster.rebuild if rebuild else cluster.publish)(self._day, self._timeout_s)
             published_s = time.time()
             with self._cluster() as reader:
-                view, answers = self._ask(reader)
+                view, answers = analysts.ask(reader, self._job.traffic)
                 times = requested_s, published_s, time.time()
             manifest = view.manifests[self._day]
             self._reports.append(reports.Published(*times, manifest.version, answers, manifest.timeline))
@@ -281,30 +310,11 @@ class Run:
         with self._together() as go:
             self._publish_after(range(0), go.at_s, rebuild=True)
 
-    @contextmanager
-    def _reading(self) -> Iterator[None]:
-        report, stop = reports.Queried([], [], {}), threading.Event()
-
-        def read() -> None:
-            with self._cluster() as cluster:
-                while not stop.wait(READER_PAUSE_S):
-                    started_s = time.time()
-                    try:
-                        view, answers = self._ask(cluster)
-                    except HypersumError as error:
-                        report.errors = [*report.errors, str(error)][:READER_ERRORS]
-                        continue
-                    report.latencies_ms.append(round((time.time() - started_s) * 1000))
-                    version = view.manifests[self._day].version
-                    report.seen.setdefault(version, set()).add(reports.in_brief(answers))
-
-        (thread := threading.Thread(target=read)).start()
-        try:
-            yield
-        finally:
-            stop.set()
-            thread.join()
-            self._reports.append(report)
+    def _ask(self) -> None:
+        with self._together() as go:
+            if self._machine.is_client:
+                sleep_until(go.at_s)
+                self._reports += analysts.run_commands(self._machine, self._timeout_s)
 
     def _verify(self) -> None:
         """Read this machine's share of the newest version's tiles."""
@@ -313,6 +323,5 @@ class Run:
             view = View.open(cluster, Selection((self._day,)))
             sums = check.sum_tiles(cluster, view.manifests[self._day], machine.index, self._job.client + 1)
             answers = check.ask(view, self._job.traffic) if machine.is_client else None
-            self._reports.append(
-                reports.Verified(view.totals().cells, sums, answers, self._node.stored_bytes())
-            )
+            stored = self._node.stored_bytes() if machine.is_node else {}
+            self._reports.append(reports.Verified(view.totals().cells, sums, answers, stored))
