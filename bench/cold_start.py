@@ -39,7 +39,7 @@ from hypersum.deploy.local_processes import HOST, free_ports, spawn
 from hypersum.errors import Unavailable
 from hypersum.node import follower as following
 from hypersum.node import relay
-from hypersum.node.follower import SAVE_WITNESS_S, Follower
+from hypersum.node.follower import Follower
 from hypersum.node.transport import Peers, first_answer, peer_route, respond
 from hypersum.plan import records
 from hypersum.protocol import api, messages, repairs
@@ -52,7 +52,7 @@ _forking = multiprocessing.get_context("fork")
 TALLIES = "listening", "asked", "joined"
 JOIN_ROUTE = peer_route(messages.Join)
 SCENES = "founding", "restart", "quorum"
-HOLD_S = 2 * SAVE_WITNESS_S  # A scene goes on for this long, to show that the nodes stay up.
+HOLD_S = 10.0  # A scene goes on for this long, to show that the nodes stay up.
 MEMORY = "/dev/shm"  # Thousands of labels would otherwise be synced to one disk.
 
 

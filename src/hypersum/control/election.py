@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 from hypersum.control.coordinator import Coordinator
 from hypersum.control.migration import UNMOVED, move_aside
-from hypersum.control.proving import UNPROVEN
+from hypersum.control.proving import FOLLOWED_S, UNPROVEN
 from hypersum.control.recovery import Restored
 from hypersum.control.state import LINEAGE
 from hypersum.errors import Unavailable
@@ -100,7 +100,8 @@ class Election:
         # It was worked out from this node's last term, so it is void if another has coordinated since.
         restored, self._restored = self._restored if before and before.writer == self._me else None, None
         puts = {LINEAGE: records.encode(lineage)} | ({UNMOVED: b""} if before and before.format == 1 else {})
-        if not before or not (self._storage.follower.is_following or await self._catalog.read(UNPROVEN)):
+        followed = self._storage.follower.has_followed(FOLLOWED_S)
+        if not before or not (followed or await self._catalog.read(UNPROVEN)):
             puts[UNPROVEN] = records.encode(not before)
         commits = await Commits.take_over(self._catalog, old_head, self._me, puts)
         log.info("coordinating term %d", commits.head.term)

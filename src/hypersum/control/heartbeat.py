@@ -64,9 +64,8 @@ class Teams:
 
 class Heartbeats:
     def __init__(self, state: State, journal: Journal) -> None:
-        self.ahead: dict[str, int] = {}  # Nodes that saw commits which the catalog lacks.
+        self.ahead: dict[str, Echo] = {}  # Of the nodes that saw commits which the catalog lacks.
         self.unaware: set[str] = set()  # Those whose disks, as of their last echo, saw none.
-        self.journalled = 0  # The furthest that one of those ahead knew the journal to reach.
         self.beats = 0
         self._state, self._journal = state, journal
         self._started_s = monotonic()
@@ -129,7 +128,7 @@ class Heartbeats:
         teams = self._teams.arrange(layout, nodes, monotonic())
         await asyncio.gather(*(self._beat_team(beat, team, direct=len(teams) == 1) for team in teams))
         if self.ahead and state.halted in ("", MIGRATING):
-            node, commit = max(self.ahead.items(), key=lambda pair: pair[1])
+            commit, node = max((echo.ahead, node) for node, echo in self.ahead.items())
             reason = (
                 f"the catalog has gone backwards: node {node} saw commit {commit}, which it lacks. "
                 "Start every node that can be started, then run `hypersum cluster restore`"
@@ -175,8 +174,8 @@ class Heartbeats:
         state = self._state
         if echo.report.disk != (member := state.members[node]).disk:
             return  # Another disk has taken its id since this heartbeat left.
-        if echo.ahead and echo.ahead > state.lineage.forgotten:
-            self.ahead[node], self.journalled = echo.ahead, max(self.journalled, echo.journalled)
+        if echo.ahead > state.lineage.forgotten:
+            self.ahead[node] = echo
             self.unaware.discard(node)
         else:
             self.unaware.add(node)

@@ -15,11 +15,11 @@ from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.listing import list_folders
 from hypersum.control.old_disks import IMPORTED, OldDisks
 from hypersum.control.old_records import noted_receipts, recovered_day
+from hypersum.control.proving import is_tolerated
 from hypersum.control.state import HALTED, MEMBERS, MIGRATING, State
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.plan import records
 from hypersum.protocol import api
-from hypersum.protocol.placement import COPIES
 from hypersum.store import layout
 from hypersum.store.commits import Commits
 from hypersum.store.format1 import OldDay, OldReceipt, old_receipts
@@ -89,9 +89,8 @@ class Migration:
         members = [state.members.get(member.id, member) for member in members]  # Some may have left since.
         serving = [member for member in members if member.state != "out" and not member.drained]
         absent = [m for m in serving if m.id not in state.reports or m.id in state.down]
-        one_zone = len({m.zone for m in absent}) == 1 < len({m.zone for m in serving})
         late = all(self._heartbeats.silence_s(member.id) > JOIN_S for member in absent)
-        if absent and not (late and (len(absent) < min(COPIES, len(serving)) or one_zone)):
+        if absent and not (late and len(absent) < len(serving) and is_tolerated(absent, serving)):
             raise Unavailable(
                 f"{len(absent)} nodes have not started with this release, such as {absent[0].id}"
             )

@@ -7,23 +7,35 @@ followed the last coordinator, and needs no more proof than that one had.
 
 from collections.abc import Collection, Iterable
 
+from hypersum.etcd.gate import ABSENT_S
 from hypersum.protocol.api import Member
 from hypersum.protocol.placement import COPIES
 
 UNPROVEN = "state/unproven"  # Put by a coordinator that has followed none. True if the catalog is new.
 FOUNDING_S = 8.0  # A new catalog knows no nodes. Running ones ask to join within half of this.
+FOLLOWED_S = ABSENT_S - 3  # After a longer gap, etcd may have gone on without its best member.
+
+
+def is_tolerated(absent: Collection[Member], members: Iterable[Member]) -> bool:
+    """Whether every blob has a copy on the rest: so few are absent, or they are all of one zone."""
+    one_zone = len({member.zone for member in absent}) == 1 < len({member.zone for member in members})
+    return len(absent) < COPIES or one_zone
 
 
 def unheard_witnesses(members: Iterable[Member], heard: Collection[str]) -> int:
-    """Return how many nodes in service are unheard, or 0 if the cluster is meant to go on without them."""
+    """Return how many nodes are unheard, or 0 if those that are heard would know of any lost change."""
+    members = [member for member in members if not member.drained]
+    if len(members) < COPIES + 2:
+        # Two control nodes may have made the last change by themselves, and one's disk may be old.
+        return sum(member.control and member.id not in heard for member in members)
     serving = [member for member in members if member.state == "in"]
     unheard = [member for member in serving if member.id not in heard]
-    one_zone = len({member.zone for member in unheard}) == 1 < len({member.zone for member in serving})
-    return 0 if len(unheard) < COPIES or one_zone or 2 * len(unheard) < len(serving) else len(unheard)
+    return 0 if is_tolerated(unheard, serving) or 2 * len(unheard) < len(serving) else len(unheard)
 
 
 def waiting_text(unheard: int) -> str:
+    who, them = ("1 node has", "it") if unheard == 1 else (f"{unheard} nodes have", "them")
     return (
-        f"{unheard} nodes have not been heard since the catalog started, so it may be an old one: "
-        f"start them, or go on without them with `hypersum cluster restore --without {unheard}`"
+        f"{who} not been heard since the catalog started, so that may be an old one: "
+        f"start {them}, or go on without {them} with `hypersum cluster restore --without {unheard}`"
     )

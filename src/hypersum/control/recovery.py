@@ -21,6 +21,7 @@ from hypersum.control.listing import list_blobs, list_folders
 from hypersum.control.merging import ORPHAN_DAYS, ORPHAN_RECEIPTS, histories, merge
 from hypersum.control.migration import FROM_DISKS, OLD, moved_aside
 from hypersum.control.old_disks import OldDisks
+from hypersum.control.proving import is_tolerated
 from hypersum.control.state import HALTED, LINEAGE, MEMBERS, TOKENS, WATERMARK, State
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import start_s
@@ -29,7 +30,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.receipt import VOID, Receipt, Ref, Segment
 from hypersum.protocol import api
 from hypersum.protocol.messages import Read
-from hypersum.protocol.placement import COPIES, SPARE_CONTROL_FROM
+from hypersum.protocol.placement import SPARE_CONTROL_FROM
 from hypersum.protocol.watermark import Watermark
 from hypersum.protocol.witness import Lineage
 from hypersum.store.blobs import JOURNAL
@@ -110,12 +111,16 @@ async def plan_restore(state: State, heartbeats: Heartbeats, call: api.Restore) 
         if old := not batches and await _has_format_1(state):  # Its backups have no head.
             kept = {key: value for key, value in call.backup.items() if not key.startswith(UNJOURNALLED)}
             merged |= moved_aside(kept) | {FROM_DISKS: b""}
-        bad, expected = _bad_disks(merged, answered - heartbeats.unaware)
+        expected = _holders(merged)
+        bad = [member for member in expected if member.id not in answered - heartbeats.unaware]
+        last = max(heartbeats.ahead.values(), key=lambda echo: (echo.journalled, echo.ahead), default=None)
         folders = await list_folders(state)
         reached = max((batch.through for batch in batches), default=0)
         gap = not found[0].whole or (not batches and not old and bool(folders))
-        gap |= reached < heartbeats.journalled
-        many = len(bad) >= COPIES and (len({m.zone for m in bad}) > 1 or len({m.zone for m in expected}) == 1)
+        gap |= reached < (last.journalled if last else 0)
+        # Those that were down at the end have only lagged. If a batch of theirs is gone, that is a gap.
+        lagged = answered & last.down if last else set()
+        many = not is_tolerated([member for member in bad if member.id not in lagged], expected)
         if not (gap or many) or call.without >= max(1, len(bad)):
             break
         if monotonic() > give_up_s:
@@ -126,7 +131,9 @@ async def plan_restore(state: State, heartbeats: Heartbeats, call: api.Restore) 
                 f"with --without {max(1, len(bad))}"
             )
         await asyncio.sleep(0.5)
-    commit = max(reached, current.through, *heartbeats.ahead.values()) + COMMIT_MARGIN
+    commit = (
+        max(reached, current.through, *(echo.ahead for echo in heartbeats.ahead.values())) + COMMIT_MARGIN
+    )
     if gap or many:
         merged[DOUBT] = records.encode(Doubt(state.now_s(), commit))
     for grant in state.grants.values():
@@ -136,14 +143,14 @@ async def plan_restore(state: State, heartbeats: Heartbeats, call: api.Restore) 
     return Restored(merged, commit)
 
 
-def _bad_disks(entries: Mapping[str, bytes], good: set[str]) -> tuple[list[api.Member], list[api.Member]]:
-    """Return the nodes that should hold data but show no sign of the lost commits, and all that should."""
+def _holders(entries: Mapping[str, bytes]) -> list[api.Member]:
+    """Return the nodes that a catalog would write its journal to."""
     prefix = OLD + MEMBERS if any(key.startswith(OLD + MEMBERS) for key in entries) else MEMBERS
     members = [records.decode(value, api.Member) for key, value in entries.items() if key.startswith(prefix)]
     members = [member for member in members if member.state != "out" and not member.drained]
     if len(members) >= SPARE_CONTROL_FROM:
         members = [member for member in members if not member.control]
-    return [member for member in members if member.id not in good], members
+    return members
 
 
 async def _has_format_1(state: State) -> bool:

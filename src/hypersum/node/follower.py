@@ -20,11 +20,10 @@ from hypersum.node.label import copy_refusal, incarnation_of, read_label, write_
 from hypersum.node.transport import Peers, first_answer
 from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig
-from hypersum.protocol.messages import CountInService, Echo, GetView, Heartbeat, HeartbeatTeam, Join, Refusal
-from hypersum.protocol.placement import SPARE_CONTROL_FROM, Layout
+from hypersum.protocol.messages import Echo, GetView, Heartbeat, HeartbeatTeam, Join, Refusal
+from hypersum.protocol.placement import Layout
 from hypersum.protocol.view import View
 from hypersum.protocol.witness import Witness, witness_of
-from hypersum.store.waiting import wait_at_most
 from hypersum.work.site import all_of
 
 T = TypeVar("T")
@@ -35,7 +34,6 @@ REJOIN_S = 3.0
 PROMPT_NODES = 8
 WARN_S = 10.0
 TRUST_VIEW_S = 60.0  # A node cut off for longer may have missed a revocation.
-SAVE_WITNESS_S = 5.0
 
 
 def token_digest(secret: str) -> bytes:
@@ -74,9 +72,12 @@ class Follower:
         self._crowds: dict[str, int] = {}  # How many nodes each control node last said were asking.
         self._stagger = random.uniform(1, 2)  # All nodes lose the heartbeats at the same moment.
 
+    def has_followed(self, within_s: float) -> bool:
+        return self.view is not None and monotonic() - self._heard_s <= within_s
+
     @property
     def is_following(self) -> bool:
-        return self.view is not None and monotonic() - self._heard_s <= TRUST_VIEW_S
+        return self.has_followed(TRUST_VIEW_S)
 
     def require_view(self) -> View:
         if self.view is None or not self.is_following:
@@ -128,14 +129,13 @@ class Follower:
         ahead = not view.lineage.includes(seen, witness.term_id)
         if not ahead and (witness.term_id != seen.term_id or witness.commit > seen.commit):
             self.disk = replace(self.disk, witness=witness, journalled=heartbeat.journalled)
-            # Or a restore would take this disk for a new or old one. Control nodes stop with their catalog.
-            if witness.term_id != seen.term_id or (
-                self.me.control and len(view.members) < SPARE_CONTROL_FROM
-            ):
-                self._save_now.set()
+            self._save_now.set()  # Or after a crash, a restore would take this disk for an old one.
         if not ahead or heartbeat.halted:
             self._follow(heartbeat, view, ahead=ahead)
-        return Echo(self._report(), seen.commit if ahead else 0, self.disk.journalled)
+        if ahead:
+            return Echo(self._report(), seen.commit, self.disk.journalled, self.disk.down)
+        self.disk = replace(self.disk, down=self.down)
+        return Echo(self._report(), 0)
 
     def _follow(self, heartbeat: Heartbeat, view: View, *, ahead: bool) -> None:
         if view is not self.view:
@@ -181,9 +181,6 @@ class Follower:
             raise Unavailable(f"node {self.me.id} has no view yet")
         return self._fetched.since(call.known)
 
-    async def on_count_in_service(self, _: CountInService) -> int:
-        return self.disk.in_service
-
     async def remember(self, witness: Witness) -> None:
         """Make a commit that is about to be acknowledged part of this disk's memory."""
         if witness.commit > self.disk.witness.commit:
@@ -211,7 +208,7 @@ class Follower:
         while True:
             self._save_now.clear()
             await self.save()
-            await wait_at_most(self._save_now, SAVE_WITNESS_S)
+            await self._save_now.wait()
 
     async def _stay_joined(self) -> None:
         """Join, and join again whenever the heartbeats stop."""

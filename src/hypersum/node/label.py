@@ -24,7 +24,8 @@ class Disk(Struct, frozen=True):
     incarnation: str
     witness: Witness = Witness("", 0)
     journalled: int = 0  # How far the journal then reached, which a restore must too.
-    in_service: int = 0  # How many nodes then were, which tells a restore how many to wait for.
+    down: frozenset[str] = frozenset()  # The nodes that then were, and so took no later part of the journal.
+    in_service: int = 0  # How many nodes then were, which paces this one's joins.
     copy_of: str = ""  # A node that was found running on another copy of this disk.
     format: int = DISK_FORMAT
 

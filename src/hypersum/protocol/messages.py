@@ -19,6 +19,7 @@ class Echo(Struct, frozen=True):
     report: NodeReport
     ahead: int  # If not 0, a commit that the node saw and the coordinator's catalog lacks.
     journalled: int = 0  # As of that commit.
+    down: frozenset[str] = frozenset()  # The same.
 
 
 class Heartbeat(Call[Echo], frozen=True):
@@ -182,10 +183,6 @@ class HasBlobs(Call[bool], frozen=True):
     @property
     def hasty(self) -> bool:
         return not self.blobs
-
-
-class CountInService(Call[int], frozen=True):
-    """Return how many nodes were in service when this one last followed a coordinator, or 0 if it wasn't."""
 
 
 class ListFolders(Call[list[str]], frozen=True):

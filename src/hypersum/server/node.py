@@ -128,7 +128,6 @@ class Node:
                 messages.Heartbeat: self.follower.on_heartbeat,
                 messages.HeartbeatTeam: self.follower.on_heartbeat_team,
                 messages.GetView: self.follower.on_get_view,
-                messages.CountInService: self.follower.on_count_in_service,
                 messages.Relay: partial(relay.pass_on, self.peers),
                 messages.Lead: self._on_lead,
                 messages.Add: self._on_add,
