@@ -104,7 +104,7 @@ class Judge:
         for offered in step.all(reports.Offered):
             self._truth.add(offered.truth)
             self._listed = self._listed[0] + offered.listed[0], self._listed[1] + offered.listed[1]
-        self._has_backlog |= step.text == "backlog"
+        self._has_backlog |= step.text in ("backlog", "steady")
         row: Row = {
             "step": step.text,
             "at_s": step.at_s,
@@ -143,6 +143,9 @@ class Judge:
         row = {"packets": packets, "median_s": median(times), "acknowledged_s": times[-1]}
         if step.name == "backlog":
             row |= {"seconds": times[-1], "Mpps_a_node": packets / times[-1] / len(step.job.nodes) / 1e6}
+        if step.name == "steady" or step.mix == "late":
+            written, size = sum(used.written_bytes for used in step.all(Used)), sum(s.size for s in sent)
+            row["written"] = {"MB": written / 1e6, "over_sent": written / size}
         if step.name in ("backlog", "tiny"):
             count, nodes = sum(found.files for found in sent), step.used(step.job.nodes)
             node_ms = sum(used.node_cpu_s for used in nodes) * 1000 / count

@@ -36,7 +36,7 @@ def _start(machine: Machine, *arguments: str | Path, scale: float = 1) -> subpro
     return subprocess.Popen(command, stdout=subprocess.PIPE, env=environment)
 
 
-def send(machine: Machine, captures: Sequence[Capture], at_s: float, *options: str, scale: float = 1) -> Sent:
+def _send(machine: Machine, captures: Sequence[Capture], at_s: float, *options: str, scale: float) -> Sent:
     """Run one command. Its pieces are `scale` times their usual size."""
     paths = [files.path(machine, capture) for capture in captures]
     sleep_until(at_s)
@@ -51,13 +51,15 @@ def send(machine: Machine, captures: Sequence[Capture], at_s: float, *options: s
     return Sent(machine.index, Path(last["file"]).name, size, acknowledged_s, *used, len(paths))
 
 
-def send_backlog(machine: Machine, captures: Sequence[Capture], at_s: float, *options: str) -> list[Sent]:
-    job = machine.job
-    count, scale = min(job.senders, len(captures)), job.traffic.file_packets / job.file_packets
+def send(
+    machine: Machine, captures: Sequence[Capture], at_s: float, options: Sequence[str], *, is_backlog: bool
+) -> list[Sent]:
+    job, count, scale = machine.job, 1, 1.0
+    if is_backlog:
+        count, scale = min(job.senders, len(captures)), job.traffic.file_packets / job.file_packets
+    shares = (captures[first::count] for first in range(count))
     with ThreadPoolExecutor(count) as pool:
-        return list(
-            pool.map(lambda n: send(machine, captures[n::count], at_s, *options, scale=scale), range(count))
-        )
+        return list(pool.map(lambda share: _send(machine, share, at_s, *options, scale=scale), shares))
 
 
 @contextmanager

@@ -23,6 +23,7 @@ TIMES = (
 DETAILS = (
     "Mpps_a_node",
     "files",
+    "written",
     "first_answers_s",
     "repair",
     "cut",

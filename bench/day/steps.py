@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from itertools import pairwise
 from pathlib import Path
 
 from bench.day import analysts, faults, files, floor, reports, senders
@@ -18,11 +19,12 @@ from hypersum.client.cluster import Cluster, api  # Release 0.4.0 has `api` else
 from hypersum.errors import HypersumError
 from hypersum.generate import check
 
-PLAIN_STEPS = ("start", "restart", "stop", "live", "tiny", "publish", "rebuild", "ask", "verify")
+PLAIN_STEPS = ("start", "restart", "stop", "steady", "live", "tiny", "publish", "rebuild", "ask", "verify")
 CONDITIONS = ("", *faults.FAULTS, "restart", "readers", "heavy")
 FLOOR_TRIES = 3
 AHEAD_S = {"slow": 10.0, "repair": 10.0, "readers": 3.0, "heavy": 3.0, "live": 10.0}  # Before the close.
 READERS = 30
+QUARTERS = 4
 SERIES = {"live": "equal", "tiny": "late"}  # These steps take the next files of that mix.
 
 
@@ -78,7 +80,7 @@ class Run:
 
     def _captures_of(self, step: str, counts: Counter[str]) -> list[Capture]:
         (name, mix, _), job, index = parse(step), self._job, self._machine.index
-        if name == "backlog":
+        if name in ("backlog", "steady"):
             return job.backlog(index, mix)
         if not self._machine.is_tap or name not in ("floor", "close", *SERIES):
             return []
@@ -181,10 +183,20 @@ class Run:
                         floor.send(path, [(host, port) for host in hosts])
                         self._reports.append(reports.Probed(machine.index, time.time() - go.at_s))
 
-    def _send(self, at_s: float, *options: str) -> None:
-        with self._recording_failure():
-            options = "--timeout", str(self._timeout_s), *options
-            self._reports.append(senders.send(self._machine, self._captures, at_s, *options))
+    def _send(self, captures: Sequence[Capture], at_s: float, *options: str) -> None:
+        is_backlog = self._step.startswith(("backlog", "steady"))
+        if captures:
+            with self._recording_failure():
+                options = "--timeout", str(self._timeout_s), *options
+                self._reports += senders.send(self._machine, captures, at_s, options, is_backlog=is_backlog)
+
+    def _await_day(self, what: str, is_reached: Callable[[api.DayStatus], bool]) -> None:
+        give_up_s = time.time() + self._timeout_s
+        with self._cluster() as cluster:
+            while self._machine.is_client and not is_reached(cluster.call(api.GetDay(self._day))):
+                if time.time() > give_up_s:
+                    raise HypersumError(f"{what} after {self._timeout_s:g} s")
+                time.sleep(0.25)
 
     def _offered(self) -> list[reports.Offered]:
         return [files.offered(self._machine, self._captures)] if self._captures else []
@@ -199,11 +211,7 @@ class Run:
             if machine.is_tap:
                 close_file = stack.enter_context(senders.watching(machine, *self._captures))
             written = before + len(job.taps) * (job.file_packets - senders.HELD_PACKETS)
-            give_up_s = time.time() + self._timeout_s
-            while machine.is_client and cluster.call(api.GetDay(self._day)).packets < written:
-                if time.time() > give_up_s:
-                    raise HypersumError(f"the open files are not counted after {self._timeout_s:g} s")
-                time.sleep(0.5)
+            self._await_day("the open files are not counted", lambda day: day.packets >= written)
             with self._together(AHEAD_S["live"]) as go:
                 if machine.is_tap:
                     with self._recording_failure():
@@ -212,18 +220,26 @@ class Run:
                 self._reports += offered
 
     def _backlog(self, _: str = "") -> None:
-        offered, options = self._offered(), ("--timeout", str(self._timeout_s))
-        with self._together() as go, self._recording_failure():
-            self._reports += offered
-            if self._captures:
-                self._reports += senders.send_backlog(self._machine, self._captures, go.at_s, *options)
-
-    def _tiny(self) -> None:
         offered = self._offered()
         with self._together() as go:
+            self._send(self._captures, go.at_s)
             self._reports += offered
-            if self._captures:
-                self._send(go.at_s)
+
+    _tiny = _backlog
+
+    def _steady(self) -> None:
+        """Send the backlog in its order, about a file from each sender for a round. Each quarter is a row."""
+        job, own = self._job, self._captures
+        turns = -(-job.traffic.packets // (job.traffic.file_packets * len(job.backlog_senders) * QUARTERS))
+        edges = [len(own) * turn // (turns * QUARTERS) for turn in range(turns * QUARTERS + 1)]
+        for first in range(0, turns * QUARTERS, turns):
+            with self._together():
+                for start, stop in pairwise(edges[first : first + turns + 1]):
+                    self._send(own[start:stop], 0)
+                    self._meeting.gather()
+                    self._await_day("the files are not added up", lambda day: day.included == day.receipts)
+                    self._meeting.release()
+                self._reports.append(files.offered(self._machine, own[edges[first] : edges[first + turns]]))
 
     def _close(self, _: str, condition: str = "") -> None:
         machine, offered, is_fault = self._machine, self._offered(), condition in faults.FAULTS
@@ -236,8 +252,7 @@ class Run:
             ExitStack() as stack,
         ):
             self._begin(condition, go, stack)
-            if machine.is_tap:
-                self._send(go.at_s, "--done", self._day)
+            self._send(self._captures, go.at_s, "--done", self._day)
             self._publish_after(self._job.taps, go.at_s)
             self._meeting.release()  # Failed nodes stay away until the answers are in.
             self._reports += offered
@@ -324,4 +339,10 @@ class Run:
             sums = check.sum_tiles(cluster, view.manifests[self._day], machine.index, self._job.client + 1)
             answers = check.ask(view, self._job.traffic) if machine.is_client else None
             stored = self._node.stored_bytes() if machine.is_node else {}
+            if machine.is_client:
+                (usage,) = cluster.call(api.GetStatus()).usage
+                stored = {
+                    "captures by `usage`": usage.capture_bytes,
+                    "matrices by `usage`": usage.matrix_bytes,
+                }
             self._reports.append(reports.Verified(view.totals().cells, sums, answers, stored))

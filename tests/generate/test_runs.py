@@ -31,7 +31,7 @@ def test_the_demo_finds_the_scanner_and_leaves_nothing(tmp_path):
 def benchmark(tmp_path_factory):
     folder = tmp_path_factory.mktemp("bench")
     sizes = "--packets-each=5e4", "--file-packets=2e4", "--largest-mixed=3e4"
-    steps = "--steps=start floor:equal backlog close:equal close:mixed rebuild verify"
+    steps = "--steps=start floor:equal backlog close:equal close:mixed close:flood ask rebuild verify"
     machines = "--nodes=2", "--controls=1", "--taps=2"
     output = run(
         "bench.day", "local", *machines, *sizes, steps, "--keep", "--json", "--dir", folder, cwd=ROOT
@@ -46,7 +46,7 @@ def test_the_benchmark_times_and_checks_each_step(benchmark):
     rows = {row["step"]: row for row in found["steps"]}
     assert [rows[step]["packets"] for step in ("backlog", "close:equal")] == [100_000, 40_000]
     assert rows["close:equal"]["floor_s"] == min(r["seconds"] for r in found["steps"] if r["step"][0] == "f")
-    assert rows["verify"]["verified"]["packets"] == 140_000 + rows["close:mixed"]["packets"]
+    assert rows["verify"]["verified"]["packets"] == 180_000 + rows["close:mixed"]["packets"]
     assert found["problems"] == []
 
 
@@ -56,6 +56,8 @@ def test_the_benchmark_times_and_checks_each_step(benchmark):
         ("Published", lambda report: report["answers"].update(packets=139_999)),
         ("Published", lambda report: report["answers"]["top_fan_in"].__setitem__(1, 7)),
         ("Verified", lambda report: report.update(sums=report["sums"][1:])),
+        ("Asked", lambda report: report.update(answer=[])),
+        ("Offered", lambda report: report["listed"].__setitem__(0, report["listed"][0] + 1)),
         ("Verified", lambda report: report.update(manifest_cells=1)),
         ("Sent", lambda report: report.update(type="Faulted")),
     ],
