@@ -66,7 +66,9 @@ def _run(args: argparse.Namespace) -> None:
 
 
 def _judge(args: argparse.Namespace) -> None:
-    verdict = judge.Judge(run := judge.read_steps(args.file))
+    if not args.file.exists() or not (run := judge.read_steps(args.file)):
+        raise HypersumError("no step has ended yet: the machines may still be generating their files")
+    verdict = judge.Judge(run)
     if args.json:
         print(json.dumps({"steps": verdict.rows, "problems": verdict.problems}))
     else:

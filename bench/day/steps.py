@@ -117,6 +117,8 @@ class Run:
         meter = Meter(machine, self._node)
         yield go
         self._meeting.gather(self._reports)
+        if machine.is_client:  # Judging a run in progress would take this machine's core from its closes.
+            print(f"{time.strftime('%T')} {self._step} took {time.time() - go.at_s:.1f} s", flush=True)
         self._reports = [reports.Ended(time.time())] * machine.is_client
         self._meeting.release()
         self._meeting.gather([meter.read(with_log=self._step.startswith("close")), *self._reports])
