@@ -28,8 +28,8 @@ def test_a_capture_that_both_histories_took_keeps_its_whole_copy(sent_before_the
             world.pieces.lost.add(uploads.pop(lost))
             world.catalog.entries |= merge([History(ends[name], True) for name in ("main", "side")])
             await world.take_over()
-            state = SimpleNamespace(commits=world.commits, now_s=lambda: 0)
-            assert await finish_restore(state, world.index, world.pieces, Doubt()) == Doubt()
+            term = SimpleNamespace(commits=world.commits, now_s=lambda: 0)
+            assert await finish_restore(term, world.index, world.pieces, Doubt()) == Doubt()
             [receipt] = (await world.index.ledger(DAYS[0])).receipts
             assert [receipt.segment.upload] == list(uploads.values())
             assert world.index.day(DAYS[0]).packets == 200

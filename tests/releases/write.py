@@ -21,7 +21,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hypersum.build import build
-from hypersum.control.state import MEMBERS, shape_of
+from hypersum.control.state import shape_of
+from hypersum.control.tables import MEMBERS
 from hypersum.deploy import local
 from hypersum.plan import records
 from hypersum.protocol import api

@@ -8,7 +8,7 @@ import asyncio
 import random
 from contextlib import suppress
 
-from hypersum.control.state import MEMBERS
+from hypersum.control.tables import MEMBERS
 from hypersum.errors import HypersumError, InvariantError, NotFound
 from hypersum.plan import records
 from hypersum.plan.receipt import Ack

@@ -10,17 +10,15 @@ import os
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 
-from msgspec.structs import replace
-
+from hypersum.control import events
 from hypersum.control.audit import Audit, Trouble
 from hypersum.control.holdings import Holdings
 from hypersum.control.reading import CatalogReader
 from hypersum.control.redundancy import Redundancy
-from hypersum.control.state import State
+from hypersum.control.term import Term
 from hypersum.errors import Unavailable
 from hypersum.node.relay import ask_each
 from hypersum.plan.receipt import CAPTURES
-from hypersum.protocol.api import Group
 from hypersum.protocol.repairs import Remove, Repair, Stock, Survey
 from hypersum.protocol.watermark import Watermark
 from hypersum.store.blobs import folder_of, owner_of, section_of
@@ -36,13 +34,13 @@ MAX_WANTS = 20_000  # For one node at a time.
 class Auditor:
     def __init__(
         self,
-        state: State,
+        term: Term,
         journal: Journal,
         holdings: Holdings,
         reader: CatalogReader,
         redundancy: Redundancy,
     ) -> None:
-        self._state, self._journal, self._holdings = state, journal, holdings
+        self._term, self._state, self._journal, self._holdings = term, term.state, journal, holdings
         self._reader, self._redundancy = reader, redundancy
         self._ticket = ""
 
@@ -54,8 +52,10 @@ class Auditor:
 
     async def _survey(self, nodes: Collection[str], sections: Sequence[str] | None) -> dict[str, Stock]:
         state, self._ticket = self._state, os.urandom(8).hex()
-        call = Survey(state.commits.head.term_id, self._ticket, None if sections is None else tuple(sections))
-        return await ask_each(state.follower, dict.fromkeys(set(nodes) - state.down, call))
+        call = Survey(
+            self._term.commits.head.term_id, self._ticket, None if sections is None else tuple(sections)
+        )
+        return await ask_each(self._term.follower, dict.fromkeys(set(nodes) - state.down, call))
 
     async def _remove(self, removals: Mapping[str, Sequence[str]]) -> None:
         """Whatever made these blobs needless must outlast a loss of the catalog first."""
@@ -67,16 +67,9 @@ class Auditor:
             log.warning("nothing is deleted for now: %s", error)
             return
         if not state.halted:
-            term_id = state.commits.head.term_id
+            term_id = self._term.commits.head.term_id
             calls = {node: Remove(term_id, self._ticket, tuple(blobs)) for node, blobs in removals.items()}
-            await ask_each(state.follower, calls)
-
-    def _note_strays(self, strays: Mapping[str, Collection[str]]) -> None:
-        """Readers then find those copies too, and the group's own audit moves or deletes them."""
-        for name, nodes in strays.items() if not self._state.halted else ():
-            group = self._state.groups.get(name) or Group(name, ())  # A lost catalog may have forgotten it.
-            if found := sorted(set(nodes) - {*group.nodes, *group.leaving}):
-                self._state.put_group(replace(group, leaving=(*group.leaving, *found)))
+            await ask_each(self._term.follower, calls)
 
     async def audit_sections(self, sections: Sequence[str], watermark: Watermark) -> tuple[int, set[str]]:
         """Delete garbage, and owe an audit of each group that has something wrong.
@@ -106,7 +99,7 @@ class Auditor:
             else:
                 pending.add(section_of(blob))
         await self._remove(garbage)
-        self._note_strays(audit.strays)
+        self._term.handle(events.StraysFound(audit.strays))
         redundancy.note_troubles(audit.troubles)
         for section in sections:
             redundancy.record_section(section, sizes[section])
@@ -125,7 +118,7 @@ class Auditor:
             strays[kept.group].update(node for blob in kept.blobs for node in others.pop(blob, ()))
         async for kept in paced(self._holdings.near(list(others)), self._rest_s):
             strays[kept.group].update(node for blob in kept.blobs for node in others.get(blob, ()))
-        self._note_strays(strays)
+        self._term.handle(events.StraysFound(strays))
 
     async def audit_groups(self, names: Collection[str], settled: Collection[str]) -> dict[str, Trouble]:
         """Have copies made and deleted. No writer knows an older placement of the groups in `settled`."""
@@ -147,13 +140,13 @@ class Auditor:
             node: Repair(tuple(sorted(wants, key=lambda want: not want.urgent)[:MAX_WANTS]))
             for node, wants in audit.wants.items()
         }
-        await ask_each(state.follower, repairs)
-        self._note_strays(audit.strays)
-        for group in groups if not self._reader.unread and not state.halted else ():
+        await ask_each(self._term.follower, repairs)
+        self._term.handle(events.StraysFound(audit.strays))
+        for group in groups if not self._reader.unread else ():
             trouble = audit.troubles.get(group.id) or Trouble()
             # One that can't say or delete what it has is needed only while some copy isn't in its place.
             needed = {n for n in group.leaving if trouble.absent and (n not in stocks or n in failing)}
             leaving = tuple(node for node in group.leaving if trouble.surplus[node] or node in needed)
-            if group.id in settled and state.groups[group.id] is group and leaving != group.leaving:
-                state.put_group(replace(group, leaving=leaving))
+            if group.id in settled:
+                self._term.handle(events.GroupAudited(group, leaving))
         return dict(audit.troubles)

@@ -11,14 +11,12 @@ from collections.abc import Collection
 from math import inf
 from time import monotonic
 
-from msgspec.structs import replace
-
-from hypersum.control import balance
+from hypersum.control import balance, events
 from hypersum.control.audit import homes_of
 from hypersum.control.balance import UNEVEN, Space
 from hypersum.control.holdings import Holdings
 from hypersum.control.redundancy import Redundancy
-from hypersum.control.state import State
+from hypersum.control.term import Term
 from hypersum.protocol.placement import Homes, Layout
 from hypersum.protocol.stripes import shard_size
 from hypersum.store.pacing import paced
@@ -35,13 +33,13 @@ REST_AUDITS = 20  # After moves that didn't help, such as where zones differ in 
 
 
 class Balancer:
-    def __init__(self, state: State, holdings: Holdings, redundancy: Redundancy) -> None:
-        self._state, self._holdings, self._redundancy = state, holdings, redundancy
+    def __init__(self, term: Term, holdings: Holdings, redundancy: Redundancy) -> None:
+        self._term, self._state, self._holdings, self._redundancy = term, term.state, holdings, redundancy
         self._mended: tuple[object, ...] = ()
         self._mended_s = self._changed_s = self._rest_until_s = -inf
-        self._known = {member.id for member in state.layout.ring}
+        self._known = {member.id for member in term.state.layout.ring}
         # Nodes have been added, so even a small difference is worth evening out.
-        self._growing = not state.groups or any(group.leaving for group in state.groups.values())
+        self._growing = not term.state.groups or any(group.leaving for group in term.state.groups.values())
         self._spread = inf
 
     async def run(self) -> None:
@@ -78,26 +76,15 @@ class Balancer:
         return sizes
 
     async def _apply(self, layout: Layout, plan: balance.Plan, purpose: str) -> None:
-        """Groups whose slots changed during the planning wait for the next."""
-        state, changed = self._state, [step async for step in paced(plan, stride=STEPS_A_TURN)]
-        groups = [
-            replace(
-                new, leaving=tuple(n for n in dict.fromkeys(new.leaving + now.leaving) if n not in new.nodes)
-            )
-            for name, new in (changed[-1].items() if changed and not state.halted else ())
-            if new.nodes != (now := state.groups[name]).nodes == layout.groups[name].nodes
-        ]
-        if groups:
-            log.info("moving slots of %d placement groups, %s", len(groups), purpose)
-        for group in groups:
-            state.put_group(group)
+        if steps := [step async for step in paced(plan, stride=STEPS_A_TURN)]:
+            self._term.handle(events.SlotsPlanned(steps[-1], layout.groups, purpose))
 
     async def _mend(self) -> None:
         state, layout = self._state, self._state.layout
         stuck = {
             (group, node)
             for group, trouble in self._redundancy.troubles.items()
-            for node in state.full.intersection(trouble.inflow)
+            for node in state.full & trouble.inflow.keys()
         }
         seen = layout, frozenset(state.full), frozenset(state.down), len(state.reports), stuck
         if seen == self._mended and monotonic() < self._mended_s + state.settings.audit_every_s:

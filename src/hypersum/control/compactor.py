@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 
-from hypersum.control.state import State
+from hypersum.control.term import Term
 from hypersum.errors import HypersumError, Refused, Unavailable
 from hypersum.plan.compaction import Compaction, compaction, runs
 from hypersum.plan.ledger import Ledger
@@ -29,8 +29,8 @@ FILLING_S = 10.0  # A published day has rounds only while it gets captures.
 
 
 class Compactor:
-    def __init__(self, state: State, index: DayIndex) -> None:
-        self._state, self._index = state, index
+    def __init__(self, term: Term, index: DayIndex) -> None:
+        self._term, self._state, self._index = term, term.state, index
         self._ready: dict[str, dict[bytes, tuple[list[int], Segment]]] = defaultdict(dict)  # By day and head.
         self._busy: set[tuple[str, bytes]] = set()
         self._skipped: set[str] = set()  # Uploads whose bytes don't join up with their neighbours'.
@@ -63,7 +63,7 @@ class Compactor:
             while True:
                 await wait_at_most(self._stored, TICK_S)
                 self._stored.clear()
-                self._index.release(before_s=state.now_s() - state.settings.keep_snapshots_s)
+                self._index.release(before_s=self._term.now_s() - state.settings.keep_snapshots_s)
                 room = max(1, len(state.members) // NODES_A_RUN) - self._storing
                 if room > 0 and not (state.halted or state.closing or state.crowded):
                     for name, run, segments in self._due()[:room]:
@@ -72,7 +72,7 @@ class Compactor:
                         group.create_task(self._compact(name, run, segments, choose_node))
 
     def _due(self) -> list[tuple[str, list[int], list[Segment]]]:
-        due, now_s = [], self._state.now_s()
+        due, now_s = [], self._term.now_s()
         for name, day in self._index.days.items():
             ledger = self._index.loaded(name)
             if not ledger or (day.publication and now_s - day.last_received_s > FILLING_S):
@@ -88,15 +88,15 @@ class Compactor:
     async def _compact(
         self, name: str, run: list[int], segments: list[Segment], choose_node: Callable[[], str]
     ) -> None:
-        state, head = self._state, segments[0].head
+        head = segments[0].head
         try:
             try:
                 segment = await self._store(name, run, segments, choose_node())
             finally:
                 self._storing -= 1
                 self._stored.set()
-            with state.owner(segment.upload):
-                state.leases.end(segment.upload)
+            with self._term.owner(segment.upload):
+                self._term.leases.end(segment.upload)
                 self._ready[name][head] = run, segment
                 with suppress(TimeoutError):
                     async with asyncio.timeout(ROUND_WAIT_S):
@@ -113,9 +113,9 @@ class Compactor:
         stripes = tuple(stripe for one in segments if one.stored for stripe in one.stored.stripes)
         call = Compact(segments[-1].name, stripes, segments[0].parent)
         try:
-            segment = await self._state.follower.peers.call(node, call)
+            segment = await self._term.follower.peers.call(node, call)
             if not compaction(await self._index.ledger(name), self._index.day(name), run, segment):
-                self._state.leases.end(segment.upload)
+                self._term.leases.end(segment.upload)
                 raise Refused("joined, they are not the same packets")
         except HypersumError as error:
             if not isinstance(error, Unavailable):

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable
 from time import monotonic
 from typing import Any, TypeVar
 
+from hypersum.control import events
 from hypersum.control.admin import Admin
 from hypersum.control.days import Days
 from hypersum.control.heartbeat import Heartbeats
@@ -16,10 +17,11 @@ from hypersum.control.janitor import Janitor
 from hypersum.control.losses import Losses
 from hypersum.control.migration import Migration
 from hypersum.control.proving import FOUNDING_S, UNPROVEN, unheard_witnesses, waiting_text
-from hypersum.control.recovery import DOUBT, INTERIM, RESTORING, Doubt, Restored, finish_restore, plan_restore
+from hypersum.control.recovery import DOUBT, RESTORING, Doubt, Restored, finish_restore, plan_restore
 from hypersum.control.rounds import Rounds
 from hypersum.control.slots import Slots
-from hypersum.control.state import LINEAGE, MIGRATING, State
+from hypersum.control.state import LINEAGE, MIGRATING
+from hypersum.control.term import Term
 from hypersum.errors import Busy, HypersumError
 from hypersum.node.storage import Storage
 from hypersum.plan import records
@@ -54,19 +56,20 @@ CALLS: tuple[type[api.Call[Any]], ...] = (
 
 class Coordinator:
     def __init__(
-        self, state: State, index: DayIndex, journal: Journal, pieces: Pieces, doubt: Doubt, admin_token: str
+        self, term: Term, index: DayIndex, journal: Journal, pieces: Pieces, doubt: Doubt, admin_token: str
     ) -> None:
-        self.state, self.index, self.journal, self._pieces = state, index, journal, pieces
+        self.term, self.state = term, term.state
+        self.index, self.journal, self._pieces = index, journal, pieces
         self.heartbeats, self.rounds, self.slots = (
-            Heartbeats(state, journal),
-            Rounds(state, index, pieces),
-            Slots(state),
+            Heartbeats(term, journal),
+            Rounds(term, index, pieces),
+            Slots(term),
         )
-        self.janitor = Janitor(state, self.heartbeats, index, journal, self.rounds)
-        self._admin = admin = Admin(state, self.heartbeats, admin_token)
-        self._days = days = Days(state, index, self.rounds, doubt)
+        self.janitor = Janitor(term, self.heartbeats, index, journal, self.rounds)
+        self._admin = admin = Admin(term, self.heartbeats, admin_token)
+        self._days = days = Days(term, index, self.rounds, doubt)
         losses = Losses(index, self.rounds, self.janitor.redundancy)
-        self._migration = Migration(state, self.heartbeats, index, journal, pieces)
+        self._migration = Migration(term, self.heartbeats, index, journal, pieces)
         self._serving, self._asked, self._all_joined = asyncio.Event(), asyncio.Event(), False
         self._unheard = self._given_up = 0
         self._restoring: asyncio.Task[None] | None = None
@@ -105,21 +108,19 @@ class Coordinator:
     ) -> "Coordinator":
         """`absent` is the last coordinator, if that was another node."""
         journal = await Journal.attach(commits, (await commits.catalog.read(LINEAGE))[LINEAGE])
-        state, index = await asyncio.gather(
-            State.load(storage, commits), DayIndex.load(commits, storage.part)
+        term, index = await asyncio.gather(
+            Term.load(storage, commits, absent), DayIndex.load(commits, storage.part)
         )
-        if absent:
-            state.note_down(absent)  # So that nobody waits for it, until it answers.
         stored = (await commits.catalog.read(DOUBT)).get(DOUBT)
         doubt = records.decode(stored, Doubt) if stored else Doubt()
-        return cls(state, index, journal, pieces, doubt, admin_token)
+        return cls(term, index, journal, pieces, doubt, admin_token)
 
     async def run(self) -> None:
         """Raises Restored to have the next term start from another catalog."""
         async with asyncio.TaskGroup() as group:
             group.create_task(self.heartbeats.run())
             await self.heartbeats.reach(1)
-            if unproven := await self.state.commits.catalog.read(UNPROVEN):
+            if unproven := await self.term.commits.catalog.read(UNPROVEN):
                 await self._prove(new=records.decode(unproven[UNPROVEN], bool))
             self._serving.set()
             if self.state.halted == RESTORING:
@@ -137,14 +138,11 @@ class Coordinator:
                     self._restoring.cancel()
 
     async def _finish_restore(self) -> None:
-        state = self.state
-        self._days.doubt = await finish_restore(state, self.index, self._pieces, self._days.doubt)
+        self._days.doubt = await finish_restore(self.term, self.index, self._pieces, self._days.doubt)
         owed = await self._migration.is_owed()
         # For the operator's next call, which may be their token's last.
         await wait_at_most(self._asked, RESTORE_WAIT_S)
-        for name in [name for name in state.grants if name.startswith(INTERIM)]:
-            state.put_grant(name, None)
-        state.put_halted(MIGRATING if owed else "", state.lineage)
+        self.term.handle(events.Resumed(RESTORING, owed))
 
     async def _prove(self, *, new: bool) -> None:
         state, founded_s = self.state, monotonic() + FOUNDING_S * new
@@ -155,7 +153,7 @@ class Coordinator:
             await asyncio.sleep(0.02)
         self._unheard = 0
         await self.heartbeats.fresh()
-        state.commits.stage({}, [UNPROVEN])
+        self.term.commits.stage({}, [UNPROVEN])
 
     async def _await_proof(self) -> None:
         while not self._serving.is_set():
@@ -167,11 +165,11 @@ class Coordinator:
         self._all_joined = True
 
     async def _save_to_journal(self, part: str, data: bytes) -> Ref:
-        if self.state.halted not in ("", MIGRATING):  # A history that is known to be false leaves no trace.
+        if not self.state.is_trusted:  # A history that is known to be false leaves no trace.
             raise Busy(self.state.halted)
-        with self.state.owner() as owner:
-            blob = journal_blob(owner, part, self.state.witness.term_id)
-            ref = await self.state.storage.save(blob, data, durable=True)
+        with self.term.owner() as owner:
+            blob = journal_blob(owner, part, self.term.witness.term_id)
+            ref = await self.term.storage.save(blob, data, durable=True)
         # Only where two nodes that are down leave fewer than three may it have fewer copies.
         serving = (member for member in self.state.members.values() if member.state == "in")
         if len(ref.holders) < COPIES and sum(1 for _ in serving) >= COPIES + 2:
@@ -188,7 +186,7 @@ class Coordinator:
         finally:
             # Even a refusal may rest on memory that is stale or not yet committed.
             if not isinstance(call, (*ADVISORY, Admit)):
-                await (self.state.commits.flush() if isinstance(call, ALWAYS) else self.journal.secure())
+                await (self.term.commits.flush() if isinstance(call, ALWAYS) else self.journal.secure())
 
     def _is_import(self, call: api.Call[Any]) -> bool:
         tap = (
@@ -205,13 +203,13 @@ class Coordinator:
         return self.slots.lease(call)
 
     async def _release(self, call: Release) -> None:
-        self.state.leases.end(call.upload)
+        self.term.leases.end(call.upload)
 
     async def _admit(self, call: Admit) -> Admitted:
         segment = call.offer.segment
         if (disks := self._migration.disks) and self._is_import(call):
-            self.state.leases.end(segment.upload)
-            return Admitted(disks.on_offer(call.offer), self.state.witness)
+            self.term.leases.end(segment.upload)
+            return Admitted(disks.on_offer(call.offer), self.term.witness)
 
         def check() -> None:
             if self.state.halted:
@@ -220,16 +218,16 @@ class Coordinator:
                 raise Busy("the upload was given up on while its nodes were silent: send the file again")
 
         self._admin.heard(segment.tap)
-        if (verdict := await self.index.offer(call.offer, check, self.state.now_s())).ack:
-            self.state.leases.end(segment.upload)
+        if (verdict := await self.index.offer(call.offer, check, self.term.now_s())).ack:
+            self.term.leases.end(segment.upload)
             self._admin.heard(segment.tap, segment)
             self.rounds.wake.set()
             await self.journal.secure()
-        return Admitted(verdict, self.state.witness)
+        return Admitted(verdict, self.term.witness)
 
     async def _sign_off(self, call: api.SignOff) -> None:
         reports = (report for node, report in self.state.reports.items() if node not in self.state.down)
-        if self.state.leases.is_under_way(call.tap, call.day, (up for r in reports for up in r.uploads)):
+        if self.term.leases.is_under_way(call.tap, call.day, (up for r in reports for up in r.uploads)):
             raise Busy(f"an upload from {call.tap} is still under way")
         self._admin.heard(call.tap)
         self._days.sign_off(call)
@@ -239,8 +237,8 @@ class Coordinator:
         # Counted again, since the last node may have reported after `_prove` last looked.
         unheard = self._unheard and unheard_witnesses(state.members.values(), state.reports)
         return api.ClusterStatus(
-            coordinator=state.follower.me.id,
-            term=state.commits.head.term,
+            coordinator=self.term.follower.me.id,
+            term=self.term.commits.head.term,
             roster=roster,
             reports={m.id: state.reports[m.id] for m in roster.members if m.id in state.reports},
             copies=state.layout.copies,
@@ -251,8 +249,8 @@ class Coordinator:
         )
 
     async def _backup(self, _: api.Backup) -> dict[str, bytes]:
-        await self.state.commits.flush()
-        return await self.state.commits.catalog.read("")
+        await self.term.commits.flush()
+        return await self.term.commits.catalog.read("")
 
     async def _restore(self, call: api.Restore) -> list[api.DayStatus]:
         """The work outlasts the calls that ask for it, and the next term gives the answer."""
@@ -275,6 +273,6 @@ class Coordinator:
 
     async def _plan_restore(self, call: api.Restore) -> None:
         try:
-            self.restored.set_result(await plan_restore(self.state, self.heartbeats, call))
+            self.restored.set_result(await plan_restore(self.term, self.heartbeats, call))
         except HypersumError as error:
             raise HypersumError(f"the catalog is not recovered: {error}") from error

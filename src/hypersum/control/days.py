@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from hypersum.control.recovery import Doubt
 from hypersum.control.rounds import Rounds
-from hypersum.control.state import State
+from hypersum.control.term import Term
 from hypersum.errors import NotFound
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo
@@ -23,15 +23,15 @@ RECEIPTS_PAGE = 2000
 
 
 class Days:
-    def __init__(self, state: State, index: DayIndex, rounds: Rounds, doubt: Doubt) -> None:
+    def __init__(self, term: Term, index: DayIndex, rounds: Rounds, doubt: Doubt) -> None:
         self.doubt = doubt
-        self._state, self._index, self._rounds = state, index, rounds
+        self._term, self._state, self._index, self._rounds = term, term.state, index, rounds
 
     def present(self) -> list[Day]:
         return [day for _, day in sorted(self._index.days.items()) if day.receipts or day.signed_off]
 
     def sign_off(self, call: api.SignOff) -> None:
-        self._index.put(self._index.day(call.day).signed(call.tap, self._state.now_s()))
+        self._index.put(self._index.day(call.day).signed(call.tap, self._term.now_s()))
         self._rounds.wake.set()
 
     async def withdraw_sign_off(self, call: api.WithdrawSignOff) -> None:
@@ -40,11 +40,11 @@ class Days:
         self._index.put(self._index.day(call.day).withdrawn(call.tap))
 
     async def publish(self, call: api.Publish) -> api.Goal:
-        self._rounds.ask(day := self._index.day(call.day).request(self._state.now_s()))
+        self._rounds.ask(day := self._index.day(call.day).request(self._term.now_s()))
         return api.Goal(day.requested, version=1)
 
     async def rebuild(self, call: api.Rebuild) -> api.Goal:
-        day = (before := self._index.day(call.day)).request_rebuild(self._state.now_s())
+        day = (before := self._index.day(call.day)).request_rebuild(self._term.now_s())
         if before.rebuild < day.rebuild:
             self._rounds.forget(call.day)  # A round that is under way would take that number.
         self._rounds.ask(day)
@@ -89,7 +89,7 @@ class Days:
             published=day.published,
             version=day.publication.version if day.publication else 0,
             requested=day.awaited,
-            late=day.awaited and self._state.now_s() - day.requested_s > LATE_S,
+            late=day.awaited and self._term.now_s() - day.requested_s > LATE_S,
             signed_off=day.signed_off,
             unsigned_taps=tuple(tap for tap in self._state.listed_taps if tap not in day.signed_off),
             waiting_for=failure.reason,

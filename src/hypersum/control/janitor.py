@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from math import inf
 from time import monotonic
 
-from hypersum.control import expiry
+from hypersum.control import events, expiry
 from hypersum.control.audit import Trouble
 from hypersum.control.auditor import Auditor
 from hypersum.control.balancer import Balancer
@@ -24,7 +24,7 @@ from hypersum.control.holdings import Holdings
 from hypersum.control.reading import UNREADABLE, CatalogReader
 from hypersum.control.redundancy import Redundancy
 from hypersum.control.rounds import Rounds
-from hypersum.control.state import State
+from hypersum.control.term import Term
 from hypersum.control.upkeep import upkeep
 from hypersum.node.relay import ask_each
 from hypersum.node.transport import as_error
@@ -59,16 +59,16 @@ class _Waiting:
 
 class Janitor:
     def __init__(
-        self, state: State, heartbeats: Heartbeats, index: DayIndex, journal: Journal, rounds: Rounds
+        self, term: Term, heartbeats: Heartbeats, index: DayIndex, journal: Journal, rounds: Rounds
     ) -> None:
-        self._state, self._heartbeats, self._index = state, heartbeats, index
+        self._term, self._state, self._heartbeats, self._index = term, term.state, heartbeats, index
         self._journal, self._rounds, self._holdings = journal, rounds, (holdings := Holdings())
-        self._reader = CatalogReader(state.storage, index, holdings, rounds.is_running)
-        self.redundancy = Redundancy(state, index, holdings, self._reader)
+        self._reader = CatalogReader(self._term.storage, index, holdings, rounds.is_running)
+        self.redundancy = Redundancy(term, index, holdings, self._reader)
         rounds.is_lost = self.redundancy.is_lost
-        self._auditor = Auditor(state, journal, holdings, self._reader, self.redundancy)
-        self._balancer = Balancer(state, holdings, self.redundancy)
-        self.drain = Draining(state, heartbeats, self.redundancy).drain
+        self._auditor = Auditor(term, journal, holdings, self._reader, self.redundancy)
+        self._balancer = Balancer(term, holdings, self.redundancy)
+        self.drain = Draining(term, heartbeats, self.redundancy).drain
         self._waiting: dict[str, _Waiting] = {}
         self._moved_at: dict[str, int] = {}  # By group, a commit by which every node knew its placement.
         self._runs: dict[str, tuple[str, int]] = {}  # How each node was when last searched for strays.
@@ -77,10 +77,10 @@ class Janitor:
         self._sections_due: list[str] = []
         self._batch_sections = 1
         self._routine_s = self._swept_s = self._passed_s = self._roomy_s = monotonic()
-        self._epoch = state.commits.head.commit
+        self._epoch = self._term.commits.head.commit
 
     def upkeep(self) -> api.Upkeep:
-        return upkeep(self._state, self._heartbeats, self.redundancy.troubles)
+        return upkeep(self._state, self.redundancy.troubles, monotonic())
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -103,17 +103,15 @@ class Janitor:
 
     async def _watch_rounds(self) -> None:
         while True:
-            self._state.note_closing(self._rounds.closing)
+            self._term.handle(events.CloseAwaited(self._rounds.closing))
             await asyncio.sleep(TICK_S)
 
     async def _raise_watermark(self) -> None:
-        state = self._state
         while True:
-            floor = state.commits.head.commit
+            floor = self._term.commits.head.commit
             await asyncio.sleep(ABORT_AFTER_S)
             await self._heartbeats.reach(self._heartbeats.beats + 2)
-            if not state.halted:
-                state.put_watermark(state.watermark.raised(floor, state.open_ids()))
+            self._term.handle(events.OwnersListed(floor, self._term.open_ids()))
 
     async def _pass(self) -> None:
         state, redundancy, started_s = self._state, self.redundancy, time.process_time()
@@ -148,9 +146,9 @@ class Janitor:
 
     async def _take_disturbances(self) -> None:
         state, redundancy = self._state, self.redundancy
-        if not state.disturbed:
+        if not self._term.disturbed:
             return
-        nodes, groups = state.take_disturbed()
+        nodes, groups = self._term.take_disturbed()
         if redundancy.has_begun:  # Until then, the sections' first audits will see it all.
             # A node that joins may bring a second zone, or a third copy, to every group.
             small = len(state.members) <= BATCH_NODES
@@ -169,7 +167,7 @@ class Janitor:
         redundancy.owed_groups |= groups
         self._moved_at |= dict.fromkeys(groups, 2**63)
         await self._heartbeats.reach(self._heartbeats.beats + 2)
-        self._moved_at |= dict.fromkeys(groups, state.commits.head.commit)
+        self._moved_at |= dict.fromkeys(groups, self._term.commits.head.commit)
 
     def _is_settled(self, group: str, watermark: Watermark) -> bool:
         return watermark.oldest_open > self._moved_at.get(group, 0)
@@ -190,10 +188,10 @@ class Janitor:
 
     async def _routine_sections(self) -> set[str]:
         """Return those where garbage may have appeared, and the next few in turn."""
-        state, commit = self._state, self._state.commits.head.commit
+        state, commit = self._state, self._term.commits.head.commit
         if not self._rotation:
             # Refused uploads and deleted days leave sections that the catalog doesn't know.
-            lists = await ask_each(state.follower, dict.fromkeys(state.members, ListSections()))
+            lists = await ask_each(self._term.follower, dict.fromkeys(state.members, ListSections()))
             self._rotation.extend({*self._holdings.sections(), *(s for some in lists.values() for s in some)})
         turn = [self._rotation.pop() for _ in range(min(self._batch_sections, len(self._rotation)))]
         epochs, self._epoch = (
@@ -250,7 +248,7 @@ class Janitor:
             self._waiting[group] = _Waiting(due_s, self._heartbeats.beats, eager)
         lost = Counter((kept.kind, kept.days) for kept in (trouble.lost if trouble else ()))
         # With strays yet to be looked for, it may only be somewhere else.
-        for kind, days in lost if not self.redundancy.owed_nodes and not state.disturbed else ():
+        for kind, days in lost if not self.redundancy.owed_nodes and not self._term.disturbed else ():
             if kind == "journal":
                 self._journal.mend()
             elif kind == "matrix" and self._reader.has_read(self._index.day(days[0])):
@@ -264,12 +262,14 @@ class Janitor:
         state, index = self._state, self._index
         if self._may_expire:
             short = state.short_of_room
-            for day in expiry.pruned(index.days.values(), state.now_s(), state.settings, short_of_room=short):
+            for day in expiry.pruned(
+                index.days.values(), self._term.now_s(), state.settings, short_of_room=short
+            ):
                 index.put(day)
                 self._roomy_s = monotonic()
         for name in filter(index.is_loaded, index.days):
             day = index.day(name)
-            idle = state.now_s() - day.last_received_s > state.settings.keep_snapshots_s
+            idle = self._term.now_s() - day.last_received_s > state.settings.keep_snapshots_s
             needed = (
                 self._rounds.is_running(name)
                 or name in self.redundancy.damaged_days()
@@ -282,7 +282,7 @@ class Janitor:
         state, index, is_redundant = self._state, self._index, self.redundancy.is_redundant
         if not self._may_expire:
             return
-        now_s, days = state.now_s(), index.days.values()
+        now_s, days = self._term.now_s(), index.days.values()
         for day in expiry.secured(days, now_s, state.settings, is_redundant):
             index.put(day)
         due = expiry.expired(days, now_s - state.settings.keep_captures_s, is_redundant)

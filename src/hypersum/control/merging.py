@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from hypersum.control.state import TOKENS
+from hypersum.control.tables import TOKENS
 from hypersum.plan import records
 from hypersum.plan.changes import Changes
 from hypersum.plan.day import Day

@@ -8,15 +8,19 @@ only once that is in the journal, so no blob is ever less redundant than it was.
 import asyncio
 import logging
 from collections.abc import Mapping
+from time import monotonic
 
 from msgspec.structs import replace
 
+from hypersum.control import events
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.listing import list_folders
 from hypersum.control.old_disks import IMPORTED, OldDisks
 from hypersum.control.old_records import noted_receipts, recovered_day
 from hypersum.control.proving import is_tolerated
-from hypersum.control.state import HALTED, MEMBERS, MIGRATING, State
+from hypersum.control.state import HALTED, MIGRATING
+from hypersum.control.tables import MEMBERS
+from hypersum.control.term import Term
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.plan import records
 from hypersum.protocol import api
@@ -55,11 +59,11 @@ async def move_aside(commits: Commits) -> None:
 
 class Migration:
     def __init__(
-        self, state: State, heartbeats: Heartbeats, index: DayIndex, journal: Journal, pieces: Pieces
+        self, term: Term, heartbeats: Heartbeats, index: DayIndex, journal: Journal, pieces: Pieces
     ) -> None:
         self.disks: OldDisks | None = None
-        self._state, self._heartbeats, self._index = state, heartbeats, index
-        self._journal, self._pieces, self._catalog = journal, pieces, state.commits.catalog
+        self._term, self._state, self._heartbeats, self._index = term, term.state, heartbeats, index
+        self._journal, self._pieces, self._catalog = journal, pieces, self._term.commits.catalog
 
     async def is_owed(self) -> bool:
         return any([await self._catalog.read(key) for key in (OLD + MEMBERS, OLD + layout.DAYS, FROM_DISKS)])
@@ -67,14 +71,14 @@ class Migration:
     async def run(self) -> None:
         """Return when it is done, or the catalog has turned out to be an old one."""
         state, told = self._state, ""
-        self.disks = disks = OldDisks(state, await self._catalog.read(IMPORTED))
+        self.disks = disks = OldDisks(self._term, await self._catalog.read(IMPORTED))
         while state.halted == MIGRATING:
             try:
                 await self._await_nodes()
                 if state.halted == MIGRATING:
                     await self._migrate(disks)
-                    state.commits.stage({}, [OLD])
-                    state.put_halted("", state.lineage)
+                    self._term.commits.stage({}, [OLD])
+                    self._term.handle(events.Resumed(MIGRATING))
             except HypersumError as error:
                 if str(error) != told:
                     log.warning("the migration waits: %s", told := str(error))
@@ -89,7 +93,7 @@ class Migration:
         members = [state.members.get(member.id, member) for member in members]  # Some may have left since.
         serving = [member for member in members if member.state != "out" and not member.drained]
         absent = [m for m in serving if m.id not in state.reports or m.id in state.down]
-        late = all(self._heartbeats.silence_s(member.id) > JOIN_S for member in absent)
+        late = all(state.silence_s(member.id, monotonic()) > JOIN_S for member in absent)
         if absent and not (late and len(absent) < len(serving) and is_tolerated(absent, serving)):
             raise Unavailable(
                 f"{len(absent)} nodes have not started with this release, such as {absent[0].id}"
@@ -97,12 +101,11 @@ class Migration:
         return [member.id for member in absent]
 
     async def _migrate(self, disks: OldDisks) -> None:
-        state = self._state
         disks.forget_listings()
         names = {key.removeprefix(OLD + layout.DAYS) for key in await self._catalog.read(OLD + layout.DAYS)}
         noted: dict[str, list[OldReceipt]] | None = None
         if await self._catalog.read(FROM_DISKS):
-            folders = {name for name in await list_folders(state) if name[:1].isdigit()}
+            folders = {name for name in await list_folders(self._term) if name[:1].isdigit()}
             noted = await noted_receipts(disks, self._pieces, sorted(folders))
             names |= folders | noted.keys()
         for name in sorted(names - self._index.days.keys()):
@@ -112,10 +115,10 @@ class Migration:
             prefixes = [OLD + layout.day_key(name), OLD + layout.receipts_prefix(name)]
             found = await self._catalog.read(prefixes[0]) | await self._catalog.read(prefixes[1])
             entries = {key.removeprefix(OLD): value for key, value in found.items()}
-            with state.owner() as owner:
+            with self._term.owner() as owner:
                 done = await self._migrate_day(disks, name, entries, noted, owner)
             for key, value in done.entries().items():
-                state.commits.stage({key: value}, prefixes * (key == layout.day_key(name)))
+                self._term.commits.stage({key: value}, prefixes * (key == layout.day_key(name)))
             self._index.days[name] = done.day
             if let_go := [n for n, r in enumerate(done.receipts, 1) if r.segment.identity in disks.let_go]:
                 self._index.put(replace(done.day, expired=min(max(let_go), done.day.included)))
@@ -131,7 +134,6 @@ class Migration:
         noted: Mapping[str, list[OldReceipt]] | None,
         owner: str,
     ) -> Migrated:
-        state = self._state
         if noted is not None:
             old, olds = await recovered_day(disks, name, entries, noted.get(name, []))
         else:
@@ -139,6 +141,8 @@ class Migration:
             try:
                 olds = old_receipts(old, await disks.part(old.archive) if old.archive else None, entries)
             except (NotFound, Corrupt):
-                return await migrate_matrix(old, disks, state.storage, owner)
+                return await migrate_matrix(old, disks, self._term.storage, owner)
         disks.expendable = {r.census.digest for r in olds[: max((n for n, _ in old.secured), default=0)]}
-        return await migrate_day(old, olds, disks, state.storage, self._pieces, owner, state.now_s())
+        return await migrate_day(
+            old, olds, disks, self._term.storage, self._pieces, owner, self._term.now_s()
+        )

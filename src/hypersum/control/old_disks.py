@@ -11,7 +11,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from hypersum.control.listing import list_blobs
-from hypersum.control.state import State
+from hypersum.control.term import Term
 from hypersum.errors import Corrupt, DiskFull, NotFound, Refused, Unavailable
 from hypersum.node.relay import ask_each
 from hypersum.node.transport import first_answer
@@ -34,12 +34,12 @@ JOBS_A_NODE = 2
 class OldDisks:
     """The `OldStore` of a cluster."""
 
-    def __init__(self, state: State, imported: Mapping[str, bytes]) -> None:
+    def __init__(self, term: Term, imported: Mapping[str, bytes]) -> None:
         self.tap = os.urandom(16).hex()  # Only uploads under this name are taken while the migration runs.
         self.expendable: set[bytes] = set()  # Digests of published captures, which a full cluster lets go.
         self.let_go: set[bytes] = set()  # Those of them that there was no room for.
         self.absent: Sequence[str] = ()  # Nodes that may yet bring what the others lack.
-        self._state = state
+        self._term, self._state = term, term.state
         self._imported = {key.removeprefix(IMPORTED): value for key, value in imported.items()}
         self._folders: dict[str, dict[str, Ref]] = {}
         self._listing = asyncio.Lock()
@@ -53,8 +53,8 @@ class OldDisks:
         """Return its blobs, each with the nodes that have it."""
         async with self._listing:
             if name not in self._folders:
-                refs, answered = await list_blobs(state := self._state, name)
-                if silent := state.members.keys() - answered - state.down:
+                refs, answered = await list_blobs(self._term, name)
+                if silent := self._state.members.keys() - answered - self._state.down:
                     raise Unavailable(f"node {min(silent)} didn't list its disk")
                 self._folders[name] = refs
         return self._folders[name]
@@ -65,7 +65,7 @@ class OldDisks:
 
     async def _ask(self, node: str, call: Call[T]) -> T:
         async with self._turns[node]:
-            return await self._state.follower.peers.call(self._state.members[node].endpoint, call)
+            return await self._term.follower.peers.call(self._state.members[node].endpoint, call)
 
     async def read(self, ref: Ref) -> bytes:
         if not (holders := (await self._found(ref)).holders):
@@ -131,7 +131,7 @@ class OldDisks:
         """Take note of an imported capture, which no day has yet."""
         segment, blob = offer.segment, offer.segment.name.replace(" ", "/")
         self._imported[blob] = records.encode(segment)
-        self._state.commits.stage_encoded({IMPORTED + blob: self._imported[blob]})
+        self._term.commits.stage_encoded({IMPORTED + blob: self._imported[blob]})
         return Verdict(Ack.of(segment, 0))
 
     async def drop_replaced(self) -> None:
@@ -143,7 +143,7 @@ class OldDisks:
             ):
                 for node in ref.holders:
                     shares[node].append(ref.blob)
-        await ask_each(self._state.follower, {node: DropOldBlobs(tuple(own)) for node, own in shares.items()})
+        await ask_each(self._term.follower, {node: DropOldBlobs(tuple(own)) for node, own in shares.items()})
 
 
 def _name_of(blob: str) -> str:

@@ -22,7 +22,9 @@ from hypersum.control.merging import ORPHAN_DAYS, ORPHAN_RECEIPTS, histories, me
 from hypersum.control.migration import FROM_DISKS, OLD, moved_aside
 from hypersum.control.old_disks import OldDisks
 from hypersum.control.proving import is_tolerated
-from hypersum.control.state import HALTED, LINEAGE, MEMBERS, TOKENS, WATERMARK, State
+from hypersum.control.state import HALTED, INTERIM, LINEAGE, WATERMARK
+from hypersum.control.tables import MEMBERS, TOKENS
+from hypersum.control.term import Term
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import start_s
 from hypersum.plan import records
@@ -47,8 +49,6 @@ log = logging.getLogger(__name__)
 
 RESTORING = "the catalog is being restored"
 DOUBT = "doubt"
-# The operator's token may be one that the restored catalog lacks. It lasts under this name until the end.
-INTERIM = "restoring/"
 COMMIT_MARGIN = 10**6  # Past any commit that only an absent node saw.
 JOIN_S = 8.0  # For the nodes that have yet to find the new coordinator.
 ORPHAN_TRIES = 10
@@ -95,26 +95,26 @@ class Restored(Exception):
         await commits.flush()
 
 
-async def plan_restore(state: State, heartbeats: Heartbeats, call: api.Restore) -> Restored:
+async def plan_restore(term: Term, heartbeats: Heartbeats, call: api.Restore) -> Restored:
     """Raises unless the journal is known to be whole, or the operator has given up what it lacks."""
     backups = [Batch.of_catalog(call.backup, call.backup[LINEAGE])] if HEAD in call.backup else []
     give_up_s, read = monotonic() + JOIN_S, dict[str, Batch]()
     while True:
         await heartbeats.fresh()
-        listed, answered = await list_blobs(state, JOURNAL)
-        read |= await _read_journal(state, [ref for ref in listed.values() if ref.blob not in read])
-        entries = await state.commits.catalog.read("")
+        listed, answered = await list_blobs(term, JOURNAL)
+        read |= await _read_journal(term, [ref for ref in listed.values() if ref.blob not in read])
+        entries = await term.commits.catalog.read("")
         batches = [*read.values(), *backups]
         current = Batch.of_catalog(entries, entries[LINEAGE])
         found = await asyncio.to_thread(histories, current, batches)
         merged = await asyncio.to_thread(merge, found)
-        if old := not batches and await _has_format_1(state):  # Its backups have no head.
+        if old := not batches and await _has_format_1(term):  # Its backups have no head.
             kept = {key: value for key, value in call.backup.items() if not key.startswith(UNJOURNALLED)}
             merged |= moved_aside(kept) | {FROM_DISKS: b""}
         expected = _holders(merged)
-        bad = [member for member in expected if member.id not in answered - heartbeats.unaware]
-        last = max(heartbeats.ahead.values(), key=lambda echo: (echo.journalled, echo.ahead), default=None)
-        folders = await list_folders(state)
+        bad = [member for member in expected if member.id not in answered - term.state.unaware]
+        last = max(term.state.ahead.values(), key=lambda echo: (echo.journalled, echo.ahead), default=None)
+        folders = await list_folders(term)
         reached = max((batch.through for batch in batches), default=0)
         gap = not found[0].whole or (not batches and not old and bool(folders))
         gap |= reached < (last.journalled if last else 0)
@@ -132,11 +132,11 @@ async def plan_restore(state: State, heartbeats: Heartbeats, call: api.Restore) 
             )
         await asyncio.sleep(0.5)
     commit = (
-        max(reached, current.through, *(echo.ahead for echo in heartbeats.ahead.values())) + COMMIT_MARGIN
+        max(reached, current.through, *(echo.ahead for echo in term.state.ahead.values())) + COMMIT_MARGIN
     )
     if gap or many:
-        merged[DOUBT] = records.encode(Doubt(state.now_s(), commit))
-    for grant in state.grants.values():
+        merged[DOUBT] = records.encode(Doubt(term.now_s(), commit))
+    for grant in term.state.grants.values():
         if grant.token.role == "admin":
             name = INTERIM + grant.token.name.removeprefix(INTERIM)
             merged[f"{TOKENS}{name}/"] = records.encode(replace(grant, token=replace(grant.token, name=name)))
@@ -153,15 +153,15 @@ def _holders(entries: Mapping[str, bytes]) -> list[api.Member]:
     return members
 
 
-async def _has_format_1(state: State) -> bool:
-    disks = OldDisks(state, {})
-    for folder in sorted(await list_folders(state), reverse=True):
+async def _has_format_1(term: Term) -> bool:
+    disks = OldDisks(term, {})
+    for folder in sorted(await list_folders(term), reverse=True):
         if any(".noted-" in blob or blob.endswith(".archive") for blob in await disks.folder(folder)):
             return True
     return False
 
 
-async def _read_journal(state: State, refs: Sequence[Ref]) -> dict[str, Batch]:
+async def _read_journal(term: Term, refs: Sequence[Ref]) -> dict[str, Batch]:
     """A blob that can't be read is left out, and shows as a gap if it mattered."""
     batches, waiting = dict[str, Batch](), iter(refs)
 
@@ -169,8 +169,8 @@ async def _read_journal(state: State, refs: Sequence[Ref]) -> dict[str, Batch]:
         for ref in waiting:
             for node in ref.holders:
                 with suppress(NotFound, Corrupt, Unavailable):
-                    data = await state.follower.peers.call(
-                        state.members[node].endpoint, Read(ref, verified=True)
+                    data = await term.follower.peers.call(
+                        term.state.members[node].endpoint, Read(ref, verified=True)
                     )
                     batches[ref.blob] = Batch.decode(data)
                     break
@@ -179,23 +179,23 @@ async def _read_journal(state: State, refs: Sequence[Ref]) -> dict[str, Batch]:
     return batches
 
 
-async def finish_restore(state: State, index: DayIndex, pieces: Pieces, doubt: Doubt) -> Doubt:
+async def finish_restore(term: Term, index: DayIndex, pieces: Pieces, doubt: Doubt) -> Doubt:
     """Offer the receipts of side histories. Returns the doubt that is left."""
-    catalog, orphans = state.commits.catalog, list[Receipt]()
+    catalog, orphans = term.commits.catalog, list[Receipt]()
     for day in (records.decode(value, Day) for value in (await catalog.read(ORPHAN_DAYS)).values()):
         with suppress(NotFound, Corrupt, Unavailable):  # The main history has let that snapshot go.
-            for data in await read_lists(day, state.storage.part):
+            for data in await read_lists(day, term.storage.part):
                 orphans += (receipt for receipt in records.each_listed(data) if receipt is not VOID)
     orphans += (records.decode(value, Receipt) for value in (await catalog.read(ORPHAN_RECEIPTS)).values())
     orphans = [receipt for receipt in orphans if receipt.segment.days]  # Of format 1, some added nothing.
     for receipt in await _uncompacted(index, pieces, orphans):
         if not await _take_in(index, pieces, receipt):
             log.error("%s (receipt %s) can't be compared or read, and is left out", receipt.name, receipt.id)
-            state.commits.stage({DOUBT: (doubt := Doubt(state.now_s(), state.commits.head.commit))})
+            term.commits.stage({DOUBT: (doubt := Doubt(term.now_s(), term.commits.head.commit))})
     for day in list(index.days.values()):
         if day.publication and day.published < day.receipts:
-            index.put(day.request(state.now_s()))
-    state.commits.stage({}, [ORPHAN_RECEIPTS, ORPHAN_DAYS])
+            index.put(day.request(term.now_s()))
+    term.commits.stage({}, [ORPHAN_RECEIPTS, ORPHAN_DAYS])
     return doubt
 
 

@@ -12,7 +12,7 @@ from functools import cached_property
 from hypersum.control.audit import Trouble
 from hypersum.control.holdings import Holding, Holdings
 from hypersum.control.reading import CatalogReader
-from hypersum.control.state import State
+from hypersum.control.term import Term
 from hypersum.plan.day import Day
 from hypersum.plan.receipt import Receipt
 from hypersum.protocol import api
@@ -47,8 +47,14 @@ class _Totals:
 
 
 class Redundancy:
-    def __init__(self, state: State, index: DayIndex, holdings: Holdings, reader: CatalogReader) -> None:
-        self._state, self._index, self._holdings, self._reader = state, index, holdings, reader
+    def __init__(self, term: Term, index: DayIndex, holdings: Holdings, reader: CatalogReader) -> None:
+        self._term, self._state, self._index, self._holdings, self._reader = (
+            term,
+            term.state,
+            index,
+            holdings,
+            reader,
+        )
         self.troubles: dict[str, Trouble] = {}  # By group.
         self.owed_sections: set[str] = set()
         self.owed_groups: set[str] = set()
@@ -93,7 +99,7 @@ class Redundancy:
     @property
     def is_current(self) -> bool:
         """Whether every node and slot that has changed has been looked at since."""
-        return not (self._state.disturbed or self.owed_groups or self.owed_nodes)
+        return not (self._term.disturbed or self.owed_groups or self.owed_nodes)
 
     @property
     def has_unread(self) -> bool:

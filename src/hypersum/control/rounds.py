@@ -13,10 +13,12 @@ from time import monotonic
 from msgspec.structs import replace
 
 from hypersum.capture.census import COUNTING_RULE
+from hypersum.control import events
 from hypersum.control.compactor import Compactor
 from hypersum.control.round_order import Need, choose
 from hypersum.control.speeds import STALLING, slower_than
-from hypersum.control.state import State, shape_of
+from hypersum.control.state import shape_of
+from hypersum.control.term import Term
 from hypersum.errors import Corrupt, InvariantError, NotFound, Unavailable
 from hypersum.node.own_sums import OwnSums
 from hypersum.node.transport import as_error, first_answer
@@ -83,11 +85,11 @@ def _may_merge(running: _Running, new: Gathered, tile_cells: int) -> bool:
 
 
 class Rounds:
-    def __init__(self, state: State, index: DayIndex, pieces: Pieces) -> None:
+    def __init__(self, term: Term, index: DayIndex, pieces: Pieces) -> None:
         self.wake = asyncio.Event()
         self.swapped = asyncio.Event()  # Set and cleared at once, whenever a pointer has been swapped.
-        self._state, self._index, self._pieces = state, index, pieces
-        self.compactor = Compactor(state, index)
+        self._term, self._state, self._index, self._pieces = term, term.state, index, pieces
+        self.compactor = Compactor(term, index)
         self.is_lost: Callable[[str, Receipt], bool] = lambda *_: False  # Of a day, by the audits.
         self._failures: dict[str, Failure] = defaultdict(Failure)
         self._running: dict[str, _Running] = {}
@@ -148,14 +150,16 @@ class Rounds:
         """Return how urgent a day's round is, if one may start now."""
         state, name = self._state, day.day
         if day.has_old_rule(COUNTING_RULE):
-            self._index.put(day := replace(day.request_rebuild(state.now_s()), recounted_for=COUNTING_RULE))
+            self._index.put(
+                day := replace(day.request_rebuild(self._term.now_s()), recounted_for=COUNTING_RULE)
+            )
         if day.published == day.receipts and not day.awaited and name not in self._failures:
             self._asked.discard(name)
             return None
         failure, now_s = self.failure(name), monotonic()
-        agreed_s = state.now_s() if state.clock.agreed else -inf
+        agreed_s = self._term.now_s() if state.clock.agreed else -inf
         if day.is_due(state.listed_taps, agreed_s, state.settings.publish_after_s):
-            self._index.put(day := day.request(state.now_s()))
+            self._index.put(day := day.request(self._term.now_s()))
         if running := self._running.get(name):
             if running.salvage or running.awaited or not day.awaited:
                 return None
@@ -181,7 +185,7 @@ class Rounds:
         self._due_s.pop(name, None)
         try:
             with ExitStack() as owners:
-                await self._round(name, running, lambda: owners.enter_context(self._state.owner()))
+                await self._round(name, running, lambda: owners.enter_context(self._term.owner()))
             self._failures.pop(name, None)
         except Exception as error:
             failure = self._failures[name]
@@ -208,7 +212,7 @@ class Rounds:
         """Add the day's new receipts to its newest snapshot."""
         state, day, failure = self._state, running.day, self.failure(running.day.day)
         started_s = asyncio.get_running_loop().time()
-        started_s -= max(0, state.now_s() - day.requested_s) if running.awaited else 0
+        started_s -= max(0, self._term.now_s() - day.requested_s) if running.awaited else 0
         ledger, rebuild = await self._index.ledger(day.day), day.rebuild > day.last_version
         # Trying each way in turn covers both a tile that is gone and nodes that come back.
         afresh, failure.afresh = rebuild or failure.afresh, False
@@ -223,9 +227,11 @@ class Rounds:
             absent = all(not m or m.id in state.down for m in map(state.layout.member, leaf.holders))
             return rebuild or absent or leaf.holders in lost or len(lost) > LOST_HOLDERS
 
-        sums = OwnSums(state.follower, day.day, shape := shape_of(state.settings))
+        sums = OwnSums(self._term.follower, day.day, shape := shape_of(state.settings))
         while True:
-            round_ = Round(state.storage, day=day.day, round_id=new_id(), shape=shape, resumes=tuple(tried))
+            round_ = Round(
+                self._term.storage, day=day.day, round_id=new_id(), shape=shape, resumes=tuple(tried)
+            )
             round_.started_s = started_s
             tried.append(round_.id)
             new = await gather(
@@ -291,7 +297,7 @@ class Rounds:
             version=day.last_version + 1 if running.awaited or day.publication or satisfies else 0,
             unsigned_taps=[tap for tap in unsigned if tap in state.listed_taps],
             signed_off=sorted(taps.difference(unsigned)),
-            now_s=state.now_s(),
+            now_s=self._term.now_s(),
         )
         await index.ledger(name)
         if state.halted:
@@ -309,7 +315,7 @@ class Rounds:
         if len(self._contents) > CACHED_DAYS:
             del self._contents[min(self._contents, key=lambda other: index.day(other).packets)]
         if WHOLE_DAY in contents.pages and len(starts := contents.pages[WHOLE_DAY].bands) > 1:
-            state.note_bands(name, starts)
+            self._term.handle(events.BandsCut(name, starts))
         if index.day(name).is_behind:
             self._due_s[name] = running.started_s + GATHER_S
         self.swapped.set()
@@ -335,7 +341,7 @@ class Rounds:
         root, contents = self._contents.get(day.day, (None, None))
         if contents is not None and root == day.newest.manifest:
             return contents
-        return await read_contents(self._state.storage, day.newest.manifest)
+        return await read_contents(self._term.storage, day.newest.manifest)
 
     async def _lead(self, band: Band) -> BandResult:
         state = self._state
@@ -349,5 +355,5 @@ class Rounds:
             if worker.id not in state.down
         )
         # A lead that is alive gives slow tasks second attempts itself, so only its silence replaces it.
-        attempts = (partial(state.follower.peers.call, endpoint, Lead(band)) for endpoint in leads)
+        attempts = (partial(self._term.follower.peers.call, endpoint, Lead(band)) for endpoint in leads)
         return await first_answer(attempts, patience_s=None)

@@ -9,7 +9,7 @@ from time import monotonic
 from typing import NamedTuple
 
 from hypersum.control.speeds import STALLING, slowness
-from hypersum.control.state import State
+from hypersum.control.term import Term
 from hypersum.errors import Busy, DiskFull
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Place
@@ -38,8 +38,8 @@ class _Choice(NamedTuple):
 
 
 class Slots:
-    def __init__(self, state: State) -> None:
-        self._state = state
+    def __init__(self, term: Term) -> None:
+        self._term, self._state = term, term.state
         self._work: dict[int, Counter[str]] = {}  # What each node was given, by the step that it is due in.
         self._slowness, self._timed_s = dict[str, float](), -inf
         self._usual: dict[str, tuple[int, Placement]] = {}  # By tap, with the step at which it lapses.
@@ -55,11 +55,11 @@ class Slots:
         else:
             runs = zip(request.runs, count(step))
             placements = tuple(tuple(self._place(pieces, due, request.avoid)) for pieces, due in runs)
-        lapsed = request.resumed and upload not in state.leases  # Or it is from another catalog.
+        lapsed = request.resumed and upload not in self._term.leases  # Or it is from another catalog.
         if not upload or request.nonce or lapsed or state.watermark.is_aborted(upload):
-            state.leases.end(upload)
-            upload = state.leases.begin(request)
-        state.leases.renew(upload, request)
+            self._term.leases.end(upload)
+            upload = self._term.leases.begin(request)
+        self._term.leases.renew(upload, request)
         # One missed heartbeat is enough where the sender has missed the node too.
         down = state.down | (state.quiet & request.doubted) if request.wary else ()
         return Lease(upload, placements, frozenset(down), absent_zones=self._absent_zones)
@@ -119,10 +119,10 @@ class Slots:
     def _choose(self, pieces: int, step: int, avoid: Collection[str]) -> _Choice:
         state, layout, choices = self._state, self._state.layout, list[_Choice]()
         # Even before the others have joined, the control nodes say how large the cluster is at least.
-        copies = max(layout.copies, min(COPIES, state.follower.control_count))
+        copies = max(layout.copies, min(COPIES, self._term.follower.control_count))
         may_code = pieces == DATA_SHARDS and state.settings.data_stripes > 1
         shapes = [(SHARDS, True)] * may_code + [(copies, False)]
-        wanted = CHOICES if len(state.leases) < FEW_LEASES else 2  # In a backlog all are busy.
+        wanted = CHOICES if len(self._term.leases) < FEW_LEASES else 2  # In a backlog all are busy.
         for turn in range(len(self._turns)):
             self._turns.rotate(-1)
             ranks = {

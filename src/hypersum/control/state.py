@@ -1,120 +1,108 @@
-"""What a coordinator knows of the cluster for one term: its members, placement, settings and tokens.
+"""What a coordinator knows of the cluster for one term: events in, effects out, and no I/O.
 
-Others read the attributes, and change them only through the methods, which stage the same change
-in the catalog. The days are not here: see `store/index.py`.
+Anyone may read it. Only `apply` changes it, and only `term.py` calls that and performs the effects.
+An event that is refused raises before anything has changed. The days are not here: see `store/index.py`.
 """
 
-import logging
-import time
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
-from time import monotonic
-from typing import TypeVar
+from collections.abc import Iterable, Iterator, Mapping, Set
+from random import Random
+from typing import assert_never
 
 from msgspec.structs import replace
 
+from hypersum.control import events
+from hypersum.control.balance import grown
 from hypersum.control.clock import Clock
-from hypersum.control.leases import LEASES, Leases
+from hypersum.control.events import Effect, Event, Stage
+from hypersum.control.liveness import Liveness
+from hypersum.control.tables import Tables, under
 from hypersum.errors import Unavailable
-from hypersum.node.label import incarnation_of
-from hypersum.node.storage import Storage
-from hypersum.plan import records
 from hypersum.plan.bands import Shape
 from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
+from hypersum.protocol.messages import Echo
 from hypersum.protocol.placement import Layout
 from hypersum.protocol.view import Grant, View
 from hypersum.protocol.watermark import Watermark
 from hypersum.protocol.witness import Lineage, Witness
-from hypersum.store.blobs import new_owner
-from hypersum.store.commits import Commits
 
-T = TypeVar("T")
-log = logging.getLogger(__name__)
-
-LINEAGE, WATERMARK, HALTED = "state/lineage", "state/watermark", "state/halted"
-MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS = "member/", "group/", "token/", "tap/", "settings"
+LINEAGE, WATERMARK, HALTED, SETTINGS = "state/lineage", "state/watermark", "state/halted", "settings"
 MIGRATING = "the data of format 1 is being migrated. If that waits for a node, the coordinator's log says so"
-PREFIXES = "state/", MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS, LEASES
+# The operator's token may be one that a restored catalog lacks. It lasts under this name until the end.
+INTERIM = "restoring/"
 
 
 def shape_of(settings: Settings) -> Shape:
     return Shape(tile_cells=settings.tile_cells, fan_in=settings.fan_in)
 
 
-def _under(entries: Mapping[str, bytes], prefix: str, kind: type[T]) -> list[T]:
-    return [records.decode(entries[key], kind) for key in sorted(entries) if key.startswith(prefix)]
-
-
-def _places(member: api.Member) -> tuple[str, ...]:
-    return (member.address, incarnation_of(member.disk)) if member.disk else (member.address,)
-
-
 class State:
-    def __init__(self, storage: Storage, commits: Commits, entries: Mapping[str, bytes]) -> None:
-        self.storage, self.follower, self.commits = storage, storage.follower, commits
-        self.members = {member.id: member for member in _under(entries, MEMBERS, api.Member)}
-        self.groups = {group.id: group for group in _under(entries, GROUPS, api.Group)}
-        self.grants = {grant.token.name: grant for grant in _under(entries, TOKENS, Grant)}
-        self.taps = {tap.name: tap for tap in _under(entries, TAPS, api.Tap)}
-        (self.lineage,) = _under(entries, LINEAGE, Lineage) or [Lineage()]
-        (self.watermark,) = _under(entries, WATERMARK, Watermark) or [Watermark()]
-        (self.halted,) = _under(entries, HALTED, str) or [""]
-        stored = _under(entries, SETTINGS, Settings)
-        self.settings = stored[0] if stored else storage.settings.shared()
-        self.settings_agreed = bool(stored)  # Until then they are only this node's, and nothing expires.
-        self.leases = Leases(commits, entries)
-        self.clock = Clock(time.time(), monotonic())
-        self.reports: dict[str, api.NodeReport] = {}
-        self.down: set[str] = set()
-        self.quiet: set[str] = set()  # Missed the last heartbeat, so they are asked last and not waited for.
-        self.full: set[str] = set()  # They take no uploads, for lack of room or a disk that fails.
+    def __init__(
+        self,
+        entries: Mapping[str, bytes],
+        start: Witness,
+        own_settings: Settings,
+        *,
+        wall_s: float,
+        steady_s: float,
+        absent: str | None = None,
+    ) -> None:
+        """`absent` is the last coordinator, if that was another node. It is down until it answers."""
+        self._tables = tables = Tables(entries, start)
+        self.members: Mapping[str, api.Member] = tables.members
+        self.groups: Mapping[str, api.Group] = tables.groups
+        self.grants: Mapping[str, Grant] = tables.grants
+        self.taps: Mapping[str, api.Tap] = tables.taps
+
+        self._liveness = liveness = Liveness(steady_s, {node for node in self.members if node == absent})
+        self.reports: Mapping[str, api.NodeReport] = liveness.reports
+        self.down: Set[str] = liveness.down
+        self.quiet: Set[str] = liveness.quiet
+        self.full: Set[str] = liveness.full
+        self.misses: Mapping[str, int] = liveness.misses
+        self.heard_s: Mapping[str, float] = liveness.heard_s
+        self.silence_s = liveness.silence_s
+
+        self._ahead: dict[str, Echo] = {}
+        self.ahead: Mapping[str, Echo] = self._ahead  # Of the nodes that saw commits which the catalog lacks.
+        self._unaware: set[str] = set()
+        self.unaware: Set[str] = self._unaware  # Those whose disks, as of their last echo, saw none.
+        (self.lineage,) = under(entries, LINEAGE, Lineage) or [Lineage()]
+        (self.watermark,) = under(entries, WATERMARK, Watermark) or [Watermark()]
+        (self.halted,) = under(entries, HALTED, str) or [""]
+        (self.settings,) = under(entries, SETTINGS, Settings) or [own_settings]
+        self.settings_agreed = SETTINGS in entries  # Until then they are this node's, and nothing expires.
+        self.clock = Clock(wall_s, steady_s)
         self.short_of_room = False  # A third of the disks are full, or so many that uploads have stopped.
         self.crowded = False  # Most are, and the others can't take an upload between them.
         self.closing = False  # Someone is waiting for a publication.
         self.bands: tuple[tuple[str, tuple[bytes, ...]], ...] = ()  # As in `Heartbeat`.
-        self._places = {p: m.id for m in self.members.values() if not m.drained for p in _places(m)}
-        self._running: set[str] = set()  # Ids of this coordinator's own rounds and writes.
-        self._disturbed: set[str] = set()
-        self._regrouped: set[str] = set()
-        # Each heartbeat commits at least once and makes at most one view, so no earlier one is this high.
-        self._number = commits.head.commit + 1
-        self._view: View | None = None
-        self._layout: Layout | None = None
-
-    @classmethod
-    async def load(cls, storage: Storage, commits: Commits) -> "State":
-        entries: dict[str, bytes] = {}
-        for prefix in PREFIXES:
-            entries |= await commits.catalog.read(prefix)
-        return cls(storage, commits, entries)
-
-    def now_s(self) -> float:
-        """Return the time that most nodes agree on. Let nothing fall due by it until `clock.agreed`."""
-        return self.clock.now_s(monotonic())
-
-    @property
-    def witness(self) -> Witness:
-        return Witness(self.commits.head.term_id, self.commits.head.commit)
+        self._grown: Layout | None = None
 
     @property
     def layout(self) -> Layout:
-        self._layout = self._layout or Layout(self.members.values(), self.groups.values())
-        return self._layout
+        return self._tables.layout
 
     @property
     def listed_taps(self) -> list[str]:
         return sorted(tap.name for tap in self.taps.values() if tap.listed)
 
+    @property
+    def is_trusted(self) -> bool:
+        """Whether the catalog is not known to be an old one."""
+        return self.halted in ("", MIGRATING)
+
+    @property
+    def mostly_silent(self) -> bool:
+        """Then the fault is more likely here, and the rest have no room. Retired nodes don't count."""
+        serving = {node for node, member in self.members.items() if member.state == "in"}
+        return 2 * len(self.down & serving) > len(serving)
+
     def view(self) -> View:
         """Return the newest cluster view, which may be told to others only after a flush."""
-        if self._view is None:
-            tables = tuple(self.members.values()), tuple(self.groups.values()), tuple(self.grants.values())
-            self._view = View(self.commits.head.term_id, self._number, *tables, self.lineage).sealed()
-            self._number += 1
-        return self._view
+        return self._tables.view(self.lineage)
 
     def present(self) -> api.Roster:
         """Leave out the drained nodes that are off."""
@@ -125,133 +113,132 @@ class State:
         }
         return api.Roster(tuple(members.values()), frozenset(self.down & members.keys()))
 
+    def forerunners(self, member: api.Member) -> list[api.Member]:
+        """Return the other members that last had this one's address or disk, and aren't drained."""
+        return self._tables.forerunners(member)
+
+    def is_long_gone(self, node: str, steady_s: float) -> bool:
+        return node in self.down and self.silence_s(node, steady_s) > self.settings.give_up_node_s
+
+    def wished_settings(self) -> dict[str, Settings]:
+        return {n: r.settings for n, r in self.reports.items() if r.settings and n not in self.down}
+
     def require_all_copies(self, refs: Iterable[Ref]) -> None:
         """With few nodes up, a blob gets fewer copies. That won't do for one that can't be made again."""
         if any(len(ref.holders) < self.layout.copies for ref in refs):
             raise Unavailable(f"too few nodes are up for {self.layout.copies} copies: see `hypersum health`")
 
-    def open_ids(self) -> list[str]:
-        """Return the ids of the rounds and uploads under way, as of the last heartbeat."""
-        live = (report for node, report in self.reports.items() if node not in self.down)
-        return [
-            *self._running,
-            *self.leases.open_ids(),
-            *(upload.id for report in live for upload in report.uploads),
-        ]
+    def apply(self, event: Event, steady_s: float) -> list[Effect]:
+        return list(self._effects(event, steady_s))
 
-    @contextmanager
-    def owner(self, known: str = "") -> Iterator[str]:
-        """Yield an id, by default a new one, whose blobs are spared until the block ends."""
-        self._running.add(owner := known or new_owner(self.commits.head.commit))
-        try:
-            yield owner
-        finally:
-            self._running.remove(owner)
+    def _effects(self, event: Event, steady_s: float) -> Iterable[Effect]:
+        tables = self._tables
+        match event:
+            case events.Echoed():
+                return self._on_echo(event.node, event.echo, steady_s)
+            case events.TapHeard():
+                return tables.on_tap_heard(event, self.clock.now_s(steady_s))
+            case events.Missed():
+                return self._liveness.on_miss(event.node, steady_s)
+            case events.BeatDue():
+                return self._grow(Random(event.seed))
+            case events.BeatEnded():
+                return self._on_beat_end(event.control_count, steady_s)
+            case events.Joined():
+                return self._on_join(event, steady_s)
+            case events.DrainAsked():
+                return tables.on_drain(event.node)
+            case events.Emptied():
+                return tables.put_member(replace(self.members[event.node], drained=True))
+            # What is worked out from a halted catalog may lead to deleting the last copy of something.
+            case events.SlotsPlanned():
+                return () if self.halted else tables.on_slots(event)
+            case events.StraysFound():
+                return () if self.halted else tables.on_strays(event)
+            case events.GroupAudited():
+                return () if self.halted else tables.on_audit(event)
+            case events.OwnersListed():
+                return () if self.halted else self._raise_watermark(event)
+            case api.SetTap():
+                return tables.on_tap_set(event)
+            case events.TokenMade():
+                return tables.on_token(event.grant)
+            case api.RevokeToken():
+                return tables.on_revoke(event.name)
+            case events.Resumed():
+                return self._on_resume(event) if self.halted == event.reason else ()
+            case events.CloseAwaited():
+                self.closing = event.awaited
+            case events.BandsCut():  # Around midnight, two days take files.
+                other = [pair for pair in self.bands if pair[0] != event.day][-1:]
+                self.bands = *other, (event.day, event.starts)
+            case _:
+                assert_never(event)
+        return ()
 
-    def take_disturbed(self) -> tuple[set[str], set[str]]:
-        """Return the nodes and the groups whose copies may have changed since the last call."""
-        found, self._disturbed, self._regrouped = (self._disturbed, self._regrouped), set(), set()
-        return found
+    def _on_echo(self, node: str, echo: Echo, steady_s: float) -> Iterator[Effect]:
+        if echo.report.disk != (member := self.members[node]).disk:
+            return  # Another disk has taken its id since this heartbeat left.
+        if echo.ahead > self.lineage.forgotten:
+            self._ahead[node] = echo
+            self._unaware.discard(node)
+        else:
+            self._unaware.add(node)
+        self.clock.heard(node, echo.report.clock_s, steady_s)
+        yield from self._liveness.on_report(node, echo.report, steady_s)
+        if member.state == "out":
+            yield from self._tables.put_member(replace(member, state="in"))
 
-    @property
-    def disturbed(self) -> bool:
-        return bool(self._disturbed or self._regrouped)
+    def _on_join(self, joined: events.Joined, steady_s: float) -> Iterator[Effect]:
+        replaced = [old for old in joined.replaces if old in self.down]
+        member, restarted = joined.call.member, joined.call.restarted or bool(replaced)
+        before = self.members.get(member.id)
+        # A drained node goes back into service when it is started again.
+        if not before or before.state != "draining" or restarted:
+            yield from self._tables.put_member(member)
+        if not before or restarted or before.state != "in" or before.disk != member.disk:
+            yield from self._liveness.on_heard(member.id, steady_s)
+        for old in replaced:
+            yield from self._tables.replace_member(old, member.id)
 
-    def note_report(self, node: str, report: api.NodeReport) -> None:
-        before, self.reports[node] = self.reports.get(node), report
-        if not before or (before.boot, before.damaged, before.failing) != (
-            (report.boot, report.damaged, report.failing)
-        ):
-            self._disturbed.add(node)
-        (self.full.add if report.full or report.failing else self.full.discard)(node)
-        self.clock.heard(node, report.clock_s, monotonic())
-        self.note_up(node)
+    def _grow(self, random: Random) -> Iterator[Effect]:
+        """Before a heartbeat, so that a node which has had one has somewhere to write."""
+        if self.layout is not self._grown and self.is_trusted:
+            for group in grown(self.layout, lambda: random.randbytes(5).hex()):
+                yield from self._tables.put_group(group)
+            self._grown = self.layout
 
-    def note_up(self, node: str) -> None:
-        self.quiet.discard(node)
-        if node in self.down:
-            log.info("node %s is up", node)
-            self.down.remove(node)
-            self._disturbed.add(node)
-
-    def note_quiet(self, node: str) -> None:
-        self.quiet.add(node)
-
-    def note_down(self, node: str) -> None:
-        if node in self.members and node not in self.down:
-            self.down.add(node)
-            self._disturbed.add(node)
-
-    def note_bands(self, day: str, starts: tuple[bytes, ...]) -> None:
-        """Around midnight, two days take files."""
-        other = [pair for pair in self.bands if pair[0] != day][-1:]
-        self.bands = *other, (day, starts)
-
-    def note_closing(self, closing: bool) -> None:
-        self.closing = closing
-
-    def weigh_reports(self) -> None:
+    def _on_beat_end(self, control_count: int, steady_s: float) -> Iterator[Effect]:
         """Take the time and the room from most nodes in service, and the settings from most control nodes."""
+        if self.ahead and self.is_trusted:
+            commit, node = max((echo.ahead, node) for node, echo in self.ahead.items())
+            self.halted = (
+                f"the catalog has gone backwards: node {node} saw commit {commit}, which it lacks. "
+                "Start every node that can be started, then run `hypersum cluster restore`"
+            )
+            yield Stage({HALTED: self.halted})
         ring, full = self.layout.ring, {node for node in self.full if self.reports[node].full}
         roomy = [member for member in ring if member.id not in full]
         stopped = len(roomy) < len(ring) and not self.layout.is_safe(roomy)
         self.short_of_room = stopped or 3 * len(roomy) <= 2 * len(ring)
         self.crowded = stopped and 2 * len(roomy) < len(ring)
         self.clock.settle([node for node, member in self.members.items() if member.state == "in"])
+        if self.halted:
+            return
         for settings, count in Counter(self.wished_settings().values()).items():
-            if 2 * count > self.follower.control_count and not self.halted:
-                self._put_settings(settings)
+            if 2 * count > control_count and (settings != self.settings or not self.settings_agreed):
+                self.settings, self.settings_agreed = settings, True
+                yield Stage({SETTINGS: settings})
+        gone = [n for n in self.down if self.members[n].state == "in" and self.is_long_gone(n, steady_s)]
+        for node in sorted(gone) if gone and not self.mostly_silent else ():
+            yield from self._tables.put_member(replace(self.members[node], state="out"))
 
-    def wished_settings(self) -> dict[str, Settings]:
-        return {n: r.settings for n, r in self.reports.items() if r.settings and n not in self.down}
+    def _raise_watermark(self, listed: events.OwnersListed) -> Iterator[Effect]:
+        self.watermark = self.watermark.raised(listed.floor, listed.open_ids)
+        yield Stage({WATERMARK: self.watermark})
 
-    def _put_settings(self, settings: Settings) -> None:
-        if settings != self.settings or not self.settings_agreed:
-            self.settings, self.settings_agreed = settings, True
-            self.commits.stage({SETTINGS: settings})
-
-    def forerunners(self, member: api.Member) -> list[api.Member]:
-        """Return the other members that last had this one's address or disk, and aren't drained."""
-        others = {self._places.get(place, member.id) for place in _places(member)} - {member.id}
-        found = (self.members[node] for node in sorted(others))
-        return [old for old in found if not old.drained and set(_places(old)) & set(_places(member))]
-
-    def put_member(self, member: api.Member) -> None:
-        before = self.members.get(member.id)
-        if not before or replace(member, changed=before.changed) != before:
-            log.info("node %s is %s", member.id, "drained" if member.drained else member.state)
-            self.members[member.id] = member = replace(member, changed=self._number)
-            self._view = self._layout = None
-            self._disturbed.add(member.id)
-            self._places |= dict.fromkeys(() if member.drained else _places(member), member.id)
-            self.commits.stage({MEMBERS + member.id: member})
-
-    def put_group(self, group: api.Group) -> None:
-        before = self.groups.get(group.id)
-        self.groups[group.id] = group = replace(group, changed=self._number)
-        self._view = self._layout = None
-        if not before or before.nodes != group.nodes or not set(group.leaving) <= set(before.leaving):
-            self._regrouped.add(group.id)
-        self.commits.stage({GROUPS + group.id: group})
-
-    def put_grant(self, name: str, grant: Grant | None) -> None:
-        key = f"{TOKENS}{name}/"  # With the slash, deleting the prefix deletes one token.
-        if grant:
-            self.grants[name] = grant
-            self.commits.stage({key: grant})
-        else:
-            del self.grants[name]
-            self.commits.stage({}, [key])
-        self._view = None
-
-    def put_tap(self, tap: api.Tap) -> None:
-        self.taps[tap.name] = tap
-        self.commits.stage({TAPS + tap.name: tap})
-
-    def put_watermark(self, watermark: Watermark) -> None:
-        self.watermark = watermark
-        self.commits.stage({WATERMARK: watermark})
-
-    def put_halted(self, reason: str, lineage: Lineage) -> None:
-        self.halted, self.lineage, self._view = reason, lineage, None
-        self.commits.stage({HALTED: reason, LINEAGE: lineage})
+    def _on_resume(self, resumed: events.Resumed) -> Iterator[Effect]:
+        for name in [name for name in self.grants if name.startswith(INTERIM)]:
+            yield from self._tables.drop_token(name)
+        self.halted = MIGRATING if resumed.migration_owed else ""
+        yield Stage({HALTED: self.halted})

@@ -4,13 +4,12 @@ from collections import Counter
 from collections.abc import Mapping
 
 from hypersum.control.audit import Trouble
-from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.state import State
 from hypersum.node.repair import SLOW_SHARE
 from hypersum.protocol import api
 
 
-def upkeep(state: State, heartbeats: Heartbeats, troubles: Mapping[str, Trouble]) -> api.Upkeep:
+def upkeep(state: State, troubles: Mapping[str, Trouble], steady_s: float) -> api.Upkeep:
     settings, repairs, seconds = state.settings, Counter[str](), dict[str, float]()
     for trouble in troubles.values():
         repairs.update(trouble.repairs)
@@ -18,12 +17,12 @@ def upkeep(state: State, heartbeats: Heartbeats, troubles: Mapping[str, Trouble]
             rate = settings.repair_bytes_per_s * (1 if trouble.repairs[node] else SLOW_SHARE)
             seconds[node] = seconds.get(node, 0) + size / rate
     stuck = sum(repairs[node] for node in state.full)
-    silences_s = [heartbeats.silence_s(node) for node in state.down if state.members[node].state == "in"]
+    silences_s = [state.silence_s(node, steady_s) for node in state.down if state.members[node].state == "in"]
     waiting_s = max(0, settings.give_up_node_s - min(silences_s)) if silences_s else 0
     return api.Upkeep(
         repairing_copies=repairs.total() - stuck,
         waiting_copies=sum(trouble.waiting for trouble in troubles.values()),
-        waiting_s=None if heartbeats.mostly_silent else waiting_s,
+        waiting_s=None if state.mostly_silent else waiting_s,
         stuck_copies=stuck,
         moving_bytes=sum(trouble.inflow.total() for trouble in troubles.values()),
         moving_s=max(seconds.values(), default=0),

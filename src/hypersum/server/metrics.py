@@ -60,9 +60,9 @@ async def render(node: Node) -> bytes:
         lag = Gauge(
             "hypersum_tap_lag_seconds", "The age of a tap's newest packet.", ["tap"], registry=registry
         )
-        state = node.election.coordinator.state
-        for tap in state.taps.values():
-            if (lag_s := tap.lag_s(state.now_s())) is not None:
+        term = node.election.coordinator.term
+        for tap in term.state.taps.values():
+            if (lag_s := tap.lag_s(term.now_s())) is not None:
                 lag.labels(tap.name).set(lag_s)
             if tap.listed:
                 heard.labels(tap.name).set(tap.last_heard_s)

@@ -1,0 +1,53 @@
+"""Which nodes answer their heartbeats, and what they last reported. Part of `State`, with no I/O.
+
+Being found down costs a node only its share of new work. Nothing is ever deleted because of it.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from logging import INFO, WARNING
+
+from hypersum.control.events import Effect, Log, Recheck
+from hypersum.protocol.api import NodeReport
+
+DOWN_MISSES, DOWN_S = 2, 2.5  # Both must be passed, so that one slow relay condemns nobody.
+
+
+def _condition(report: NodeReport) -> tuple[object, ...]:
+    return report.boot, report.damaged, report.failing
+
+
+class Liveness:
+    def __init__(self, steady_s: float, down: set[str]) -> None:
+        self.reports: dict[str, NodeReport] = {}
+        self.down = down
+        self.quiet: set[str] = set()  # Missed the last heartbeat, so they are asked last and not waited for.
+        self.full: set[str] = set()  # They take no uploads, for lack of room or a disk that fails.
+        self.misses: Counter[str] = Counter()
+        self.heard_s: dict[str, float] = {}
+        self._started_s = steady_s
+
+    def silence_s(self, node: str, steady_s: float) -> float:
+        return steady_s - self.heard_s.get(node, self._started_s)
+
+    def on_report(self, node: str, report: NodeReport, steady_s: float) -> Iterator[Effect]:
+        before, self.reports[node] = self.reports.get(node), report
+        if not before or _condition(before) != _condition(report):
+            yield Recheck([node])
+        (self.full.add if report.full or report.failing else self.full.discard)(node)
+        yield from self.on_heard(node, steady_s)
+
+    def on_heard(self, node: str, steady_s: float) -> Iterator[Effect]:
+        self.heard_s[node], self.misses[node] = steady_s, 0
+        self.quiet.discard(node)
+        if node in self.down:
+            self.down.remove(node)
+            yield from (Log(INFO, f"node {node} is up"), Recheck([node]))
+
+    def on_miss(self, node: str, steady_s: float) -> Iterator[Effect]:
+        self.misses[node] += 1
+        self.quiet.add(node)
+        overdue = self.misses[node] >= DOWN_MISSES and self.silence_s(node, steady_s) > DOWN_S
+        if overdue and node not in self.down:
+            self.down.add(node)
+            yield from (Log(WARNING, f"node {node} is down"), Recheck([node]))

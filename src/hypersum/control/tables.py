@@ -1,0 +1,154 @@
+"""The catalog's members, placement groups, tokens and taps, and the rules for changing them.
+
+Part of `State`, with no I/O. Each change to memory yields the same change for the catalog.
+"""
+
+from collections.abc import Iterator, Mapping
+from logging import INFO
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from hypersum.control import events
+from hypersum.control.events import Effect, Log, Recheck, Stage
+from hypersum.errors import HypersumError, NotFound
+from hypersum.node.label import incarnation_of
+from hypersum.plan import records
+from hypersum.plan.day import CLOCK_ALLOWANCE_S
+from hypersum.protocol import api
+from hypersum.protocol.placement import Layout
+from hypersum.protocol.view import Grant, View
+from hypersum.protocol.witness import Lineage, Witness
+
+T = TypeVar("T")
+
+MEMBERS, GROUPS, TOKENS, TAPS = "member/", "group/", "token/", "tap/"
+TAP_HEARD_S = 30  # A tap's liveness is written to the catalog at most this often.
+
+
+def under(entries: Mapping[str, bytes], prefix: str, kind: type[T]) -> list[T]:
+    return [records.decode(entries[key], kind) for key in sorted(entries) if key.startswith(prefix)]
+
+
+def _places(member: api.Member) -> tuple[str, ...]:
+    return (member.address, incarnation_of(member.disk)) if member.disk else (member.address,)
+
+
+class Tables:
+    def __init__(self, entries: Mapping[str, bytes], start: Witness) -> None:
+        self.members = {member.id: member for member in under(entries, MEMBERS, api.Member)}
+        self.groups = {group.id: group for group in under(entries, GROUPS, api.Group)}
+        self.grants = {grant.token.name: grant for grant in under(entries, TOKENS, Grant)}
+        self.taps = {tap.name: tap for tap in under(entries, TAPS, api.Tap)}
+        self._places = {p: m.id for m in self.members.values() if not m.drained for p in _places(m)}
+        # Each heartbeat commits at least once and makes at most one view, so no earlier one is this high.
+        self._term_id, self._number = start.term_id, start.commit + 1
+        self._view: View | None = None
+        self._layout: Layout | None = None
+
+    @property
+    def layout(self) -> Layout:
+        self._layout = self._layout or Layout(self.members.values(), self.groups.values())
+        return self._layout
+
+    def view(self, lineage: Lineage) -> View:
+        if self._view is None:
+            tables = tuple(self.members.values()), tuple(self.groups.values()), tuple(self.grants.values())
+            self._view = View(self._term_id, self._number, *tables, lineage).sealed()
+            self._number += 1
+        return self._view
+
+    def forerunners(self, member: api.Member) -> list[api.Member]:
+        others = {self._places.get(place, member.id) for place in _places(member)} - {member.id}
+        found = (self.members[node] for node in sorted(others))
+        return [old for old in found if not old.drained and set(_places(old)) & set(_places(member))]
+
+    def put_member(self, member: api.Member) -> Iterator[Effect]:
+        before = self.members.get(member.id)
+        if not before or replace(member, changed=before.changed) != before:
+            self.members[member.id] = member = replace(member, changed=self._number)
+            self._view = self._layout = None
+            self._places |= dict.fromkeys(() if member.drained else _places(member), member.id)
+            yield Log(INFO, f"node {member.id} is {'drained' if member.drained else member.state}")
+            yield from (Recheck([member.id]), Stage({MEMBERS + member.id: member}))
+
+    def put_group(self, group: api.Group) -> Iterator[Effect]:
+        before = self.groups.get(group.id)
+        self.groups[group.id] = group = replace(group, changed=self._number)
+        self._view = self._layout = None
+        if not before or before.nodes != group.nodes or not set(group.leaving) <= set(before.leaving):
+            yield Recheck(groups=[group.id])
+        yield Stage({GROUPS + group.id: group})
+
+    def replace_member(self, old: str, new: str) -> Iterator[Effect]:
+        """The new node takes the old one's slots. If it has the old disk, then nothing has to move."""
+        yield Log(INFO, f"node {new} replaces node {old}")
+        for group in [self.groups[name] for name in self.layout.groups_of(old)]:
+            if new not in group.nodes:
+                nodes = tuple(new if node == old else node for node in group.nodes)
+                yield from self.put_group(replace(group, nodes=nodes))
+        yield from self.put_member(replace(self.members[old], state="draining", drained=True))
+
+    def on_drain(self, node: str) -> Iterator[Effect]:
+        staying = sum(member.state == "in" and member.id != node for member in self.members.values())
+        if staying < (copies := self.layout.copies):
+            raise HypersumError(f"without node {node} too few are left for {copies} copies: add one")
+        yield from self.put_member(replace(self.members[node], state="draining"))
+
+    def on_slots(self, plan: events.SlotsPlanned) -> Iterator[Effect]:
+        """Groups whose slots changed during the planning wait for the next."""
+        moved = 0
+        for name, new in plan.groups.items():
+            if new.nodes != (now := self.groups[name]).nodes == plan.assumed[name].nodes:
+                leaving = (node for node in dict.fromkeys(new.leaving + now.leaving) if node not in new.nodes)
+                yield from self.put_group(replace(new, leaving=tuple(leaving)))
+                moved += 1
+        if moved:
+            yield Log(INFO, f"moving slots of {moved} placement groups, {plan.purpose}")
+
+    def on_strays(self, strays: events.StraysFound) -> Iterator[Effect]:
+        """Readers then find those copies too, and the group's own audit moves or deletes them."""
+        for name, nodes in strays.nodes.items():
+            group = self.groups.get(name) or api.Group(name, ())  # A lost catalog may have forgotten it.
+            if found := sorted(set(nodes) - {*group.nodes, *group.leaving}):
+                yield from self.put_group(replace(group, leaving=(*group.leaving, *found)))
+
+    def on_audit(self, audit: events.GroupAudited) -> Iterator[Effect]:
+        if self.groups[(group := audit.assumed).id] is group and audit.leaving != group.leaving:
+            yield from self.put_group(replace(group, leaving=audit.leaving))
+
+    def on_token(self, grant: Grant) -> Iterator[Effect]:
+        if (before := self.grants.get(name := grant.token.name)) and before.digest != grant.digest:
+            raise HypersumError(f"there is already a token {name!r}: revoke it, or choose another name")
+        self.grants[name], self._view = grant, None
+        yield Stage({f"{TOKENS}{name}/": grant})  # With the slash, deleting the prefix deletes one token.
+
+    def on_revoke(self, name: str) -> Iterator[Effect]:
+        if name not in self.grants:
+            raise NotFound(f"there is no token {name!r}: see `hypersum token list`")
+        if [other for other, grant in self.grants.items() if grant.token.role == "admin"] == [name]:
+            raise HypersumError(f"{name!r} is the last admin token: create another before revoking it")
+        yield from self.drop_token(name)
+
+    def drop_token(self, name: str) -> Iterator[Effect]:
+        del self.grants[name]
+        self._view = None
+        yield Stage({}, [f"{TOKENS}{name}/"])
+
+    def on_tap_heard(self, heard: events.TapHeard, now_s: float) -> Iterator[Effect]:
+        tap = self.taps.get(heard.name, api.Tap(heard.name, listed=False, last_heard_s=0))
+        # A packet from a wrong clock's future would hide any lag until then.
+        newest_s = max((at_s for at_s in heard.times_s if at_s < now_s + CLOCK_ALLOWANCE_S), default=0)
+        if newest_s and newest_s >= tap.newest_packet_s:
+            self.taps[tap.name] = tap = replace(tap, newest_packet_s=min(newest_s, now_s), live=heard.live)
+        if abs(now_s - tap.last_heard_s) > TAP_HEARD_S:
+            yield from self._put_tap(replace(tap, last_heard_s=now_s))
+
+    def on_tap_set(self, call: api.SetTap) -> Iterator[Effect]:
+        if not (tap := self.taps.get(call.tap)) and not call.listed:
+            raise NotFound(f"there is no tap {call.tap!r}: see `hypersum tap list`")
+        yield from self._put_tap(replace(tap or api.Tap(call.tap, False, 0), listed=call.listed))
+
+    def _put_tap(self, tap: api.Tap) -> Iterator[Effect]:
+        self.taps[tap.name] = tap
+        yield Stage({TAPS + tap.name: tap})
