@@ -68,3 +68,18 @@ def test_no_modules_import_each_other_in_a_circle():
 
 def test_plans_are_made_without_clocks_disks_or_sockets():
     assert not {name[0] for path in ROOT.glob("plan/*.py") for name in imports(path)} & IO_MODULES
+
+
+@pytest.mark.parametrize("name", ["state", "tables", "liveness", "events", "clock", "balance", "expiry"])
+def test_the_coordinator_decides_without_clocks_disks_or_sockets(name):
+    used = {name[0] for name in imports(ROOT / "control" / f"{name}.py")}
+    assert not used & IO_MODULES - {"random"}  # Its seeds come in events.
+
+
+def test_only_the_term_changes_the_coordinators_state():
+    def changes(node):
+        is_attribute = isinstance(node, ast.Attribute) and ast.unparse(node.value).endswith("state")
+        return is_attribute and (node.attr == "apply" or not isinstance(node.ctx, ast.Load))
+
+    paths = ROOT.glob("control/*.py")
+    assert [p.name for p in paths if any(map(changes, ast.walk(ast.parse(p.read_bytes()))))] == ["term.py"]

@@ -1,0 +1,136 @@
+"""The coordinator's state as a machine: events and times go in, and effects come out."""
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.control import events
+from hypersum.control.events import Recheck, Stage
+from hypersum.control.state import HALTED, MIGRATING, State
+from hypersum.errors import HypersumError
+from hypersum.plan import records
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+from hypersum.protocol.messages import Echo, Join
+from hypersum.protocol.view import Grant
+from hypersum.protocol.witness import Witness
+
+SETTINGS = Settings(give_up_node_s=60)
+
+
+def member(number):
+    return api.Member(f"n{number}", f"host{number}:7400", f"zone{number % 3}", 1, disk=f"disk{number}")
+
+
+def echo(number, at_s, ahead=0):
+    report = api.NodeReport(f"disk{number}", "boot", 0, 10**9, False, (), 0, 0, 0, 0, clock_s=at_s)
+    return events.Echoed(f"n{number}", Echo(report, ahead))
+
+
+class Driven:
+    """A state, and the catalog that its effects write."""
+
+    def __init__(self, nodes=6, catalog=()):
+        self.catalog = dict(catalog)
+        self.state = self.reloaded()
+        for number in range(nodes):
+            self.apply(events.Joined(Join(member(number), restarted=True)))
+            self.apply(echo(number, 0))
+        self.apply(events.BeatDue(b"seed"))
+
+    def reloaded(self):
+        return State(self.catalog, Witness("term", 1), SETTINGS, wall_s=0, steady_s=0)
+
+    def apply(self, event, at_s=0):
+        effects = self.state.apply(event, at_s)
+        for stage in (effect for effect in effects if isinstance(effect, Stage)):
+            kept = {k: v for k, v in self.catalog.items() if not k.startswith(tuple(stage.deletes))}
+            self.catalog = kept | {key: records.encode(value) for key, value in stage.puts.items()}
+        again = self.reloaded()
+        for name in "members", "groups", "grants", "halted", "watermark":
+            assert getattr(again, name) == getattr(self.state, name), f"the catalog lacks a change to {name}"
+        return effects
+
+    def silence(self, numbers, at_s):
+        for number in [*numbers, *numbers]:
+            self.apply(events.Missed(f"n{number}"), at_s)
+
+
+def test_a_node_is_down_only_after_two_misses_and_some_seconds():
+    driven = Driven()
+    driven.apply(events.Missed("n0"), 30)
+    driven.silence([1], 2)
+    assert (driven.state.down, driven.state.quiet) == (set(), {"n0", "n1"})
+    assert Recheck(["n1"]) in driven.apply(events.Missed("n1"), 3)
+    assert driven.state.down == {"n1"}
+    assert Recheck(["n1"]) in driven.apply(echo(1, 4), 4)
+    assert (driven.state.down, driven.state.quiet) == (set(), {"n0"})
+
+
+@pytest.mark.parametrize(
+    ("silent", "at_s", "out"), [([1], 59, []), ([1], 61, ["n1"]), ([1, 2, 3, 4], 61, [])]
+)
+def test_a_node_is_given_up_in_time_unless_most_are_silent(silent, at_s, out):
+    driven = Driven()
+    driven.silence(silent, 5)
+    driven.apply(events.BeatEnded(3), at_s)
+    assert [node for node, one in driven.state.members.items() if one.state == "out"] == out
+
+
+def test_the_same_events_give_the_same_effects():
+    assert Driven().catalog == Driven().catalog
+    assert sum(key.startswith("group/") for key in Driven().catalog) == len(Driven().state.groups) > 0
+
+
+def test_a_plan_is_dropped_for_a_group_that_changed_while_it_was_made():
+    driven = Driven()
+    assumed = dict(driven.state.groups)
+    first, second = list(assumed.values())[:2]
+    turned = {group.id: replace(group, nodes=group.nodes[::-1]) for group in (first, second)}
+    other = replace(first, nodes=first.nodes[1:] + first.nodes[:1])
+    driven.apply(events.SlotsPlanned({first.id: other}, assumed, "first"))
+    driven.apply(events.SlotsPlanned(turned, assumed, "second"))
+    assert driven.state.groups[first.id].nodes == other.nodes
+    assert driven.state.groups[second.id].nodes == second.nodes[::-1]
+
+
+def test_an_audit_does_not_forget_strays_that_were_found_while_it_ran():
+    driven = Driven()
+    name = next(iter(driven.state.groups))
+    driven.apply(events.StraysFound({name: ["old"]}))
+    audited = driven.state.groups[name]
+    driven.apply(events.StraysFound({name: ["older"]}))
+    assert not driven.apply(events.GroupAudited(audited, ()))
+    assert driven.state.groups[name].leaving == ("old", "older")
+
+
+def test_a_node_that_answers_again_is_not_replaced():
+    driven = Driven()
+    driven.silence([1, 2], 5)
+    driven.apply(echo(2, 6), 6)
+    driven.apply(events.Joined(Join(member(7), restarted=True), ["n1", "n2"]), 6)
+    assert [node for node, one in driven.state.members.items() if one.drained] == ["n1"]
+    assert not driven.state.layout.groups_of("n1") and driven.state.layout.groups_of("n7")
+
+
+def test_a_catalog_found_to_be_old_stays_halted_and_unchanged_when_its_migration_ends():
+    driven = Driven(catalog={HALTED: records.encode(MIGRATING)})
+    driven.apply(echo(2, 0, ahead=99))
+    driven.apply(events.BeatEnded(3))
+    name = next(iter(driven.state.groups))
+    for late in events.Resumed(MIGRATING), events.StraysFound({name: ["old"]}), events.OwnersListed(5, []):
+        assert not driven.apply(late)
+    assert "node n2 saw commit 99" in driven.state.halted
+
+
+def test_a_refused_event_changes_nothing():
+    driven = Driven(nodes=3)
+    driven.apply(events.TokenMade(grant := Grant(api.Token("admin", "admin", None, 0), b"digest")))
+    before = driven.state.view()
+    for event in (
+        api.RevokeToken("admin"),
+        events.TokenMade(replace(grant, digest=b"x")),
+        events.DrainAsked("n0"),
+    ):
+        with pytest.raises(HypersumError):
+            driven.apply(event)
+    assert driven.state.view() == before
