@@ -4,12 +4,11 @@ import shutil
 
 import pytest
 
-from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.kept.groups import Group
 from hypersum.analysis.kept.reading import Reading
-from hypersum.analysis.kept.sites import open_site
 from hypersum.analysis.receipts import NotKept, Receipts
 from hypersum.analysis.selection import Selection
+from hypersum.analysis.view import View
 from hypersum.client.windows import progress
 from hypersum.deploy import local
 from hypersum.plan.compaction import RUN_APPENDS
@@ -69,10 +68,8 @@ def test_a_full_run_becomes_one_receipt_that_serves_every_reader(begin, tmp_path
     cluster, tap, capture = begin(3, "pcapng")
     tap.follow(capture, COUNTS[:50])
     wait_for(lambda: tap.link.call(api.GetDay(tap.day)).included == 50, "a snapshot")
-    pinned, first_page = (
-        Receipts(tap.link, tap.link.manifest(tap.day, so_far=True)),
-        tap.link.receipts(tap.day),
-    )
+    snapshot, first_page = tap.link.manifest(tap.day, so_far=True), tap.link.receipts(tap.day)
+    pinned = Receipts(tap.link, snapshot)
     go_on(tap, capture, COUNTS[50:])
     wait_for_compaction(tap)
     go_on(tap, capture, [None])
@@ -88,8 +85,9 @@ def test_a_full_run_becomes_one_receipt_that_serves_every_reader(begin, tmp_path
     assert tap.link._more_receipts(tap.day, first_page) == tap.link.receipts(tap.day)
     with pytest.raises(NotKept, match="have since been compacted"):
         pinned.use(pinned.included[7], lambda receipt: tap.link.capture(receipt).read())
-    with open_site(tap.link) as site:  # A drill finds those packets in the compacted segment.
-        found = Reading({tap.day: pinned}, Selection((tap.day,)), Conditions()).read(site, Group(("src",)))
+    view = View(tap.link, Selection((tap.day,)), {tap.day: snapshot})
+    with Reading(view) as reading:  # A drill finds those packets in the compacted segment.
+        found = reading.read(Group(("src",)))
     assert (found.chosen, found.missing) == (COUNTS[49], {})
     assert tap.link.upload("west", "early", capture.data(555)).duplicate
     tap.link.rebuild(tap.day)

@@ -1,5 +1,6 @@
 """`drill`, `packets`, `--window` and `--tap` equal plain Python, tshark and GraphBLAS."""
 
+import gc
 import os
 import shutil
 import signal
@@ -10,7 +11,7 @@ from ipaddress import ip_address, ip_network
 import pytest
 
 import hypersum
-from hypersum.analysis.kept import groups, jobs, packets, shapes, tap, windows
+from hypersum.analysis.kept import groups, jobs, packets, reading, shapes, sites, spans, tap, windows
 from hypersum.analysis.store import open_source
 from hypersum.build import build
 from hypersum.client.chain import Chain
@@ -75,6 +76,22 @@ def test_drill_over_days_by_bytes_and_by_prefix(store):
     found = hypersum.open(store).day(DAY)[RARE, :].drill(["src", "tap"])
     assert keyed(found, "src,tap") == grouped([p for p in TODAY if p.src == RARE], "src,tap")
     assert "65535" in run(store, f"drill {DAY} --by dport").stdout.split()
+
+
+def test_several_teams_and_plans_give_the_same_answers(nodes, monkeypatch, tmp_path):
+    lines = [
+        f"drill {DAY}..{NEXT_DAY} --by {ALL_FIELDS}",
+        f"drill {DAY} --by {ALL_FIELDS} --either 10.0.1.1 --from 22:00:30",
+        f"stats {DAY} --window 2^8..2^12",
+        f"query {DAY} --tap west",
+    ]
+    expected = [read(nodes, line) for line in lines]
+    monkeypatch.setattr(sites, "TEAM_NODES", 2)
+    monkeypatch.setattr(reading, "PLAN_RECEIPTS", 1)
+    monkeypatch.setattr(shapes, "BLOCK_PACKETS", 300)
+    monkeypatch.setattr(windows, "SPAN_BLOCKS", 1)
+    assert len(sites.open_site(open_source(nodes)).teams) == 3
+    assert [read(nodes, line) for line in lines] == expected
 
 
 def test_a_large_result_is_added_by_a_tree(store, monkeypatch):
@@ -162,7 +179,8 @@ def expected_windows(chosen, sizes):
 def test_windows_run_on_through_a_tap_s_files(store, options, block, monkeypatch):
     monkeypatch.setattr(shapes, "BLOCK_PACKETS", block)
     monkeypatch.setattr(shapes, "SAMPLE_WORDS", 50)
-    monkeypatch.setattr(windows, "RANGE_SAMPLES", 3)
+    monkeypatch.setattr(spans, "RANGE_SAMPLES", 3)
+    monkeypatch.setattr(windows, "SPAN_BLOCKS", 2)
     rows = read(store, f"stats {DAY}..{NEXT_DAY} --window 2^8..2^13 --window 1e3,3000 {options}")
     sizes = sorted([1000, 3000, *(2**n for n in range(8, 14))])
     assert len(rows) > 9
@@ -194,7 +212,7 @@ def queried(store, options):
 
 
 def test_every_reader_takes_a_tap(store, tmp_path, monkeypatch):
-    monkeypatch.setattr(tap, "RANGE_BLOCKS", 2)
+    monkeypatch.setattr(tap, "RANGE_CELLS", 100)
     own = [p for p in TODAY if p.tap == "west"]
     assert queried(store, "--tap west") == cells_of(own)
     assert queried(store, "--tap west --tap east") == cells_of(TODAY)
@@ -222,6 +240,25 @@ def test_every_reader_takes_a_tap(store, tmp_path, monkeypatch):
     )
     with pytest.raises(NotFound, match="no tap 'north': the taps are east, west"):
         day.tap("north")
+
+
+def test_a_tap_s_sums_lie_on_the_nodes_and_are_made_again_when_gone(nodes):
+    def scratch():
+        return list(nodes.parent.glob("nodes/*/blobs/scratch/*"))
+
+    own, west = [p for p in TODAY if p.tap == "west"], hypersum.open(nodes).day(DAY, tap="west")
+    for end in 0, 1, 0:
+        host = own[end].src
+        assert west[host, :].sum() == sum(p.src == host for p in own) > 0
+        assert west.hour(22)[:, own[0].dst].sum() == sum(
+            p.dst == own[0].dst and p.hour[-2:] == "22" for p in own
+        )
+        assert scratch()
+        for path in scratch():
+            path.unlink(missing_ok=True)
+    west[host, :].sum()
+    del west
+    wait_for(lambda: gc.collect() >= 0 and not scratch(), "the end of the scratch")
 
 
 @pytest.mark.parametrize(
@@ -281,6 +318,10 @@ def test_answers_outlast_a_node(start_cluster, tmp_path):
         os.kill(victim.pid, signal.SIGKILL)
         assert keyed(read(store, f"drill {DAY} --by src,dport"), "src,dport") == grouped(TODAY, "src,dport")
         assert queried(store, "--tap east --tap west") == cells_of(TODAY)
+        rows = read(store, f"stats {DAY} --window 1000")
+        assert [list(row.values())[5:] for row in rows] == [
+            graphblas_quantities(own) for _, own in expected_windows(TODAY, [1000])
+        ]
 
 
 def test_answers_end_with_the_captures(start_cluster, tmp_path):

@@ -22,13 +22,15 @@ class NotKept(NotFound):
 
 
 class Receipts:
-    """`included` has those that the snapshot adds, as its own lists give them."""
+    """`listed` has all, as the snapshot's own lists give them, and `included` those that it adds."""
 
     def __init__(self, source: Source, manifest: Manifest) -> None:
         self._source, self._day, self._lock = source, manifest.day, threading.Lock()
         self._known: dict[str, Receipt] = {}
         self._listed_s = -math.inf
-        listed = [r for run in manifest.lists for r in records.each_listed(source.part(run.part))]
+        self.listed = listed = [
+            r for run in manifest.lists for r in records.each_listed(source.part(run.part))
+        ]
         if len(listed) != manifest.cutoff:
             raise Corrupt(f"{self._day}: its manifest lists {len(listed)} receipts, not {manifest.cutoff}")
         self.included = [

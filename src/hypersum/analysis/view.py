@@ -26,7 +26,7 @@ from hypersum.errors import NotFound
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary, merge
-from hypersum.periods import DAY_S, parse_day, start_s
+from hypersum.periods import DAY_S, HOURS, parse_day, start_s
 from hypersum.plan.manifest import Manifest, Part
 from hypersum.store.source import Source
 
@@ -210,6 +210,9 @@ def pages_of(views: Sequence[View]) -> list[list[Outline]]:
                 if len(_recent) > RECENT_PAGES:
                     del _recent[next(iter(_recent))]
 
+    if of_taps := [view for view in views if hasattr(view.source, "all_taps")]:  # Added up side by side.
+        periods = [(m, n) for v in of_taps for m in v.manifests.values() for n in v.selection.periods]
+        each(lambda period: period[0].periods.get(period[1]), periods, workers=len(HOURS))
     parts = [view._parts() for view in views]
     pairs = [(part, view) for view, own in zip(views, parts, strict=True) for part in own]
     missing: dict[tuple[int, str], list[tuple[Part, View]]] = {}  # A round puts its pages in one blob.

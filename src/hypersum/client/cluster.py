@@ -181,24 +181,25 @@ class Cluster:
     def read(self, ref: Ref, patience_s: float | None = None) -> bytes:
         return self._read(ref, self._asker(_blob_path(ref), None), patience_s=patience_s)
 
-    def run_job(
-        self, near: Ref, query: str, job: bytes, on_reply: Callable[[bytes], T], *, any_node: bool = True
-    ) -> T:
-        """Run it on a holder of `near`, or failing that on any node. See `protocol.jobs`.
+    def run_job(self, near: Ref, query: str, job: bytes, on_reply: Callable[[bytes], T]) -> T:
+        """Run it on a holder of `near`. See `protocol.jobs`.
 
         `on_reply` also gets the reply of a node that was overtaken, whenever that comes.
         """
         post = self._asker(f"/v1/jobs/{query}", job)
         return Race(near.blob, lambda *attempt: on_reply(post(*attempt)), self._suspects).run(
-            self._near(near, any_node),
+            self._near(near, any_node=False),
             silence_s=JOB_SILENCE_S,
             handshake_s=JOB_SILENCE_S / 2,
             patience_s=self._patience_s,
         )
 
     def live_cores(self) -> dict[str, int]:
+        """Return the cores of the nodes that are up, and that do bulk work."""
         layout, down = self._get_map(True)
-        return {member.id: member.cores for member in layout.members.values() if member.id not in down}
+        working = {member.id for member in layout.ring}
+        members = (m for m in layout.members.values() if m.id in working or not m.control)
+        return {member.id: member.cores for member in members if member.id not in down}
 
     def node_of(self, holder: str) -> str:
         member = self._get_map(False).layout.member(holder)

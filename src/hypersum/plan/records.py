@@ -15,6 +15,7 @@ T = TypeVar("T")
 
 encode = msgspec.msgpack.encode
 _decode_item = msgspec.msgpack.Decoder(Receipt | int).decode
+_INT_BYTES = 9  # The most that a number takes, and far less than any receipt.
 
 
 def decode(data: bytes, kind: type[T]) -> T:
@@ -43,6 +44,14 @@ def each_listed(data: bytes) -> Iterator[Receipt]:
     for raw in decode(data, list[msgspec.Raw]):
         item = _decode_item(raw)
         yield from [VOID] * item if isinstance(item, int) else [item]
+
+
+def listed_between(data: bytes, start: int, end: int) -> list[Receipt]:
+    """Return a slice of a list, without decoding the rest."""
+    items: list[msgspec.Raw | None] = []
+    for raw in decode(data, list[msgspec.Raw]):
+        items += [None] * decode(bytes(raw), int) if len(raw) <= _INT_BYTES else [raw]
+    return [VOID if raw is None else decode(bytes(raw), Receipt) for raw in items[start:end]]
 
 
 def digest(data: bytes) -> bytes:

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import re
+import threading
 from collections.abc import Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, contextmanager, suppress
@@ -11,8 +12,10 @@ from typing import Any, BinaryIO, TypeVar
 
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.node.transport import first_answer
+from hypersum.plan import records
+from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Ref
-from hypersum.protocol.jobs import JOBS_PER_CORE, JobRunner
+from hypersum.protocol.jobs import JOBS_PER_CORE, JobRunner, Runnable, result_of
 from hypersum.protocol.messages import PieceSource, Read
 from hypersum.server.node import Node
 from hypersum.store.blobs import PARTIAL, SCRATCH
@@ -21,22 +24,28 @@ T = TypeVar("T")
 
 TURN_S = 0.01  # How long a job works before it looks for an upload or a round again.
 SCRATCH_S = 3600  # What a reader hasn't deleted by then, it has abandoned.
+MAX_JOBS = 1024  # Each has a thread. All but a few wait for a core, or for their teams.
 
 
 class Jobs:
     def __init__(self, node: Node) -> None:
-        self._node = node
-        self._threads = ThreadPoolExecutor(JOBS_PER_CORE * node.me.cores, "job")
+        self.node = node
+        self.cores = threading.Semaphore(JOBS_PER_CORE * node.me.cores)
+        self.sites: set[_Site] = set()
+        self._threads = ThreadPoolExecutor(MAX_JOBS, "job")
 
     async def run(self, query: str, job: bytes) -> bytes:
-        if (run_job := self._node.run_job) is None:
-            raise Unavailable(f"node {self._node.me.id} runs no readers' jobs")
+        if (run_job := self.node.run_job) is None:
+            raise Unavailable(f"node {self.node.me.id} runs no readers' jobs")
         if not re.fullmatch("[0-9a-f]{16}", query):
             raise HypersumError("a job's query is named by 16 hexadecimal digits")
-        site = _Site(self._node, query)
+        if len(self.sites) == MAX_JOBS:  # In a queue, a job could wait for the lead that waits for it.
+            raise Unavailable(f"node {self.node.me.id} has {MAX_JOBS:,} readers' jobs already")
+        self.sites.add(site := _Site(self, query))
         try:
             return await asyncio.wrap_future(self._threads.submit(site.run, run_job, job))
         finally:
+            self.sites.remove(site)
             site.abandoned = True
             await site.turn.aclose()
 
@@ -44,8 +53,9 @@ class Jobs:
 class _Site:
     """A `JobSite`. It is made on the event loop, and used on the job's thread."""
 
-    def __init__(self, node: Node, query: str) -> None:
-        self._node, self._storage, self._loop = node, node.storage, asyncio.get_running_loop()
+    def __init__(self, jobs: Jobs, query: str) -> None:
+        self._jobs, self._node, self._storage, self.query = jobs, jobs.node, jobs.node.storage, query
+        self._loop = asyncio.get_running_loop()
         self._prefix = f"{SCRATCH}/0-{query}.{PARTIAL}-"  # A node deletes partials when it starts.
         self._turn_ends_s = 0.0
         self._room_bytes: int | None = None
@@ -65,20 +75,26 @@ class _Site:
     def _wait(self, work: Coroutine[Any, Any, T]) -> T:
         return asyncio.run_coroutine_threadsafe(work, self._loop).result()
 
+    def _require_reader(self) -> None:
+        if self.abandoned:
+            raise Unavailable("the reader has gone")
+
+    def core(self) -> threading.Semaphore:
+        return self._jobs.cores
+
     def pause(self) -> None:
         async def take_turn() -> None:
             await self.turn.aclose()
             await self.turn.enter_async_context(self._storage.precedence.giving_way())
 
-        if self.abandoned:
-            raise Unavailable("the reader has gone")
+        self._require_reader()
         if monotonic() > self._turn_ends_s:
             self._wait(take_turn())
             self._turn_ends_s = monotonic() + TURN_S
 
     @contextmanager
-    def open(self, source: PieceSource | int) -> Iterator[tuple[BinaryIO, bytes | None]]:
-        if isinstance(source, int) or not (source.stretches and source.stored.stripes):
+    def open(self, source: PieceSource | bytes) -> Iterator[tuple[BinaryIO, bytes | None]]:
+        if isinstance(source, bytes) or not (source.stretches and source.stored.stripes):
             raise HypersumError("a job names no stored piece")
         stack = AsyncExitStack()
         try:
@@ -100,6 +116,28 @@ class _Site:
     def read(self, ref: Ref) -> bytes:
         return self._fetch(Read(ref))
 
+    def part(self, part: Part) -> bytes:
+        try:
+            return records.checked(part, self.read(part.ref))
+        except Corrupt:  # Each holder then checks its copy, and one that is damaged steps aside.
+            return records.checked(part, self._fetch(Read(part.ref, verified=True)))
+
+    def node_of(self, holder: str) -> str:
+        member = self._storage.follower.layout.member(holder)
+        return member.id if member else holder
+
+    def ask(self, node: str, job: Runnable[T]) -> T | HypersumError:
+        async def post(body: bytes) -> bytes:
+            if not (member := follower.layout.members.get(node)) or node in follower.down:
+                raise Unavailable(f"node {node} is down")
+            async with follower.peers.line(member.endpoint) as line:
+                reply = follower.peers.exchange(line, "POST", f"/peer/jobs/{self.query}", body)
+                return b"".join([chunk async for chunk in reply])
+
+        self._require_reader()
+        follower = self._storage.follower
+        return result_of(job, self._wait(post(records.encode(job))))
+
     def keep(self, data: bytes) -> Ref:
         blobs, me = self._storage.blobs, self._node.me.id
         if self._room_bytes is None:  # Scratch leaves at least as much for uploads as it takes.
@@ -115,6 +153,8 @@ class _Site:
         return Ref(blob, (me,), 0, len(data))
 
     def forget(self) -> None:
+        for site in [*self._jobs.sites]:
+            site.abandoned |= site.query == self.query and site is not self
         for blob in self._storage.blobs.inventory(SCRATCH):
             if blob.startswith(self._prefix):
                 self._storage.blobs.delete(blob)

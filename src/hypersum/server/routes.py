@@ -93,6 +93,7 @@ class Routes:
         add("GET", "/v1/blobs/{day}/{name}", "read", self._read)
         add("POST", "/v1/scan", "read", self._scan)
         add("POST", "/v1/jobs/{query}", "read", self._job)
+        add("POST", "/peer/jobs/{query}", "node", self._job)
         add("GET", "/v1/metrics", "read", self._metrics)
         add("*", "/{anything:.*}", "read", self._unknown)
         return app

@@ -24,7 +24,7 @@ from hypersum.analysis.kept.groups import (
     Sort,
 )
 from hypersum.analysis.kept.jobs import Run
-from hypersum.analysis.kept.reading import start, twice_if_need_be
+from hypersum.analysis.kept.reading import Reading, twice_if_need_be
 from hypersum.analysis.kept.sites import Here
 from hypersum.analysis.notation import address_text
 from hypersum.analysis.view import View
@@ -61,20 +61,21 @@ def drill(
     if top is not None and not 0 < top < 2**63:
         raise HypersumError(f"-n {top}: ask for at least one row, or leave it out for all")
     group, min_packets = Group(tuple(by), view.selection.rollup), view.selection.min_packets
-    reading, site = start(view, conditions)
 
     def work() -> list[Added]:
-        (found := reading.check(view, reading.read(site, group))).require_all()
-        ranked = _add(site, group, found.runs, partial(Rank, sort=sort, top=top, min_packets=min_packets))
+        (found := reading.read(group)).require_all()
+        ranked = _add(
+            reading.site, group, found.runs, partial(Rank, sort=sort, top=top, min_packets=min_packets)
+        )
         if (packets := sum(part.packets for part in ranked)) != found.chosen:
             raise InvariantError(f"{found.chosen:,} packets were read, and their rows add up to {packets:,}")
         return ranked
 
-    with site:
+    with Reading(view, conditions) as reading:
         ranked = twice_if_need_be(work)
         runs = [run for part in ranked for run in part.runs]
         step = min(max(FETCHED_BYTES // _ROW_BYTES // (len(runs) or 1), 64), 1 << 14)
-        rows = islice(heapq.merge(*(_fetched(site, run, step) for run in runs)), top)
+        rows = islice(heapq.merge(*(_fetched(reading.site, run, step) for run in runs)), top)
         named = map(_namer(group, reading.taps), rows)
         yield Drilled(named, sum(part.rows for part in ranked), sum(part.packets for part in ranked))
 
@@ -92,9 +93,9 @@ def _add(site: Here, group: Group, runs: list[Run], rank: Callable[..., Rank]) -
         last += [rank(group, own[0]) for own in batches if len(own) == 1]
         if not (batches := [own for own in batches if len(own) > 1]):
             break
-        merged = iter(site.run_all([Merge(group, batch, depth) for own in batches for batch in own]))
+        merged = iter(site.everyone.run_all([Merge(group, batch, depth) for own in batches for batch in own]))
         ranges = [[run for added in islice(merged, len(own)) for run in added.runs] for own in batches]
-    return site.run_all(last)
+    return site.everyone.run_all(last)
 
 
 def _narrower(runs: Sequence[Run]) -> list[list[Run]]:

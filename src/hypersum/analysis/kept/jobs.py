@@ -1,11 +1,11 @@
 """What all jobs share, and the one that reads pieces. A job is a pure function of what it names."""
 
-from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import product
-from typing import Annotated, Generic, TypeVar
+from typing import Annotated, ClassVar, Generic, TypeVar
 
 import numpy as np
 from msgspec import Meta, Struct
@@ -19,7 +19,7 @@ from hypersum.analysis.selection import Count, Filter, Rollup
 from hypersum.analysis.sweep import MAX_SPANS, spans_of
 from hypersum.capture.compression import Chunk
 from hypersum.capture.cursor import Packets, describe, read_packets
-from hypersum.errors import Corrupt, NotFound, Refused, Unavailable
+from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.matrix.cells import Words
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.tile import decode
@@ -31,21 +31,22 @@ R = TypeVar("R")
 C = TypeVar("C", bound="Collector")
 
 MAX_PIECES = 512  # In one job. Looking in their leaves takes about a millisecond each.
+FETCHED_BYTES = 256 << 20  # The most that a job holds of its inputs. A reader's own plans need half of that.
 INLINE_BYTES = 1 << 16  # Of one job's results, so much comes back in its reply. The rest is scratch.
 
 
 class Job(Struct, Generic[R], frozen=True, tag=True):
+    computes: ClassVar[bool] = True  # A job that mostly waits for others must not keep them from a core.
+
     def run(self, site: JobSite) -> R:
         raise NotImplementedError
 
-    @classmethod
-    def result(cls) -> type[R]:
-        return cls.__orig_bases__[0].__args__[0]  # type: ignore[attr-defined,no-any-return]
+    def perform(self, site: JobSite) -> R:
+        with site.core() if self.computes else nullcontext():
+            return self.run(site)
 
-
-class Forget(Job[None], frozen=True):
-    def run(self, site: JobSite) -> None:
-        site.forget()
+    def result(self) -> type[R]:
+        return self.__orig_bases__[0].__args__[0]  # type: ignore[attr-defined,no-any-return]
 
 
 class Run(Struct, frozen=True, array_like=True):
@@ -79,19 +80,36 @@ class Output:
         self._inline_bytes -= inline * len(data)
         self.runs.append(Run(data if inline else self._site.keep(data), marks))
 
+    def keep(self, data: bytes) -> None:
+        """Put it in scratch however small it is, so that it can be sliced."""
+        self.runs.append(Run(self._site.keep(data)))
 
-class Stretch(Struct, frozen=True, array_like=True):
-    """The packets that one piece adds to some hours of one day."""
 
-    capture: Count  # The reader's number for its receipt,
-    tap: Count  # and for its tap.
-    source: PieceSource | int
+def require_room(sizes: Iterable[int]) -> None:
+    if sum(sizes) > FETCHED_BYTES:
+        raise HypersumError("a job has too much to add: select less, or use smaller windows")
+
+
+class Share(Struct, frozen=True, array_like=True, order=True, gc=False):
+    """A capture's packets from `skip` up to `end`. Its pieces may change meanwhile, but these don't."""
+
+    capture: Count  # The reader's number for its receipt.
     skip: Count
     end: Count
-    identity: bytes  # After `end` packets, unless the capture is too old to have one.
+
+
+class Stretch(Struct, frozen=True, array_like=True, gc=False):
+    """The packets that one piece adds to some hours of one day."""
+
+    share: Share
+    tap: Count  # The reader's number for it.
+    source: PieceSource | bytes
+    identity: bytes  # After the share's end, unless the capture is too old to have one.
     hours: tuple[int, ...]  # Epoch hours.
-    leaves: tuple[Ref, ...]  # If there are any, they hold exactly these packets.
-    timely: bool = True  # Whether it may have packets within the conditions' times.
+    selected: int | None = None  # How many of its packets are, if that is known.
+
+    def uncounted(self) -> "Stretch":
+        return replace(self, selected=None)
 
 
 @dataclass(frozen=True, slots=True)
@@ -140,6 +158,17 @@ class Outcome(Struct, frozen=True, array_like=True):
     chosen: int  # Those of them that meet the conditions.
     captures: set[int]  # Those that were opened.
     runs: list[Run]
+    failed: list[Share] = []  # What a team couldn't read.
+
+    @classmethod
+    def of_all(cls, parts: Sequence["Outcome"]) -> "Outcome":
+        return cls(
+            sum(part.selected for part in parts),
+            sum(part.chosen for part in parts),
+            {capture for part in parts for capture in part.captures},
+            [run for part in parts for run in part.runs],
+            [share for part in parts for share in part.failed],
+        )
 
 
 class ReadPieces(Job[Outcome], Generic[C], frozen=True):
@@ -150,18 +179,12 @@ class ReadPieces(Job[Outcome], Generic[C], frozen=True):
 
     def run(self, site: JobSite) -> Outcome:
         selected = chosen = 0
-        captures, output, places = set[int](), Output(site), _places(self.filter)
 
         def batches() -> Iterator[Chosen]:
             nonlocal selected, chosen
             for stretch in self.stretches:
                 site.pause()
-                may_spare = not (stretch.timely and self.filter.keeps_unaddressed)
-                known, found = _in_leaves(site, stretch.leaves, places) if may_spare else None, 0
-                if known is not None and not (known and stretch.timely):
-                    selected += known
-                    continue
-                captures.add(stretch.capture)
+                found = 0
                 for packets in _packets(site, stretch):
                     found += len((batch := self._select(stretch, packets)).details)
                     if len(batch.details) and self.conditions != Conditions():
@@ -169,12 +192,12 @@ class ReadPieces(Job[Outcome], Generic[C], frozen=True):
                     if len(batch.details):
                         chosen += len(batch.details)
                         yield batch
-                if known not in (None, found):
-                    raise Corrupt(f"a piece has {found:,} selected packets, and its leaves {known:,}")
+                if stretch.selected not in (None, found):
+                    raise Corrupt(f"a piece has {found:,} selected packets, and had {stretch.selected:,}")
                 selected += found
 
-        self.collector.collect(batches(), output)
-        return Outcome(selected, chosen, captures, output.runs)
+        self.collector.collect(batches(), output := Output(site))
+        return Outcome(selected, chosen, {stretch.share.capture for stretch in self.stretches}, output.runs)
 
     def _select(self, stretch: Stretch, packets: Packets) -> Chosen:
         details, keep = packets.details, np.ones(len(packets.details), bool)
@@ -188,22 +211,22 @@ class ReadPieces(Job[Outcome], Generic[C], frozen=True):
         return Chosen(stretch, packets.data, details, indexes, packets.keys).where(keep)
 
 
-class Probe(Job[list[bool]], frozen=True):
-    """Say of each piece whether it may have a selected packet, from its leaves alone."""
+class Probe(Job[list[int | None]], frozen=True):
+    """Count each piece's selected packets from its leaves alone, if those can be read."""
 
     leaves: Annotated[list[list[Ref]], Meta(max_length=MAX_PIECES)]
     filter: Filter
 
-    def run(self, site: JobSite) -> list[bool]:
+    def run(self, site: JobSite) -> list[int | None]:
         places = _places(self.filter)
-        return [_in_leaves(site, leaves, places) != 0 for leaves in self.leaves]
+        return [_in_leaves(site, leaves, places) for leaves in self.leaves]
 
 
 def _packets(site: JobSite, stretch: Stretch) -> Iterator[Packets]:
     """Raises NotFound, at the latest after the last, unless they are the packets that were counted."""
-    last, identity = isinstance(stretch.source, int) or stretch.source.last, b""
+    last, share, identity = isinstance(stretch.source, bytes) or stretch.source.last, stretch.share, b""
     with site.open(stretch.source) as (stream, carry), suppress(Refused):
-        for packets in read_packets(stream, carry, last=last, skip=stretch.skip, end=stretch.end):
+        for packets in read_packets(stream, carry, last=last, skip=share.skip, end=share.end):
             identity = packets.identity
             yield packets
             site.pause()
@@ -227,7 +250,6 @@ def _places(by: Filter) -> list[tuple[Span, Filter]]:
 
 
 def _in_leaves(site: JobSite, leaves: Sequence[Ref], places: Sequence[tuple[Span, Filter]]) -> int | None:
-    """Count the selected packets without reading the piece, if its leaves are there. They have one copy."""
     site.pause()
     with suppress(NotFound, Unavailable, Corrupt):
         counts = (

@@ -9,13 +9,14 @@ from itertools import groupby, pairwise
 from typing import BinaryIO
 
 import numpy as np
+from msgspec.structs import astuple
 
 from hypersum.analysis.export.workers import on_all_cores
 from hypersum.analysis.kept.conditions import Conditions
-from hypersum.analysis.kept.jobs import Chosen, Collector, Output
-from hypersum.analysis.kept.reading import Found, start
+from hypersum.analysis.kept.jobs import Chosen, Collector, Output, Run
+from hypersum.analysis.kept.reading import Found, Reading, twice_if_need_be
 from hypersum.analysis.view import View
-from hypersum.capture.evidence import COLUMNS, INDEX, SIZE, Copies, PcapngWriter
+from hypersum.capture.evidence import CAPTURE, COLUMNS, INDEX, SIZE, Copies, PcapngWriter
 from hypersum.errors import InvariantError, NotFound
 
 SORTED_BYTES = 16 << 20  # A node sorts so much at once,
@@ -29,7 +30,7 @@ class Copy(Collector, frozen=True):
         for stretch, own in groupby(batches, lambda batch: batch.stretch):
             held, size = list[Copies](), 0
             for batch in own:
-                held.append(Copies.of(batch.data, batch.details, stretch.capture, batch.indexes))
+                held.append(Copies.of(batch.data, batch.details, stretch.share.capture, batch.indexes))
                 if (size := size + len(held[-1].frames) + held[-1].table.nbytes) > SORTED_BYTES:
                     _put(held, output)
                     held, size = [], 0
@@ -46,17 +47,24 @@ def _put(parts: list[Copies], output: Output) -> None:
 
 def write_packets(view: View, file: BinaryIO, conditions: Conditions | None = None) -> Found:
     """Write all that are still kept. Raises NotFound if there were some, and none is."""
-    reading, site = start(view, conditions or Conditions())
-    with site:
-        found = reading.check(view, reading.read(site, Copy()))
+    with Reading(view, conditions) as reading:
+        found, site = twice_if_need_be(lambda: reading.read(Copy())), reading.site
         if found.missing and not found.selected:
             count = f" {found.expected:,}" if found.expected else ""
             raise NotFound(f"none of the{count} selected packets is still kept: {found.cause}")
-        writer = PcapngWriter(file, [f"{c.receipt.tap}/{c.receipt.name}" for c in reading.captures])
-        runs, held, written = sorted(found.runs, key=lambda run: run.marks), list[Copies](), 0
+        captures = [capture for capture in reading.captures() if capture.number in found.captures]
+        writer = PcapngWriter(file, [f"{capture.tap}/{capture.name}" for capture in captures])
+        places = {capture.number: place for place, capture in enumerate(captures)}
+
+        def placed(run: Run) -> Run:
+            return Run(run.data, (*run.marks[:CAPTURE], places[run.marks[CAPTURE]], run.marks[INDEX]))
+
+        runs, held, written = sorted(map(placed, found.runs), key=lambda run: run.marks), list[Copies](), 0
         fetched_bytes = left_bytes = 0
         for number, data in enumerate(on_all_cores(lambda run: run.read(site), runs), 1):
-            held.append(Copies.from_bytes(data))
+            table, frames = astuple(Copies.from_bytes(data))
+            held.append(Copies(table.copy(), frames))
+            held[-1].table[:, CAPTURE] = runs[number - 1].marks[CAPTURE]
             fetched_bytes += len(data)
             # Sorting waits until most of what it sorts is new, so that many taps cost no more than two.
             if number < len(runs) and fetched_bytes < max(left_bytes, RUN_BYTES):

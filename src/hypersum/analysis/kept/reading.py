@@ -1,29 +1,24 @@
 """Read every kept packet of a selection once, and check their number against the matrix."""
 
-from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
-from itertools import accumulate, groupby
-from typing import TYPE_CHECKING, NamedTuple, TypeVar
+import threading
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from itertools import accumulate
+from typing import TYPE_CHECKING, Self, TypeVar
 
 from hypersum.analysis.kept.conditions import Conditions
-from hypersum.analysis.kept.jobs import (
-    MAX_PIECES,
-    Collector,
-    Outcome,
-    Probe,
-    ReadPieces,
-    Run,
-    Stretch,
-)
+from hypersum.analysis.kept.jobs import Collector, Outcome, ReadPieces, Run, Share
+from hypersum.analysis.kept.planning import Capture, Plan, Plans, ReadPlans, Scope
 from hypersum.analysis.kept.sites import Here, open_site
 from hypersum.analysis.receipts import NotKept, Receipts
-from hypersum.analysis.selection import Filter, Rollup, Selection
+from hypersum.analysis.selection import Filter, Rollup
 from hypersum.analysis.threads import each
-from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.periods import start_s
-from hypersum.plan.receipt import Receipt, Ref, Segment
+from hypersum.plan.receipt import Receipt
 from hypersum.store.source import Source
 
 if TYPE_CHECKING:
@@ -31,38 +26,19 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
-JOB_PACKETS = 1 << 21  # Under a second's work, so that idle nodes can take over a slow one's last jobs.
-MAX_JOBS = 6000  # Each costs the reader a millisecond or two, so a larger day gets larger jobs.
+PLAN_RECEIPTS = 128  # In one job, which then takes about 50 ms.
+PLANS = 48  # About the most, since each lead fetches from each. A larger selection gets larger jobs.
+MAX_RETRIES = 64  # At once.
 
 
-class Capture(NamedTuple):
-    receipt: Receipt
-    listed: Receipts
-    hours: tuple[int, ...]  # The selected epoch hours that it adds to.
-
-
-class Share(NamedTuple):
-    """A capture's packets from `skip` up to `end`. Its pieces may change meanwhile, but these don't."""
-
-    capture: int
-    skip: int
-    end: int
-
-
-@dataclass
+@dataclass(frozen=True)
 class Found:
-    selected: int = 0
-    chosen: int = 0
-    expected: int = 0  # What `selected` must be.
-    captures: set[int] = field(default_factory=set)
-    runs: list[Run] = field(default_factory=list)
-    missing: dict[int, str] = field(default_factory=dict)  # Why each capture that matters can't be read.
-
-    def take(self, outcome: Outcome) -> None:
-        self.selected += outcome.selected
-        self.chosen += outcome.chosen
-        self.captures |= outcome.captures
-        self.runs += outcome.runs
+    selected: int
+    chosen: int
+    expected: int  # What `selected` must be, or 0 if that is unknown.
+    captures: set[int]
+    runs: list[Run]
+    missing: dict[int, str]  # Why each capture that matters can't be read.
 
     def require_all(self) -> None:
         if self.missing:
@@ -78,134 +54,142 @@ class Found:
 
 
 class Reading:
-    """The captures behind a selection, numbered tap by tap in order of time."""
+    """One question about the captures behind a view. They are numbered by day and receipt."""
 
-    def __init__(self, days: Mapping[str, Receipts], chosen: Selection, conditions: Conditions) -> None:
-        self._filter, self._conditions = chosen.filter, conditions
-        self.captures: list[Capture] = []
-        self.hours: dict[str, tuple[int, ...]] = {}
-        for day, listed in days.items():
-            starts = {hour: start_s(day) + 3600 * hour for hour in chosen.hours}
-            self.hours[day] = tuple(h for h, at in starts.items() if conditions.overlaps(at, at + 3599))
-            wanted = {starts[hour] // 3600 for hour in self.hours[day]}
-            for receipt in listed.included:
-                hours = tuple(count.epoch_hour for count in receipt.hours if count.epoch_hour in wanted)
-                if hours and (not chosen.taps or receipt.tap in chosen.taps):
-                    self.captures.append(Capture(receipt, listed, hours))
-        self.captures.sort(key=_order(self.captures))
-        self.taps = sorted({capture.receipt.tap for capture in self.captures})
+    def __init__(self, view: "View", conditions: Conditions | None = None, site: Here | None = None) -> None:
+        self._view, self._source, self._conditions = view, all_taps(view), conditions or Conditions()
+        self._manifests, chosen = list(view.manifests.values()), view.selection
+        self._firsts = list(accumulate((manifest.cutoff for manifest in self._manifests), initial=0))
+        known = {tap for manifest in self._manifests for tap in manifest.taps}
+        self.taps = sorted(known & set(chosen.taps or known))
+        numbers, self._scopes = {tap: number for number, tap in enumerate(self.taps)}, list[Scope]()
+        for day in view.manifests:
+            starts = (start_s(day) + 3600 * hour for hour in chosen.hours)
+            hours = frozenset(at // 3600 for at in starts if self._conditions.overlaps(at, at + 3599))
+            self._scopes.append(Scope(hours, numbers, self._conditions))
+        self._plans: list[Plans] = []
+        self._receipts: dict[int, Receipts] = {}
+        self._listing = threading.Lock()
+        self.site = site or open_site(self._source)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.site.close()
+
+    def plan(self, *, samples: bool = False) -> list[Plans]:
+        """Have the nodes that hold the lists of receipts find the pieces."""
+        site, jobs, nodes, load = self.site, list[Plan](), list[str | None](), Counter[str]()
+        teams, step = list(map(list, site.teams)), max(PLAN_RECEIPTS, self._firsts[-1] // PLANS)
+        for manifest, scope, first in zip(self._manifests, self._scopes, self._firsts, strict=False):
+            if (count := sum(listed.count for listed in manifest.lists)) != manifest.cutoff:
+                raise Corrupt(f"{manifest.day}: its manifest lists {count} receipts, not {manifest.cutoff}")
+            left_out = frozenset(first + number - 1 for number in manifest.left_out)
+            for listed in manifest.lists if scope.hours else ():
+                holders = [n for n in map(site.node_of, listed.part.ref.holders) if n in site.cores]
+                for at in range(0, listed.count, step):
+                    places = at, min(at + step, listed.count)
+                    jobs.append(Plan(listed, places, first, left_out, scope, teams, samples))
+                    nodes.append(min(holders, key=load.__getitem__, default=None))
+                    load[nodes[-1] or ""] += 1
+                first += listed.count
+        self._plans = []
+        for plans in site.everyone.try_all(list(zip(jobs, nodes, strict=True))):
+            if isinstance(plans, HypersumError):
+                raise plans
+            self._plans.append(plans)
+        return self._plans
 
     def packets(self) -> int:
-        """Return how many the receipts have in the selected hours."""
-        counts = ((count, capture.hours) for capture in self.captures for count in capture.receipt.hours)
-        return sum(count.packets for count, hours in counts if count.epoch_hour in hours)
-
-    def leaves(self) -> Iterator[tuple[Share, list[Ref]]]:
-        """Yield each piece's share and leaves. Packets that have no leaves must be counted again."""
-        for number, (receipt, _, _) in enumerate(self.captures):
-            whole = Share(number, receipt.first, receipt.segment.end)
-            yield from ((share, leaves) for _, share, leaves in self._pieces(whole, receipt.segment))
-
-    def _pieces(self, share: Share, segment: Segment) -> Iterator[tuple[int, Share, list[Ref]]]:
-        """Yield the index, share and leaves of each piece that has selected hours. A day has 100,000."""
-        (capture, first, end), hours = share, self.captures[share.capture].hours
-        for index in range(segment.piece_reaching(first + 1), len(segment.pieces)):
-            if (census := segment.pieces[index].census).first >= end:
-                return
-            if not [count for count in census.hours if count.epoch_hour in hours]:
-                continue
-            skip, piece = first if first > census.first else 0, segment.pieces[index]
-            counted = piece if piece.skip == skip else segment.counted(index, skip)
-            exact = counted.leaves if counted and census.end <= end and census.rule == COUNTING_RULE else ()
-            leaves = [leaf.ref for leaf in exact if leaf.epoch_hour in hours]
-            yield index, Share(capture, skip or census.first, min(end, census.end)), leaves
-
-    def _stretches(
-        self, site: Here, share: Share, segment: Segment, *, alone: bool = False
-    ) -> Iterator[tuple[Stretch, Ref | None]]:
-        receipt, _, hours = self.captures[share.capture]
-        for index, (capture, skip, end), leaves in self._pieces(share, segment):
-            census = segment.pieces[index].census
-            counts = [count for count in census.hours if count.epoch_hour in hours]
-            source, near = site.locate(segment, index, alone=alone)
-            stretch = Stretch(
-                capture,
-                self.taps.index(receipt.tap),
-                source,
-                skip,
-                end,
-                census.identity if end == census.end and not segment.old else b"",
-                tuple(count.epoch_hour for count in counts),
-                tuple(leaves),
-                any(self._conditions.overlaps(count.first_s, count.last_s) for count in counts),
-            )
-            yield stretch, near
-
-    def _worth_reading(self, site: Here) -> list[Share]:
-        """Leave out the pieces whose leaves have no selected cell, which for one host is nearly all."""
-        if self._filter.keeps_unaddressed:
-            return [share for share, _ in self.leaves()]
-        worth, by_holder = list[Share](), defaultdict[tuple[str, ...], list[tuple[Share, list[Ref]]]](list)
-        for share, leaves in self.leaves():
-            if leaves:
-                by_holder[leaves[0].holders].append((share, leaves))
-            else:
-                worth.append(share)
-        batches = list[list[tuple[Share, list[Ref]]]]()
-        for own in by_holder.values():
-            batches += _batches(site, site.node_of(own[0][1][0]), own, [1] * len(own), MAX_PIECES)
-        jobs = [(Probe([leaves for _, leaves in batch], self._filter), batch[0][1][0]) for batch in batches]
-        for batch, marks in zip(batches, site.try_all(jobs), strict=True):
-            worth += (
-                share for at, (share, _) in enumerate(batch) if isinstance(marks, HypersumError) or marks[at]
-            )
-        return sorted(worth)
-
-    def read(self, site: Here, collector: Collector, shares: Sequence[Share] | None = None) -> Found:
-        """Each node reads its own pieces. What fails is tried piece by piece, wherever it is by then."""
-        found, again = Found(), list[Share]()
-        by_node = defaultdict[str, list[tuple[Stretch, Ref | None]]](list)
-        for share in self._worth_reading(site) if shares is None else shares:
-            segment = self.captures[share.capture].receipt.segment
-            if not (segment.stored or segment.path):
-                again.append(share)
-                continue
-            for stretch, near in self._stretches(site, share, segment):
-                by_node[site.node_of(near)].append((stretch, near))
-        batches = list[list[tuple[Stretch, Ref | None]]]()
-        most = max(JOB_PACKETS, sum(s.end - s.skip for own in by_node.values() for s, _ in own) // MAX_JOBS)
-        for node, own in by_node.items():
-            sizes = [max(stretch.end - stretch.skip, -(-most // MAX_PIECES)) for stretch, _ in own]
-            batches += _batches(site, node, own, sizes, most)
-        jobs = [(self._job([stretch for stretch, _ in batch], collector), batch[0][1]) for batch in batches]
-        for (job, _), outcome in zip(jobs, site.try_all(jobs), strict=True):
-            if isinstance(outcome, Outcome):
-                found.take(outcome)
-            elif isinstance(outcome, NotFound | Corrupt) or type(outcome) is Unavailable:
-                again += (Share(stretch.capture, stretch.skip, stretch.end) for stretch in job.stretches)
-            else:
-                raise outcome
-        retried = each(
-            lambda share: self._retry(site, share, collector), again, min(sum(site.cores.values()), 64)
+        """Return how many the matrices have in the selected hours, whatever their addresses."""
+        periods = (
+            (m, hour % 24)
+            for m, scope in zip(self._manifests, self._scopes, strict=True)
+            for hour in scope.hours
         )
-        for share, outcomes in zip(again, retried, strict=True):
-            if isinstance(outcomes, str):
-                found.missing[share.capture] = outcomes
-            else:
-                for one in outcomes:
-                    found.take(one)
-        return found
+        if self._view.selection.taps:
+            return sum(m.taps[tap].packets[hour] for m, hour in periods for tap in self.taps if tap in m.taps)
+        return sum(m.periods[hour].packets for m, hour in periods if hour in m.periods)
 
-    def _job(self, stretches: Sequence[Stretch], collector: Collector) -> ReadPieces[Collector]:
-        return ReadPieces(tuple(stretches), self._filter, self._conditions, collector)
+    def captures(self) -> list[Capture]:
+        """Return them by tap and time. A file's appends stay in order, whatever its clock did."""
+        captures = [capture for plans in self._plans for capture in plans.captures]
+        began: dict[object, tuple[int, str]] = {}
+        for one in captures:
+            own = one.first_s, one.name
+            began[one.tap, one.file] = min(own, began.get((one.tap, one.file), own))
+        return sorted(captures, key=lambda c: (c.tap, began[c.tap, c.file], c.file, c.first, c.name))
 
-    def _retry(self, site: Here, share: Share, collector: Collector) -> list[Outcome] | str:
+    def read(self, collector: Collector) -> Found:
+        """Each node reads its own pieces. What fails is tried piece by piece, wherever it is by then."""
+        by, teams, pool = self._view.selection.filter, self.site.teams, ThreadPoolExecutor(1)
+        in_matrix = pool.submit(self._in_matrix)
+        pool.shutdown(wait=False)
+        runs = [run for plans in self.plan() for run in plans.runs]
+        jobs = [
+            ReadPlans(team, [r.part(*r.marks[at : at + 2]) for r in runs], by, self._conditions, collector)
+            for at, team in enumerate(teams)
+        ]
+        outcome = Outcome.of_all(self.site.everyone.run_all(jobs, [next(iter(team)) for team in teams]))
+        expected = in_matrix.result()
+        # A capture that can't be read doesn't matter if the others have all of the matrix's packets.
+        failed = [*outcome.failed, *(share for plans in self._plans for share in plans.strays)]
+        again, missing = self.retry(sorted(failed) if outcome.selected != expected else [], collector)
+        total = Outcome.of_all([outcome, again])
+        if expected is None:  # No matrix is stored for a tap, and each piece was checked by its leaves.
+            expected = 0 if missing else total.selected
+        elif total.selected == expected:
+            missing = {}
+        elif total.selected > expected or not missing:
+            raise InvariantError(
+                f"the captures hold {total.selected:,} selected packets and the matrix {expected:,}: "
+                "run `hypersum verify --deep`"
+            )
+        return Found(total.selected, total.chosen, expected, total.captures, total.runs, missing)
+
+    def _in_matrix(self) -> int | None:
+        if self._view.selection.filter == Filter():
+            return self.packets()
+        if self._view.selection.taps:
+            return None
+        cells, days = self._view.where(rollup=Rollup(), min_packets=1), self._view.manifests
+        hours = (tuple(sorted(hour % 24 for hour in scope.hours)) for scope in self._scopes)
+        parts = [cells.where(days=(day,), hours=own) for day, own in zip(days, hours, strict=True) if own]
+        return sum(each(lambda part: part.totals().packets, parts))
+
+    def retry(self, shares: Sequence[Share], collector: Collector) -> tuple[Outcome, dict[int, str]]:
+        """Read pieces one by one, as the catalog now has them. Also say why any capture is gone."""
+        outcomes, missing = list[Outcome](), dict[int, str]()
+
+        def read(share: Share) -> None:
+            if share.capture not in missing:
+                try:
+                    outcomes.extend(self._read_alone(share, collector))
+                except NotFound as error:
+                    missing[share.capture] = str(error)
+
+        each(read, shares, min(sum(self.site.cores.values()), MAX_RETRIES))
+        return Outcome.of_all(outcomes), dict(sorted(missing.items()))
+
+    def _read_alone(self, share: Share, collector: Collector) -> list[Outcome]:
         def read(current: Receipt) -> list[Outcome]:
-            pieces = self._stretches(site, share, current.segment, alone=True)
-            return [site.run(self._job([stretch], collector), near) for stretch, near in pieces]
+            outcomes, by = [], self._view.selection.filter
+            for piece in self._scopes[day].pieces(
+                share, receipt.tap, current.segment, self.site.node_of, alone=True
+            ):
+                job = ReadPieces((piece.stretch.uncounted(),), by, self._conditions, collector)
+                node = piece.node if piece.node in self.site.cores else None
+                if isinstance(outcome := self.site.everyone.try_all([(job, node)])[0], HypersumError):
+                    raise outcome
+                outcomes.append(outcome)
+            return outcomes
 
-        receipt, listed, _ = self.captures[share.capture]
-        origin = receipt.segment.origin
+        day = bisect_right(self._firsts, share.capture) - 1
+        with self._listing:
+            if day not in self._receipts:
+                self._receipts[day] = Receipts(self._source, self._manifests[day])
+        receipt = (listed := self._receipts[day]).listed[share.capture - self._firsts[day]]
         try:
             try:
                 return listed.use(receipt, read)
@@ -213,44 +197,14 @@ class Reading:
                 if not (compacted := listed.compacted(receipt)):
                     raise
                 return listed.use(compacted, read)
-        except NotFound as error:
-            return str(error) if origin in str(error) else f"{origin}: {error}"
         except HypersumError as error:
-            raise type(error)(f"{origin}: {error}") from error
-
-    def check(self, view: "View", found: Found) -> Found:
-        """A capture that is gone doesn't matter if the others have all of the matrix's packets."""
-        if view.selection.filter == Filter():
-            found.expected = self.packets()
-        elif view.selection.taps:  # No matrix is stored for a tap, and each piece was checked by its leaves.
-            found.expected = 0 if found.missing else found.selected
-            return found
-        else:
-            cells = view.where(rollup=Rollup(), min_packets=1)
-            parts = [cells.where(days=(day,), hours=hours) for day, hours in self.hours.items() if hours]
-            found.expected = sum(each(lambda part: part.totals().packets, parts))
-        if found.selected == found.expected:
-            found.missing.clear()
-        elif found.selected > found.expected or not found.missing:
-            raise InvariantError(
-                f"the captures hold {found.selected:,} selected packets and the matrix {found.expected:,}: "
-                "run `hypersum verify --deep`"
-            )
-        return found
+            origin = receipt.segment.origin
+            raise error if origin in str(error) else type(error)(f"{origin}: {error}") from None
 
 
 def all_taps(view: "View") -> Source:
     """Return the store itself, where a view of some taps has only a stand-in."""
     return getattr(view.source, "all_taps", view.source)
-
-
-def start(view: "View", conditions: Conditions) -> tuple[Reading, Here]:
-    """The site must be closed."""
-    source = all_taps(view)
-    listed = each(lambda manifest: Receipts(source, manifest), list(view.manifests.values()))
-    return Reading(dict(zip(view.manifests, listed, strict=True)), view.selection, conditions), open_site(
-        source
-    )
 
 
 def twice_if_need_be(work: Callable[[], T]) -> T:
@@ -259,23 +213,3 @@ def twice_if_need_be(work: Callable[[], T]) -> T:
         return work()
     except Unavailable:
         return work()
-
-
-def _batches(site: Here, node: str, items: Sequence[T], sizes: Sequence[int], most: int) -> Iterator[list[T]]:
-    """Share out one node's pieces among its cores. A folder's are whole files, so they go one by one."""
-    step = min(-(-sum(sizes) // site.cores.get(node, 1)), most) if node else 1
-    placed = zip(accumulate(sizes, initial=0), items, strict=False)
-    return ([item for _, item in own] for _, own in groupby(placed, lambda pair: pair[0] // step))
-
-
-def _order(captures: Sequence[Capture]) -> Callable[[Capture], tuple[object, ...]]:
-    """The appends of one file stay together and in order, whatever its clock did."""
-
-    def file_of(capture: Capture) -> tuple[int, str, bytes]:
-        return capture.hours[0] // 24, capture.receipt.tap, capture.receipt.segment.head
-
-    began: dict[tuple[int, str, bytes], tuple[int, str]] = {}
-    for capture in captures:
-        own = capture.receipt.hours[0].first_s, capture.receipt.name
-        began[file_of(capture)] = min(own, began.get(file_of(capture), own))
-    return lambda c: (c.receipt.tap, began[file_of(c)], file_of(c), c.receipt.first, c.receipt.name)

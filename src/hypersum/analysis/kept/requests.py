@@ -5,21 +5,30 @@ import struct
 import msgspec
 
 from hypersum.analysis.kept.groups import Group, Merge, Rank
-from hypersum.analysis.kept.jobs import Forget, Probe, ReadPieces
+from hypersum.analysis.kept.jobs import Probe, ReadPieces
+from hypersum.analysis.kept.leaves import AddRange, Recount
 from hypersum.analysis.kept.packets import Copy
+from hypersum.analysis.kept.planning import Plan, ReadPlans
 from hypersum.analysis.kept.shapes import AddBlock, AddTiles, KeepKeys
-from hypersum.analysis.kept.tap import Recount
+from hypersum.analysis.kept.spans import MeasureSpan
+from hypersum.analysis.kept.teams import Forget
 from hypersum.errors import HypersumError
 from hypersum.plan import records
 from hypersum.protocol.jobs import JobSite
 
-Request = ReadPieces[Group | Copy | KeepKeys | Recount] | Probe | Merge | Rank | AddBlock | AddTiles | Forget
+Collectors = Group | Copy | KeepKeys | Recount
+Request = (
+    (Plan | ReadPlans[Collectors] | Probe | ReadPieces[Collectors] | Forget)
+    | (Merge | Rank)
+    | (MeasureSpan | AddBlock | AddTiles)
+    | AddRange
+)
 _REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 
 
 def run_job(request: bytes, site: JobSite) -> bytes:
     """The `JobRunner` of every node."""
     try:
-        return records.encode(_REQUESTS.decode(request).run(site))
+        return records.encode(_REQUESTS.decode(request).perform(site))
     except (msgspec.DecodeError, struct.error, ValueError, IndexError, OverflowError) as error:
         raise HypersumError(f"a job is malformed ({error}): use the nodes' version") from None

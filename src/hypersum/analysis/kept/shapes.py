@@ -12,8 +12,10 @@ from typing import Annotated
 
 import numpy as np
 from msgspec import Meta, Struct
+from msgspec.structs import astuple
 
-from hypersum.analysis.kept.jobs import Chosen, Collector, Job, Output, Run
+from hypersum.analysis.kept.jobs import Chosen, Collector, Job, Output, Run, require_room
+from hypersum.analysis.query.distributions import NAMES, Distribution, fitted
 from hypersum.analysis.query.stats import Stats
 from hypersum.analysis.reductions import Histogram
 from hypersum.analysis.rows import column_of, join, joined, row_of, rows_of, run_starts
@@ -31,9 +33,13 @@ BLOCK_PACKETS = 1 << 21  # Their IPv6 cells take 80 MB.
 BLOCK_WINDOWS = 1 << 12
 RUN_PACKETS = 1 << 18
 SAMPLE_WORDS = 1 << 16
-FETCHED_BYTES = 256 << 20  # The most that a job holds of its inputs. A reader's own plans need half of that.
 _SOURCES = addressed_sections(by_destination=False)
 Size = Annotated[int, Meta(ge=1, le=BLOCK_PACKETS)]
+Parts = list[tuple[Run, Count, Count]]  # Runs of keys, each with a half-open range of its packets.
+
+
+def block_packets(smallest: int) -> int:
+    return min(BLOCK_PACKETS, smallest * BLOCK_WINDOWS)
 
 
 class _Keys(Struct, frozen=True, array_like=True):
@@ -62,10 +68,10 @@ class KeepKeys(Collector, frozen=True):
                 )
                 held.append([(sections == int(Section.SRC6))[addressed], *keys, seconds[addressed]])
                 if (count := count + len(held[-1][0])) >= RUN_PACKETS:
-                    output.put(_encoded(held), stretch.capture, first, count)
+                    output.put(_encoded(held), stretch.share.capture, first, count)
                     held, count = [], 0
             if count:
-                output.put(_encoded(held), stretch.capture, first, count)
+                output.put(_encoded(held), stretch.share.capture, first, count)
 
 
 _NONE = np.empty(0, np.uint64)
@@ -99,6 +105,17 @@ class Shape(Struct, frozen=True, array_like=True):
         )
 
 
+class Measured(Struct, frozen=True, array_like=True, gc=False):
+    """Of a window, or of one orientation of it."""
+
+    stats: tuple[int, ...]  # As `Stats` lists them.
+    laws: dict[str, Distribution]
+
+    def __add__(self, other: "Measured") -> "Measured":
+        """Join the two orientations, of which each has zeros where the other has values."""
+        return Measured(tuple(map(max, self.stats, other.stats)), self.laws | other.laws)
+
+
 class Measure(Struct, frozen=True, array_like=True):
     degrees: bool
     min_packets: Count
@@ -122,19 +139,26 @@ class Measure(Struct, frozen=True, array_like=True):
             packets, (links, *none, sums, fans) if section.by_destination else (links, sums, fans, *none)
         )
 
+    def finish(self, shape: Shape, names: Sequence[str] = NAMES) -> Measured:
+        """A fit takes milliseconds, so it is made here and not by the reader."""
+        histograms = zip(NAMES, shape.histograms, strict=True) if self.degrees else ()
+        return Measured(
+            astuple(shape.stats), {name: fitted(own) for name, own in histograms if name in names}
+        )
+
     def _binned(self, values: Words) -> Histogram:
         return Histogram.of(values) if self.degrees else Histogram((len(values),), int(values.max(initial=0)))
 
 
 class Block(Struct, frozen=True, array_like=True):
-    shapes: list[list[Shape]]  # For each size, of each whole window.
+    windows: list[list[Measured]]  # For each size, of each whole window.
     seconds: list[tuple[int, int]]  # Of the first and last packet of each smallest window, or of the block.
-    runs: list[Run]  # Its tile, if that was asked for.
+    tile: Ref | None  # If that was asked for.
     samples: tuple[bytes, ...]
 
 
 class AddBlock(Job[Block], frozen=True):
-    parts: tuple[tuple[Run, Count, Count], ...]  # Runs of keys, each with the packets' half-open range.
+    parts: Parts
     sizes: Annotated[tuple[Size, ...], Meta(max_length=32)]  # Each divides the next.
     measure: Measure
     keep: bool
@@ -144,12 +168,12 @@ class AddBlock(Job[Block], frozen=True):
         step = self.sizes[0] if self.sizes else count
         if not 0 < count <= min(BLOCK_PACKETS, step * BLOCK_WINDOWS) or count % step:
             raise HypersumError("a block must be a few whole windows")
-        _require_room(run.size for run, _, _ in self.parts)
+        require_room(run.size for run, _, _ in self.parts)
         is_v6, v4, v6, seconds = map(np.concatenate, zip(*(_load(site, *p) for p in self.parts), strict=True))
         ends_v6 = np.cumsum(is_v6.reshape(-1, step).sum(axis=1))
         families = [(v4, np.arange(step, count + 1, step) - ends_v6), (v6, ends_v6)]
         shapes = [[Shape()] * (count // size) for size in self.sizes]
-        writer, samples, output = TileWriter(), list[bytes](), Output(site)
+        writer, samples = TileWriter(), list[bytes]()
         for section in tuple(Section)[1:]:
             keys, ends = families[section.words > 1]
             if not len(keys):
@@ -166,15 +190,14 @@ class AddBlock(Job[Block], frozen=True):
             if self.keep:
                 writer.write(total := add(windows))
                 samples += sample_keys([total], SAMPLE_WORDS, offset=int(total.keys[0, -1]) + len(total))
-        if self.keep:
-            output.runs.append(Run(site.keep(writer.finish())))
         times = zip(seconds[::step].tolist(), seconds[step - 1 :: step].tolist(), strict=True)
-        return Block(shapes, list(times), output.runs, tuple(samples))
 
+        def finish(shape: Shape) -> Measured:
+            site.pause()
+            return self.measure.finish(shape)
 
-def _require_room(sizes: Iterable[int]) -> None:
-    if sum(sizes) > FETCHED_BYTES:
-        raise HypersumError("a job has too much to add: use smaller windows")
+        measured = [list(map(finish, own)) for own in shapes]
+        return Block(measured, list(times), site.keep(writer.finish()) if self.keep else None, tuple(samples))
 
 
 def _load(site: JobSite, run: Run, start: int, end: int) -> tuple[np.ndarray, ...]:
@@ -190,7 +213,7 @@ def _load(site: JobSite, run: Run, start: int, end: int) -> tuple[np.ndarray, ..
     return is_v6[start:end], v4[start - first : end - last], v6[first:last], seconds
 
 
-class AddTiles(Job[Shape], frozen=True):
+class AddTiles(Job[Measured], frozen=True):
     """Measure one orientation of a sum of blocks, reading one range of keys at a time."""
 
     tiles: tuple[Ref, ...]
@@ -198,16 +221,17 @@ class AddTiles(Job[Shape], frozen=True):
     cuts: tuple[bytes, ...]
     measure: Measure
 
-    def run(self, site: JobSite) -> Shape:
+    def run(self, site: JobSite) -> Measured:
         def chunks(section: Section) -> Iterator[Cells]:
             inside = (cut for cut in self.cuts if cut.startswith(section.prefix))
             for lo, hi in pairwise([section.prefix, *inside, bytes([section + 1])]):
                 slices: list[bytes] = []
                 for tile in self.tiles:
                     slices.append(site.slice(tile, lo, hi))
-                    _require_room(map(len, slices))
+                    require_room(map(len, slices))
                 for cells in sum_tiles(slices, lo, hi):
                     site.pause()
                     yield cells
 
-        return sum((self.measure.of(s, chunks(s)) for s in addressed_sections(self.by_destination)), Shape())
+        shapes = (self.measure.of(s, chunks(s)) for s in addressed_sections(self.by_destination))
+        return self.measure.finish(sum(shapes, Shape()), NAMES[3:] if self.by_destination else NAMES[:3])

@@ -4,25 +4,24 @@ import os
 import random
 import resource
 import threading
-from collections import defaultdict, deque
-from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from itertools import cycle, islice
 from time import monotonic
-from typing import TYPE_CHECKING, Any, BinaryIO, Self, TypeVar
+from typing import TYPE_CHECKING, BinaryIO, TypeVar
 
-from hypersum.analysis.kept.jobs import Forget, Job
+from msgspec.structs import replace
+
+from hypersum.analysis.kept.jobs import Job
+from hypersum.analysis.kept.teams import Forget, Team
 from hypersum.analysis.sites import LOCAL_WORKERS, Clustered
 from hypersum.analysis.spill import Spill
-from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
-from hypersum.matrix.keys import FIRST, LAST
-from hypersum.matrix.tile import slice_tile
+from hypersum.errors import HypersumError, Unavailable
 from hypersum.plan import records
+from hypersum.plan.bands import teams_of
+from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Ref, Segment
-from hypersum.protocol.jobs import JOBS_PER_CORE, source_of
+from hypersum.protocol.jobs import Runnable, result_of
 from hypersum.protocol.messages import PieceSource
-from hypersum.protocol.uploads import unwrap
 from hypersum.store.originals import open_original
 from hypersum.store.source import Source
 from hypersum.work.pieces import first_carry
@@ -32,37 +31,45 @@ if TYPE_CHECKING:
 
 R = TypeVar("R")
 
-MAX_REQUESTS = 4096  # At once. Each has a thread and a connection.
+TEAM_NODES = 12  # Or the square root of all, so that neither the reader nor a lead has many peers.
 FEW_NODES = 32
-HELP_AFTER_S = FORGET_S = LEAF_PATIENCE_S = 2.0
+STAND_INS = 3  # Nodes that are asked, one after another, when a job's own falls silent.
+FORGET_S = 2.0
 
 
 class Here:
-    """A `JobSite` in the reader's process. All of a folder's jobs run here."""
+    """A `JobSite` in the reader's process. All of a folder's jobs run here, on the node with no name."""
 
-    jobs_per_core = 1
-
-    def __init__(self, source: Source) -> None:
+    def __init__(self, source: Source, cores: dict[str, int] | None = None) -> None:
         self._source, self._spill, self._closed = source, Spill(), False
-        self._files: dict[int, Segment] = {}
-        self.cores = {"": LOCAL_WORKERS}  # Of each node.
+        self._cores = threading.Semaphore(LOCAL_WORKERS)
+        self.cores = cores or {"": LOCAL_WORKERS}
+        nodes = random.sample(list(self.cores), len(self.cores))  # So that readers have different leads.
+        self.teams = [{node: self.cores[node] for node in team} for team in teams_of(nodes, TEAM_NODES)]
 
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
+    def close(self) -> None:
         self._closed = True
         self.forget()
 
-    def locate(self, segment: Segment, index: int, *, alone: bool) -> tuple[PieceSource | int, Ref | None]:
-        """Return how a job names a piece, and a blob that the job should run beside."""
-        self._files[id(segment)] = segment
-        return id(segment), None
+    @property
+    def everyone(self) -> Team:
+        return Team(self.cores, self.ask)
+
+    def lead_all(self, jobs: Sequence[Job[R]]) -> list[R]:
+        """Run jobs that have a `team`. Each gets that of the first lead that is free."""
+        teams = {next(iter(team)): team for team in self.teams}
+        leads = Team(
+            dict.fromkeys(teams, 1), lambda lead, job: self.ask(lead, replace(job, team=teams[lead]))
+        )
+        return leads.run_all(jobs)
+
+    def core(self) -> threading.Semaphore:
+        return self._cores
 
     @contextmanager
-    def open(self, source: PieceSource | int) -> Iterator[tuple[BinaryIO, bytes | None]]:
-        assert isinstance(source, int)
-        with open_original(segment := self._files[source]) as file:
+    def open(self, source: PieceSource | bytes) -> Iterator[tuple[BinaryIO, bytes | None]]:
+        assert isinstance(source, bytes)
+        with open_original(segment := records.decode(source, Segment)) as file:
             yield file, first_carry(segment.parent)
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
@@ -71,8 +78,8 @@ class Here:
     def read(self, ref: Ref) -> bytes:
         return self._spill.read(ref.offset, ref.size)
 
-    def leaf(self, ref: Ref) -> bytes:
-        return self.slice(ref, FIRST, LAST)
+    def part(self, part: Part) -> bytes:
+        return self._source.part(part)
 
     def keep(self, data: bytes) -> Ref:
         return self._spill.put(data)
@@ -84,127 +91,58 @@ class Here:
         if self._closed:
             raise HypersumError("the question was abandoned")
 
-    def node_of(self, near: Ref | None) -> str:
+    def node_of(self, holder: str) -> str:
         return ""
 
-    def run(self, job: Job[R], near: Ref | None) -> R:
-        return job.run(self)
-
-    def try_all(self, jobs: Sequence[tuple[Job[R], Ref | None]]) -> list[R | HypersumError]:
-        """Keep every core busy. A job with no blob to run beside goes to the first that is free."""
-        results: list[Any] = [None] * len(jobs)
-        queues, began_s = defaultdict[str, deque[int]](deque), monotonic()
-        for at, (_, near) in enumerate(jobs):
-            queues[self.node_of(near)].append(at)
-        homes, anywhere = list(queues), queues[""]
-
-        def take(node: str) -> tuple[int, Ref | None]:
-            """Raises IndexError when there is nothing left for this node."""
-            with suppress(IndexError):
-                at = queues.get(node, anywhere).popleft()
-                return at, jobs[at][1] or Ref("a job", (node,), 0, 0)
-            # Fetching its pieces makes a job twice as long, so only a long wait is worth cutting short.
-            spare = [queue for home, queue in queues.items() if len(queue) >= 2 * self.cores.get(home, 1)]
-            longest = max(spare if monotonic() > began_s + HELP_AFTER_S else [], key=len, default=anywhere)
-            return anywhere.popleft() if anywhere else longest.pop(), Ref("a job", (node,), 0, 0)
-
-        def drain(node: str) -> None:
-            while not self._closed:
-                try:
-                    at, near = take(node)
-                except IndexError:
-                    return
-                try:
-                    results[at] = self.run(jobs[at][0], near)
-                except HypersumError as error:
-                    results[at] = error
-
-        cores = [node for node, count in self.cores.items() for _ in range(count * self.jobs_per_core)]
-        drains = random.sample(cores, min(len(cores), len(anywhere)))
-        if len(anywhere) < len(cores):  # No core gets a second job while another has none.
-            drains = list(islice(cycle(random.sample(list(self.cores), len(self.cores))), len(anywhere)))
-        for home in filter(None, homes):
-            drains += [home] * min(self.cores.get(home, 1) * self.jobs_per_core, len(queues[home]))
-        pool = ThreadPoolExecutor(MAX_REQUESTS)
+    def ask(self, node: str, job: Runnable[R]) -> R | HypersumError:
         try:
-            list(pool.map(drain, drains))
-        finally:
-            pool.shutdown(wait=False, cancel_futures=True)  # After Ctrl-C, closing ends those that run.
-        return results
-
-    def run_all(self, jobs: Sequence[Job[R]]) -> list[R]:
-        results = self.try_all([(job, None) for job in jobs])
-        if failure := next((result for result in results if isinstance(result, HypersumError)), None):
-            lost = isinstance(failure, NotFound | Corrupt)  # Scratch, with a node that restarted.
-            raise Unavailable(f"{failure}: ask again") if lost else failure
-        return results  # type: ignore[return-value]
+            return job.perform(self)
+        except HypersumError as error:
+            return error
 
 
 class Nodes(Here):
-    jobs_per_core = JOBS_PER_CORE
-
     def __init__(self, cluster: "Cluster") -> None:
-        super().__init__(cluster)
-        self._cluster, self._query, self.cores = cluster, os.urandom(8).hex(), cluster.live_cores()
-        self._holders: set[str] = set()  # Of scratch.
-        self._silent: set[str] = set()
+        if not (cores := cluster.live_cores()):
+            raise Unavailable("no node that keeps captures is up: see `hypersum health`")
+        super().__init__(cluster, cores)
+        self._cluster, self._query, self._pid = cluster, os.urandom(8).hex(), os.getpid()
+        self._asked = False
         if len(self.cores) > FEW_NODES:  # Most systems start a process with room for 1,024 connections.
             resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-
-    def locate(self, segment: Segment, index: int, *, alone: bool) -> tuple[PieceSource | int, Ref | None]:
-        """Nearly all pieces can be read at once, so only a job of one has what a lost carry would need."""
-        source = source_of(segment, index, with_earlier=alone)
-        stripe, shard, *_ = next(
-            source.stored.spans(*source.stretches[-1][:2]), (source.stored.stripes[-1], 0)
-        )
-        return source, stripe.ref(shard)
 
     def read(self, ref: Ref) -> bytes:
         return self._cluster.read(ref) if ref.blob else super().read(ref)
 
-    def leaf(self, ref: Ref) -> bytes:
-        """It has one copy, and counting its piece again is quicker than waiting for its node."""
-        if (node := self.node_of(ref)) not in self.cores or node in self._silent:
-            raise Unavailable(f"node {node} doesn't answer")
-        try:
-            tile = self._cluster.read(ref, patience_s=LEAF_PATIENCE_S)
-        except Unavailable:
-            self._silent.add(node)
-            raise
-        return slice_tile(lambda at, size: tile[at : at + size], len(tile), FIRST, LAST)  # Which checks it.
+    def node_of(self, holder: str) -> str:
+        return self._cluster.node_of(holder)
 
-    def node_of(self, near: Ref | None) -> str:
-        return self._cluster.node_of(near.holders[0]) if near and near.holders else ""
-
-    def run(self, job: Job[R], near: Ref | None) -> R:
+    def ask(self, node: str, job: Runnable[R]) -> R | HypersumError:
         def take(reply: bytes) -> R | HypersumError:
-            try:
-                result = records.decode(records.decode(unwrap(reply), bytes), job.result())
-            except HypersumError as error:  # Returned, since another node would only repeat the work.
-                return error
-            for run in getattr(result, "runs", ()):
-                self._holders.update(run.data.holders if isinstance(run.data, Ref) else ())
-            if self._closed:
+            if self._closed:  # It was overtaken, or the question was abandoned, and it may have left scratch.
                 self.forget()
-            return result
+            return result_of(job, reply)
 
-        assert near
-        if isinstance(
-            result := self._cluster.run_job(near, self._query, records.encode(job), take), HypersumError
-        ):
-            raise result
-        return result
+        self.pause()
+        self._asked = True
+        try:
+            return self._send(node, job, take)
+        except Unavailable as error:  # Others have been asked too, so this isn't one node's silence.
+            return error
+
+    def _send(self, node: str, job: object, take: Callable[[bytes], R]) -> R:
+        nodes = node, *random.sample(list(self.cores), min(STAND_INS, len(self.cores)))
+        return self._cluster.run_job(Ref("a job", nodes, 0, 0), self._query, records.encode(job), take)
 
     def forget(self) -> None:
-        """A node that doesn't hear this in time deletes its scratch by itself, later."""
-
-        def tell(node: str) -> None:
+        def tell(team: dict[str, int]) -> None:
             with suppress(HypersumError):
-                near, job = Ref("scratch", (node,), 0, 0), records.encode(Forget())
-                self._cluster.run_job(near, self._query, job, unwrap, any_node=False)
+                self._send(next(iter(team)), Forget(tuple(team)), len)
 
         super().forget()
-        threads = [threading.Thread(target=tell, args=[node], daemon=True) for node in [*self._holders]]
+        if not self._asked or os.getpid() != self._pid:  # A forked child leaves the scratch to its owner.
+            return
+        threads = [threading.Thread(target=tell, args=[team], daemon=True) for team in self.teams]
         for thread in threads:
             thread.start()
         deadline_s = monotonic() + FORGET_S
@@ -213,4 +151,5 @@ class Nodes(Here):
 
 
 def open_site(source: Source) -> Here:
+    """It must be closed."""
     return Nodes(source) if isinstance(source, Clustered) else Here(source)  # type: ignore[arg-type]

@@ -1,74 +1,54 @@
-"""The matrices of some taps alone. None is stored, so the reader adds up those taps' leaves.
+"""The matrices of some taps alone. None is stored, so the nodes add up those taps' leaves.
 
-A period is added when it is first read, into a temporary file, and is checked against the receipts' packets
-and fingerprints as a round's would be.
+A period is added when it is first read, into tiles of scratch, and is checked against the receipts' packets
+and fingerprints as a round's would be. Scans then run beside those tiles, as they do beside any other.
+Scratch has one copy and lasts an hour, so a tile that is gone is made again.
 """
 
 import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from itertools import groupby, pairwise
-from typing import BinaryIO
+from contextlib import suppress
+from functools import partial
+from itertools import pairwise
+from typing import BinaryIO, Generic, TypeVar
 
-import numpy as np
 from msgspec.structs import replace
 
-from hypersum.analysis.export.workers import on_all_cores
-from hypersum.analysis.kept.conditions import Conditions
-from hypersum.analysis.kept.jobs import Chosen, Collector, Output
-from hypersum.analysis.kept.reading import Reading, Share
-from hypersum.analysis.kept.sites import open_site
-from hypersum.analysis.receipts import Receipts
+from hypersum.analysis.kept.jobs import Share
+from hypersum.analysis.kept.leaves import AddRange, Recount, Summed
+from hypersum.analysis.kept.planning import Planned, fetch_plans
+from hypersum.analysis.kept.reading import Found, Reading
+from hypersum.analysis.kept.sites import Here, open_site
 from hypersum.analysis.scan import answer
 from hypersum.analysis.selection import Selection
-from hypersum.analysis.spill import Spill
 from hypersum.analysis.threads import each
-from hypersum.capture.census import LEAF_WINDOWS, WINDOW_PACKETS
+from hypersum.analysis.view import View
 from hypersum.errors import Corrupt, InvariantError, NotFound, Unavailable
-from hypersum.matrix.add import Tile, add_tiles
-from hypersum.matrix.cells import count_packets, transpose
-from hypersum.matrix.keys import FIRST, LAST, Section
+from hypersum.matrix.add import sum_tiles
+from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.summary import merge
-from hypersum.matrix.tile import block_index, encode
-from hypersum.periods import WHOLE_DAY
+from hypersum.matrix.tile import encode
+from hypersum.periods import WHOLE_DAY, start_s
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Manifest, Page, Part, Period, TileEntry
 from hypersum.plan.receipt import Receipt, Ref
-from hypersum.plan.snapshot import expected_totals
 from hypersum.store.source import Source
 
-LEAF_PACKETS = LEAF_WINDOWS * WINDOW_PACKETS // 8
-RANGE_BLOCKS = 256  # Of the inputs, added at once: about 2 million cells.
-TILE_CELLS = 2_000_000
-Held = tuple[Ref, list[bytes]]  # A tile in the temporary file, and the first key of each of its blocks.
+T = TypeVar("T")
+
+RANGE_CELLS = 2_000_000  # Of the inputs, in one job.
+_GONE = NotFound, Unavailable, Corrupt
 
 
-class Recount(Collector, frozen=True):
-    """Tiles to stand in for leaves that are gone."""
+class _Periods(Mapping[int, T], Generic[T]):
+    """Each is made once, when it is first wanted."""
 
-    def collect(self, batches: Iterator[Chosen], output: Output) -> None:
-        packets = 0
-
-        def leaf_number(batch: Chosen) -> int:
-            nonlocal packets
-            return (packets := packets + len(batch.details)) // LEAF_PACKETS
-
-        for _, own in groupby(batches, leaf_number):
-            parts = [(section, keys.copy()) for batch in own for section, keys in batch.keys.items()]
-            chunks = [
-                count_packets(section, np.concatenate([keys for of, keys in parts if of is section]))
-                for section in sorted({section for section, _ in parts})
-            ]
-            chunks += [transpose(cells) for cells in chunks if cells.section is not Section.UNADDRESSED]
-            output.put(encode(filter(len, chunks)))
-
-
-class _Periods(Mapping[int, Period]):
-    def __init__(self, numbers: Sequence[int], make: Callable[[int], Period]) -> None:
+    def __init__(self, numbers: Sequence[int], make: Callable[[int], T]) -> None:
         self._locks, self._make = {number: threading.Lock() for number in numbers}, make
-        self._made: dict[int, Period] = {}
+        self._made: dict[int, T] = {}
 
-    def __getitem__(self, number: int) -> Period:
+    def __getitem__(self, number: int) -> T:
         with self._locks[number]:
             if number not in self._made:
                 self._made[number] = self._make(number)
@@ -87,14 +67,126 @@ class _Periods(Mapping[int, Period]):
         return self is other
 
 
+class _Sums:
+    """One attempt at a day's tiles: each hour's from its leaves, and the day's from the hours'."""
+
+    def __init__(self, view: View, site: Here, hours: Sequence[int]) -> None:
+        self._reading, self._site, self._hours = Reading(view, site=site), site, hours
+        (self._day,), self._planning = view.manifests, threading.Lock()
+        self._pieces: list[Planned] = []
+        self._totals: list[tuple[int, tuple[int, int]]] = []
+        self.periods = _Periods([*hours, WHOLE_DAY], self._checked)
+
+    def _plan(self) -> None:
+        with self._planning:
+            if not self._pieces:
+                plans = self._reading.plan(samples=True)
+                parts = [run.part(*ends) for p in plans for run in p.runs for ends in pairwise(run.marks)]
+                self._totals = [total for own in plans for total in own.totals.items()]
+                self._pieces = fetch_plans(self._site, parts)
+
+    def _checked(self, number: int) -> Summed:
+        self._plan()
+        summed = self._whole_day() if number == WHOLE_DAY else self._hour(start_s(self._day) // 3600 + number)
+        if summed.lost:
+            raise Unavailable(f"{self._day}: a node that had some of the taps' sums has failed: ask again")
+        own = [total for hour, total in self._totals if number in (hour % 24, WHOLE_DAY)]
+        expected = sum(packets for packets, _ in own), sum(fingerprint for _, fingerprint in own) % 2**64
+        if not summed.page.summary.total(False) == summed.page.summary.total(True) == expected:
+            raise InvariantError(
+                f"{self._day}: the taps' captures don't add up to their receipts: "
+                "run `hypersum verify --deep`"
+            )
+        return summed
+
+    def _whole_day(self) -> Summed:
+        hours = each(self.periods.__getitem__, self._hours, workers=len(self._hours))
+        tiles = [tile for hour in hours for tile in hour.page.tiles]
+        return self._add(tiles, [key for hour in hours for key in hour.samples])
+
+    def _hour(self, epoch_hour: int) -> Summed:
+        """A leaf has one copy, so the pieces of those that are gone are counted again."""
+        leaves = {
+            piece.stretch.share: [leaf for leaf in piece.leaves if leaf.epoch_hour == epoch_hour]
+            for piece in self._pieces
+            if epoch_hour in piece.stretch.hours
+        }
+        gone, recounted = [share for share, own in leaves.items() if not own], list[Summed]()
+        while True:
+            recounted += self._recount(gone, epoch_hour)
+            kept = [leaf for own in leaves.values() for leaf in own]
+            tiles = [TileEntry(FIRST, LAST, leaf.ref, leaf.cells) for leaf in kept]
+            tiles += (tile for one in recounted for tile in one.page.tiles)
+            samples = [*(leaf.samples for leaf in kept), *(one.samples for one in recounted)]
+            summed = self._add(tiles, [key for own in samples for key in own])
+            lost = set(summed.lost)
+            if not (gone := [share for share, own in leaves.items() if lost & {leaf.ref for leaf in own}]):
+                return summed
+            leaves |= {share: [] for share in gone}
+
+    def _recount(self, shares: Sequence[Share], epoch_hour: int) -> list[Summed]:
+        outcome, missing = self._reading.retry(shares, Recount(epoch_hour))
+        Found(outcome.selected, outcome.chosen, 0, outcome.captures, outcome.runs, missing).require_all()
+        refs = [run.data for run in outcome.runs if isinstance(run.data, Ref)]
+        sampled = self._site.everyone.run_all([AddRange([ref], FIRST, LAST) for ref in refs])
+        if any(one.lost for one in sampled):
+            raise Unavailable(f"{self._day}: a node that counted a piece again has failed: ask again")
+        return sampled
+
+    def _add(self, tiles: Sequence[TileEntry], samples: Sequence[bytes]) -> Summed:
+        step = max(1, len(samples) * RANGE_CELLS // max(1, sum(tile.cells for tile in tiles)))
+        ranges = pairwise([FIRST, *sorted(set(sorted(samples)[step::step])), LAST])
+        jobs = [AddRange([tile.ref for tile in _overlapping(tiles, *ends)], *ends) for ends in ranges]
+        parts = self._site.everyone.run_all(jobs)
+        if lost := [ref for part in parts for ref in part.lost]:
+            return Summed(lost=lost)
+        page = Page(merge([p.page.summary for p in parts]), tuple(t for p in parts for t in p.page.tiles))
+        return Summed(page, [key for part in parts for key in part.samples])
+
+
+def _overlapping(tiles: Sequence[TileEntry], lo: bytes, hi: bytes) -> list[TileEntry]:
+    return [tile for tile in tiles if tile.lo < hi and lo < tile.hi]
+
+
+class _Day:
+    """A day's tiles, which are made again when any is found to be gone."""
+
+    def __init__(self, begin: Callable[[], _Sums], site: Here) -> None:
+        self._begin, self._site, self._lock = begin, site, threading.Lock()
+        self._sums = begin()
+
+    def use(self, number: int, action: Callable[[Page], T]) -> T:
+        with suppress(*_GONE):
+            return action((sums := self._sums).periods[number].page)
+        with self._lock:
+            if self._sums is sums:
+                self._sums = self._begin()
+        return action(self._sums.periods[number].page)
+
+    def slice(self, number: int, first: TileEntry, lo: bytes, hi: bytes) -> bytes:
+        """Read a tile as it was `first` made, from those that now have its keys."""
+
+        def read(page: Page) -> bytes:
+            if first in page.tiles:
+                return self._site.slice(first.ref, lo, hi)
+            ends = max(lo, first.lo), min(hi, first.hi)
+            return encode(
+                sum_tiles([self._site.slice(t.ref, *ends) for t in _overlapping(page.tiles, *ends)], *ends)
+            )
+
+        return self.use(number, read)
+
+
 class OfTaps:
     """A `Source` whose days have only these taps' packets."""
 
     def __init__(self, source: Source, taps: tuple[str, ...]) -> None:
         self.all_taps: Source = getattr(source, "all_taps", source)
-        self._taps, self._spill = taps, Spill()
-        self._adding = threading.Lock()  # One sum at a time has the cores, which bounds memory.
-        weakref.finalize(self, self._spill.__exit__)
+        self._taps, self._site = taps, open_site(self.all_taps)
+        self._pages: dict[bytes, bytes] = {}  # By digest.
+        self._slicers: dict[Ref, Callable[[bytes, bytes], bytes]] = {}
+        self._has_lost = False
+        weakref.finalize(self, self._site.close)
 
     def days(self) -> list[DayInfo]:
         return self.all_taps.days()
@@ -103,12 +195,16 @@ class OfTaps:
         return self.narrowed(self.all_taps.manifest(day, version=version, so_far=so_far))
 
     def part(self, part: Part) -> bytes:
-        return self.all_taps.part(part) if part.ref.blob else self._spill.read(part.ref.offset, part.ref.size)
+        return self.all_taps.part(part) if part.ref.blob else self._pages[part.digest]
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
-        return self._spill.slice(ref, lo, hi)
+        return self._slicers[ref](lo, hi)
 
     def scan(self, near: Ref, request: bytes) -> bytes:
+        if near.holders and not self._has_lost:
+            with suppress(*_GONE):
+                return self.all_taps.scan(near, request)
+            self._has_lost = True  # Requests name the first tiles, and only `slice` knows their stand-ins.
         return answer(request, self.slice)
 
     def receipts(self, day: str) -> list[Receipt]:
@@ -126,27 +222,16 @@ class OfTaps:
     def narrowed(self, manifest: Manifest) -> Manifest:
         taps = {tap: seen for tap, seen in manifest.taps.items() if tap in self._taps}
         hours = sorted({hour for seen in taps.values() for hour, count in enumerate(seen.packets) if count})
-        listed: list[Receipts] = []
-        held: dict[int, list[Held]] = {}
+        view = View(self.all_taps, Selection((manifest.day,), taps=self._taps), {manifest.day: manifest})
+        day = _Day(partial(_Sums, view, self._site, hours), self._site)
 
         def make(number: int) -> Period:
-            for hour in hours if number == WHOLE_DAY else ():
-                periods[hour]
-            with self._adding:
-                listed[:] = listed or [Receipts(self.all_taps, manifest)]
-                if number == WHOLE_DAY:
-                    page, _ = self._add([tile for hour in hours for tile in held[hour]])
-                else:
-                    page, held[number] = self._add(self._leaves(manifest.day, number, listed[0]))
-            own = (receipt for receipt in listed[0].included if receipt.tap in taps)
-            summary, expected = page.summary, expected_totals(own, {})[number]
-            if not summary.total(False) == summary.total(True) == expected:
-                raise InvariantError(
-                    f"{manifest.day}: the taps' captures don't add up to their receipts: "
-                    "run `hypersum verify --deep`"
-                )
-            part = Part(self._spill.put(data := records.encode(page)), records.digest(data))
-            return Period(summary.packets, summary.cells, summary.unaddressed, part)
+            page = day.use(number, lambda page: page)
+            self._slicers.update({tile.ref: partial(day.slice, number, tile) for tile in page.tiles})
+            data = records.encode(page)
+            self._pages[digest := records.digest(data)] = data
+            part = Part(Ref("", (), 0, len(data)), digest)
+            return Period(page.summary.packets, page.summary.cells, page.summary.unaddressed, part)
 
         periods = _Periods([*hours, WHOLE_DAY] if hours else [], make)
         return replace(
@@ -157,35 +242,3 @@ class OfTaps:
             signed_off=tuple(tap for tap in manifest.signed_off if tap in self._taps),
             overlaps=tuple(overlap for overlap in manifest.overlaps if overlap.tap in self._taps),
         )
-
-    def _hold(self, tile: bytes) -> Held:
-        return self._spill.put(tile), [block.first for block in block_index(tile)]
-
-    def _leaves(self, day: str, hour: int, listed: Receipts) -> list[Held]:
-        def fetch(leaves: Sequence[Ref]) -> list[Held]:
-            try:
-                return [self._hold(site.leaf(leaf)) for leaf in leaves]
-            except (NotFound, Unavailable, Corrupt):  # A leaf has one copy.
-                return []
-
-        reading = Reading({day: listed}, Selection((day,), (hour,), taps=self._taps), Conditions())
-        with open_site(self.all_taps) as site:
-            pieces = list(reading.leaves())
-            found = each(fetch, [leaves for _, leaves in pieces])
-            gone: list[Share] = [share for (share, _), own in zip(pieces, found, strict=True) if not own]
-            (again := reading.read(site, Recount(), gone)).require_all()
-            return [*(tile for own in found for tile in own), *(self._hold(r.read(site)) for r in again.runs)]
-
-    def _add(self, inputs: Sequence[Held]) -> tuple[Page, list[Held]]:
-        def add(bounds: tuple[bytes, bytes]) -> list[Tile]:
-            slices = [self.slice(ref, *bounds) for ref, firsts in inputs if firsts and firsts[0] < bounds[1]]
-            return list(add_tiles(slices, *bounds, max_cells=TILE_CELLS, summarize=True))
-
-        cuts = sorted({key for _, firsts in inputs for key in firsts})[RANGE_BLOCKS::RANGE_BLOCKS]
-        entries, summaries, held = [], [], []
-        for tiles in on_all_cores(add, pairwise([FIRST, *cuts, LAST])):
-            for tile in tiles:
-                held.append(self._hold(tile.data))
-                entries.append(TileEntry(tile.lo, tile.hi, held[-1][0], tile.cells))
-                summaries += [tile.summary] if tile.summary else []
-        return Page(merge(summaries), tuple(entries)), held
