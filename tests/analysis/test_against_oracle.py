@@ -28,6 +28,7 @@ from hypersum.plan.receipt import Stored
 from tests.analysis import oracle
 from tests.analysis.oracle import DAYS, SCANNER, SERVER
 from tests.analysis.stores import ARP, publish, publish_with_late_files, write_captures
+from tests.kept.stale import plan_in_this_process
 
 TRAFFIC = oracle.traffic()
 TILE_CELLS = 40
@@ -235,10 +236,12 @@ def test_a_capture_whose_copies_go_after_its_receipt_was_listed(source, monkeypa
     )
     list_stale_once()
     # `packets` goes first to where the snapshot's own list says that a capture is.
-    listed = records.each_listed
-    monkeypatch.setattr(
-        records, "each_listed", lambda data: [stale if r.id == first.id else r for r in listed(data)]
-    )
+    for name in "each_listed", "listed_between":
+        listed = getattr(records, name)
+        monkeypatch.setattr(
+            records, name, lambda *a, listed=listed: [stale if r.id == first.id else r for r in listed(*a)]
+        )
+    plan_in_this_process(monkeypatch)
     evidence = write_packets(view, io.BytesIO())
     assert evidence.expected - evidence.chosen == (0 if later is first else first.packets)
 

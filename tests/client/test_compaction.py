@@ -1,6 +1,7 @@
 """Runs of appends on real nodes: they become one receipt and one upload's blobs, whatever fails meanwhile."""
 
 import shutil
+from functools import cache
 
 import pytest
 
@@ -16,6 +17,7 @@ from hypersum.plan.receipt import VOID
 from hypersum.protocol import api
 from tests.client.commands import cells_of, json_lines, run, wait_for
 from tests.client.test_live import Capture, Tap
+from tests.kept.stale import plan_in_this_process
 from tests.ops.days import end
 
 COUNTS = [100 + 10 * at for at in range(RUN_APPENDS + 2)]
@@ -64,11 +66,12 @@ def wait_for_deletion(cluster, tap, most):
     wait_for(only_kept_are_left, "the deletion of every other upload's blobs")
 
 
-def test_a_full_run_becomes_one_receipt_that_serves_every_reader(begin, tmp_path):
+def test_a_full_run_becomes_one_receipt_that_serves_every_reader(begin, tmp_path, monkeypatch):
     cluster, tap, capture = begin(3, "pcapng")
     tap.follow(capture, COUNTS[:50])
     wait_for(lambda: tap.link.call(api.GetDay(tap.day)).included == 50, "a snapshot")
     snapshot, first_page = tap.link.manifest(tap.day, so_far=True), tap.link.receipts(tap.day)
+    monkeypatch.setattr(tap.link, "part", cache(tap.link.part))  # As if it had been read before it went.
     pinned = Receipts(tap.link, snapshot)
     go_on(tap, capture, COUNTS[50:])
     wait_for_compaction(tap)
@@ -85,6 +88,7 @@ def test_a_full_run_becomes_one_receipt_that_serves_every_reader(begin, tmp_path
     assert tap.link._more_receipts(tap.day, first_page) == tap.link.receipts(tap.day)
     with pytest.raises(NotKept, match="have since been compacted"):
         pinned.use(pinned.included[7], lambda receipt: tap.link.capture(receipt).read())
+    plan_in_this_process(monkeypatch)
     view = View(tap.link, Selection((tap.day,)), {tap.day: snapshot})
     with Reading(view) as reading:  # A drill finds those packets in the compacted segment.
         found = reading.read(Group(("src",)))

@@ -3,7 +3,7 @@
 import threading
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from itertools import accumulate
@@ -14,10 +14,11 @@ from hypersum.analysis.kept.jobs import Collector, Outcome, ReadPieces, Run, Sha
 from hypersum.analysis.kept.planning import Capture, Plan, Plans, ReadPlans, Scope
 from hypersum.analysis.kept.sites import Here, open_site
 from hypersum.analysis.receipts import NotKept, Receipts
-from hypersum.analysis.selection import Filter, Rollup
+from hypersum.analysis.selection import Filter, Rollup, Selection
 from hypersum.analysis.threads import each
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.periods import start_s
+from hypersum.plan.manifest import Manifest
 from hypersum.plan.receipt import Receipt
 from hypersum.store.source import Source
 
@@ -53,30 +54,30 @@ class Found:
         return f"{next(iter(self.missing.values()))} (1 of {len(self.missing):,} such captures)"
 
 
-class Reading:
-    """One question about the captures behind a view. They are numbered by day and receipt."""
+class Kept:
+    """The captures behind a selection, numbered by day and receipt."""
 
-    def __init__(self, view: "View", conditions: Conditions | None = None, site: Here | None = None) -> None:
-        self._view, self._source, self._conditions = view, all_taps(view), conditions or Conditions()
-        self._manifests, chosen = list(view.manifests.values()), view.selection
+    def __init__(
+        self,
+        source: Source,
+        site: Here,
+        chosen: Selection,
+        manifests: Mapping[str, Manifest],
+        conditions: Conditions | None = None,
+    ) -> None:
+        self._source, self.site, self._chosen = source, site, chosen
+        self._manifests, self._conditions = list(manifests.values()), conditions or Conditions()
         self._firsts = list(accumulate((manifest.cutoff for manifest in self._manifests), initial=0))
         known = {tap for manifest in self._manifests for tap in manifest.taps}
         self.taps = sorted(known & set(chosen.taps or known))
         numbers, self._scopes = {tap: number for number, tap in enumerate(self.taps)}, list[Scope]()
-        for day in view.manifests:
+        for day in manifests:
             starts = (start_s(day) + 3600 * hour for hour in chosen.hours)
             hours = frozenset(at // 3600 for at in starts if self._conditions.overlaps(at, at + 3599))
             self._scopes.append(Scope(hours, numbers, self._conditions))
         self._plans: list[Plans] = []
         self._receipts: dict[int, Receipts] = {}
         self._listing = threading.Lock()
-        self.site = site or open_site(self._source)
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.site.close()
 
     def plan(self, *, samples: bool = False) -> list[Plans]:
         """Have the nodes that hold the lists of receipts find the pieces."""
@@ -94,11 +95,10 @@ class Reading:
                     nodes.append(min(holders, key=load.__getitem__, default=None))
                     load[nodes[-1] or ""] += 1
                 first += listed.count
-        self._plans = []
-        for plans in site.everyone.try_all(list(zip(jobs, nodes, strict=True))):
-            if isinstance(plans, HypersumError):
-                raise plans
-            self._plans.append(plans)
+        found = site.everyone.try_all(list(zip(jobs, nodes, strict=True)), until_failure=True)
+        if failure := next((plans for plans in found if isinstance(plans, HypersumError)), None):
+            raise failure
+        self._plans = [plans for plans in found if isinstance(plans, Plans)]
         return self._plans
 
     def packets(self) -> int:
@@ -108,7 +108,7 @@ class Reading:
             for m, scope in zip(self._manifests, self._scopes, strict=True)
             for hour in scope.hours
         )
-        if self._view.selection.taps:
+        if self._chosen.taps:
             return sum(m.taps[tap].packets[hour] for m, hour in periods for tap in self.taps if tap in m.taps)
         return sum(m.periods[hour].packets for m, hour in periods if hour in m.periods)
 
@@ -120,43 +120,6 @@ class Reading:
             own = one.first_s, one.name
             began[one.tap, one.file] = min(own, began.get((one.tap, one.file), own))
         return sorted(captures, key=lambda c: (c.tap, began[c.tap, c.file], c.file, c.first, c.name))
-
-    def read(self, collector: Collector) -> Found:
-        """Each node reads its own pieces. What fails is tried piece by piece, wherever it is by then."""
-        by, teams, pool = self._view.selection.filter, self.site.teams, ThreadPoolExecutor(1)
-        in_matrix = pool.submit(self._in_matrix)
-        pool.shutdown(wait=False)
-        runs = [run for plans in self.plan() for run in plans.runs]
-        jobs = [
-            ReadPlans(team, [r.part(*r.marks[at : at + 2]) for r in runs], by, self._conditions, collector)
-            for at, team in enumerate(teams)
-        ]
-        outcome = Outcome.of_all(self.site.everyone.run_all(jobs, [next(iter(team)) for team in teams]))
-        expected = in_matrix.result()
-        # A capture that can't be read doesn't matter if the others have all of the matrix's packets.
-        failed = [*outcome.failed, *(share for plans in self._plans for share in plans.strays)]
-        again, missing = self.retry(sorted(failed) if outcome.selected != expected else [], collector)
-        total = Outcome.of_all([outcome, again])
-        if expected is None:  # No matrix is stored for a tap, and each piece was checked by its leaves.
-            expected = 0 if missing else total.selected
-        elif total.selected == expected:
-            missing = {}
-        elif total.selected > expected or not missing:
-            raise InvariantError(
-                f"the captures hold {total.selected:,} selected packets and the matrix {expected:,}: "
-                "run `hypersum verify --deep`"
-            )
-        return Found(total.selected, total.chosen, expected, total.captures, total.runs, missing)
-
-    def _in_matrix(self) -> int | None:
-        if self._view.selection.filter == Filter():
-            return self.packets()
-        if self._view.selection.taps:
-            return None
-        cells, days = self._view.where(rollup=Rollup(), min_packets=1), self._view.manifests
-        hours = (tuple(sorted(hour % 24 for hour in scope.hours)) for scope in self._scopes)
-        parts = [cells.where(days=(day,), hours=own) for day, own in zip(days, hours, strict=True) if own]
-        return sum(each(lambda part: part.totals().packets, parts))
 
     def retry(self, shares: Sequence[Share], collector: Collector) -> tuple[Outcome, dict[int, str]]:
         """Read pieces one by one, as the catalog now has them. Also say why any capture is gone."""
@@ -174,7 +137,7 @@ class Reading:
 
     def _read_alone(self, share: Share, collector: Collector) -> list[Outcome]:
         def read(current: Receipt) -> list[Outcome]:
-            outcomes, by = [], self._view.selection.filter
+            outcomes, by = [], self._chosen.filter
             for piece in self._scopes[day].pieces(
                 share, receipt.tap, current.segment, self.site.node_of, alone=True
             ):
@@ -200,6 +163,57 @@ class Reading:
         except HypersumError as error:
             origin = receipt.segment.origin
             raise error if origin in str(error) else type(error)(f"{origin}: {error}") from None
+
+
+class Reading(Kept):
+    """One question about a view's packets."""
+
+    def __init__(self, view: "View", conditions: Conditions | None = None) -> None:
+        source, self._view = all_taps(view), view
+        super().__init__(source, open_site(source), view.selection, view.manifests, conditions)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.site.close()
+
+    def read(self, collector: Collector) -> Found:
+        """Each node reads its own pieces. What fails is tried piece by piece, wherever it is by then."""
+        by, teams, pool = self._chosen.filter, self.site.teams, ThreadPoolExecutor(1)
+        in_matrix = pool.submit(self._in_matrix)
+        pool.shutdown(wait=False)
+        runs = [run for plans in self.plan() for run in plans.runs]
+        jobs = [
+            ReadPlans(team, [r.part(*r.marks[at : at + 2]) for r in runs], by, self._conditions, collector)
+            for at, team in enumerate(teams)
+        ]
+        outcome = Outcome.of_all(self.site.everyone.run_all(jobs, [next(iter(team)) for team in teams]))
+        expected = in_matrix.result()
+        # A capture that can't be read doesn't matter if the others have all of the matrix's packets.
+        failed = [*outcome.failed, *(share for plans in self._plans for share in plans.strays)]
+        again, missing = self.retry(sorted(failed) if outcome.selected != expected else [], collector)
+        total = Outcome.of_all([outcome, again])
+        if expected is None:  # No matrix is stored for a tap, and each piece was checked by its leaves.
+            expected = 0 if missing else total.selected
+        elif total.selected == expected:
+            missing = {}
+        elif total.selected > expected or not missing:
+            raise InvariantError(
+                f"the captures hold {total.selected:,} selected packets and the matrix {expected:,}: "
+                "run `hypersum verify --deep`"
+            )
+        return Found(total.selected, total.chosen, expected, total.captures, total.runs, missing)
+
+    def _in_matrix(self) -> int | None:
+        if self._chosen.filter == Filter():
+            return self.packets()
+        if self._chosen.taps:
+            return None
+        cells, days = self._view.where(rollup=Rollup(), min_packets=1), self._view.manifests
+        hours = (tuple(sorted(hour % 24 for hour in scope.hours)) for scope in self._scopes)
+        parts = [cells.where(days=(day,), hours=own) for day, own in zip(days, hours, strict=True) if own]
+        return sum(each(lambda part: part.totals().packets, parts))
 
 
 def all_taps(view: "View") -> Source:

@@ -18,12 +18,11 @@ from msgspec.structs import replace
 from hypersum.analysis.kept.jobs import Share
 from hypersum.analysis.kept.leaves import AddRange, Recount, Summed
 from hypersum.analysis.kept.planning import Planned, fetch_plans
-from hypersum.analysis.kept.reading import Found, Reading
+from hypersum.analysis.kept.reading import Found, Kept
 from hypersum.analysis.kept.sites import Here, open_site
 from hypersum.analysis.scan import answer
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.threads import each
-from hypersum.analysis.view import View
 from hypersum.errors import Corrupt, InvariantError, NotFound, Unavailable
 from hypersum.matrix.add import sum_tiles
 from hypersum.matrix.keys import FIRST, LAST
@@ -70,9 +69,9 @@ class _Periods(Mapping[int, T], Generic[T]):
 class _Sums:
     """One attempt at a day's tiles: each hour's from its leaves, and the day's from the hours'."""
 
-    def __init__(self, view: View, site: Here, hours: Sequence[int]) -> None:
-        self._reading, self._site, self._hours = Reading(view, site=site), site, hours
-        (self._day,), self._planning = view.manifests, threading.Lock()
+    def __init__(self, kept: Kept, day: str, hours: Sequence[int]) -> None:
+        self._kept, self._site, self._day, self._hours = kept, kept.site, day, hours
+        self._planning = threading.Lock()
         self._pieces: list[Planned] = []
         self._totals: list[tuple[int, tuple[int, int]]] = []
         self.periods = _Periods([*hours, WHOLE_DAY], self._checked)
@@ -80,7 +79,7 @@ class _Sums:
     def _plan(self) -> None:
         with self._planning:
             if not self._pieces:
-                plans = self._reading.plan(samples=True)
+                plans = self._kept.plan(samples=True)
                 parts = [run.part(*ends) for p in plans for run in p.runs for ends in pairwise(run.marks)]
                 self._totals = [total for own in plans for total in own.totals.items()]
                 self._pieces = fetch_plans(self._site, parts)
@@ -125,7 +124,7 @@ class _Sums:
             leaves |= {share: [] for share in gone}
 
     def _recount(self, shares: Sequence[Share], epoch_hour: int) -> list[Summed]:
-        outcome, missing = self._reading.retry(shares, Recount(epoch_hour))
+        outcome, missing = self._kept.retry(shares, Recount(epoch_hour))
         Found(outcome.selected, outcome.chosen, 0, outcome.captures, outcome.runs, missing).require_all()
         refs = [run.data for run in outcome.runs if isinstance(run.data, Ref)]
         sampled = self._site.everyone.run_all([AddRange([ref], FIRST, LAST) for ref in refs])
@@ -222,8 +221,9 @@ class OfTaps:
     def narrowed(self, manifest: Manifest) -> Manifest:
         taps = {tap: seen for tap, seen in manifest.taps.items() if tap in self._taps}
         hours = sorted({hour for seen in taps.values() for hour, count in enumerate(seen.packets) if count})
-        view = View(self.all_taps, Selection((manifest.day,), taps=self._taps), {manifest.day: manifest})
-        day = _Day(partial(_Sums, view, self._site, hours), self._site)
+        chosen = Selection((manifest.day,), taps=self._taps)
+        kept = Kept(self.all_taps, self._site, chosen, {manifest.day: manifest})
+        day = _Day(partial(_Sums, kept, manifest.day, hours), self._site)
 
         def make(number: int) -> Period:
             page = day.use(number, lambda page: page)
