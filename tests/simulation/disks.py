@@ -71,6 +71,7 @@ class _Payload(io.BytesIO):
         super().__init__(data)
         self.size = len(data)
         self.at = lambda offset, size: data[offset : offset + size]
+        self.direct = lambda offset, size: memoryview(self.at(offset, size))
         self.recorded_trailer = lambda: trailer(checksum)
 
 
@@ -85,6 +86,8 @@ class _Draft:
     def write(self, data):
         self._data += bytes(data)
         self.size = len(self._data)
+
+    write_direct = write
 
     def read(self, offset, size):
         return self._data[offset : offset + size]

@@ -161,8 +161,8 @@ class Content:
         return self._carry
 
     def _plain(self) -> Iterator[Chunk]:
-        if first := self.source.take():
-            yield first
+        if self.source.peek(1):
+            yield from self.source.take_read()
             for chunk in self.buffers.fill(self.source.stream.readinto):
                 self.source.offset += len(chunk)
                 yield chunk

@@ -40,12 +40,15 @@ class Input:
         self.last = last
         self._data = memoryview(held)
         self._at = 0
+        self._ahead: Chunk = b""  # Read, but not yet in `_data`.
 
     def peek(self, size: int) -> memoryview:
         """The next `size` bytes or more. There are fewer only at the end."""
         if (have := len(self._data) - self._at) < size:
             parts: list[Chunk] = [self._data[self._at :]] if have else []
-            while have < size and (data := self.stream.read(READ_BYTES)):
+            spare = bool(have)  # Then only what is missing is copied, to join it to the rest.
+            while have < size and (data := self._ahead or memoryview(self.stream.read(READ_BYTES))):
+                data, self._ahead = (data[: size - have], data[size - have :]) if spare else (data, b"")
                 parts.append(data)
                 have += len(data)
             self._data, self._at = memoryview(parts[0] if len(parts) == 1 else b"".join(parts)), 0
@@ -61,6 +64,13 @@ class Input:
         self._at += len(data)
         self.offset += len(data)
         return data
+
+    def take_read(self) -> Iterator[Chunk]:
+        """All that has been read from the stream, after which the caller may read on by itself."""
+        while (data := self.take()) and self._ahead:
+            yield data
+        if data:
+            yield data
 
     def unread(self, data: Chunk) -> None:
         """Give back the last bytes that were taken."""

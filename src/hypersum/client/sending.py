@@ -7,6 +7,7 @@ packets of that day is still being written or copied.
 
 import os
 import stat
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, suppress
@@ -23,6 +24,7 @@ from hypersum.capture.files import find_captures
 from hypersum.client import tapfiles
 from hypersum.client.bodies import file_body, stream_body
 from hypersum.client.cluster import UPLOAD_PATIENCE_S, Cluster
+from hypersum.client.progress import is_small
 from hypersum.client.tapfiles import Stamp
 from hypersum.client.transport import Untrusted
 from hypersum.client.unfinished import Unfinished, survey
@@ -31,6 +33,9 @@ from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 
 JOBS = 8
+# Large files whose pieces are on their way. Later ones wait, so that their places are chosen when they are
+# needed. With eight at once, some nodes had queues of 40 shards while others idled (journal/backlog.md).
+LARGE_AT_ONCE = 2
 STILL_S = 2.0  # Where the kernel won't say who writes a file, it must stay unchanged this long.
 STDIN = Path("-")
 
@@ -73,15 +78,20 @@ class Sender:
         """
         outages: list[Unavailable | Untrusted] = []
         denials: dict[str, Denied] = {}
+        large = threading.Semaphore(LARGE_AT_ONCE)
 
         def attempt(path: Path) -> Outcome | None:
             tap = self.tap_of(path)
-            try:
-                return None if outages or tap in denials else self._upload(path, tap)
-            except (Unavailable, Untrusted) as error:
-                outages.append(error)
-            except Denied as error:
-                denials[tap] = error
+            with ExitStack() as turn:
+                with suppress(OSError):  # Opening it will say why.
+                    if not is_small(path.stat().st_size):
+                        turn.enter_context(large)
+                try:
+                    return None if outages or tap in denials else self._upload(path, tap, turn.close)
+                except (Unavailable, Untrusted) as error:
+                    outages.append(error)
+                except Denied as error:
+                    denials[tap] = error
             return None
 
         unsent = 0
@@ -98,13 +108,15 @@ class Sender:
         self.cluster.call(api.SignOff(tap, day), busy_s=self.timeout_s)
         self.on_note(f"{tap} has signed off {day}")
 
-    def _upload(self, path: Path, tap: str) -> Outcome:
+    def _upload(self, path: Path, tap: str, on_all_sent: Callable[[], None]) -> Outcome:
         counted, stamp, say_once = 0, None, cache(self.on_note)
 
         def on_sent(total: int) -> None:
             nonlocal counted
             self.on_bytes(total - counted)
             counted = total
+            if stamp and total >= stamp.size:
+                on_all_sent()
 
         try:
             with ExitStack() as stack:

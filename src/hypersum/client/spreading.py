@@ -116,8 +116,10 @@ class Spreading:
         self._opening = self._opening or self._open_if_due(now_s)
         leased = bool(progress.upload) and self._renewed_s > -inf  # Saved progress may be out of date.
         window = range(len(progress.runs))[progress.settled :][: OPEN_RUNS * leased]
+        alone = self.link.sending <= {self}  # In a backlog, parity that waited would leave its nodes idle.
         puts = sorted(
-            (put for at in window for put in self._puts(progress.runs[at])), key=lambda put: put.rank
+            (put for at in window for put in self._puts(progress.runs[at])),
+            key=lambda put: put.rank[not alone :],
         )
         self.link.sending.add(self) if puts else self.link.sending.discard(self)
         self._sending = [put for put in puts if put in self._sending]

@@ -8,6 +8,7 @@ from math import inf
 from time import monotonic
 from typing import NamedTuple
 
+from hypersum.control.loads import Loads
 from hypersum.control.speeds import STALLING, slowness
 from hypersum.control.term import Term
 from hypersum.errors import Busy, DiskFull
@@ -24,6 +25,7 @@ CHOICES = 8  # Groups to compare. Looking at all would cost nodes times stripes.
 # Work, in units of receiving one shard.
 PIECE_WORK, CODING_WORK, CONTROL_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 3.0, 0.5, 10.0, 100.0
 IDLE_UPLOADS = 1.5  # Nodes that are at work on fewer, for each core, have time to make parity.
+IDLE_WORK = 10.0  # Unless they have been given more than this, as at the start of a backlog.
 
 
 class _Choice(NamedTuple):
@@ -40,7 +42,7 @@ class _Choice(NamedTuple):
 class Slots:
     def __init__(self, term: Term) -> None:
         self._term, self._state = term, term.state
-        self._work: dict[int, Counter[str]] = {}  # What each node was given, by the step that it is due in.
+        self._loads, self._step = Loads(), 0
         self._slowness, self._timed_s = dict[str, float](), -inf
         self._usual: dict[str, tuple[int, Placement]] = {}  # By tap, with the step at which it lapses.
         self._missed, self._absent_zones = (0, 0, 0), frozenset[str]()
@@ -92,22 +94,22 @@ class Slots:
         if monotonic() - self._timed_s > STEP_S:
             self._slowness, self._timed_s = slowness(state.reports), monotonic()
             self._usual = {tap: usual for tap, usual in self._usual.items() if usual[0] >= step}
-            self._work = {due: work for due, work in self._work.items() if due >= step - 1}
+            self._loads.forget_before(step)
+        self._step = step
         return step
 
-    def _add_work(self, member: Member, step: int, work: float) -> None:
-        for due, share in (step - 1, 0.5), (step, 1), (step + 1, 0.5):
-            self._work.setdefault(due, Counter())[member.id] += share * work / member.cores  # type: ignore[assignment]
+    def _add_work(self, member: Member, step: int, work: float, is_shard: bool = False) -> None:
+        self._loads.add(member.id, step, work / member.cores, is_shard=is_shard)
 
     def _uploads(self, member: Member) -> float:
         return len(self._state.reports[member.id].uploads) / member.cores
 
     def _load(self, member: Member, step: int) -> float:
-        """What it reports stands for the work that has taken longer than planned."""
         state = self._state
         suspect = member.id in state.quiet or self._slowness.get(member.id, 1) > STALLING
-        planned = self._work[step][member.id] if step in self._work else 0
-        busy = planned + self._uploads(member) + member.control * CONTROL_WORK + suspect * SUSPECT_WORK
+        overdue = self._loads.overdue(member.id, state.reports[member.id], self._step)
+        busy = self._loads.planned(member.id, step) + max(overdue, self._uploads(member))
+        busy += member.control * CONTROL_WORK + suspect * SUSPECT_WORK
         # A whole file waits for each piece's walk, so slow machines are better given the parity.
         return (busy + PIECE_WORK) * self._slowness.get(member.id, 1)
 
@@ -155,10 +157,11 @@ class Slots:
         members = layout.slots(group_of(choice.chosen))
         held, chosen = 1 if choice.copied else pieces, choice.chosen
         idle = not choice.copied and sum(self._uploads(members[s]) for s in chosen) < IDLE_UPLOADS * SHARDS
+        idle &= choice.work < IDLE_WORK
         if idle:  # It may be asked for the parity.
             self._add_work(members[chosen[DATA_SHARDS]], step + 1, CODING_WORK)
         for index, slot in enumerate(chosen):
-            self._add_work(members[slot], step, PIECE_WORK if index < held else 1)
+            self._add_work(members[slot], step, PIECE_WORK if index < held else 1, not choice.copied)
         spares = [slot for slot in choice.usable if slot not in chosen]
         limit = layout.zone_limit(len(chosen), striped=not choice.copied)
         yield Placement(held, _targets(chosen, members), _targets(spares, members), limit, idle)

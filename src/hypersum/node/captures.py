@@ -2,25 +2,28 @@
 
 import asyncio
 import io
-from collections.abc import AsyncGenerator, AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
 from functools import partial
-from typing import BinaryIO
+from typing import Any, BinaryIO, cast
 
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node.storage import Storage, receive
 from hypersum.plan.receipt import Stored, Stripe
 from hypersum.protocol import stripes
 from hypersum.protocol.api import Member
-from hypersum.store.blobs import CHUNK_BYTES, Draft, Payload, trailer
+from hypersum.protocol.uploads import MAX_SHARD_BYTES
+from hypersum.store.blobs import CHUNK_BYTES, DIRECT_BYTES, Draft, Payload, trailer
 from hypersum.work.site import all_of
 
-EVICT_BYTES = 2**19
+EARLY_LOADS = 2  # Pieces that are in memory while they wait for their carries.
+VIEW_BYTES = 2**21  # A decoder's Python runs once for each.
 
 
 class Captures:
     def __init__(self, storage: Storage) -> None:
         self._storage, self._blobs, self._follower = storage, storage.blobs, storage.follower
+        self._early = 0
 
     def open_local(self, blob: str, checksum: bytes, size: int) -> Payload:
         """This blocks."""
@@ -31,11 +34,25 @@ class Captures:
             raise Corrupt(f"{blob} is not the blob that its record names")
         return payload
 
-    def evict(self, blob: str, size: int, after_s: float = 0) -> None:
+    def evict(self, blob: str, size: int) -> None:
         """On a virtual machine, writing shards to fresh pages cost more than decompressing them."""
-        if size >= EVICT_BYTES:
-            loop = asyncio.get_running_loop()
-            loop.call_later(after_s, loop.run_in_executor, None, self._blobs.evict, blob)
+        if size >= DIRECT_BYTES:
+            asyncio.get_running_loop().run_in_executor(None, self._blobs.evict, blob)
+
+    async def piece_after(
+        self, carry: Awaitable[bytes | None], blob: str, checksum: bytes, size: int
+    ) -> tuple[BinaryIO, bytes | None]:
+        """Return a shard of this disk, and its carry. If few others wait, it is read while that comes."""
+        load = partial(self._blobs.load, blob, checksum, size)
+        if self._early >= EARLY_LOADS:
+            return _Loaded.stream(load), await carry
+        self._early += 1
+        try:
+            both: list[Any] = [asyncio.to_thread(load), carry]
+            data, came = await all_of(both)
+            return _Loaded.stream(lambda: data), came
+        finally:
+            self._early -= 1
 
     async def chunks_from(self, source: Member, blob: str) -> AsyncGenerator[bytes, None]:
         """Yield another node's blob, and then its trailer."""
@@ -49,7 +66,7 @@ class Captures:
 
     async def _copy(self, stack: AsyncExitStack, stripe: Stripe, index: int) -> Payload:
         """Return a shard as some node has it. NotFound means that all who might have been asked."""
-        ref, checksum = stripe.ref(index), stripe.checksums[index if len(stripe.sizes) > 1 else 0]
+        ref, checksum = stripe.ref(index), _checksum(stripe, index)
         with suppress(NotFound, Corrupt):
             return stack.enter_context(await asyncio.to_thread(self.open_local, ref.blob, checksum, ref.size))
         failure: HypersumError = NotFound(f"no node has {ref.blob}")
@@ -106,11 +123,7 @@ class Captures:
     @asynccontextmanager
     async def open_shard(self, stripe: Stripe, index: int) -> AsyncIterator[Payload]:
         """Raises NotFound if it is gone for good, and Unavailable if it may yet come back."""
-        shape = len(stripe.sizes), len(stripe.holders), len(stripe.checksums)
-        if shape != (stripes.DATA_SHARDS, stripes.SHARDS, stripes.SHARDS) and not (
-            shape[0] == 1 and all(shape)
-        ):
-            raise HypersumError(f"{stripe.blob[:80]} is not described as a receipt would")
+        _require_shape(stripe)
         async with AsyncExitStack() as stack:
             payload = None
             if len(stripe.sizes) > 1 and self._is_away(stripe, index):
@@ -138,6 +151,57 @@ class Captures:
             yield io.BufferedReader(run)
         finally:
             await run.abandon()
+
+    @asynccontextmanager
+    async def load(self, stored: Stored, offset: int, size: int) -> AsyncIterator[BinaryIO]:
+        """The same for a caller that reads it all, and has room for a whole piece."""
+        data, spans = None, list(stored.spans(offset, size))
+        if len(spans) == 1 and size <= MAX_SHARD_BYTES:
+            [(stripe, index, *_)] = spans
+            _require_shape(stripe)
+            with suppress(NotFound, Corrupt):
+                if (ref := stripe.ref(index)).size == size:
+                    data = await asyncio.to_thread(self._blobs.load, ref.blob, _checksum(stripe, index), size)
+        if data is not None:
+            yield _Loaded.stream(lambda: data)
+        else:
+            async with self.open(stored, offset, size) as stream:
+                yield stream
+
+
+def _require_shape(stripe: Stripe) -> None:
+    shape = len(stripe.sizes), len(stripe.holders), len(stripe.checksums)
+    if shape != (stripes.DATA_SHARDS, stripes.SHARDS, stripes.SHARDS) and not (shape[0] == 1 and all(shape)):
+        raise HypersumError(f"{stripe.blob[:80]} is not described as a receipt would")
+
+
+def _checksum(stripe: Stripe, index: int) -> bytes:
+    return stripe.checksums[index if len(stripe.sizes) > 1 else 0]
+
+
+class _Loaded:
+    """Bytes in memory, as a stream that lends them without a copy. The first read calls `load`."""
+
+    def __init__(self, load: Callable[[], memoryview]) -> None:
+        self._load = load
+        self._rest: memoryview | None = None
+
+    @classmethod
+    def stream(cls, load: Callable[[], memoryview]) -> BinaryIO:
+        return cast(BinaryIO, cls(load))
+
+    def _take(self, size: int) -> memoryview:
+        rest = self._load() if self._rest is None else self._rest
+        self._rest = rest[size:]
+        return rest[:size]
+
+    def read(self, _: int) -> memoryview:
+        return self._take(VIEW_BYTES)
+
+    def readinto(self, buffer: memoryview) -> int:
+        data = self._take(len(buffer))
+        buffer[: len(data)] = data
+        return len(data)
 
 
 class _Run(io.RawIOBase):

@@ -21,8 +21,9 @@ from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node import assembly
 from hypersum.node.captures import Captures
 from hypersum.node.counting import Counting
+from hypersum.node.receiving import SENDER_SILENCE_S, WRITE_BYTES
 from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
-from hypersum.node.shards import SENDER_SILENCE_S, WRITE_BYTES, Shards
+from hypersum.node.shards import Shards
 from hypersum.node.storage import Storage
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import CAPTURES, Ack, Parent, Piece, Segment, Stored, pack

@@ -74,14 +74,20 @@ class NodePieces:
         return members[:TRIES] or [self._follower.me]
 
     @asynccontextmanager
-    async def open(self, source: PieceSource) -> AsyncIterator[tuple[BinaryIO, bytes | None]]:
-        """Yield a piece's bytes, which any thread but the event loop's may read, and its carry."""
+    async def open(
+        self, source: PieceSource, *, whole: bool = False
+    ) -> AsyncIterator[tuple[BinaryIO, bytes | None]]:
+        """Yield a piece's bytes, which any thread but the event loop's may read, and its carry.
+
+        With `whole` they may all be read into memory at once, which is cheaper.
+        """
         # A reader may have written the source, and native code trusts the state in a carry.
         if not all(is_carry(ref) for *_, ref in source.stretches if ref):
             raise HypersumError("a job names a carry that belongs to no capture")
         carry = asyncio.ensure_future(self._carry(source))
         try:
-            async with self._captures.open(source.stored, *source.stretches[-1][:2]) as stream:
+            opening = self._captures.load if whole else self._captures.open
+            async with opening(source.stored, *source.stretches[-1][:2]) as stream:
                 yield stream, await carry
         finally:
             if not carry.cancel() and not carry.cancelled():
@@ -109,12 +115,10 @@ class NodePieces:
 
     async def on_count_stored(self, call: CountStored) -> Piece | None:
         with suppress(NotFound, Corrupt, Unavailable, Refused, OSError):
-            async with self.open(source := call.source) as (stream, carry):
+            async with self.open(source := call.source, whole=True) as (stream, carry):
                 counted = await self._counting.count(
                     stream, carry, call.prefix, last=source.last, skip=call.skip
                 )
-            ref, _ = self._holder(source)
-            self._captures.evict(ref.blob, ref.size)
             return Piece(0, 0, *counted)
         return None
 

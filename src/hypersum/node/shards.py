@@ -5,7 +5,6 @@ processes, and a slow sender holds no more than a connection and a draft.
 """
 
 import asyncio
-import io
 import logging
 import time
 from collections import Counter
@@ -20,6 +19,7 @@ from hypersum.native import _loops
 from hypersum.node.captures import Captures
 from hypersum.node.carries import Carries, commit_once
 from hypersum.node.counting import Counting
+from hypersum.node.receiving import write_shard
 from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
 from hypersum.node.storage import Storage
 from hypersum.periods import day_of
@@ -34,9 +34,6 @@ from hypersum.work.site import all_of
 
 log = logging.getLogger(__name__)
 
-SENDER_SILENCE_S = 60.0
-WRITE_BYTES = 2**20
-UNCOUNTED_CACHED_S, COUNTED_CACHED_S = 10.0, 1.0  # Another node may yet fetch it, for the parity.
 PARITY_JOBS = 3  # Each holds two shards in memory.
 
 
@@ -45,6 +42,7 @@ class Shards:
         self._storage, self._captures, self._counting, self._seals = storage, captures, counting, seals
         self._blobs, self._follower = storage.blobs, storage.follower
         self.carries = Carries(storage, counting)
+        self.kept = 0  # Shards of stripes, since this process started.
         self._calls: Counter[Ticket] = Counter()
         self._coding = asyncio.Semaphore(PARITY_JOBS)
 
@@ -70,36 +68,24 @@ class Shards:
         if head.node != me.id:
             raise Unavailable(f"{me.address} is now node {me.id}")
         self._storage.require_room()
-        with self.working_on(head.ticket) as ticket, self._blobs.draft(head.size) as draft:
+        with self.working_on(head.ticket) as ticket, self._blobs.draft() as draft:
             sketch = Sketch(self._seals.sketch_seed(ticket.upload)) if head.pieces > 1 else None
-            blob, batch, size = head.blob(ticket.upload), list[Bytes](), 0
-
-            def write() -> None:
-                for chunk in batch:
-                    draft.write(memoryview(chunk))
-                    if sketch:
-                        sketch.update(chunk)
-                batch.clear()
+            blob, size = head.blob(ticket.upload), head.size
+            rest = await write_shard(draft, sketch, chunks, size, self._counting.moving)
 
             def commit() -> bytes:
-                write()
+                draft.write(rest)
                 commit_once(self._blobs, draft, blob)
+                if sketch:
+                    sketch.update(rest)
                 return sketch.finish() if sketch else b""
 
-            async with asyncio.timeout(SENDER_SILENCE_S) as silence:
-                async for chunk in chunks:
-                    batch.append(chunk)
-                    if (size := size + len(chunk)) > head.size:
-                        break
-                    if size - draft.size >= WRITE_BYTES:
-                        async with self._counting.moving():
-                            await asyncio.to_thread(write)
-                    silence.reschedule(asyncio.get_running_loop().time() + SENDER_SILENCE_S)
-            if size != head.size:
-                raise HypersumError(f"{blob} doesn't have the {head.size:,} bytes that were announced")
+            if draft.size + len(rest) != size:
+                raise HypersumError(f"{blob} doesn't have the {size:,} bytes that were announced")
             times.append(time.time())
             sums = await asyncio.to_thread(commit)
-            self._captures.evict(blob, size, UNCOUNTED_CACHED_S * (head.index < head.pieces))
+            self._captures.evict(blob, len(rest))
+            self.kept += head.pieces > 1
             _trace("kept", blob, times, "received_s", "synced_s", size=size)
             return self._seals.seal(
                 Kept(blob, me.id, me.disk, size, draft.checksum, sums, times[0]), ticket.upload
@@ -144,17 +130,16 @@ class Shards:
             if not made.done():
                 made.set_result(carry)
 
+        async def earlier() -> bytes | None:
+            return await self.carries.wait_for(upload, call.index) if call.index else first_carry(call.parent)
+
         async def count() -> tuple[bytes | None, Piece]:
-            opening = asyncio.to_thread(self._captures.open_local, kept.blob, kept.checksum, kept.size)
-            with io.BufferedReader(await opening) as stream:
-                carry = first_carry(call.parent)
-                if call.index:
-                    carry = await self.carries.wait_for(upload, call.index)
-                times.append(time.time())
-                work: list[Any] = [walk(stream, carry)]
-                if call.index and carry:
-                    work.append(asyncio.shield(self.carries.keep(upload, call.index, carry)))
-                counted, *ref = await all_of(work)
+            stream, carry = await self._captures.piece_after(earlier(), kept.blob, kept.checksum, kept.size)
+            times.append(time.time())
+            work: list[Any] = [walk(stream, carry)]
+            if call.index and carry:
+                work.append(asyncio.shield(self.carries.keep(upload, call.index, carry)))
+            counted, *ref = await all_of(work)
             return carry, Piece(0, kept.size, *counted, *ref)
 
         async def walk(stream: BinaryIO, carry: bytes | None) -> tuple[PieceCensus, tuple[LeafEntry, ...]]:
@@ -176,7 +161,6 @@ class Shards:
         (carry, piece), passed = await all_of(both)
         if self._seals.open(call.ticket, Ticket).tap != COMPACTION:  # No round will add those.
             self._counting.on_leaves(piece.leaves)
-        self._captures.evict(kept.blob, kept.size, COUNTED_CACHED_S)
         if piece.carry:
             self._captures.evict(piece.carry.blob, piece.carry.size)
         _trace("counted", kept.blob, times, "carry_came_s", "done_s", **trace)

@@ -104,6 +104,7 @@ class NodeReport(Struct, frozen=True):
     settings: Settings | None = None  # On a control node, what its cluster.toml says for the whole cluster.
     etcd_waiting: bool = False  # It has an etcd member, which isn't serving.
     etcd_members: int = 0  # How many its settings name, if it has one of them.
+    shards: int = 0  # Those of stripes that it has stored since it started.
 
 
 class Roster(Struct, frozen=True):

@@ -169,6 +169,7 @@ class Node:
             free_bytes=free_bytes,
             full=spare_bytes < 0,
             uploads=self.ingest.shards.under_way(),
+            shards=self.ingest.shards.kept,
             damaged=self.blobs.damaged,
             certificate_expires_s=self.identity.expires_s,
             memory_bytes=used.ru_maxrss * 1024,

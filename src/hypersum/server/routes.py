@@ -18,14 +18,15 @@ from hypersum.node.storage import receive
 from hypersum.node.transport import PROTOCOL_HEADER, STAYS_POOLED, as_error, keep_alive, peer_route, respond
 from hypersum.periods import parse_day
 from hypersum.plan import records
-from hypersum.plan.receipt import Ref, Stored
+from hypersum.plan.receipt import CAPTURES, Ref, Stored
 from hypersum.protocol import api, uploads
 from hypersum.protocol.messages import PROTOCOL, PassCarry, Read, ReserveFrom
 from hypersum.server import metrics
 from hypersum.server.jobs import Jobs
 from hypersum.server.node import Node
-from hypersum.server.replies import Replies
+from hypersum.server.replies import ReadAt, Replies
 from hypersum.server.requests import decode_call, unless_stripped
+from hypersum.store.blobs import folder_of
 from hypersum.store.source import Scanner
 from hypersum.work.gathering import recounts_of, require_same
 
@@ -177,9 +178,10 @@ class Routes:
             trailer, response = payload.recorded_trailer(), web.StreamResponse()
             response.content_length = max(0, payload.size) + len(trailer)
             await response.prepare(request)
-            for _ in range(0, payload.size, SEND_BYTES):
+            read: ReadAt = payload.direct if folder_of(blob) == CAPTURES else payload.at
+            for offset in range(0, payload.size, SEND_BYTES):
                 async with self._node.counting.moving():
-                    chunk = await asyncio.to_thread(payload.read, SEND_BYTES)
+                    chunk = await asyncio.to_thread(read, offset, SEND_BYTES)
                 await response.write(chunk)
             await response.write_eof(trailer)
         return response

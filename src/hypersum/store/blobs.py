@@ -21,11 +21,13 @@ from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.matrix.tile import slice_tile
 from hypersum.plan.receipt import CAPTURES, Ref
 from hypersum.store import durable
+from hypersum.store.direct import aligned, bypassing_cache
 
 MAGIC = b"hsblob01"
 TRAILER_BYTES = 16 + len(MAGIC)
 CHUNK_BYTES = 2**18
 SYNC_BYTES = 2**24
+DIRECT_BYTES = 2**19  # Smaller blobs go through the page cache.
 DRAFT_SUFFIX = ".hypersum-draft"  # The root may be a folder of the user's, with drafts of their own.
 PARTIAL = "partial"  # Starts the part of a blob that has one copy, and lasts only for its round.
 SECTION_EPOCHS = 4096  # Half an hour of an idle cluster's commits.
@@ -100,6 +102,15 @@ class Draft:
                 )
         self.size += len(data)
 
+    def write_direct(self, blocks: memoryview) -> None:
+        """Write `aligned` memory past the page cache. No `write` may come before it."""
+        with bypassing_cache(descriptor := self._file.fileno()):
+            done = 0
+            while done < len(blocks):
+                done += os.pwrite(descriptor, blocks[done:], self.size + done)
+        self._hash.update(blocks)
+        self.size = self._file.seek(self.size + done)
+
     def read(self, offset: int, size: int) -> bytes:
         return os.pread(self._file.fileno(), max(0, min(size, self.size - offset)), offset)
 
@@ -143,6 +154,14 @@ class Payload(io.RawIOBase):
 
     def at(self, offset: int, size: int) -> bytes:
         return os.pread(self._file.fileno(), max(0, min(size, self.size - offset)), offset)
+
+    def direct(self, offset: int, size: int) -> memoryview:
+        """The same as `at`, but past the page cache. The offset must be aligned."""
+        if self.size < DIRECT_BYTES:
+            return memoryview(self.at(offset, size))
+        room = aligned(size := max(0, min(size, self.size - offset)))
+        with bypassing_cache(descriptor := self._file.fileno()):
+            return room[: min(size, os.preadv(descriptor, [room], offset))]
 
     def recorded_trailer(self) -> bytes:
         return os.pread(self._file.fileno(), TRAILER_BYTES, max(0, self.size))
@@ -228,6 +247,19 @@ class Blobs:
     def read(self, ref: Ref) -> bytes:
         with self.open(ref.blob) as payload:
             return payload.at(ref.offset, ref.size)
+
+    def load(self, name: str, checksum: bytes, size: int) -> memoryview:
+        """Return a whole payload, which must be the one described. It is read once, past the page cache."""
+        with self.open(name) as payload:
+            try:
+                data = payload.direct(0, size)
+                if payload.size == size and xxhash.xxh3_128_digest(data) == checksum:
+                    return data
+            except OSError:
+                self.verify(name)
+                raise
+        self.verify(name)
+        raise Corrupt(f"{name} is not the blob that its record names")
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         """Return the blocks of a tile that may hold keys in [lo, hi), or raise Corrupt."""

@@ -1,0 +1,52 @@
+"""How much work each node has been given and hasn't yet done. Time goes in steps, and work in shards."""
+
+from collections import defaultdict, deque
+from dataclasses import dataclass, field
+
+from hypersum.protocol.api import NodeReport
+
+LAPSE_STEPS = 50  # A shard that is this late has probably gone elsewhere.
+
+
+@dataclass
+class _Queue:
+    owed: deque[tuple[int, float]] = field(default_factory=deque)  # Each shard's step and work.
+    report: NodeReport | None = None  # The last that was taken into account.
+    step: int = 0
+    overdue: float = 0
+
+
+class Loads:
+    def __init__(self) -> None:
+        self._planned: dict[int, dict[str, float]] = {}  # By the step that it is due in, and by node.
+        self._queues = defaultdict[str, _Queue](_Queue)
+
+    def add(self, node: str, step: int, work: float, *, is_shard: bool = False) -> None:
+        """A shard of a stripe is owed until its node reports one more."""
+        for due, share in (step - 1, 0.5), (step, 1), (step + 1, 0.5):
+            planned = self._planned.setdefault(due, {})
+            planned[node] = planned.get(node, 0) + share * work
+        if is_shard:
+            self._queues[node].owed.append((step, work))
+
+    def forget_before(self, step: int) -> None:
+        self._planned = {due: work for due, work in self._planned.items() if due >= step - 1}
+
+    def planned(self, node: str, step: int) -> float:
+        return self._planned[step].get(node, 0) if step in self._planned else 0
+
+    def overdue(self, node: str, report: NodeReport, step: int) -> float:
+        """Return the work that should have been done by now. In a backlog that is nearly all of it.
+
+        A node's uploads don't show it, since a sender's later shards wait for its earlier ones.
+        """
+        queue = self._queues[node]
+        if queue.report is not report or queue.step != step:
+            owed, done = queue.owed, max(0, report.shards - (queue.report or report).shards)
+            lapsed = step - (LAPSE_STEPS if report.uploads else LAPSE_STEPS // 5)
+            while owed and (done > 0 or owed[0][0] < lapsed):
+                owed.popleft()
+                done -= 1
+            queue.report, queue.step = report, step
+            queue.overdue = sum(work for due, work in owed if due < step)
+        return queue.overdue
