@@ -1,6 +1,7 @@
 """A stored carry is a decoder's state, so only one that a node of this release has made is ever used."""
 
 import gzip
+import json
 from pathlib import Path
 
 import pytest
@@ -19,6 +20,11 @@ from tests.upload.test_cluster import capture, files
 pytestmark = pytest.mark.usefixtures("small_pieces")
 
 
+def events(cluster, message):
+    lines = (line for node in cluster.nodes for line in Path(node.log).read_text().splitlines())
+    return [json.loads(line) for line in lines if f'"message":"{message}"' in line]
+
+
 def test_a_carry_of_another_inflater_is_not_resumed(day, monkeypatch):
     made = count_pieces(gzip.compress(capture(day)[0]), [2**18])[1].carry
     assert carry.can_resume(made)
@@ -30,7 +36,8 @@ def test_a_day_is_rebuilt_though_its_carries_are_of_an_earlier_counting_rule(nin
     plain, cells = capture(day, 20_000)
     client.upload("tap", "name", plain)
     client.publish(day, 120)
-    paths = files(nine, f"captures/{client.receipts(day)[0].segment.upload}.carry-*")
+    upload = client.receipts(day)[0].segment.upload
+    paths = files(nine, f"captures/{upload}.carry-*")
     assert paths
     for path in paths:
         data = bytearray(path.read_bytes()[:-TRAILER_BYTES])
@@ -39,6 +46,8 @@ def test_a_day_is_rebuilt_though_its_carries_are_of_an_earlier_counting_rule(nin
         Blobs(path.parents[2]).put(f"captures/{path.name}", bytes(data))
     assert client.rebuild(day, 30).version == 2
     assert cells_of(nine.client_file, day) == cells
+    remade = [event["blob"] for event in events(nine, "remade a carry") if upload in event["blob"]]
+    assert len(remade) == len(set(remade)) == len(paths)  # Each piece but the last was walked once for it.
 
 
 @pytest.mark.parametrize("blob", ["scratch/0-{}.partial-0", "captures/0-{}.piece-0"])

@@ -1,6 +1,7 @@
 """Read stored pieces again, where they lie: for a comparison, a rebuild or `verify --deep`."""
 
 import asyncio
+import logging
 import random
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
@@ -13,15 +14,16 @@ from msgspec.structs import replace
 
 from hypersum.capture.carry import can_resume
 from hypersum.capture.pieces import identities
-from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
+from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Refused, Unavailable
 from hypersum.node.captures import Captures
 from hypersum.node.carries import is_carry
 from hypersum.node.counting import Counting
 from hypersum.node.relay import ask_each
-from hypersum.node.storage import Storage
+from hypersum.node.storage import MAX_READ_BYTES, Storage
 from hypersum.node.transport import first_answer
-from hypersum.plan.receipt import Piece, Recount, Ref, Segment, Stored
-from hypersum.protocol.api import Member
+from hypersum.plan import records
+from hypersum.plan.receipt import CAPTURES, Piece, Recount, Ref, Segment, Stored
+from hypersum.protocol.api import Call, Member
 from hypersum.protocol.jobs import source_of
 from hypersum.protocol.messages import (
     CountPieces,
@@ -31,11 +33,14 @@ from hypersum.protocol.messages import (
     HelpCount,
     PieceSource,
     Read,
+    RemakeCarry,
 )
+from hypersum.store.blobs import PARTIAL, owner_of
 from hypersum.store.pacing import paced
 from hypersum.work.pieces import first_carry
 
 T = TypeVar("T")
+log = logging.getLogger(__name__)
 
 ASK_S = 0.3  # How often a busy neighbour is offered a piece.
 FETCH_FACTOR = 2  # Fetching and counting a piece takes about this many times as long as counting it.
@@ -53,6 +58,8 @@ class NodePieces:
         # A core counts one piece while the next is read. The other threads are left for uploads.
         self._turns = asyncio.Semaphore(self._follower.me.cores + 1)
         self._jobs = 0
+        self._remaking: dict[str, asyncio.Future[bytes]] = {}
+        self._walks = asyncio.Semaphore(self._follower.me.cores)  # Those that make a carry again.
 
     def _is_absent(self, member: Member) -> bool:
         return member.id in self._follower.down or member.id in self._follower.quiet
@@ -81,9 +88,7 @@ class NodePieces:
 
         With `whole` they may all be read into memory at once, which is cheaper.
         """
-        # A reader may have written the source, and native code trusts the state in a carry.
-        if not all(is_carry(ref) for *_, ref in source.stretches if ref):
-            raise HypersumError("a job names a carry that belongs to no capture")
+        _require_carries(source)
         carry = asyncio.ensure_future(self._carry(source))
         try:
             opening = self._captures.load if whole else self._captures.open
@@ -94,24 +99,44 @@ class NodePieces:
                 carry.exception()  # The piece's own failure is the one to report.
 
     async def _carry(self, source: PieceSource) -> bytes | None:
-        """A carry that is lost or of another release is made again, from the last good one before it."""
-        carry = first_carry(source.parent)
-        for at, (_, _, ref) in reversed(list(enumerate(source.stretches))):
-            if ref and (member := self._follower.layout.member(ref.holders[0])):
-                with suppress(NotFound, Corrupt, Unavailable):
-                    if not self._is_absent(member):
-                        stored = await self._follower.peers.call(member.endpoint, Read(ref, verified=True))
-                        if can_resume(stored):
-                            carry = stored
-                            break
-            if not at and not source.from_start:
-                raise Unavailable("the piece's carry can't be read")
-        for offset, size, _ in source.stretches[at:-1]:
-            made: list[bytes] = []
-            async with self._captures.open(source.stored, offset, size) as stream:
-                await self._counting.count(stream, carry, None, last=False, skip=2**62, on_carry=made.append)
-            carry = made[0]
-        return carry
+        """A carry that is lost or of another release is made again, by the node of the piece before."""
+        *earlier, (_, _, ref) = source.stretches
+        if ref and (member := self._follower.layout.member(ref.holders[0])) and not self._is_absent(member):
+            with suppress(NotFound, Corrupt, Unavailable):
+                stored = await self._follower.peers.call(member.endpoint, Read(ref, verified=True))
+                if can_resume(stored):
+                    return stored
+        if earlier:
+            call = RemakeCarry(replace(source, stretches=tuple(earlier), last=False))
+            return await self._ask_holder(call, call.source)
+        if not source.from_start:
+            raise Unavailable("the piece's carry can't be read")
+        return first_carry(source.parent)
+
+    async def _ask_holder(self, call: Call[T], source: PieceSource) -> T:
+        attempts = (partial(self._follower.peers.call, m.endpoint, call) for m in self.nodes_for(source))
+        return await first_answer(attempts, patience_s=None)
+
+    async def on_remake_carry(self, call: RemakeCarry) -> bytes:
+        """Each piece is walked once, however many later ones ask. So the work outlasts a caller."""
+        if (blob := _remade_name(call.source)) not in self._remaking:
+            self._remaking[blob] = asyncio.ensure_future(self._remake(call.source, blob))
+            self._remaking[blob].add_done_callback(lambda _: self._remaking.pop(blob))
+        return await asyncio.shield(self._remaking[blob])
+
+    async def _remake(self, source: PieceSource, blob: str) -> bytes:
+        with suppress(NotFound, Corrupt):
+            kept = await self._storage.on_read(Read(Ref(blob, (), 0, MAX_READ_BYTES), verified=True))
+            if can_resume(kept):
+                return kept
+        _require_carries(source)
+        carry, made = await self._carry(source), list[bytes]()
+        async with self._walks, self._captures.load(source.stored, *source.stretches[-1][:2]) as stream:
+            await self._counting.count(stream, carry, None, last=False, skip=2**62, on_carry=made.append)
+        log.info("remade a carry", extra={"fields": {"blob": blob}})
+        with suppress(OSError, DiskFull):
+            await asyncio.to_thread(self._storage.put_local, blob, made[0], synced=False)
+        return made[0]
 
     async def on_count_stored(self, call: CountStored) -> Piece | None:
         with suppress(NotFound, Corrupt, Unavailable, Refused, OSError):
@@ -146,7 +171,7 @@ class NodePieces:
     async def on_count_pieces(self, call: CountPieces) -> list[Piece | None]:
         """Idle neighbours take the last jobs, so that a slow or crowded node doesn't set a rebuild's time."""
         follower, helped, progressed_s = self._follower, dict[int, Piece | None](), monotonic()
-        pace_s = 0.0  # From one piece to the next, lately.
+        began_s, pace_s = monotonic(), 0.0  # The pace is from one piece to the next, lately.
         few = (FETCH_FACTOR + 1) * (follower.me.cores + 1)  # Those under way, and as many as a fetch takes.
 
         async def count(job: CountStored) -> Piece | None:
@@ -179,6 +204,8 @@ class NodePieces:
         seeking = [asyncio.ensure_future(seek_help(member)) for member in others]
         try:
             await asyncio.wait(own)
+            fields = {"pieces": len(own), "helped": len(helped), "seconds": round(monotonic() - began_s, 3)}
+            log.info("recounted", extra={"fields": fields})
             return [helped[at] if task.cancelled() else task.result() for at, task in enumerate(own)]
         finally:
             for task in (*own, *seeking):
@@ -215,9 +242,8 @@ class NodePieces:
             )
 
     async def identities(self, segment: Segment, index: int, after: Sequence[int]) -> list[bytes]:
-        call = FindIdentities(source := source_of(segment, index), tuple(after))
-        attempts = (partial(self._follower.peers.call, m.endpoint, call) for m in self.nodes_for(source))
-        return await first_answer(attempts, patience_s=None)
+        call = FindIdentities(source_of(segment, index), tuple(after))
+        return await self._ask_holder(call, call.source)
 
     async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:
         assert segment.stored
@@ -250,6 +276,24 @@ class NodePieces:
             yield from (
                 (node, stripe.shard(index)) for index, nodes in enumerate(homes) for node in nodes or [""]
             )
+
+
+def _require_carries(source: PieceSource) -> None:
+    """A reader may have written the source, and native code trusts the state in a carry."""
+    if not all(is_carry(ref) for *_, ref in source.stretches if ref):
+        raise HypersumError("a job names a carry that belongs to no capture")
+
+
+def _remade_name(source: PieceSource) -> str:
+    """Name a piece's last state by all that it is made from. No record names it, so an audit deletes it."""
+    ends = [(size, ref) for _, size, ref in source.stretches]
+    start, (offset, size, _) = source.stretches[0][0], source.stretches[-1]
+    spans = list(source.stored.spans(start, offset + size - start))
+    if not spans:
+        raise HypersumError("a job names a piece that is in no stripe")
+    made_from = spans, [at - start for at, *_ in source.stretches], ends, source.from_start, source.parent
+    digest = records.digest(records.encode(made_from)).hex()[:32]
+    return f"{CAPTURES}/{owner_of(spans[-1][0].blob)}.{PARTIAL}-{digest}"
 
 
 def _same_packets(new: Piece, old: Piece) -> bool:

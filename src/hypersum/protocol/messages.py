@@ -158,6 +158,12 @@ class CountStored(Call[Piece | None], frozen=True):
     skip: int
 
 
+class RemakeCarry(Call[bytes], frozen=True):
+    """Return the carry with which a piece ends, since the next piece's own is lost or can't be used."""
+
+    source: PieceSource
+
+
 class HelpCount(Call[Piece | None], frozen=True):
     """The same for another node's piece, but only if this one has a core to spare."""
 
