@@ -55,7 +55,7 @@ def cases(store, day, out):
         print(f"{name}: {host}, in {count:,} packets", file=sys.stderr)
         yield f"drill-{name}", f"drill {day} --either {host} --by proto,dport --json", sums_to(count)
         line = f"packets {day} --either {host} --out {out}/{name}.pcapng"
-        yield f"packets-{name}", line, lambda _, note, count=count: note.startswith(f"{count:,} packets")
+        yield f"packets-{name}", line, lambda _, note, count=count: f"\n{count:,} packets" in f"\n{note}"
     yield "drill-ports", f"drill {day} --by proto,dport --json", sums_to(total)
     for name, by, measure in ("sources", "src", "src-packets"), ("links", "src,dst", "links"):
         expected = [each.value for each in whole.top(measure, 5)]

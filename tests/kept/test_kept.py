@@ -11,7 +11,7 @@ from ipaddress import ip_address, ip_network
 import pytest
 
 import hypersum
-from hypersum.analysis.kept import groups, jobs, packets, reading, shapes, sites, spans, tap, windows
+from hypersum.analysis.kept import drill, groups, jobs, packets, reading, shapes, sites, spans, tap, windows
 from hypersum.analysis.store import open_source
 from hypersum.build import build
 from hypersum.client.chain import Chain
@@ -99,6 +99,7 @@ def test_a_large_result_is_added_by_a_tree(store, monkeypatch):
     monkeypatch.setattr(groups, "MERGE_RUNS", 3)
     monkeypatch.setattr(groups, "MERGE_BYTES", 200_000)
     monkeypatch.setattr(jobs, "INLINE_BYTES", 0)
+    monkeypatch.setattr(drill, "FETCHED_BYTES", 0)
     assert read(store, f"drill {DAY} --by {ALL_FIELDS}") == whole
     assert read(store, f"drill {DAY} --by {ALL_FIELDS} -n 1000") == whole[:1000]
     wait_for(lambda: not list(store.parent.glob("nodes/*/blobs/scratch/*")), "the end of the scratch")

@@ -48,6 +48,14 @@ class Labels:
         bits = prefix_length(first, last)
         return None if bits is None else self.find(first, bits)
 
+    def added_to_columns(self, columns: dict[str, list[Any]]) -> dict[str, list[Any]]:
+        labelled = {}
+        for name, values in columns.items():
+            labelled[name] = values
+            if self and name in LABEL_FIELDS:
+                labelled[LABEL_FIELDS[name]] = list(map(self.of, values))
+        return labelled
+
     def added_to(self, report: object) -> Any:
         """Return a report as lists and dictionaries, with a label after each field in LABEL_FIELDS."""
 

@@ -4,6 +4,7 @@ import math
 import signal
 import sys
 from collections.abc import Iterable, Sequence
+from itertools import repeat
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -74,13 +75,18 @@ def print_json_list(batches: Iterable[Sequence[object]]) -> None:
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Print aligned columns, never cut or wrapped. Numbers get separators and go to the right."""
-    values = list(rows)
-    lines = [list(headers), *([_cell(value) for value in row] for row in values)]
-    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
-    right = [any(type(row[i]) in (int, float) for row in values) for i in range(len(headers))]
-    for line in lines:
-        cells = (c.rjust(w) if r else c.ljust(w) for c, w, r in zip(line, widths, right, strict=True))
-        print("  ".join(cells).rstrip())
+    print_columns(headers, list(zip(*rows, strict=True)) or [()] * len(headers))
+
+
+def print_columns(headers: Sequence[str], columns: Sequence[Sequence[object]]) -> None:
+    aligned = []
+    for header, values in zip(headers, columns, strict=True):
+        kinds = set(map(type, values))
+        plain = kinds == {str} and "".join(map(str, values)).isprintable()
+        cells = [header, *map(str if plain else "{:,}".format if kinds == {int} else _cell, values)]
+        align = str.rjust if kinds & {int, float} else str.ljust
+        aligned.append(map(align, cells, repeat(max(map(len, cells)))))
+    print("\n".join(map(str.rstrip, map("  ".join, zip(*aligned, strict=True)))))
 
 
 def _cell(value: object) -> str:

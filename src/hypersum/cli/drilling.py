@@ -1,15 +1,13 @@
 """Commands that read the kept captures: drill and packets."""
 
-from itertools import islice
 from typing import Annotated, Literal
 
 import typer
 
-from hypersum.cli.common import Json, count_text, note, output_path, print_json_list
-from hypersum.cli.selection import SUM_OPTIONS, Choice, LabelFiles, open_labels, print_rows, selects
+from hypersum.cli.common import Json, count_text, note, output_path, print_columns, print_json_list
+from hypersum.cli.selection import SUM_OPTIONS, Choice, LabelFiles, open_labels, selects
 from hypersum.errors import NotFound
 
-TABLE_ROWS = 10_000  # A longer result is printed in several tables, so that it is never all in memory.
 Protocols = Annotated[
     list[str] | None,
     typer.Option("--proto", metavar="NAME|N", help="Only these IP protocols, as in tcp,udp."),
@@ -49,17 +47,14 @@ def drill(
     fields, names, view = drilling.parse_fields(by), open_labels(labels), choice.open()
     conditions = Conditions.parse(view.selection.days, proto=proto, port=port, start=start, end=end)
     with drilling.drill(view, fields, conditions, sort, n) as found:
-        batches = iter(lambda: list(islice(found.rows, TABLE_ROWS)), [])
+        batches = (names.added_to_columns(columns) for columns in found.batches)
         if as_json:
-            print_json_list(names.added_to(batch) if names else batch for batch in batches)
-            return
-        for batch in batches if found.count else [[]]:
-            for port_name in {"sport", "dport"} & set(fields):  # A port has no thousands.
-                batch = [
-                    row | {port_name: None if row[port_name] is None else str(row[port_name])}
-                    for row in batch
-                ]
-            print_rows(batch, [*fields, *drilling.VALUES], names, as_json=False)
+            return print_json_list(map(drilling.as_rows, batches))
+        for columns in batches if found.count else [{name: [] for name in (*fields, *drilling.VALUES)}]:
+            for name in {"sport", "dport"} & set(fields):  # A port has no thousands.
+                columns[name] = [None if port is None else str(port) for port in columns[name]]
+            headers = sorted(columns, key=lambda name: name.endswith("label"))
+            print_columns(headers, [columns[name] for name in headers])
     if n and n < found.count:
         note(f"the largest {n:,} of {found.count:,} rows, which have {found.packets:,} packets in all")
 

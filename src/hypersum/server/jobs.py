@@ -60,7 +60,7 @@ class _Site:
         self._turn_ends_s = 0.0
         self._room_bytes: int | None = None
         self.turn = AsyncExitStack()
-        self.abandoned = False
+        self.abandoned = self._forgets = False
         self._kept: list[str] = []
 
     def run(self, run_job: JobRunner, job: bytes) -> bytes:
@@ -76,7 +76,7 @@ class _Site:
         return asyncio.run_coroutine_threadsafe(work, self._loop).result()
 
     def _require_reader(self) -> None:
-        if self.abandoned:
+        if self.abandoned and not self._forgets:
             raise Unavailable("the reader has gone")
 
     def core(self) -> threading.Semaphore:
@@ -153,8 +153,9 @@ class _Site:
         return Ref(blob, (me,), 0, len(data))
 
     def forget(self) -> None:
+        self._forgets = True  # It may yet have to tell others.
         for site in [*self._jobs.sites]:
-            site.abandoned |= site.query == self.query and site is not self
+            site.abandoned |= site.query == self.query
         for blob in self._storage.blobs.inventory(SCRATCH):
             if blob.startswith(self._prefix):
                 self._storage.blobs.delete(blob)

@@ -77,10 +77,6 @@ def second_text(second: int) -> str:
     return (datetime(1970, 1, 1) + timedelta(seconds=second)).isoformat()
 
 
-def time_text(time_us: int) -> str:
-    return f"{second_text(time_us // 10**6)}.{time_us % 10**6:06}Z"
-
-
 def _words(items: Items) -> list[str]:
     listed = [] if items is None else [items] if isinstance(items, str | int) else items
     return [word.strip().lower() for item in listed for word in str(item).split(",")]

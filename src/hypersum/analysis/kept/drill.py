@@ -1,17 +1,18 @@
 """Count the kept captures again, by address, port, protocol, tap or time."""
 
-import heapq
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from itertools import islice, pairwise
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
+from hypersum.analysis.export import text
 from hypersum.analysis.kept import groups
-from hypersum.analysis.kept.conditions import PROTOCOLS, Conditions, second_text, time_text
+from hypersum.analysis.kept.conditions import PROTOCOLS, Conditions
 from hypersum.analysis.kept.groups import (
     FIELDS,
     RANKED_WORDS,
@@ -26,22 +27,38 @@ from hypersum.analysis.kept.groups import (
 from hypersum.analysis.kept.jobs import Run
 from hypersum.analysis.kept.reading import Reading, twice_if_need_be
 from hypersum.analysis.kept.sites import Here
-from hypersum.analysis.notation import address_text
+from hypersum.analysis.rows import column_of, row_of
+from hypersum.analysis.threads import each
 from hypersum.analysis.view import View
 from hypersum.capture.cursor import TRANSPORT_MASK, TRANSPORT_SHIFTS
 from hypersum.errors import HypersumError, InvariantError
+from hypersum.matrix.cells import Words
 from hypersum.matrix.keys import Section, reason_text
 
 VALUES = ("packets", "bytes", "first", "last")
 FETCHED_BYTES = 64 << 20  # Of ranked rows that wait to be merged.
+BATCH_ROWS = 10_000
 _ROW_BYTES = 8 * RANKED_WORDS
+_RANKED = f"S{_ROW_BYTES}"  # With big-endian words, rows sort as strings do.
+_PROTOCOL_NAMES = np.array([None, *(PROTOCOLS.get(number, str(number)) for number in range(256))])
+
+
+Columns = dict[str, list[Any]]
 
 
 @dataclass(frozen=True)
 class Drilled:
-    rows: Iterator[dict[str, Any]]  # Largest first.
+    batches: Iterator[Columns]  # Of rows, largest first. None is empty.
     count: int  # Of all rows, with those that `top` leaves out.
     packets: int
+
+    @property
+    def rows(self) -> Iterator[dict[str, Any]]:
+        return (row for columns in self.batches for row in as_rows(columns))
+
+
+def as_rows(columns: Columns) -> list[dict[str, Any]]:
+    return [dict(zip(columns, values, strict=False)) for values in zip(*columns.values(), strict=True)]
 
 
 def parse_fields(items: str | Iterable[str]) -> tuple[Field, ...]:
@@ -73,10 +90,8 @@ def drill(
 
     with Reading(view, conditions) as reading:
         ranked = twice_if_need_be(work)
-        runs = [run for part in ranked for run in part.runs]
-        step = min(max(FETCHED_BYTES // _ROW_BYTES // (len(runs) or 1), 64), 1 << 14)
-        rows = islice(heapq.merge(*(_fetched(reading.site, run, step) for run in runs)), top)
-        named = map(_namer(group, reading.taps), rows)
+        merged = _merged(reading.site, [run for part in ranked for run in part.runs], top)
+        named = (_named(rows, group, reading.taps) for rows in merged)
         yield Drilled(named, sum(part.rows for part in ranked), sum(part.packets for part in ranked))
 
 
@@ -118,44 +133,59 @@ def _batches(runs: Sequence[Run]) -> list[tuple[Run, ...]]:
     return list(map(tuple, batches))
 
 
-def _fetched(site: Here, run: Run, step: int) -> Iterator[list[int]]:
-    for at in range(0, run.size, step * _ROW_BYTES):
-        data = run.part(at, at + step * _ROW_BYTES).read(site)
-        yield from map(np.ndarray.tolist, np.frombuffer(data, np.uint64).reshape(-1, RANKED_WORDS))
+def _merged(site: Here, runs: Sequence[Run], top: int | None) -> Iterator[Words]:
+    """Merge runs of ranked rows, holding a stretch of each."""
+    step = min(max(FETCHED_BYTES // _ROW_BYTES // (len(runs) or 1) // 2, 64), BATCH_ROWS) * _ROW_BYTES
+    held, fetched, left = [np.empty(0, _RANKED)] * len(runs), [0] * len(runs), top
+
+    def top_up(at: int) -> None:
+        data = runs[at].part(fetched[at], fetched[at] + step).read(site)
+        more = np.frombuffer(data, np.uint64).astype(">u8").view(_RANKED)
+        held[at], fetched[at] = np.concatenate([held[at], more]), fetched[at] + len(data)
+
+    while left != 0:
+        each(top_up, [at for at, run in enumerate(runs) if fetched[at] < run.size and held[at].nbytes < step])
+        if not any(map(len, held)):
+            return
+        # No row that is still to be fetched comes before the least of these.
+        lasts = [own[-1] for own, run, size in zip(held, runs, fetched, strict=True) if size < run.size]
+        ends = [own.searchsorted(edge, "right") for edge in [min(lasts)] for own in held] if lasts else []
+        parts = [np.split(own, [end]) for own, end in zip(held, ends or map(len, held), strict=True)]
+        ready, held[:] = np.concatenate([part[0] for part in parts]), [part[1] for part in parts]
+        ready.sort(kind="stable")
+        rows = ready[:left].view(">u8").astype(np.uint64).reshape(-1, RANKED_WORDS)
+        yield from (rows[at : at + BATCH_ROWS] for at in range(0, len(rows), BATCH_ROWS))
+        left = left and left - len(rows)
 
 
-def _namer(group: Group, taps: Sequence[str]) -> Callable[[list[int]], dict[str, Any]]:
-    fields = [(name, _reader(name, group, taps)) for name in group.by]
-
-    def named(row: list[int]) -> dict[str, Any]:
-        found: dict[str, Any] = {name: read(row) for name, read in fields}
-        found.update(packets=row[8], bytes=row[9], first=time_text(row[10]), last=time_text(row[11]))
-        return found
-
-    return named
+def _named(rows: Words, group: Group, taps: Sequence[str]) -> Columns:
+    columns: Columns = {name: _field(name, rows, group, taps) for name in group.by}
+    packets, sizes, firsts, lasts = rows[:, -4:].T
+    times = (np.datetime_as_string(own.astype("M8[us]"), timezone="UTC").tolist() for own in (firsts, lasts))
+    return columns | dict(zip(VALUES, [packets.tolist(), sizes.tolist(), *times], strict=True))
 
 
-def _reader(name: Field, group: Group, taps: Sequence[str]) -> Callable[[list[int]], str | int | None]:
-    """Return what reads one field from a ranked row."""
-
-    def transport(row: list[int]) -> str | int | None:
-        value = (row[7] >> TRANSPORT_SHIFTS[name] & TRANSPORT_MASK) - 1
-        return None if value < 0 else PROTOCOLS.get(value, str(value)) if name == "proto" else value
-
-    def address(row: list[int]) -> str:
-        if row[1] == ipv4:
-            return address_text((row[2] >> 32 * is_src & 0xFFFFFFFF).to_bytes(4), lengths.v4)
-        if row[1]:
-            high, low = row[2:4] if is_src else row[4:6]
-            return address_text((high << 64 | low).to_bytes(16), lengths.v6)
-        return "unaddressed" if is_src else reason_text(row[2])
-
+def _field(name: Field, rows: Words, group: Group, taps: Sequence[str]) -> list[Any]:
+    """Read one field from ranked rows."""
     if name in TRANSPORT_SHIFTS:
-        return transport
+        names = _PROTOCOL_NAMES if name == "proto" else _port_names()
+        return list(names[rows[:, 7] >> TRANSPORT_SHIFTS[name] & TRANSPORT_MASK])
     if name == "tap":
-        return lambda row: taps[row[6] >> TAP_SHIFT]
+        return [taps[number] for number in (rows[:, 6] >> TAP_SHIFT).tolist()]
     if name in ("hour", "minute"):
-        end = len("2027-01-04T14" if name == "hour" else "2027-01-04T14:03")
-        return lambda row: second_text(row[6] % (1 << TAP_SHIFT) * 60)[:end]
-    is_src, lengths, ipv4 = name == "src", group.rollup.rows(name == "dst"), int(Section.SRC4)
-    return address
+        minutes = (rows[:, 6] % (1 << TAP_SHIFT)).astype("M8[m]")
+        return list(np.datetime_as_string(minutes, "h" if name == "hour" else "m").tolist())
+    found = np.empty(len(rows), object)
+    for section in map(Section, np.unique(rows[:, 1]).tolist()):
+        keys = rows[own := rows[:, 1] == int(section), 2 : 2 + section.words]
+        if section is Section.UNADDRESSED:
+            found[own] = "unaddressed" if name == "src" else list(map(reason_text, keys[:, 0].tolist()))
+        else:
+            addresses, bits = (row_of if name == "src" else column_of)(keys), group.rollup.bits(section)
+            found[own] = text.to_list(text.prefix_text(addresses, bits[name == "dst"]))
+    return list(found)
+
+
+@cache
+def _port_names() -> NDArray[np.object_]:
+    return np.array([None, *range(1 << 16)])

@@ -86,16 +86,14 @@ class Team:
 
 
 class Forget(Job[None], frozen=True):
-    """End a query on this node, or on these. One that doesn't hear it deletes its scratch later."""
+    """End a query on this node, and on these. One that doesn't hear it deletes its scratch later."""
 
     computes: ClassVar[bool] = False
     nodes: tuple[str, ...] = ()
 
     def run(self, site: JobSite) -> None:
-        if self.nodes:
-            each(partial(_tell, site), self.nodes, workers=min(len(self.nodes), MAX_REQUESTS))
-        else:
-            site.forget()
+        site.forget()
+        each(partial(_tell, site), self.nodes, workers=min(len(self.nodes), MAX_REQUESTS))
 
 
 def _tell(site: JobSite, node: str) -> None:
