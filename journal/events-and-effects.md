@@ -24,5 +24,5 @@ The days stay in `store/index.py`, whose changes are single steps over pure valu
 
 ## A wrong guess
 
-The alarm "the catalog has gone backwards" was first made an effect like any other line of the log. Two of 180 simulated schedules then raised it falsely.
+The alarm "the catalog has gone backwards" was first made an effect like any other line of the log. Two of 200 simulated schedules then raised it falsely.
 A coordinator that has been replaced also sees nodes that are ahead of it, and only its next commit tells it which case it is in. So that line is logged after the commit.
