@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum import periods
+from hypersum.control import reading
 from hypersum.control.rounds import Rounds
 from hypersum.protocol import api
 from hypersum.store.blobs import Blobs, owner_of
-from hypersum.work.round import read_contents
 from tests.faults.captures import record
 from tests.placement.disks import at_risk, kept_captures, promised, spread, until, until_exact, until_safe
 from tests.placement.site import STRIPED, capture, day_after, run
@@ -336,7 +336,9 @@ def test_drains_and_expiry_go_on_while_a_node_keeps_rebooting(tmp_path):
 
         await asyncio.sleep(15)
         rebooting = asyncio.ensure_future(reboot())
-        with patch("hypersum.control.reading.read_contents", wraps=read_contents) as reads:
+        with patch.object(
+            reading._Pages, "manifest", autospec=True, side_effect=reading._Pages.manifest
+        ) as reads:
             await site.drain(machines[8], patience_s=60)
             await no_captures_are_left(site, 150)
         assert reads.call_count == 0

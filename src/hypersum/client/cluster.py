@@ -21,7 +21,8 @@ from msgspec.structs import replace
 
 from hypersum.client.bodies import Body, FileSource
 from hypersum.client.download import Download
-from hypersum.client.race import Ask, Race, Sign, Suspects
+from hypersum.client.link import MAX_STRETCH
+from hypersum.client.race import HANDSHAKE_SILENCE_S, Ask, Race, Sign, Suspects
 from hypersum.client.transport import Failure, Transport
 from hypersum.client.upload import Upload
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable, from_status
@@ -32,6 +33,7 @@ from hypersum.plan.manifest import DayInfo, Manifest, Part
 from hypersum.plan.receipt import VOID, Ack, Parent, Receipt, Ref, Stored
 from hypersum.protocol import api
 from hypersum.protocol.config import ClientConfig, load
+from hypersum.protocol.uploads import OpenUpload
 
 if TYPE_CHECKING:
     from hypersum.protocol.placement import Layout
@@ -116,10 +118,13 @@ class Cluster:
             return cast(T, self._recount(call))
         # Repeating a slow call is harmless, but would only add to what makes it slow.
         slow = call.role == "admin" and not isinstance(call, api.Publish)
-        route = call.route()
+        stretch, route = self._transport.link.lease_stretch if via else 1, call.route()
+        first_lease = isinstance(call, OpenUpload) and not via
         reply = Race(route.rpartition("/")[2], self._asker(route, _encode(call)), self._suspects).run(
             lambda _: [*via, *self._addresses],
-            silence_s=SLOW_SILENCE_S if slow else CALL_SILENCE_S,
+            silence_s=SLOW_SILENCE_S if slow else CALL_SILENCE_S * stretch,
+            # All senders may start together, and each should then cost the control nodes one handshake.
+            handshake_s=HANDSHAKE_SILENCE_S * (MAX_STRETCH if first_lease else stretch),
             patience_s=patience_s or self._patience_s,
             busy_s=busy_s,
         )

@@ -10,7 +10,7 @@ STREAMS = 8  # Shards on their way at once, from all files together. A busy node
 # A shard takes about ten round trips to connect and to reach full speed, so a far sender needs more.
 ROUND_TRIP_A_STREAM_S, MAX_STREAMS = 0.01, 20
 SILENCE_S, MAX_SILENCE_S = 1.25, 15.0  # A node that is at work says so twice a second.
-REST_FACTOR, MAX_REST_S = 3, 5.0  # So at most a quarter of the senders are in the coordinator's queue.
+PROMPT_LEASE_S, MAX_STRETCH, FORGET_STRETCH = 0.25, 4.0, 0.9
 GAP_FACTOR, FORGET_GAP_S = 2.0, 20.0
 
 
@@ -21,8 +21,8 @@ class Link:
     round_trip_s: float = 0  # The least that any connection has had.
     sending: set[object] = field(default_factory=set)  # The uploads that have shards to send.
     via: dict[str, str] = field(default_factory=dict)  # The addresses of the nodes to ask for leases, by id.
-    lease_took_s: float = 0
     heard_s: float = 0  # When any node last sent anything.
+    lease_stretch: float = 1  # Of the waits for those. If they are busy, asking others too makes all busier.
     _gap: tuple[float, float] = 0, 0  # The longest recent silence, and when it was.
 
     def streams(self, nearby: int | None = None) -> int:
@@ -37,11 +37,9 @@ class Link:
         if len(via) < 2 and targets:
             other = next((target for target in targets if target.zone != targets[0].zone), targets[-1])
             via = {target.node: target.endpoint.rpartition("@")[2] for target in (targets[0], other)}
-        self.via, self.lease_took_s = via, took_s
-
-    def rest_s(self) -> float:
-        """Return how long another file should wait for its lease. The link is busy meanwhile anyway."""
-        return min(MAX_REST_S, REST_FACTOR * self.lease_took_s) if self.sending else 0
+        self.via = lease.ask or via
+        stretch = MAX_STRETCH if lease.ask else min(MAX_STRETCH, took_s / PROMPT_LEASE_S)
+        self.lease_stretch = max(1, stretch, FORGET_STRETCH * self.lease_stretch)
 
     def _gap_s(self, now_s: float) -> float:
         gap_s, at_s = self._gap

@@ -217,17 +217,22 @@ class Upload:
     def _lease(self, call: OpenUpload) -> Lease:
         time.sleep(pause_s(self._spreading.setbacks) if self._spreading.setbacks else 0)
         with ExitStack() as stack:
-            # One file asks at a time, so that a busy coordinator has a queue of senders, not of files.
+            # One file asks at a time, so that a sender needs one connection, and a control node only once.
             if self.transport.leasing.acquire(timeout=self._left_s()):
                 stack.callback(self.transport.leasing.release)
-            link = self.transport.link
-            time.sleep(0 if call.ticket else link.rest_s())
-            # A cluster that has never answered is more likely a mistake than a link that will come back.
-            left_s, began_s = max(self._left_s(), TICK_S), monotonic()
-            patience_s = left_s if call.ticket else min(left_s, self.patience_s)
-            lease = self.call(call, patience_s=patience_s, busy_s=left_s, via=list(link.via.values()))
-            link.note_lease(lease, call.doubted, monotonic() - began_s)
-            return lease
+            link, referrals = self.transport.link, 0
+            while True:
+                # A cluster that has never answered is more likely a mistake than a link that will come back.
+                left_s, began_s = max(self._left_s(), TICK_S), monotonic()
+                patience_s = left_s if call.ticket else min(left_s, self.patience_s)
+                via = [address for node, address in link.via.items() if node not in call.doubted]
+                lease = self.call(call, patience_s=patience_s, busy_s=left_s, via=via)
+                link.note_lease(lease, call.doubted, monotonic() - began_s)
+                if not lease.ask:
+                    return lease
+                if not self._left_s():
+                    raise Unavailable("no node has had time to give it a lease: see `hypersum health`")
+                time.sleep(pause_s(referrals := referrals + 1) if via else 0)
 
     def _shard(self, put: Put) -> Iterator[Bytes]:
         head, sent = put.head, 0

@@ -6,8 +6,9 @@ committed, and none about data before that is on the nodes too.
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from functools import partial
 from time import monotonic
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from hypersum.control import events
 from hypersum.control.admin import Admin
@@ -24,10 +25,11 @@ from hypersum.control.state import LINEAGE, MIGRATING
 from hypersum.control.term import Term
 from hypersum.errors import Busy, HypersumError
 from hypersum.node.storage import Storage
+from hypersum.node.transport import outcome
 from hypersum.plan import records
 from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
-from hypersum.protocol.messages import Admit, Admitted, AllJoined, Join, Place, Release, ReserveFrom
+from hypersum.protocol.messages import Admit, Admitted, AllJoined, AskAll, Join, Place, Release, ReserveFrom
 from hypersum.protocol.placement import COPIES
 from hypersum.protocol.uploads import Lease
 from hypersum.protocol.witness import journal_blob
@@ -41,13 +43,16 @@ T = TypeVar("T")
 Handler = Callable[[Any], Awaitable[Any]]
 
 RESTORE_WAIT_S = 3.0
+CALLS_A_TURN = 16  # The loop accepts only one connection in each turn, so turns must be short.
 
 # These must work while the catalog is halted, or before the first heartbeat has shown that it isn't.
 ALWAYS = (Join, AllJoined, api.GetStatus, api.Backup, api.Restore)
 ADVISORY = (ReserveFrom, Place, Release)  # Their answers rest on nothing in the catalog.
+BATCHED: dict[str, type[api.Call[Any]]] = {kind.__name__: kind for kind in (Place, Release, Admit)}
 CALLS: tuple[type[api.Call[Any]], ...] = (
     *ALWAYS,
     *ADVISORY,
+    AskAll,
     *(Admit, api.SignOff, api.WithdrawSignOff, api.ListDays, api.GetDay, api.FindManifest, api.ListReceipts),
     *(api.ListTaps, api.Publish, api.Rebuild, api.SetTap, api.CreateToken, api.ListTokens, api.RevokeToken),
     *(api.Drain, api.Delete, api.Salvage),
@@ -72,6 +77,7 @@ class Coordinator:
         self._migration = Migration(term, self.heartbeats, index, journal, pieces)
         self._serving, self._asked, self._all_joined = asyncio.Event(), asyncio.Event(), False
         self._unheard = self._given_up = 0
+        self._starting = {kind: asyncio.Semaphore(CALLS_A_TURN) for kind in BATCHED}
         self._restoring: asyncio.Task[None] | None = None
         self.restored: asyncio.Future[Restored] = asyncio.get_running_loop().create_future()
         self._handlers: dict[type[api.Call[Any]], Handler] = {
@@ -176,7 +182,19 @@ class Coordinator:
             self.state.require_all_copies([ref])
         return ref
 
+    async def _answer_all(self, call: AskAll) -> list[bytes]:
+        """However many wait, only a few start in each turn of the loop, so commits and heartbeats go on."""
+
+        async def answer(body: bytes) -> object:
+            async with self._starting[call.kind]:
+                await asyncio.sleep(0)
+            return await self.answer(records.decode(body, BATCHED[call.kind]))
+
+        return await asyncio.gather(*(outcome(partial(answer, body)) for body in call.bodies))
+
     async def answer(self, call: api.Call[T]) -> T:
+        if isinstance(call, AskAll):
+            return cast(T, await self._answer_all(call))
         if not isinstance(call, ALWAYS):
             await self._await_proof()
             if self.state.halted and not self._is_import(call):

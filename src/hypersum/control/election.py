@@ -10,6 +10,7 @@ from time import monotonic
 from typing import Any, TypeVar
 
 from hypersum.control.coordinator import Coordinator
+from hypersum.control.heartbeat import HEARTBEAT_S
 from hypersum.control.migration import UNMOVED, move_aside
 from hypersum.control.proving import FOLLOWED_S, UNPROVEN
 from hypersum.control.recovery import Restored
@@ -30,6 +31,7 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 POLL_S = 0.25
+TOLD_S = 1.1  # Since a heartbeat.
 STALE_S = 2.0  # Four missed commits.
 
 
@@ -78,7 +80,14 @@ class Election:
     async def _vacancy(self) -> bytes | None:
         """Return the head once its writer seems to be gone."""
         seen, changed_s, reads = b"", monotonic(), 0
+        follower, told = self._storage.follower, None
         while True:
+            # A heartbeat follows a commit. Reading the head as well would cost each member a tenth of a core.
+            beat, heard_s = follower.heartbeat, follower.heard_s
+            if beat and beat.coordinator != follower.me.address and monotonic() - heard_s < TOLD_S:
+                told, reads = (beat.witness, heard_s), 0
+                await asyncio.sleep(POLL_S / 2)
+                continue
             try:
                 head = (await self._catalog.read(HEAD)).get(HEAD)
             except Unavailable:
@@ -86,6 +95,9 @@ class Election:
             else:
                 if head is None or decode_head(head).writer == self._me:
                     return head
+                if told:  # Any later commit came before the next heartbeat was due, or more will follow.
+                    later = decode_head(head).commit != told[0].commit
+                    seen, changed_s, told = head, told[1] + later * HEARTBEAT_S, None
                 if head != seen:
                     seen, changed_s = head, monotonic()
                 if (reads := reads + 1) > 2 and monotonic() - changed_s > STALE_S:

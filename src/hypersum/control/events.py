@@ -24,6 +24,13 @@ class Echoed(Struct, frozen=True):
 
 class Missed(Struct, frozen=True):
     node: str
+    patience_s: float = 0  # It isn't down before so long a silence, if that is longer than usual.
+
+
+class Late(Struct, frozen=True):
+    """A node has answered an earlier heartbeat, so it is only busy."""
+
+    node: str
 
 
 class BeatEnded(Struct, frozen=True):
@@ -94,7 +101,7 @@ class BandsCut(Struct, frozen=True):
 
 
 Event = (
-    (BeatDue | Echoed | Missed | BeatEnded | Joined | DrainAsked | Emptied)
+    (BeatDue | Echoed | Missed | Late | BeatEnded | Joined | DrainAsked | Emptied)
     | (SlotsPlanned | StraysFound | GroupAudited | OwnersListed)
     | (TapHeard | api.SetTap | TokenMade | api.RevokeToken | Resumed | CloseAwaited | BandsCut)
 )

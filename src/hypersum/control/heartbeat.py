@@ -12,6 +12,7 @@ from itertools import chain
 from time import monotonic
 
 from hypersum.control import events
+from hypersum.control.liveness import DOWN_S
 from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.term import Term
 from hypersum.errors import Unavailable
@@ -29,6 +30,10 @@ log = logging.getLogger(__name__)
 HEARTBEAT_S = 0.5
 TEAM_PATIENCE_S = 4.0
 SETTLE_S = 5.0
+# In a backlog the coordinator takes only so many batches of each kind of call, and makes so many commits.
+BATCHES_A_SECOND, COMMITS_A_SECOND = 60, 5
+MAX_PAUSE_S = 0.5  # A sender soon asks another node too.
+BACKLOG_STRETCH = 3  # Of the waits for busy nodes. To try others instead would only make all busier.
 
 
 class Teams:
@@ -92,6 +97,9 @@ class Heartbeats:
         state, me = self._state, self._term.follower.me
         self._term.handle(events.BeatDue(os.urandom(16)))
         view, layout, halted = state.view(), state.layout, state.halted
+        backlog = self._term.leases.backlog
+        self._term.leases.save()
+        self._term.commits.pause_s = backlog / COMMITS_A_SECOND
         await self._term.commits.flush()
         self._term.follower.offer_view(view)
         quiet = (state.quiet | slower_than(STALLING, state.reports)) - state.down
@@ -106,6 +114,7 @@ class Heartbeats:
             state.closing,
             self._journal.written,
             state.bands,
+            backlog * min(MAX_PAUSE_S, len(layout.members) / TEAM / BATCHES_A_SECOND),
         )
         self._term.handle(events.Echoed(me.id, await self._term.follower.on_heartbeat(beat)))
         # A node that has been given up on says so itself when it is back.
@@ -119,6 +128,7 @@ class Heartbeats:
 
     async def _beat_team(self, beat: Heartbeat, team: Sequence[str], *, direct: bool) -> None:
         state = self._state
+        stretch = BACKLOG_STRETCH if beat.pause_s else 1
         call = HeartbeatTeam(beat, {node: state.members[node].endpoint for node in team})
         # Control nodes come last: in a large cluster they are kept free for this side of the work.
         relays = sorted(team, key=lambda node: (state.misses.get(node, 0), state.members[node].control))[
@@ -126,16 +136,16 @@ class Heartbeats:
         ]
         addresses = [self._term.follower.me.address] if direct else [call.team[node] for node in relays]
         try:
-            async with asyncio.timeout(TEAM_PATIENCE_S):
+            async with asyncio.timeout(TEAM_PATIENCE_S * stretch):
                 attempts = (partial(self._term.follower.peers.call, address, call) for address in addresses)
-                echoes, missed = await first_answer(attempts, ECHO_S + 0.3), team
+                echoes, missed = await first_answer(attempts, (ECHO_S + 0.3) * stretch), team
         except (Unavailable, TimeoutError):
             echoes, missed = {}, relays
         for node, echo in echoes.items():
-            self._term.handle(events.Echoed(node, echo))
+            self._term.handle(events.Echoed(node, echo) if echo else events.Late(node))
         for node in missed:
             if node not in echoes:
-                self._term.handle(events.Missed(node))
+                self._term.handle(events.Missed(node, DOWN_S * stretch))
 
     async def join(self, call: Join) -> Refusal | None:
         """Admit a node, unless a running one has its id. One whose address or disk it has is retired."""

@@ -48,10 +48,13 @@ class Packed:
 
     def __init__(self, refs: Iterable[Ref]) -> None:
         rows: dict[str, dict[str, tuple[bytes, int]]] = defaultdict(dict)
+        places: dict[tuple[str, ...], tuple[dict[str, tuple[bytes, int]], bytes]] = {}  # By holders.
         for ref in refs:
-            blobs, name = rows[group_of(ref.holders)], ref.blob.partition("/")[2]
-            slots, size = blobs.get(name) or (bytes(map(index_of, ref.holders)), 0)
-            blobs[name] = slots, max(size, ref.offset + ref.size)
+            if not (place := places.get(ref.holders)):
+                place = places[ref.holders] = rows[group_of(ref.holders)], bytes(map(index_of, ref.holders))
+            (blobs, slots), name, size = place, ref.blob.partition("/")[2], ref.offset + ref.size
+            if name not in blobs or blobs[name][1] < size:
+                blobs[name] = slots, size
         self._groups = tuple(sorted(map(sys.intern, rows)))
         runs = [msgspec.msgpack.encode([(n, *row) for n, row in rows[g].items()]) for g in self._groups]
         self._data, self._starts = b"".join(runs), array("I", accumulate(map(len, runs), initial=0))

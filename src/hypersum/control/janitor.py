@@ -41,7 +41,7 @@ TICK_S = 0.25
 ABORT_AFTER_S = 3.0  # An upload's id is leased, or in its nodes' reports, well within this.
 REST_FACTOR = 10  # Routine audits take at most a tenth of a large cluster's coordinator.
 MAX_BACKOFF_S = 3.0
-YIELD_TO_CLOSE_S = 30.0
+YIELD_S = 30.0  # To a close or a backlog.
 CROWDED_S = 10.0  # Captures go early only if pruning and the deletion of garbage make no room in this time.
 BATCH_BLOBS, BATCH_SECTIONS, BATCH_GROUPS, BATCH_NODES = 50_000, 64, 64, 48
 GROUPS_A_TURN = 100  # With more than this waiting, each is looked at less often.
@@ -89,7 +89,8 @@ class Janitor:
             group.create_task(self._watch_rounds())
             while True:
                 await asyncio.sleep(TICK_S)
-                yielding = self._state.closing and monotonic() < self._passed_s + YIELD_TO_CLOSE_S
+                busy = self._state.closing or self._term.leases.backlog
+                yielding = busy and monotonic() < self._passed_s + YIELD_S
                 if not yielding and not self._state.halted:
                     started_s = monotonic()
                     try:

@@ -1,9 +1,10 @@
 """The uploads that may still end. An id has a lease until its upload ends, or isn't heard of for a while.
 
 Leases are in the catalog, so that a new coordinator spares their blobs too. It gives each a full term.
+A restore aborts every earlier id, so the journal leaves them out.
 """
 
-from collections import deque
+from collections import OrderedDict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from math import inf
@@ -15,9 +16,10 @@ from hypersum.protocol.uploads import LEASE_S, RESUMABLE_LEASE_S, OpenUpload
 from hypersum.store.blobs import new_owner
 from hypersum.store.commits import Commits
 
-LEASES = "lease/"
-ENDED_KEPT = 256
+LEASES = "state/lease/"
+ENDED_KEPT = 2048
 UNDER_WAY_S = 3.0  # Since its sender last asked for anything.
+BACKLOG_LEASES = 150  # Several times what the taps open together at the end of a day.
 
 
 @dataclass
@@ -34,7 +36,9 @@ class Leases:
     def __init__(self, commits: Commits, entries: Mapping[str, bytes]) -> None:
         self._commits, self._leases = commits, dict[str, _Lease]()
         self._by_nonce: dict[tuple[str, bytes], str] = {}
-        self._ended: deque[str] = deque(maxlen=ENDED_KEPT)  # A renewal may come after the end.
+        self._ended: OrderedDict[str, None] = OrderedDict()  # A renewal may come after the end.
+        self._unsaved: set[str] = set()
+        self._changed_s = -inf
         for key in (key for key in entries if key.startswith(LEASES)):
             tap, term_s = records.decode(entries[key], tuple[str, float])
             self._leases[key[len(LEASES) : -1]] = _Lease(tap, monotonic() + term_s, term_s=term_s)
@@ -44,6 +48,11 @@ class Leases:
 
     def __len__(self) -> int:
         return len(self._leases)
+
+    @property
+    def backlog(self) -> bool:
+        """Whether so many uploads are under way that none gains from a prompt answer."""
+        return len(self._leases) >= BACKLOG_LEASES and monotonic() - self._changed_s < LEASE_S / 3
 
     def begin(self, request: OpenUpload) -> str:
         """Return a new id, unless the request is a repeat: its twin's lease would hold up a sign-off."""
@@ -58,16 +67,31 @@ class Leases:
         if upload not in self._leases and upload in self._ended:
             return
         lease = self._leases.setdefault(upload, _Lease(request.tap, 0))
-        if lease.term_s != (term_s := RESUMABLE_LEASE_S if request.resumable else LEASE_S):
+        term_s = RESUMABLE_LEASE_S if request.resumable else LEASE_S
+        if not lease.term_s and request.runs == (1,):  # A small file mostly ends before the next `save`.
+            self._unsaved.add(upload)
+        elif lease.term_s != term_s:
+            self._unsaved.discard(upload)
             self._commits.stage({f"{LEASES}{upload}/": (request.tap, term_s)})
         lease.term_s, lease.day, lease.asked_s = term_s, request.day or "", monotonic()
-        lease.expires_s = lease.asked_s + term_s
+        lease.expires_s, self._changed_s = lease.asked_s + term_s, lease.asked_s
+
+    def save(self) -> None:
+        """Stage the small files' leases that are still open."""
+        while self._unsaved:
+            lease = self._leases[upload := self._unsaved.pop()]
+            self._commits.stage({f"{LEASES}{upload}/": (lease.tap, lease.term_s)})
 
     def end(self, upload: str) -> None:
         if lease := self._leases.pop(upload, None):
             self._by_nonce.pop((lease.tap, lease.nonce), None)
-            self._ended.append(upload)
-            self._commits.stage({}, [f"{LEASES}{upload}/"])
+            self._ended[upload] = None
+            if len(self._ended) > ENDED_KEPT:
+                self._ended.popitem(last=False)
+            if upload in self._unsaved:
+                self._unsaved.remove(upload)
+            else:
+                self._commits.stage({}, [f"{LEASES}{upload}/"])
 
     def open_ids(self) -> list[str]:
         for upload in [upload for upload, lease in self._leases.items() if lease.expires_s < monotonic()]:

@@ -6,6 +6,7 @@ Being found down costs a node only its share of new work. Nothing is ever delete
 from collections import Counter
 from collections.abc import Iterator
 from logging import INFO, WARNING
+from math import inf
 
 from hypersum.control.events import Effect, Log, Recheck
 from hypersum.protocol.api import NodeReport
@@ -25,6 +26,7 @@ class Liveness:
         self.full: set[str] = set()  # They take no uploads, for lack of room or a disk that fails.
         self.misses: Counter[str] = Counter()
         self.heard_s: dict[str, float] = {}
+        self._late_s: dict[str, float] = {}
         self._started_s = steady_s
 
     def silence_s(self, node: str, steady_s: float) -> float:
@@ -44,10 +46,15 @@ class Liveness:
             self.down.remove(node)
             yield from (Log(INFO, f"node {node} is up"), Recheck([node]))
 
-    def on_miss(self, node: str, steady_s: float) -> Iterator[Effect]:
+    def on_late(self, node: str, steady_s: float) -> Iterator[Effect]:
+        self._late_s[node] = steady_s
+        return self.on_miss(node, steady_s, DOWN_S)
+
+    def on_miss(self, node: str, steady_s: float, patience_s: float) -> Iterator[Effect]:
         self.misses[node] += 1
         self.quiet.add(node)
-        overdue = self.misses[node] >= DOWN_MISSES and self.silence_s(node, steady_s) > DOWN_S
+        silence_s = min(self.silence_s(node, steady_s), steady_s - self._late_s.get(node, -inf))
+        overdue = self.misses[node] >= DOWN_MISSES and silence_s > max(DOWN_S, patience_s)
         if overdue and node not in self.down:
             self.down.add(node)
             yield from (Log(WARNING, f"node {node} is down"), Recheck([node]))

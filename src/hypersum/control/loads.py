@@ -1,6 +1,7 @@
 """How much work each node has been given and hasn't yet done. Time goes in steps, and work in shards."""
 
 from collections import defaultdict, deque
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from hypersum.protocol.api import NodeReport
@@ -32,8 +33,8 @@ class Loads:
     def forget_before(self, step: int) -> None:
         self._planned = {due: work for due, work in self._planned.items() if due >= step - 1}
 
-    def planned(self, node: str, step: int) -> float:
-        return self._planned[step].get(node, 0) if step in self._planned else 0
+    def planned(self, step: int) -> Mapping[str, float]:
+        return self._planned.get(step, {})
 
     def overdue(self, node: str, report: NodeReport, step: int) -> float:
         """Return the work that should have been done by now. In a backlog that is nearly all of it.

@@ -1,4 +1,8 @@
-"""Keeps the holdings up with the catalog. Only a day that has changed is read again."""
+"""Keeps the holdings up with the catalog. Only a day that has changed is read again.
+
+A day's newest snapshot is listed whole. Each older one lists only the blobs that the next one has dropped,
+so of a day that is filling, only the pages that changed are read.
+"""
 
 import asyncio
 import logging
@@ -8,16 +12,45 @@ from hypersum.control.holdings import Holdings, Packed
 from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.plan import records
 from hypersum.plan.day import Day
-from hypersum.plan.manifest import Part
+from hypersum.plan.manifest import Manifest, Page, Part
+from hypersum.plan.receipt import Ref
 from hypersum.store.index import DayIndex
 from hypersum.store.pacing import paced
-from hypersum.work.round import read_contents
-from hypersum.work.site import Site
+from hypersum.work.site import Site, all_of
 
 log = logging.getLogger(__name__)
 
 READERS = 4
 UNREADABLE = Unavailable, NotFound, Corrupt
+
+
+class _Pages:
+    """Reads a day's snapshots, from the newest back. Each page is read once."""
+
+    def __init__(self, site: Site) -> None:
+        self._site, self._refs = site, dict[Part, list[Ref]]()
+
+    async def manifest(self, root: Part) -> Manifest:
+        return records.decode_manifest(await self._site.part(root))
+
+    async def _read(self, page: Part) -> list[Ref]:
+        if page not in self._refs:
+            tiles = records.decode(await self._site.part(page), Page).tiles
+            self._refs[page] = [ref for tile in tiles for ref in tile.refs]
+        return self._refs[page]
+
+    async def tiles(self, manifest: Manifest, successor: Part | None) -> list[Ref]:
+        """Return at least the layers of a snapshot's tiles whose blobs its successor lacks."""
+        own = {period.page for period in manifest.periods.values()}
+        later = (
+            {one.page for one in (await self.manifest(successor)).periods.values()} if successor else set()
+        )
+        # Sorted, so that a simulation repeats itself.
+        dropped, added = (sorted(pages, key=lambda page: page.digest) for pages in (own - later, later - own))
+        kept = {ref.blob for refs in await all_of(map(self._read, added)) for ref in refs}
+        layers = await all_of(map(self._read, dropped))
+        self._refs = {page: refs for page, refs in self._refs.items() if page in own}
+        return [ref for refs in layers for ref in refs if ref.blob not in kept]
 
 
 class CatalogReader:
@@ -30,7 +63,8 @@ class CatalogReader:
         self.unread_matrices: set[str] = set()  # It is the newest snapshot.
         self.unread_ledgers: set[str] = set()
         self._stamps: dict[str, tuple[object, ...]] = {}
-        self._lists: dict[str, dict[Part, frozenset[str]]] = {}
+        self._lists: dict[str, frozenset[str]] = {}
+        self._successors: dict[str, dict[Part, Part | None]] = {}  # Whose blobs each table leaves out.
 
     @property
     def unread(self) -> set[str]:
@@ -44,7 +78,7 @@ class CatalogReader:
 
     def list_blobs(self, day: str) -> frozenset[str]:
         """Return the blobs without which a day's archived receipts can't be read."""
-        return next(iter(self._lists.get(day, {}).values()), frozenset())
+        return self._lists.get(day, frozenset())
 
     async def catch_up(self, changed: set[str], *, retry: bool) -> None:
         """Take in at least what the catalog said at the call, and note the sections that change."""
@@ -62,34 +96,38 @@ class CatalogReader:
         await asyncio.gather(*(read_some() for _ in range(READERS)))
 
     async def _read_snapshots(self, day: Day, changed: set[str]) -> None:
-        name, known = day.day, self._holdings.snapshots(day.day)
-        failed, lists = self.unread_snapshots.pop(name, set()), self._lists.get(name, {})
-        tables, self._lists[name] = dict[Part, Packed](), {}
+        name, known, pages = day.day, self._holdings.snapshots(day.day), _Pages(self._site)
+        failed, before = self.unread_snapshots.pop(name, set()), self._successors.pop(name, {})
+        tables, successors, later = dict[Part, Packed](), dict[Part, Part | None](), None
         for root in (snapshot.manifest for snapshot in reversed(day.snapshots)):
-            if root in known and root not in failed:
-                tables[root], self._lists[name][root] = known[root], lists[root]
+            sound = root in known and root in before and root not in failed
+            if sound and before[root] == later:
+                tables[root], successors[root], later = known[root], later, root
                 continue
+            manifest, refs = None, [root.ref]
             try:
-                contents = await read_contents(self._site, root)
-                refs, listed = contents.refs(), [run.part for run in contents.lists]
+                manifest = await pages.manifest(root)
+                refs += (period.page.ref for period in manifest.periods.values())
+                refs += (run.part.ref for run in manifest.lists)
+                refs += await pages.tiles(manifest, later)
+                tables[root], successors[root], later = Packed(refs), later, root
             except UNREADABLE as error:
+                if sound and before[root] is None:
+                    tables[root], successors[root], later = known[root], None, root
+                    continue
                 log.warning("can't read a snapshot of %s: %s", name, error)
                 self.unread_snapshots.setdefault(name, set()).add(root)
-                pages, listed = await self._parts_of(root)
-                refs = [part.ref for part in (*pages, *listed)]
-            tables[root] = Packed([root.ref, *refs])
-            self._lists[name][root] = frozenset(part.ref.blob for part in (root, *listed))
+                tables[root], later = Packed(refs), None  # What is known, so that an audit names the loss.
+            if len(tables) == 1:
+                listed = (run.part for run in manifest.lists) if manifest else ()
+                self._lists[name] = frozenset(part.ref.blob for part in (root, *listed))
+        if successors:
+            self._successors[name] = successors
+        if not tables:
+            self._lists.pop(name, None)
         unread = day.newest and day.newest.manifest in self.unread_snapshots.get(name, ())
         (self.unread_matrices.add if unread else self.unread_matrices.discard)(name)
         changed |= self._holdings.put_snapshots(name, tables)
-
-    async def _parts_of(self, root: Part) -> tuple[list[Part], list[Part]]:
-        """Return what is known of a snapshot that can't be read, so that the audit names what is lost."""
-        try:
-            manifest = records.decode_manifest(await self._site.part(root))
-        except UNREADABLE:
-            return [], []
-        return [period.page for period in manifest.periods.values()], [run.part for run in manifest.lists]
 
     async def _read_captures(self, name: str, changed: set[str]) -> None:
         index, loaded = self._index, self._index.is_loaded(name)

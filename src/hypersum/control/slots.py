@@ -2,8 +2,8 @@
 
 import random
 from collections import Counter, deque
-from collections.abc import Collection, Iterator, Sequence
-from itertools import count
+from collections.abc import Collection, Iterator
+from itertools import count, filterfalse
 from math import inf
 from time import monotonic
 from typing import NamedTuple
@@ -14,18 +14,20 @@ from hypersum.control.term import Term
 from hypersum.errors import Busy, DiskFull
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Place
-from hypersum.protocol.placement import COPIES, Layout, group_of
+from hypersum.protocol.placement import COPIES, Layout
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
 from hypersum.protocol.uploads import Lease, Placement, Target
 
 STEP_S = 0.6  # About how long a tap takes to send four pieces.
 USUAL_STEPS = 50
-FEW_LEASES = 100  # With more, comparing many groups took a tenth of a saturated coordinator.
-CHOICES = 8  # Groups to compare. Looking at all would cost nodes times stripes.
+CHOICES = 8  # Groups to compare, unless all are busy. Looking at all would cost nodes times stripes.
 # Work, in units of receiving one shard.
 PIECE_WORK, CODING_WORK, CONTROL_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 3.0, 0.5, 10.0, 100.0
 IDLE_UPLOADS = 1.5  # Nodes that are at work on fewer, for each core, have time to make parity.
 IDLE_WORK = 10.0  # Unless they have been given more than this, as at the start of a backlog.
+
+
+_Rank = tuple[bool, float, float]  # Whether it is avoided, its load, and a draw.
 
 
 class _Choice(NamedTuple):
@@ -37,6 +39,7 @@ class _Choice(NamedTuple):
     draw: float  # Idle groups must all get their share, or a few slots grow too large to even out.
     chosen: list[str]
     usable: list[str]
+    members: dict[str, Member]
 
 
 class Slots:
@@ -48,6 +51,8 @@ class Slots:
         self._missed, self._absent_zones = (0, 0, 0), frozenset[str]()
         self._layout: Layout | None = None
         self._turns: deque[dict[str, Member]] = deque()
+        self._targets: dict[str, Target] = {}  # By slot.
+        self._standings: dict[str, tuple[float, float] | None] = {}  # In a backlog they last for a step.
 
     def lease(self, call: Place) -> Lease:
         state, request, upload = self._state, call.request, call.upload
@@ -88,8 +93,11 @@ class Slots:
         if (layout := state.layout) is not self._layout:
             groups = random.sample(list(layout.groups), len(layout.groups))  # Neighbours share their nodes.
             self._layout, self._turns = layout, deque(map(layout.slots, groups))
-            self._usual.clear()
-        if self._missed != (missed := (len(state.down), len(state.quiet), step)):
+            self._usual, self._targets, self._standings = {}, {}, {}
+        missed = len(state.down), len(state.quiet), step
+        if self._missed != missed or not self._term.leases.backlog:
+            self._standings.clear()
+        if self._missed != missed:
             self._missed, self._absent_zones = missed, _absent_zones(layout, state.down | state.quiet)
         if monotonic() - self._timed_s > STEP_S:
             self._slowness, self._timed_s = slowness(state.reports), monotonic()
@@ -104,14 +112,29 @@ class Slots:
     def _uploads(self, member: Member) -> float:
         return len(self._state.reports[member.id].uploads) / member.cores
 
-    def _load(self, member: Member, step: int) -> float:
-        state = self._state
-        suspect = member.id in state.quiet or self._slowness.get(member.id, 1) > STALLING
-        overdue = self._loads.overdue(member.id, state.reports[member.id], self._step)
-        busy = self._loads.planned(member.id, step) + max(overdue, self._uploads(member))
-        busy += member.control * CONTROL_WORK + suspect * SUSPECT_WORK
+    def _standing(self, member: Member) -> tuple[float, float] | None:
+        """Return the work that a usable node has besides what is planned, and how slow it is."""
+        if not self._is_usable(member):
+            return None
+        slowness = self._slowness.get(member.id, 1)
+        suspect = member.id in self._state.quiet or slowness > STALLING
+        overdue = self._loads.overdue(member.id, self._state.reports[member.id], self._step)
+        busy = max(overdue, self._uploads(member)) + member.control * CONTROL_WORK + suspect * SUSPECT_WORK
         # A whole file waits for each piece's walk, so slow machines are better given the parity.
-        return (busy + PIECE_WORK) * self._slowness.get(member.id, 1)
+        return busy + PIECE_WORK, slowness
+
+    def _ranks(self, slots: dict[str, Member], step: int, avoid: Collection[str]) -> dict[str, _Rank]:
+        ranks, standings, planned = {}, self._standings, self._loads.planned(step)
+        for slot, member in slots.items():
+            if (node := member.id) not in standings:
+                standings[node] = self._standing(member)
+            if standing := standings[node]:
+                ranks[slot] = (
+                    node in avoid,
+                    (planned.get(node, 0) + standing[0]) * standing[1],
+                    random.random(),
+                )
+        return ranks
 
     def _is_usable(self, member: Member) -> bool:
         state = self._state
@@ -124,24 +147,19 @@ class Slots:
         copies = max(layout.copies, min(COPIES, self._term.follower.control_count))
         may_code = pieces == DATA_SHARDS and state.settings.data_stripes > 1
         shapes = [(SHARDS, True)] * may_code + [(copies, False)]
-        wanted = CHOICES if len(self._term.leases) < FEW_LEASES else 2  # In a backlog all are busy.
+        wanted = 2 if self._term.leases.backlog else CHOICES
         for turn in range(len(self._turns)):
             self._turns.rotate(-1)
-            ranks = {
-                slot: (member.id in avoid, self._load(member, step), random.random())
-                for slot, member in self._turns[-1].items()
-                if self._is_usable(member)
-            }
+            ranks = self._ranks(self._turns[-1], step, avoid)
             usable = sorted(ranks, key=ranks.__getitem__)
             for shards, striped in shapes:
                 chosen = layout.choose(usable, shards, striped=striped)
                 if not chosen and striped and self._absent_zones:
                     chosen = layout.choose(usable, shards, striped=True, crowded=True)
                 if chosen:
-                    avoided, work = (sum(ranks[slot][at] for slot in chosen) for at in (0, 1))
-                    choices.append(
-                        _Choice(int(avoided), not striped, work / shards, random.random(), chosen, usable)
-                    )
+                    avoided, work, _ = map(sum, zip(*map(ranks.__getitem__, chosen), strict=True))
+                    rank = avoided, not striped, work / shards, random.random()
+                    choices.append(_Choice(*rank, chosen, usable, self._turns[-1]))
                     if not avoided:
                         break
             if turn + 1 >= wanted and choices and (not min(choices).avoided or turn > 4 * CHOICES):
@@ -154,17 +172,20 @@ class Slots:
 
     def _place(self, pieces: int, step: int, avoid: Collection[str]) -> Iterator[Placement]:
         choice, layout = self._choose(pieces, step, avoid), self._state.layout
-        members = layout.slots(group_of(choice.chosen))
+        members = choice.members
         held, chosen = 1 if choice.copied else pieces, choice.chosen
-        idle = not choice.copied and sum(self._uploads(members[s]) for s in chosen) < IDLE_UPLOADS * SHARDS
-        idle &= choice.work < IDLE_WORK
+        idle = not choice.copied and choice.work < IDLE_WORK
+        idle = idle and sum(self._uploads(members[slot]) for slot in chosen) < IDLE_UPLOADS * SHARDS
         if idle:  # It may be asked for the parity.
             self._add_work(members[chosen[DATA_SHARDS]], step + 1, CODING_WORK)
         for index, slot in enumerate(chosen):
             self._add_work(members[slot], step, PIECE_WORK if index < held else 1, not choice.copied)
         spares = [slot for slot in choice.usable if slot not in chosen]
         limit = layout.zone_limit(len(chosen), striped=not choice.copied)
-        yield Placement(held, _targets(chosen, members), _targets(spares, members), limit, idle)
+        for slot in filterfalse(self._targets.__contains__, members):
+            self._targets[slot] = Target(slot, (member := members[slot]).id, member.endpoint, member.zone)
+        targets, others = (tuple(map(self._targets.__getitem__, some)) for some in (chosen, spares))
+        yield Placement(held, targets, others, limit, idle)
         for _ in range(pieces - held):
             yield from self._place(1, step, avoid)
 
@@ -174,7 +195,3 @@ def _absent_zones(layout: Layout, missed: Collection[str]) -> frozenset[str]:
     heard = {member.zone for member in layout.ring if member.id not in missed}
     sizes = Counter(member.zone for member in layout.ring)
     return frozenset(zone for zone in sizes.keys() - heard if sizes[zone] >= COPIES and len(heard) > 1)
-
-
-def _targets(slots: Sequence[str], members: dict[str, Member]) -> tuple[Target, ...]:
-    return tuple(Target(slot, (m := members[slot]).id, m.endpoint, m.zone) for slot in slots)

@@ -139,7 +139,9 @@ class State:
             case events.TapHeard():
                 return tables.on_tap_heard(event, self.clock.now_s(steady_s))
             case events.Missed():
-                return self._liveness.on_miss(event.node, steady_s)
+                return self._liveness.on_miss(event.node, steady_s, event.patience_s)
+            case events.Late():
+                return self._liveness.on_late(event.node, steady_s)
             case events.BeatDue():
                 return self._grow(Random(event.seed))
             case events.BeatEnded():

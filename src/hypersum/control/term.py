@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from time import monotonic
 
 from hypersum.control.events import Event, Log, Recheck, Stage
-from hypersum.control.leases import LEASES, Leases
+from hypersum.control.leases import Leases
 from hypersum.control.state import SETTINGS, State
 from hypersum.control.tables import GROUPS, MEMBERS, TAPS, TOKENS
 from hypersum.node.storage import Storage
@@ -17,7 +17,7 @@ from hypersum.store.commits import Commits
 
 log = logging.getLogger(__name__)
 
-PREFIXES = "state/", MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS, LEASES
+PREFIXES = "state/", MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS
 
 
 class Term:

@@ -65,15 +65,16 @@ class Follower:
         self.heartbeat: Heartbeat | None = None
         self._grants: dict[bytes, api.Token] = {}
         self._fetched: View | None = None
-        self._heard_s = self._saved_s = -TRUST_VIEW_S
+        self.heard_s = self._saved_s = -TRUST_VIEW_S
         self._saving, self._save_now = asyncio.Lock(), asyncio.Event()
         self._joined_s: float | None = None
         self._warn_s = 0.0
+        self._late: dict[str, asyncio.Task[Echo | None]] = {}  # Heartbeats that it has passed on.
         self._crowds: dict[str, int] = {}  # How many nodes each control node last said were asking.
         self._stagger = random.uniform(1, 2)  # All nodes lose the heartbeats at the same moment.
 
     def has_followed(self, within_s: float) -> bool:
-        return self.view is not None and monotonic() - self._heard_s <= within_s
+        return self.view is not None and monotonic() - self.heard_s <= within_s
 
     @property
     def is_following(self) -> bool:
@@ -105,6 +106,11 @@ class Follower:
         view = self.require_view()
         members = tuple(m for m in view.members if not (m.drained and m.id in self.down))
         return api.Roster(members, self.down & {m.id for m in members}, self.quiet, view.groups, self.full)
+
+    def some_workers(self, count: int) -> list[api.Member]:
+        """Draw up to so many nodes that answer their heartbeats, and aren't control nodes."""
+        drawn = random.choices(ring, k=4 * count) if (ring := self.layout.ring) else ()
+        return [m for m in drawn if not (m.control or m.id in self.down or m.id in self.quiet)][:count]
 
     async def _fetch_view(self, heartbeat: Heartbeat) -> View:
         view, wanted = self._fetched, (heartbeat.witness.term_id, heartbeat.view)
@@ -153,23 +159,42 @@ class Follower:
                 frozenset(self.layout.members[node].address for node in nodes) - up
                 for nodes in (self.down, self.quiet)
             )
-        self.view, self.heartbeat, self._heard_s = view, heartbeat, monotonic()
+        self.view, self.heartbeat, self.heard_s = view, heartbeat, monotonic()
         # The view is right, and the echo's `boot` tells of the restart. A join that came a long pause
         # later would cost the coordinator a connection, and undo a drain that had begun in between.
         listed = self.layout.members.get(self.me.id)
         if self._joined_s is None and listed and replace(listed, changed=0) == self.me:
             self._joined_s = monotonic()
 
-    async def on_heartbeat_team(self, call: HeartbeatTeam) -> dict[str, Echo]:
-        echoes = {self.me.id: await self.on_heartbeat(call.heartbeat)}
+    async def on_heartbeat_team(self, call: HeartbeatTeam) -> dict[str, Echo | None]:
+        echoes: dict[str, Echo | None] = {self.me.id: await self.on_heartbeat(call.heartbeat)}
         heartbeat = replace(call.heartbeat, via=self.me.address)
 
-        async def pass_on(node: str, address: str) -> None:
-            with suppress(HypersumError, TimeoutError):
-                async with asyncio.timeout(ECHO_S):
-                    echoes[node] = await self.peers.call(address, heartbeat)
+        async def echo_of(address: str) -> Echo | None:
+            with suppress(HypersumError):
+                return await self.peers.call(address, heartbeat)
+            return None
 
-        await asyncio.gather(*(pass_on(*pair) for pair in call.team.items() if pair[0] != self.me.id))
+        # In a backlog a late call is left running. To cut it would cost the busy node a handshake.
+        late, self._late = self._late, {}
+        for node, task in late.items():
+            if not task.done():
+                self._late[node] = task
+            elif task.result() and node in call.team:
+                echoes.setdefault(node, None)
+        others = call.team.keys() - {self.me.id} - (self._late.keys() if heartbeat.pause_s else set())
+        tasks = {node: asyncio.create_task(echo_of(call.team[node])) for node in call.team if node in others}
+        try:
+            if tasks:
+                await asyncio.wait(tasks.values(), timeout=ECHO_S)
+        finally:
+            for node, task in tasks.items():
+                if task.done():
+                    echoes |= {node: echo} if (echo := task.result()) else {}
+                elif heartbeat.pause_s:
+                    self._late[node] = task
+                else:
+                    task.cancel()
         return echoes
 
     def offer_view(self, view: View) -> None:
@@ -240,7 +265,7 @@ class Follower:
         # Nor must a first heartbeat that is late because many are joining.
         if self._joined_s is None:
             return True
-        late_s = monotonic() - max(self._heard_s, self._joined_s) - REJOIN_S
+        late_s = monotonic() - max(self.heard_s, self._joined_s) - REJOIN_S
         return late_s > 0 and late_s > self._stagger * self._crowd() / ASKS_A_SECOND
 
     async def _join(self, address: str) -> None:

@@ -21,6 +21,7 @@ from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node import assembly
 from hypersum.node.captures import Captures
 from hypersum.node.counting import Counting
+from hypersum.node.funnel import Funnel
 from hypersum.node.receiving import SENDER_SILENCE_S, WRITE_BYTES
 from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
 from hypersum.node.shards import Shards
@@ -29,7 +30,7 @@ from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import CAPTURES, Ack, Parent, Piece, Segment, Stored, pack
 from hypersum.protocol import api, uploads
 from hypersum.protocol.messages import Admit, Compact, Place, Release
-from hypersum.protocol.placement import COPIES
+from hypersum.protocol.placement import COPIES, SPARE_CONTROL_FROM
 from hypersum.protocol.stripes import Bytes
 from hypersum.store.waiting import wait_at_most
 from hypersum.work.intake import admit
@@ -42,6 +43,7 @@ LONG_COUNT_BYTES = 2**24
 LONG_COUNTS = 2  # Of large files that can't be cut, so that they leave threads for pieces.
 MAX_SETBACKS = 12  # Then the tap had better ask another node.
 TICK_S = 0.5
+FEW_SENDERS, REFERRALS = 12, 3
 
 ReadBody = Callable[[], Awaitable[bytes]]
 Record = Callable[[Segment], Ack]  # Takes a segment instead of the coordinator.
@@ -53,19 +55,33 @@ class Ingest:
     ) -> None:
         self.storage, self.follower, self.seals = storage, storage.follower, Seals(secret)
         self.shards = Shards(storage, captures, counting, self.seals)
-        self.acknowledged_packets, self.link = 0, Link()
+        self.acknowledged_packets, self.link, self.funnel = 0, Link(), Funnel(self.follower)
         self._captures, self._counting, self._pieces = captures, counting, pieces
+        self._opening = 0
         self._long_counts = asyncio.Semaphore(LONG_COUNTS)
         self._counts: dict[tuple[Stored, Parent | None], asyncio.Future[Piece]] = {}
 
     async def open(self, call: uploads.OpenUpload, patience_s: float = api.CALL_S - 1) -> uploads.Lease:
         known = self.seals.open(call.ticket, Ticket) if call.ticket else None
         upload = known.upload if known and known.tap == call.tap else ""
-        lease = await self.follower.ask(Place(upload, replace(call, ticket=b"")), patience_s)
+        lease = await self.funnel.ask(Place(upload, replace(call, ticket=b"")), patience_s)
         return replace(lease, ticket=self.seals.seal(Ticket(lease.upload, call.tap)))
 
+    async def open_or_refer(self, call: uploads.OpenUpload) -> uploads.Lease:
+        """Senders start at the control nodes. In a crowd, each costs those only one prompt reply."""
+        follower, layout = self.follower, self.follower.layout
+        crowded = self._opening >= FEW_SENDERS or (follower.heartbeat and follower.heartbeat.pause_s)
+        spared = follower.me.control and len(layout.members) >= SPARE_CONTROL_FROM
+        if crowded and spared and (others := follower.some_workers(REFERRALS)):
+            return uploads.Lease("", (), frozenset(), ask={member.id: member.address for member in others})
+        self._opening += 1
+        try:
+            return await self.open(call)
+        finally:
+            self._opening -= 1
+
     async def drop(self, call: uploads.DropUpload) -> None:
-        await self.follower.ask(Release(self.seals.open(call.ticket, Ticket).upload), patience_s=0)
+        await self.funnel.ask(Release(self.seals.open(call.ticket, Ticket).upload), patience_s=0)
 
     async def on_end_upload(self, call: uploads.EndUpload, record: Record | None = None) -> uploads.Ending:
         with self.shards.working_on(call.ticket) as ticket:
@@ -115,7 +131,7 @@ class Ingest:
         return await asyncio.shield(self._counts[stored, parent])
 
     async def _offer(self, offer: Offer) -> Verdict:
-        admitted = await self.follower.ask(Admit(self.follower.me.id, offer), COMMIT_PATIENCE_S)
+        admitted = await self.funnel.ask(Admit(self.follower.me.id, offer), COMMIT_PATIENCE_S)
         await self.follower.remember(admitted.witness)
         return admitted.verdict
 

@@ -189,17 +189,18 @@ async def keep_alive(
         task.cancel()
 
 
+async def outcome(work: Callable[[], Awaitable[object]]) -> bytes:
+    """Return a status and a reply or a message, for `unwrap`."""
+    try:
+        return records.encode((200, await work()))
+    except Exception as error:
+        failure = as_error(error)
+        return records.encode((failure.status, str(failure)))
+
+
 async def respond(request: web.Request, work: Callable[[], Awaitable[object]]) -> web.StreamResponse:
     """Answer a peer. The status is in the body, since an error may come after the headers."""
-
-    async def outcome() -> bytes:
-        try:
-            return records.encode((200, await work()))
-        except Exception as error:
-            failure = as_error(error)
-            return records.encode((failure.status, str(failure)))
-
-    return await keep_alive(request, outcome(), pad=PAD, content_type="application/msgpack")
+    return await keep_alive(request, outcome(work), pad=PAD, content_type="application/msgpack")
 
 
 async def first_answer(attempts: Iterable[Callable[[], Awaitable[T]]], patience_s: float | None) -> T:

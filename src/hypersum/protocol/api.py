@@ -76,14 +76,14 @@ class Group(Struct, frozen=True, array_like=True, gc=False):
     changed: int = 0  # The number of the cluster view that last changed it.
 
 
-class Upload(Struct, frozen=True):
+class Upload(Struct, frozen=True, gc=False):
     """An upload that a node is at work on."""
 
     id: str
     tap: str
 
 
-class NodeReport(Struct, frozen=True):
+class NodeReport(Struct, frozen=True, gc=False):
     """What a node says of itself in each heartbeat."""
 
     disk: str  # Its disk's label.

@@ -32,10 +32,14 @@ class Heartbeat(Call[Echo], frozen=True):
     closing: bool = False  # Someone is waiting for a publication, so background work holds back.
     journalled: int = 0  # Every change up to this commit is in the journal.
     bands: tuple[tuple[str, tuple[bytes, ...]], ...] = ()  # The last days added to, and their `Page.bands`.
+    pause_s: float = 0  # Between a relay's batches of calls. It is 0 unless there is a backlog.
 
 
-class HeartbeatTeam(Call[dict[str, Echo]], frozen=True):
-    """Take a heartbeat, pass it on, and return the echoes that come in time."""
+class HeartbeatTeam(Call[dict[str, Echo | None]], frozen=True):
+    """Take a heartbeat, pass it on, and return the echoes that come in time.
+
+    None stands for a node that has only answered an earlier heartbeat, too late.
+    """
 
     heartbeat: Heartbeat
     team: dict[str, str]  # Endpoints by id.
@@ -49,6 +53,25 @@ class Relay(Call[list[bytes | None]], frozen=True):
     """Make each (address, route, encoded call), and return the encoded replies, or None for failures."""
 
     calls: tuple[tuple[str, str, bytes], ...]
+
+
+class Forward(Call[bytes], frozen=True):
+    """Put an encoded call in a batch for the coordinator, and return its status and reply."""
+
+    kind: str
+    body: bytes
+    hops: int = 0  # With 1 it goes only to the node's own relay, and with 2 no further.
+
+    @property
+    def hasty(self) -> bool:
+        return True
+
+
+class AskAll(Call[list[bytes]], frozen=True):
+    """Answer encoded calls of one kind, each with its own status."""
+
+    kind: str
+    bodies: tuple[bytes, ...]
 
 
 class Refusal(Struct, frozen=True):

@@ -40,6 +40,7 @@ class Layout:
     def __init__(self, members: Iterable[Member], groups: Iterable[Group] = ()) -> None:
         self.members = {member.id: member for member in members}
         self.groups = {group.id: group for group in groups}
+        self._found: dict[str, Member] = {}  # By holder, since placing and auditing ask again and again.
 
     @cached_property
     def ring(self) -> list[Member]:
@@ -95,9 +96,12 @@ class Layout:
 
     def member(self, holder: str) -> Member | None:
         """Return the node that a slot is on, or that has this id."""
-        if group := self.groups.get(group_of([holder])):
-            return self.members.get("".join(group.nodes[index_of(holder) :][:1]))
-        return self.members.get(holder)
+        if member := self._found.get(holder):
+            return member
+        group = self.groups.get(group_of([holder]))
+        if member := self.members.get("".join(group.nodes[index_of(holder) :][:1]) if group else holder):
+            self._found[holder] = member
+        return member
 
     def zone_limit(self, count: int, *, striped: bool) -> int:
         """Return how many of `count` copies or shards one zone may hold."""
@@ -126,13 +130,15 @@ class Layout:
         Returns only those added, or None if no safe set can be made. With `crowded`, a zone may get one more
         shard than is safe, and the writer must copy one of those to another zone.
         """
-        members = {slot: member for slot in (*taken, *slots) if (member := self.member(slot))}
-        zones = Counter(members[slot].zone for slot in taken if slot in members)
+        zones = [member.zone for member in map(self.member, taken) if member]
         limit, chosen = self.zone_limit(count, striped=striped) + crowded, list[str]()
-        for slot, member in members.items():
-            if len(taken) + len(chosen) < count and slot not in taken and zones[member.zone] < limit:
+        for slot in slots:
+            if len(taken) + len(chosen) >= count:
+                break
+            member = self.member(slot)
+            if member and zones.count(member.zone) < limit and slot not in taken and slot not in chosen:
                 chosen.append(slot)
-                zones[member.zone] += 1
+                zones.append(member.zone)
         return chosen if len(taken) + len(chosen) == count else None
 
     def _settle(self, holders: Sequence[str], count: int, *, striped: bool) -> list[Member | None]:

@@ -36,7 +36,7 @@ def unwrap(reply: bytes) -> msgspec.Raw:
     return value
 
 
-class Target(Struct, frozen=True, array_like=True):
+class Target(Struct, frozen=True, array_like=True, gc=False):
     """Where a shard may go."""
 
     slot: str
@@ -62,6 +62,8 @@ class Lease(Struct, frozen=True):
     down: frozenset[str]  # Only for a sender that is wary.
     ticket: bytes = b""  # It opens the calls below.
     absent_zones: frozenset[str] = frozenset()
+    # Instead of all that, from a busy control node: the addresses of other nodes to ask, by id.
+    ask: dict[str, str] = {}
 
 
 class OpenUpload(Call[Lease], frozen=True):

@@ -129,6 +129,7 @@ class Node:
                 messages.HeartbeatTeam: self.follower.on_heartbeat_team,
                 messages.GetView: self.follower.on_get_view,
                 messages.Relay: partial(relay.pass_on, self.peers),
+                messages.Forward: self.ingest.funnel.on_forward,
                 messages.Lead: self._on_lead,
                 messages.Add: self._on_add,
                 messages.AddOwn: partial(on_add_own, self.follower),

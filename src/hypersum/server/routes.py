@@ -12,7 +12,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from hypersum.control import coordinator
-from hypersum.errors import Busy, Corrupt, Denied, HypersumError, NotFound, Refused, Unavailable
+from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Refused, Unavailable
 from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.node.storage import receive
 from hypersum.node.transport import PROTOCOL_HEADER, STAYS_POOLED, as_error, keep_alive, peer_route, respond
@@ -31,8 +31,6 @@ from hypersum.store.source import Scanner
 from hypersum.work.gathering import recounts_of, require_same
 
 SEND_BYTES = 2**20
-# A sender that hears nothing for 1.25 s asks the other nodes too, which would multiply a crowd.
-LEASES_AT_ONCE, LEASE_WAIT_S = 12, 0.7
 MAX_ENDING_BYTES = 2**26  # Three times what the largest file needs.
 MAX_BODY_BYTES = {"tap": 2**16, "read": 2**26, "admin": 2**30, "node": 2**30}
 JSON = "application/json"
@@ -60,7 +58,6 @@ async def _in_time(answer: Awaitable[object], *, slow: bool = False) -> web.Resp
 class Routes:
     def __init__(self, node: Node, scanner: Scanner) -> None:
         self._node, self._scanner = node, scanner
-        self._leasing = asyncio.Semaphore(LEASES_AT_ONCE)
         self._replies = Replies(node.storage, node.me.cores)
         self._jobs = Jobs(node)
 
@@ -210,14 +207,7 @@ class Routes:
 
     async def _open_upload(self, request: web.Request) -> web.Response:
         self._check_tap(request, (call := await self._decode(request, uploads.OpenUpload)).tap)
-        try:
-            await asyncio.wait_for(self._leasing.acquire(), LEASE_WAIT_S)
-        except TimeoutError:
-            raise Busy("the coordinator has many senders to answer") from None
-        try:
-            return await _in_time(self._node.ingest.open(call))
-        finally:
-            self._leasing.release()
+        return await _in_time(self._node.ingest.open_or_refer(call))
 
     async def _drop_upload(self, request: web.Request) -> web.Response:
         return await _in_time(self._node.ingest.drop(await self._decode(request, uploads.DropUpload)))

@@ -75,6 +75,7 @@ class Commits:
         self._wake = asyncio.Event()
         self._deposed = False
         self.observer: Observer | None = None
+        self.pause_s = 0.0  # After each commit, so that more changes share the next.
 
     @classmethod
     async def take_over(
@@ -113,10 +114,13 @@ class Commits:
         try:
             while True:
                 await wait_at_most(self._wake, BEAT_S)
-                await self._commit(*self._take_batch())
+                batch, full = self._take_batch(), bool(self._staged)
+                await self._commit(*batch)
                 while self._waiters and self._waiters[0][0] <= self._committed_count:
                     if not (waiter := self._waiters.popleft()[1]).done():
                         waiter.set_result(None)
+                if self.pause_s and not full:
+                    await asyncio.sleep(self.pause_s)
         finally:
             self._deposed = True
             for _, waiter in self._waiters:

@@ -1,0 +1,105 @@
+"""How the calls that every upload makes reach the coordinator: in batches, through the relay of each team.
+
+So the coordinator has one peer for each team, however many nodes take uploads. In a backlog it also has
+the relays pause between batches, which bounds its requests a second. Calls that it has no time for wait
+on the relays, where they cost it nothing. Every call may be repeated, so a relay can fail at any point.
+"""
+
+import asyncio
+from collections import defaultdict, deque
+from dataclasses import dataclass, field
+from functools import partial
+from math import inf
+from time import monotonic
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from hypersum.errors import Busy, HypersumError, Unavailable
+from hypersum.node.follower import Follower
+from hypersum.node.transport import first_answer
+from hypersum.plan import records
+from hypersum.protocol.api import Call
+from hypersum.protocol.messages import AskAll, Forward, Heartbeat
+from hypersum.protocol.uploads import unwrap
+
+T = TypeVar("T")
+
+BATCH_CALLS, BATCH_BYTES = 256, 2**20
+BATCHES_AT_ONCE = 3  # Of one kind. Each takes a connection.
+SLOW_RELAY_S = 0.5  # Then a node tries some other team's too, unless there is a backlog.
+RETRY_S = 0.1
+
+
+@dataclass
+class _Queue:
+    """Each kind of call has its own, so that a lease never waits for a commit."""
+
+    waiting: deque[tuple[bytes, asyncio.Future[bytes]]] = field(default_factory=deque)
+    senders: set[asyncio.Task[None]] = field(default_factory=set)
+    sent_s: float = -inf
+
+    def take(self) -> list[tuple[bytes, asyncio.Future[bytes]]]:
+        batch, size = list[tuple[bytes, asyncio.Future[bytes]]](), 0
+        while self.waiting and len(batch) < BATCH_CALLS and size < BATCH_BYTES:
+            if not (call := self.waiting.popleft())[1].done():  # Or its caller has gone.
+                batch.append(call)
+                size += len(call[0])
+        return batch
+
+
+class Funnel:
+    def __init__(self, follower: Follower) -> None:
+        self._follower = follower
+        self._queues: dict[str, _Queue] = defaultdict(_Queue)
+
+    async def ask(self, call: Call[T], patience_s: float) -> T:
+        """Return the coordinator's answer, waiting up to `patience_s` for a new one to take over."""
+        follower, give_up_s = self._follower, monotonic() + patience_s
+        forward = Forward(type(call).__name__, records.encode(call))
+        while True:
+            try:  # A call to itself, since only one of a node's processes has the queues.
+                reply = await follower.peers.call(follower.me.address, forward)
+                return records.decode(unwrap(reply), call.reply())
+            except Unavailable as error:
+                if isinstance(error, Busy) or monotonic() > give_up_s:
+                    raise
+            await asyncio.sleep(RETRY_S)
+
+    def _heartbeat(self) -> Heartbeat:
+        if self._follower.heartbeat is None:
+            raise Unavailable("the cluster has no coordinator yet")
+        return self._follower.heartbeat
+
+    async def on_forward(self, call: Forward) -> bytes:
+        follower, heartbeat = self._follower, self._heartbeat()
+        if call.hops > 1 or follower.me.control or heartbeat.via == heartbeat.coordinator:
+            return await self._enqueue(call)
+        ways = [partial(follower.peers.call, heartbeat.via, replace(call, hops=2))]
+        if not call.hops:
+            others = follower.some_workers(1)
+            ways += (partial(follower.peers.call, other.endpoint, replace(call, hops=1)) for other in others)
+        return await first_answer(ways, None if heartbeat.pause_s else SLOW_RELAY_S)
+
+    async def _enqueue(self, call: Forward) -> bytes:
+        queue, reply = self._queues[call.kind], asyncio.Future[bytes]()
+        queue.waiting.append((call.body, reply))
+        queue.senders = {sender for sender in queue.senders if not sender.done()}
+        if len(queue.senders) < BATCHES_AT_ONCE:
+            queue.senders.add(asyncio.create_task(self._send(call.kind, queue)))
+        return await reply
+
+    async def _send(self, kind: str, queue: _Queue) -> None:
+        while queue.waiting:
+            heartbeat = self._heartbeat()
+            if (early_s := queue.sent_s + heartbeat.pause_s - monotonic()) > 0.001:
+                await asyncio.sleep(early_s)
+            elif batch := queue.take():
+                queue.sent_s, call = monotonic(), AskAll(kind, tuple(body for body, _ in batch))
+                try:
+                    replies = await self._follower.peers.call(heartbeat.coordinator, call)
+                except HypersumError as error:
+                    replies = [records.encode((error.status, str(error)))] * len(batch)
+                for (_, waiter), reply in zip(batch, replies, strict=True):
+                    if not waiter.done():
+                        waiter.set_result(reply)
