@@ -27,7 +27,7 @@ from hypersum.store.pacing import paced
 
 log = logging.getLogger(__name__)
 
-REST_IN_CLOSE_S = 0.02  # Between the stretches of an audit that a close has overtaken.
+REST_S = 0.02  # Between the stretches of an audit, while a close or an upload is under way.
 MAX_WANTS = 20_000  # For one node at a time.
 
 
@@ -45,7 +45,7 @@ class Auditor:
         self._ticket = ""
 
     def _rest_s(self) -> float:
-        return REST_IN_CLOSE_S if self._state.closing else 0
+        return REST_S if self._state.closing or len(self._term.leases) else 0
 
     def _failing(self) -> set[str]:
         return {node for node in self._state.full if self._state.reports[node].failing}

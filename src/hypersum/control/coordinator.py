@@ -6,6 +6,7 @@ committed, and none about data before that is on the nodes too.
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import nullcontext
 from functools import partial
 from time import monotonic
 from typing import Any, TypeVar, cast
@@ -43,6 +44,7 @@ T = TypeVar("T")
 Handler = Callable[[Any], Awaitable[Any]]
 
 RESTORE_WAIT_S = 3.0
+OFFERS_AT_ONCE = 200  # Two commits' worth. Each heartbeat waits for all that has been staged before it.
 CALLS_A_TURN = 16  # The loop accepts only one connection in each turn, so turns must be short.
 
 # These must work while the catalog is halted, or before the first heartbeat has shown that it isn't.
@@ -78,6 +80,7 @@ class Coordinator:
         self._serving, self._asked, self._all_joined = asyncio.Event(), asyncio.Event(), False
         self._unheard = self._given_up = 0
         self._starting = {kind: asyncio.Semaphore(CALLS_A_TURN) for kind in BATCHED}
+        self._offers = asyncio.Semaphore(OFFERS_AT_ONCE)
         self._restoring: asyncio.Task[None] | None = None
         self.restored: asyncio.Future[Restored] = asyncio.get_running_loop().create_future()
         self._handlers: dict[type[api.Call[Any]], Handler] = {
@@ -186,9 +189,10 @@ class Coordinator:
         """However many wait, only a few start in each turn of the loop, so commits and heartbeats go on."""
 
         async def answer(body: bytes) -> object:
-            async with self._starting[call.kind]:
-                await asyncio.sleep(0)
-            return await self.answer(records.decode(body, BATCHED[call.kind]))
+            async with self._offers if call.kind == Admit.__name__ else nullcontext():
+                async with self._starting[call.kind]:
+                    await asyncio.sleep(0)
+                return await self.answer(records.decode(body, BATCHED[call.kind]))
 
         return await asyncio.gather(*(outcome(partial(answer, body)) for body in call.bodies))
 

@@ -15,11 +15,13 @@ class _Queue:
     report: NodeReport | None = None  # The last that was taken into account.
     step: int = 0
     overdue: float = 0
+    total: float = 0
 
 
 class Loads:
     def __init__(self) -> None:
         self._planned: dict[int, dict[str, float]] = {}  # By the step that it is due in, and by node.
+        self._coming: dict[int, dict[str, float]] = {}  # The same, for the shards that are owed.
         self._queues = defaultdict[str, _Queue](_Queue)
 
     def add(self, node: str, step: int, work: float, *, is_shard: bool = False) -> None:
@@ -28,10 +30,13 @@ class Loads:
             planned = self._planned.setdefault(due, {})
             planned[node] = planned.get(node, 0) + share * work
         if is_shard:
-            self._queues[node].owed.append((step, work))
+            queue, coming = self._queues[node], self._coming.setdefault(step, {})
+            queue.owed.append((step, work))
+            queue.total, coming[node] = queue.total + work, coming.get(node, 0) + work
 
     def forget_before(self, step: int) -> None:
         self._planned = {due: work for due, work in self._planned.items() if due >= step - 1}
+        self._coming = {due: work for due, work in self._coming.items() if due >= step}
 
     def planned(self, step: int) -> Mapping[str, float]:
         return self._planned.get(step, {})
@@ -46,8 +51,9 @@ class Loads:
             owed, done = queue.owed, max(0, report.shards - (queue.report or report).shards)
             lapsed = step - (LAPSE_STEPS if report.uploads else LAPSE_STEPS // 5)
             while owed and (done > 0 or owed[0][0] < lapsed):
-                owed.popleft()
+                queue.total -= owed.popleft()[1]
                 done -= 1
             queue.report, queue.step = report, step
-            queue.overdue = sum(work for due, work in owed if due < step)
+            coming = sum(work.get(node, 0) for due, work in self._coming.items() if due >= step)
+            queue.overdue = max(0, queue.total - coming)
         return queue.overdue
