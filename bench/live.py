@@ -1,7 +1,6 @@
 """Taps that write in real time under `send --watch`: how old `--so-far` is, and how soon a day closes.
 
     python -m bench.live local --nodes 8 --taps 40 --seconds 60
-    python -m bench.live growth --files 4
 
 On separate machines, run `observe` on one and `tap` on the others, with the same options and `--at`.
 A writer keeps to a timetable, so the observer knows when each packet reached its file without being told.
@@ -14,7 +13,6 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
@@ -25,17 +23,15 @@ from typing import Any
 import numpy as np
 
 from hypersum.cli.generate import parse_count
-from hypersum.client.chain import Chain
 from hypersum.client.cluster import Cluster
-from hypersum.client.following import APPEND_S
 from hypersum.deploy import local
 from hypersum.errors import NotFound, Unavailable
 from hypersum.generate.check import compare_sums, sum_tiles
 from hypersum.generate.flows import Network
 from hypersum.generate.records import Compression, stream
-from hypersum.generate.traffic import File, Late, Traffic, late_files, plan_files
+from hypersum.generate.traffic import File, Late, Traffic, late_files, sparse_files
 from hypersum.generate.truth import Truth, truth_of
-from hypersum.periods import DAY_S, start_s
+from hypersum.periods import DAY_S, WHOLE_DAY, start_s
 from hypersum.plan.receipt import VOID
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
@@ -43,6 +39,7 @@ from hypersum.protocol.config import Settings
 TICK_S = 0.1  # Of a writer, and of the observer.
 WARM_S = 10  # The watcher's start is left out of its cost.
 GIVE_UP_S = 300
+DAY_CELLS = 2e9
 
 
 class Plan:
@@ -50,7 +47,7 @@ class Plan:
 
     def __init__(self, args: argparse.Namespace) -> None:
         self.args, self.day, self.rate = args, args.day, args.rate / args.taps
-        self.traffic = Traffic(args.day, args.backlog or 60 * 10**9)
+        self.traffic = Traffic(args.day, 60 * 10**9)
         self.network = Network(self.traffic)
         shapes = [Late(int(self.rate * args.seconds), min(60, -(-args.seconds // 60)))] * args.taps
         self.stretches = [file.stretches[0] for file in late_files(self.traffic, shapes)]
@@ -64,22 +61,28 @@ class Plan:
         return [File(self.name(tap), f"{a:012}", (whole.cut(a, b),)) for a, b in pairwise(edges)]
 
     def backlog(self, tap: int) -> list[File]:
-        return plan_files(self.traffic, tap, self.args.taps) if self.args.backlog else []
+        """Files of mostly new cells, so that they fill the day's matrix and not the disks."""
+        factor = 1 + self.args.cells / DAY_CELLS
+        return sparse_files(self.traffic, factor, self.args.taps)[tap :: self.args.taps] if factor > 1 else []
 
     def truth(self, tap: int) -> Truth:
         return truth_of(self.network, [*self.backlog(tap), *self.files(tap)])
 
-    def slices(self, file: File, packets: float) -> Iterator[tuple[bytes, float]]:
-        """Yield a file in parts of about so many packets, cut at any byte, and the packets in each."""
-        chunks = stream(self.network, file, Compression.NONE)
-        yield next(chunks), 0
-        for batch, chunk in zip(file.batches(), chunks, strict=True):
-            parts = max(1, round(batch.packets / packets))
-            for part in range(parts):
-                yield (
-                    chunk[len(chunk) * part // parts : len(chunk) * (part + 1) // parts],
-                    batch.packets / parts,
-                )
+
+def slices(network: Network, file: File, packets: float) -> Iterator[tuple[bytes, float]]:
+    """Yield a file in parts of about so many packets, cut at any byte, and the packets in each."""
+    chunks = stream(network, file, Compression.NONE)
+    yield next(chunks), 0
+    for batch, chunk in zip(file.batches(), chunks, strict=True):
+        parts = max(1, round(batch.packets / packets))
+        for start, end in pairwise(len(chunk) * part // parts for part in range(parts + 1)):
+            yield chunk[start:end], batch.packets / parts
+
+
+def next_days_packet(network: Network, like: File) -> bytes:
+    """Return a capture of one packet just after midnight, which lets a watcher sign the day off."""
+    header, record = stream(network, File("", "", (like.stretches[0].cut(0, 1),)), Compression.NONE)
+    return header + (start_s(network.traffic.day) + DAY_S).to_bytes(4, "little") + record[4:]
 
 
 def cpu_s(pid: int) -> float:
@@ -100,12 +103,11 @@ def write(plan: Plan, tap: int, folder: Path) -> Iterator[float]:
     written = 0.0
     for file in plan.files(tap):
         with (folder / f"{file.stem}.pcap").open("wb", buffering=0) as out:
-            for data, packets in plan.slices(file, plan.rate * TICK_S):
+            for data, packets in slices(plan.network, file, plan.rate * TICK_S):
                 yield plan.args.at + (written := written + packets) / plan.rate
                 out.write(data)
-    header, batch, *_ = stream(plan.network, File("", "", (plan.stretches[tap].cut(0, 1),)), Compression.NONE)
     with (folder / "next-day.pcap").open("wb", buffering=0) as out:
-        out.write(header + (start_s(plan.day) + DAY_S).to_bytes(4, "little") + batch[4:])
+        out.write(next_days_packet(plan.network, file))
         yield time.time() + 10
 
 
@@ -114,6 +116,9 @@ def send_backlog(args: argparse.Namespace) -> None:
     with Cluster(args.store) as cluster:
         for file in (file for tap in range(args.index, args.taps, args.of) for file in plan.backlog(tap)):
             cluster.upload(file.tap, file.stem, lambda file=file: stream(plan.network, file))  # type: ignore[misc]
+        receipts = cluster.call(api.GetDay(args.day)).receipts
+        while cluster.call(api.GetDay(args.day)).included < receipts:
+            time.sleep(1)
 
 
 def run_taps(args: argparse.Namespace) -> dict[str, Any]:
@@ -157,15 +162,26 @@ def run_taps(args: argparse.Namespace) -> dict[str, Any]:
 def observe(args: argparse.Namespace) -> dict[str, Any]:
     plan, ages, end_s = Plan(args), list[tuple[float, float]](), args.at + args.seconds
     seen, manifest = dict.fromkeys(map(plan.name, range(args.taps)), 0), None
+    rounds, cutoff = list[float](), 0
     with Cluster(args.store) as cluster:
         for name in seen:
             cluster.call(api.SetTap(name, listed=True))
+        time.sleep(max(0, args.at - time.time()))
+        cells_before = cluster.manifest(args.day, so_far=True).periods[WHOLE_DAY].cells if args.cells else 0
         while not (manifest and manifest.version):
             if time.time() > end_s + GIVE_UP_S:
                 raise SystemExit(f"{args.day} has fallen behind: {cluster.call(api.GetDay(args.day))}")
             time.sleep(TICK_S if time.time() < end_s else TICK_S / 5)
             with suppress(NotFound, Unavailable):
                 manifest, now_s = cluster.manifest(args.day, so_far=True), time.time()
+                if cutoff == (cutoff := manifest.cutoff):
+                    continue
+                rounds.append(max(manifest.timeline.values()))
+                oldest_s = now_s - args.at - min(seen.values()) / plan.rate
+                print(
+                    f"{now_s - args.at:.1f} s: oldest {oldest_s:.1f}, {[*manifest.timeline.values()][1:]}",
+                    file=sys.stderr,
+                )
                 for name in seen.keys() & manifest.taps.keys():
                     before, seen[name] = seen[name], sum(manifest.taps[name].packets)
                     step = max(1, int(plan.rate * TICK_S))
@@ -183,8 +199,12 @@ def observe(args: argparse.Namespace) -> dict[str, Any]:
     percentiles = {f"age_{share}_s": round(np.percentile(steady, share), 2) for share in (50, 99, 100)}
     return percentiles | {
         "age_99_last_quarter_s": round(np.percentile(steady[-len(steady) // 4 :], 99), 2),
+        "round_50_s": round(np.median(rounds), 2),
+        "round_100_s": max(rounds),
         "close_s": round(close_s, 2),
         "packets": sum(truth.packets),
+        "cells_before": cells_before,
+        "cells_after": manifest.periods[WHOLE_DAY].cells,
         "cells_checked": cells,
         "uploads": len(receipts),
         "receipts": sum(receipt is not VOID for receipt in receipts),
@@ -227,65 +247,9 @@ def run_local(args: argparse.Namespace) -> dict[str, Any]:
     return found | {"node_cores": round(sum(cores), 2), "busiest_node": round(max(cores), 2)}
 
 
-def growth(args: argparse.Namespace) -> dict[str, Any]:
-    """Send the same files whole and as appends, as fast as they go, and see what each leaves once at rest."""
-    args.seconds, found = args.files * args.rotate, {}
-    plan, settings = Plan(args), Settings(keep_snapshots_s=2, audit_every_s=2)
-    files = [file for tap in range(args.taps) for file in plan.files(tap)]
-    for way in "whole", "appends":
-        with local_cluster(args, settings) as cluster, Cluster(cluster.client_file) as client:
-            for file in files:
-                if way == "whole":
-                    client.upload(file.tap, file.stem, b"".join(stream(plan.network, file)))
-                else:
-                    _append(plan, client, file, cluster.directory / "open.pcap")
-            found[way], still_s = _kept(cluster, client, args.day), time.time()
-            found[f"{way}, at once"] = found[way]
-            while time.time() < still_s + 40:  # Longer than a run lies idle.
-                time.sleep(2)
-                if (now := _kept(cluster, client, args.day))["blobs"] != found[way]["blobs"]:
-                    still_s = time.time()
-                found[way] = now
-            client.publish(args.day)
-            compare_sums(truth_of(plan.network, files), sum_tiles(client, client.manifest(args.day)))
-    return found
-
-
-def _append(plan: Plan, client: Cluster, file: File, path: Path) -> None:
-    with path.open("wb", buffering=0) as out:
-        chain, waiting = Chain(path), 0.0
-        for data, packets in [*plan.slices(file, plan.rate * TICK_S), (b"", plan.rate * APPEND_S)]:
-            out.write(data)
-            if (waiting := waiting + packets) >= plan.rate * APPEND_S and (append := chain.cut(closed=False)):
-                chain.advance(append, client.upload(file.tap, file.stem, append.body, parent=append.parent))
-                waiting = 0
-        chain.close()
-    path.unlink()
-
-
-def _kept(cluster: local.LocalCluster, client: Cluster, day: str) -> dict[str, int]:
-    receipts = [receipt for receipt in client.receipts(day) if receipt is not VOID]
-    sizes, lists = Counter[str](), 0
-    for path in cluster.directory.glob("nodes/*/**/captures/**/*.*"):
-        with suppress(FileNotFoundError):
-            sizes.update(blobs=1, capture_bytes=path.stat().st_blocks * 512)
-    with suppress(NotFound):
-        lists = sum(run.part.ref.size for run in client.manifest(day, so_far=True).lists)
-    leaves = sum(len(piece.leaves) for receipt in receipts for piece in receipt.segment.pieces)
-    catalog = sum(map(len, client.call(api.Backup()).values()))
-    return {
-        "receipts": len(receipts),
-        "leaves": leaves,
-        **sizes,
-        "list_bytes": lists,
-        "catalog_bytes": catalog,
-    }
-
-
 def main() -> None:
     commands = {
         "local": run_local,
-        "growth": growth,
         "backlog": send_backlog,
         "tap": run_taps,
         "observe": observe,
@@ -297,11 +261,10 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--rotate", type=int, default=300, help="seconds in a file")
     parser.add_argument(
-        "--backlog", type=parse_count, default=None, help="packets that the day holds already"
+        "--cells", type=parse_count, default=0, help="that the day holds already: 2e6 a node is its share"
     )
     parser.add_argument("--day", default="2026-01-05", help="one that has ended, and that the cluster lacks")
     parser.add_argument("--nodes", type=int, default=8)
-    parser.add_argument("--files", type=int, default=4, help="of each tap, for `growth`")
     parser.add_argument(
         "--jobs", type=int, default=2, help="processes that write, and that work out the truth"
     )
