@@ -10,6 +10,7 @@ rule's. So nothing is ever subtracted, and a round may choose the order that nee
 from bisect import insort
 from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Mapping, Sequence
+from typing import NamedTuple
 
 from hypersum.capture.census import HourCount
 from hypersum.capture.pieces import SHARED_START
@@ -17,6 +18,15 @@ from hypersum.plan.receipt import VOID, Receipt, Segment, join_hours
 
 ROTATION_S = 2  # A tap's consecutive files may share this much time.
 MAX_OVERLAPS = 3  # Named in one receipt.
+
+
+class _Span(NamedTuple):
+    """The time in one hour that a file's packets cover."""
+
+    first_s: int
+    last_s: int
+    head: bytes
+    name: str
 
 
 class Ledger:
@@ -29,7 +39,7 @@ class Ledger:
         self._indexes: dict[str, int] = {}
         self._families: dict[bytes, list[int]] = defaultdict(list)
         self._shared: dict[str, dict[str, int]] = {}  # The comparisons, by key and both ways round.
-        self._by_hour: dict[tuple[str, int], list[tuple[int, int, int]]] = defaultdict(list)
+        self._spans: dict[tuple[str, int], dict[bytes | str, _Span]] = defaultdict(dict)  # By tap and hour.
         for receipt in receipts:
             self.append(receipt)
 
@@ -49,8 +59,12 @@ class Ledger:
             if fact.shared and fact.other != key:
                 self._shared.setdefault(key, {})[fact.other] = fact.shared
                 self._shared.setdefault(fact.other, {})[key] = fact.shared
+        file = segment.head if segment.parent else key  # All of a file's appends have one span.
         for hour in receipt.hours:
-            self._by_hour[segment.tap, hour.epoch_hour].append((hour.first_s, hour.last_s, index))
+            spans = self._spans[segment.tap, hour.epoch_hour]
+            own = spans.get(file, hour)
+            times_s = min(own.first_s, hour.first_s), max(own.last_s, hour.last_s)
+            spans[file] = _Span(*times_s, segment.head, segment.name)
 
     def compact(self, indexes: Sequence[int], receipt: Receipt) -> None:
         """Put one receipt in the place of a run's last, and leave the others' void."""
@@ -61,9 +75,6 @@ class Ledger:
                 self._shared[other].pop(key)
             self.receipts[index] = VOID
         self._families[head] = [index for index in self._families[head] if index not in gone]
-        for hour in receipt.hours:
-            spans = self._by_hour[receipt.tap, hour.epoch_hour]
-            spans[:] = [span for span in spans if span[2] not in gone]
         self.receipts[indexes[-1]] = receipt
         self._note(indexes[-1])
 
@@ -173,14 +184,13 @@ class Ledger:
 
     def overlaps(self, receipt: Receipt) -> tuple[str, ...]:
         """Name the tap's files whose packets fall in the same time, which rotation can't explain."""
-        indexes = (
-            index
+        names = (
+            span.name
             for hour in receipt.hours
-            for first_s, last_s, index in self._by_hour.get((receipt.tap, hour.epoch_hour), ())
-            if min(last_s, hour.last_s) - max(first_s, hour.first_s) > ROTATION_S
+            for span in self._spans.get((receipt.tap, hour.epoch_hour), {}).values()
+            if min(span.last_s, hour.last_s) - max(span.first_s, hour.first_s) > ROTATION_S
+            if span.head != receipt.segment.head
         )
-        others = (self.receipts[index].segment for index in indexes)
-        names = (other.name for other in others if other.head != receipt.segment.head)
         return tuple(dict.fromkeys(names))[:MAX_OVERLAPS]
 
 
