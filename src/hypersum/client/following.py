@@ -4,15 +4,17 @@ A file is known by the identity of its first packets, never by its name. Whateve
 what was appended is left to be sent whole, which counts nothing twice.
 """
 
+import os
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
+from math import inf
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
 from msgspec.structs import replace
-from xxhash import xxh3_128
+from xxhash import xxh3_64_intdigest, xxh3_128
 
 from hypersum.capture import names
 from hypersum.capture.census import SHARED_START
@@ -65,6 +67,11 @@ class Following:
         self._declined: dict[Path, Stamp] = {}  # Closed files that are to be sent whole.
         self._retry_s: dict[Path, float] = {}  # Open files that can't be followed.
         self.is_busy = False  # The next step has something to do at once.
+
+    @property
+    def due_s(self) -> float:
+        """When the next append is to be sent."""
+        return min((track.due_s for track in self._tracks), default=inf)
 
     def close(self) -> None:
         for track in list(self._tracks):
@@ -126,7 +133,9 @@ class Following:
     def _meet_open(self, path: Path, stamp: Stamp) -> None:
         # Over a network, the end of a file that another machine writes can read as zeros for a while.
         if path not in self._retry_s and tapfiles.is_local(path.stat().st_dev):
-            self._follow(path, self._mark_of(path, stamp), self._clock() + APPEND_S)
+            self._follow(
+                path, self._mark_of(path, stamp), _next_turn_s(self._sender.tap_of(path), self._clock())
+            )
 
     def _meet_closed(self, path: Path, stamp: Stamp) -> None:
         mark, tap = self._mark_of(path, stamp), self._sender.tap_of(path)
@@ -207,7 +216,7 @@ class Following:
             self.is_busy = True
         else:
             track.read_s = read_s
-            track.due_s = read_s + min(APPEND_S, DAY_S - (read_s - LATE_S) % DAY_S)
+            track.due_s = min(_next_turn_s(track.tap, read_s), read_s + DAY_S - (read_s - LATE_S) % DAY_S)
         if mark and mark.whole:
             self._drop(track)
             self._declined.pop(track.path, None)
@@ -248,6 +257,11 @@ class Following:
             else:
                 self._declined[path] = check.stamp
         return same
+
+
+def _next_turn_s(tap: str, now_s: float) -> float:
+    """Each tap has its own moment. Those that rotate together would otherwise all send at once."""
+    return now_s + APPEND_S - (now_s - xxh3_64_intdigest(os.fsencode(tap)) / 2**64 * APPEND_S) % APPEND_S
 
 
 def _digests(path: Path) -> Iterator[bytes]:

@@ -71,7 +71,10 @@ class Watcher:
                     self._sender.on_note(f"{failure}; will keep trying")
                     time.sleep(PAUSE_S)
                 # A folder of many thousand files is scanned less often, rather than all the time.
-                least_s = BUSY_SCAN_S if self._following.is_busy or self._finished else SCAN_S
+                wait_s = (
+                    0 if self._following.is_busy or self._finished else self._following.due_s - self._clock()
+                )
+                least_s = min(max(wait_s, BUSY_SCAN_S), SCAN_S)
                 time.sleep(min(max(least_s, 10 * self._scan_cost_s), 10 * SCAN_S))
 
     def step(self) -> Exception | None:
