@@ -14,7 +14,6 @@ import msgspec
 
 from hypersum.client.bodies import Body, FileSource, Source, Spool, shard_chunks
 from hypersum.client.exchange import Exchange
-from hypersum.client.progress import is_small
 from hypersum.client.race import pause_s
 from hypersum.client.resuming import Bookmark
 from hypersum.client.spreading import Ask, Job, Put, Reach, Spreading
@@ -29,6 +28,7 @@ from hypersum.protocol.uploads import DropUpload, EndUpload, Lease, OpenUpload, 
 T = TypeVar("T")
 TICK_S = 0.25
 USUAL_S = 15.0
+WHOLE_BYTES = 2**18  # With more, passing two copies on costs a node more than the requests that it saves.
 WHOLE_S = 60.0  # How long a node may keep trying with a whole file.
 DROP_PATIENCE_S = 1.0
 
@@ -71,12 +71,15 @@ class Upload:
                 self._chunks = iter(body.chunks())
             else:
                 self._source = body
-            small = body.size is not None and is_small(body.size)
+            small = body.size is not None and body.size < WHOLE_BYTES
             if small and (ack := self._send_whole(PutFile(tap, name, body.size or 0, parent))):
                 self.on_sent(self._source.size)
                 return ack
             if isinstance(body, Body):
-                bookmark, spreading = None, Spreading(tap, name, body.size, parent=parent)
+                # What is in memory anyway gets its places with its lease, in one call.
+                arrived = self._reach(body.size + 1) if body.size and body.size <= body.memory_bytes else 0
+                whole = arrived if arrived == body.size else 0
+                bookmark, spreading = None, Spreading(tap, name, body.size, arrived=whole, parent=parent)
             else:
                 bookmark = Bookmark(self.transport.cluster, tap, body)
                 spreading = Spreading(

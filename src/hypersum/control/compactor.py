@@ -6,15 +6,18 @@ appends as they were, and the new blobs are deleted like those of any upload tha
 
 import asyncio
 import logging
-from collections import defaultdict
-from collections.abc import Callable
+from collections import Counter, defaultdict
 from contextlib import suppress
+from math import inf
+from time import monotonic
+from typing import NamedTuple
 
 from hypersum.control.term import Term
 from hypersum.errors import HypersumError, Refused, Unavailable
 from hypersum.plan.compaction import Compaction, compaction, runs
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.receipt import Segment
+from hypersum.plan.receipt import Segment, Stripe
+from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Compact
 from hypersum.store.index import DayIndex
 from hypersum.store.waiting import wait_at_most
@@ -22,10 +25,22 @@ from hypersum.store.waiting import wait_at_most
 log = logging.getLogger(__name__)
 
 TICK_S = 2.0
-NODES_A_RUN = 4  # So that compaction leaves most of the cluster to the appends.
+CATCH_UP_S = 240.0  # A node goes at the pace that would clear its queue in this time,
+LEAST_BYTES_PER_S = 4e6  # and at least this fast for each core.
 ROUND_WAIT_S = 60.0
 RETRY_S = 15.0
 FILLING_S = 10.0  # A published day has rounds only while it gets captures.
+
+
+class _Job(NamedTuple):
+    day: str
+    run: list[int]
+    segments: list[Segment]
+    owed: int  # Bytes, with those of its file's later runs that are due too.
+
+    @property
+    def stripes(self) -> tuple[Stripe, ...]:
+        return tuple(stripe for one in self.segments if one.stored for stripe in one.stored.stripes)
 
 
 class Compactor:
@@ -34,7 +49,7 @@ class Compactor:
         self._ready: dict[str, dict[bytes, tuple[list[int], Segment]]] = defaultdict(dict)  # By day and head.
         self._busy: set[tuple[str, bytes]] = set()
         self._skipped: set[str] = set()  # Uploads whose bytes don't join up with their neighbours'.
-        self._storing, self._stored = 0, asyncio.Event()
+        self._storing, self._stored = set[str](), asyncio.Event()  # By node, each with one run at a time.
 
     def has_ready(self, day: str) -> bool:
         return bool(self._ready.get(day))
@@ -57,21 +72,27 @@ class Compactor:
         if any(self._state.watermark.is_aborted(one.receipt.segment.upload) for one in listed):
             raise Unavailable("the round took so long that its compacted appends were given up")
 
-    async def run(self, choose_node: Callable[[], str]) -> None:
-        state = self._state
+    async def run(self) -> None:
+        state, looked_s, queues = self._state, -inf, dict[str, list[_Job]]()
         async with asyncio.TaskGroup() as group:
             while True:
                 await wait_at_most(self._stored, TICK_S)
                 self._stored.clear()
                 self._index.release(before_s=self._term.now_s() - state.settings.keep_snapshots_s)
-                room = max(1, len(state.members) // NODES_A_RUN) - self._storing
-                if room > 0 and not (state.halted or state.closing or state.crowded):
-                    for name, run, segments in self._due()[:room]:
-                        self._busy.add((name, segments[0].head))
-                        self._storing += 1
-                        group.create_task(self._compact(name, run, segments, choose_node))
+                if state.halted or state.closing or state.crowded:
+                    continue
+                if monotonic() >= looked_s + TICK_S:  # A look passes over every append that is left.
+                    queues, looked_s = self._queues(self._due()), monotonic()
+                for node, queue in queues.items():
+                    if queue and node not in self._storing and (member := state.members.get(node)):
+                        owed = sum(job.owed for job in queue)
+                        bytes_per_s = max(LEAST_BYTES_PER_S * member.cores, owed / CATCH_UP_S)
+                        job = queue.pop(0)
+                        self._busy.add((job.day, job.segments[0].head))
+                        self._storing.add(node)
+                        group.create_task(self._compact(job, member, bytes_per_s))
 
-    def _due(self) -> list[tuple[str, list[int], list[Segment]]]:
+    def _due(self) -> list[_Job]:
         due, now_s = [], self._term.now_s()
         for name, day in self._index.days.items():
             ledger = self._index.loaded(name)
@@ -80,20 +101,40 @@ class Compactor:
             for head in [head for head in ledger.chains if (name, head) not in self._busy]:
                 if not (found := list(runs(ledger, head, day, self._skipped))):
                     ledger.chains.discard(head)
-                ripe = (run for run, due_s in found if due_s <= now_s and run[-1] < day.included)
-                if run := next(ripe, None):
-                    due.append((name, run, [ledger.receipts[at].segment for at in run]))
+                ripe = [run for run, due_s in found if due_s <= now_s and run[-1] < day.included]
+                if stored := [[ledger.receipts[at].segment for at in run] for run in ripe]:
+                    owed = sum(one.stored.size for run in stored for one in run if one.stored)
+                    due.append(_Job(name, ripe[0], stored[0], owed))
         return sorted(due, key=lambda job: job[:2])
 
-    async def _compact(
-        self, name: str, run: list[int], segments: list[Segment], choose_node: Callable[[], str]
-    ) -> None:
-        head = segments[0].head
+    def _queues(self, due: list[_Job]) -> dict[str, list[_Job]]:
+        """Give each run to a node that has much of it on its own disk, and time to spare."""
+        state, queues = self._state, defaultdict[str, list[_Job]](list)
+        able = (
+            ({m.id for m in state.layout.ring} & state.reports.keys()) - state.down - state.quiet - state.full
+        )
+        for job in due if able else ():
+            slots = Counter(slot for stripe in job.stripes for slot in stripe.holders)
+            held = Counter[str]()
+            for slot, count in slots.items():
+                held[state.layout.homes.get(slot, "")] += count
+
+            def cost(node: str, held: Counter[str] = held, stripes: int = len(job.stripes)) -> float:
+                waiting = len(queues[node]) + (node in self._storing)
+                return (
+                    (waiting + 1) * (2 - held[node] / stripes) ** 2 / (1.01 - state.reports[node].busy) ** 2
+                )
+
+            queues[min(sorted(able & held.keys() or able), key=cost)].append(job)
+        return queues
+
+    async def _compact(self, job: _Job, member: Member, bytes_per_s: float) -> None:
+        name, run, head = job.day, job.run, job.segments[0].head
         try:
             try:
-                segment = await self._store(name, run, segments, choose_node())
+                segment = await self._store(job, member, bytes_per_s)
             finally:
-                self._storing -= 1
+                self._storing.remove(member.id)
                 self._stored.set()
             with self._term.owner(segment.upload):
                 self._term.leases.end(segment.upload)
@@ -109,11 +150,11 @@ class Compactor:
         finally:
             self._busy.discard((name, head))
 
-    async def _store(self, name: str, run: list[int], segments: list[Segment], node: str) -> Segment:
-        stripes = tuple(stripe for one in segments if one.stored for stripe in one.stored.stripes)
-        call = Compact(segments[-1].name, stripes, segments[0].parent)
+    async def _store(self, job: _Job, member: Member, bytes_per_s: float) -> Segment:
+        name, run, segments, _ = job
+        call = Compact(segments[-1].name, job.stripes, segments[0].parent, bytes_per_s)
         try:
-            segment = await self._term.follower.peers.call(node, call)
+            segment = await self._term.follower.peers.call(member.endpoint, call)
             if not compaction(await self._index.ledger(name), self._index.day(name), run, segment):
                 self._term.leases.end(segment.upload)
                 raise Refused("joined, they are not the same packets")

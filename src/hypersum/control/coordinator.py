@@ -138,7 +138,7 @@ class Coordinator:
             if self.state.halted == MIGRATING:
                 group.create_task(self._migration.run())
             group.create_task(self.rounds.run())
-            group.create_task(self.rounds.compactor.run(lambda: self.slots.reserve(())))
+            group.create_task(self.rounds.compactor.run())
             group.create_task(self.janitor.run())
             try:
                 raise await self.restored

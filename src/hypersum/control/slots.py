@@ -2,12 +2,15 @@
 
 import random
 from collections import Counter, deque
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from itertools import count, filterfalse
 from math import inf
 from time import monotonic
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from hypersum.control.lasting import Lasting
 from hypersum.control.loads import Loads
 from hypersum.control.speeds import STALLING, slowness
 from hypersum.control.term import Term
@@ -16,15 +19,15 @@ from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Place
 from hypersum.protocol.placement import COPIES, Layout
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
-from hypersum.protocol.uploads import Lease, Placement, Target
+from hypersum.protocol.uploads import COMPACTION, Lease, Placement, Target
 
 STEP_S = 0.6  # About how long a tap takes to send four pieces.
-USUAL_STEPS = 50
 CHOICES = 8  # Groups to compare, unless all are busy. Looking at all would cost nodes times stripes.
 # Work, in units of receiving one shard.
 PIECE_WORK, CODING_WORK, CONTROL_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 3.0, 0.5, 10.0, 100.0
 IDLE_UPLOADS = 1.5  # Nodes that are at work on fewer, for each core, have time to make parity.
 IDLE_WORK = 10.0  # Unless they have been given more than this, as at the start of a backlog.
+Load = Callable[[Member], float]
 
 
 _Rank = tuple[bool, float, float]  # Whether it is avoided, its load, and a draw.
@@ -47,7 +50,7 @@ class Slots:
         self._term, self._state = term, term.state
         self._loads, self._step = Loads(), 0
         self._slowness, self._timed_s = dict[str, float](), -inf
-        self._usual: dict[str, tuple[int, Placement]] = {}  # By tap, with the step at which it lapses.
+        self._lasting = Lasting(term.state)
         self._missed, self._absent_zones = (0, 0, 0), frozenset[str]()
         self._layout: Layout | None = None
         self._turns: deque[dict[str, Member]] = deque()
@@ -61,7 +64,8 @@ class Slots:
             placements: tuple[tuple[Placement, ...], ...] = ((self._place_small(request.tap, step),),)
         else:
             runs = zip(request.runs, count(step))
-            placements = tuple(tuple(self._place(pieces, due, request.avoid)) for pieces, due in runs)
+            place = self._place_compaction if request.tap == COMPACTION else self._place
+            placements = tuple(tuple(place(pieces, due, request.avoid)) for pieces, due in runs)
         lapsed = request.resumed and upload not in self._term.leases  # Or it is from another catalog.
         if not upload or request.nonce or lapsed or state.watermark.is_aborted(upload):
             self._term.leases.end(upload)
@@ -72,12 +76,19 @@ class Slots:
         return Lease(upload, placements, frozenset(down), absent_zones=self._absent_zones)
 
     def _place_small(self, tap: str, step: int) -> Placement:
-        """A tap's small files go to the same nodes for a while, since a handshake costs more than one."""
-        state, (_, known) = self._state, self._usual.get(tap, (0, None))
-        nodes = (state.members[target.node] for target in known.targets) if known else ()
-        if not known or not all(self._is_usable(m) and m.id not in state.quiet for m in nodes):
-            self._usual[tap] = step + USUAL_STEPS, (known := next(self._place(1, step, ())))
-        return known
+        return self._lasting.place(
+            tap,
+            lambda member: self._is_usable(member) and member.id not in self._state.quiet,
+            lambda: next(self._place(1, step, (), self._lasting_load)),
+        )
+
+    def _place_compaction(self, pieces: int, step: int, avoid: Collection[str]) -> Iterator[Placement]:
+        for placement in self._place(pieces, step, avoid, self._lasting_load):
+            self._lasting.note(placement)
+            yield replace(placement, idle=False)  # Its sender has all the pieces at hand, for the parity.
+
+    def _lasting_load(self, member: Member) -> float:
+        return self._lasting.load(member) + (member.id in self._state.quiet)
 
     def reserve(self, avoid: Collection[str]) -> str:
         """Return the address of a node that can act as a file's sender."""
@@ -93,7 +104,8 @@ class Slots:
         if (layout := state.layout) is not self._layout:
             groups = random.sample(list(layout.groups), len(layout.groups))  # Neighbours share their nodes.
             self._layout, self._turns = layout, deque(map(layout.slots, groups))
-            self._usual, self._targets, self._standings = {}, {}, {}
+            self._targets, self._standings = {}, {}
+            self._lasting.forget()
         missed = len(state.down), len(state.quiet), step
         if self._missed != missed or not self._term.leases.backlog:
             self._standings.clear()
@@ -101,7 +113,6 @@ class Slots:
             self._missed, self._absent_zones = missed, _absent_zones(layout, state.down | state.quiet)
         if monotonic() - self._timed_s > STEP_S:
             self._slowness, self._timed_s = slowness(state.reports), monotonic()
-            self._usual = {tap: usual for tap, usual in self._usual.items() if usual[0] >= step}
             self._loads.forget_before(step)
         self._step = step
         return step
@@ -141,7 +152,7 @@ class Slots:
         absent = member.state != "in" or member.id in state.down or member.id not in state.reports
         return not absent and member.id not in state.full and member.zone not in self._absent_zones
 
-    def _choose(self, pieces: int, step: int, avoid: Collection[str]) -> _Choice:
+    def _choose(self, pieces: int, step: int, avoid: Collection[str], load: Load | None = None) -> _Choice:
         state, layout, choices = self._state, self._state.layout, list[_Choice]()
         # Even before the others have joined, the control nodes say how large the cluster is at least.
         copies = max(layout.copies, min(COPIES, self._term.follower.control_count))
@@ -151,6 +162,8 @@ class Slots:
         for turn in range(len(self._turns)):
             self._turns.rotate(-1)
             ranks = self._ranks(self._turns[-1], step, avoid)
+            if load:
+                ranks = {s: (rank[0], load(self._turns[-1][s]), rank[2]) for s, rank in ranks.items()}
             usable = sorted(ranks, key=ranks.__getitem__)
             for shards, striped in shapes:
                 chosen = layout.choose(usable, shards, striped=striped)
@@ -170,8 +183,10 @@ class Slots:
             raise DiskFull("too many disks are full: add nodes, or free space with `hypersum delete`")
         raise Busy(f"too few nodes are up for {copies} copies across zones: see `hypersum health`")
 
-    def _place(self, pieces: int, step: int, avoid: Collection[str]) -> Iterator[Placement]:
-        choice, layout = self._choose(pieces, step, avoid), self._state.layout
+    def _place(
+        self, pieces: int, step: int, avoid: Collection[str], load: Load | None = None
+    ) -> Iterator[Placement]:
+        choice, layout = self._choose(pieces, step, avoid, load), self._state.layout
         members = choice.members
         held, chosen = 1 if choice.copied else pieces, choice.chosen
         idle = not choice.copied and choice.work < IDLE_WORK

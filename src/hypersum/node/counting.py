@@ -1,6 +1,7 @@
 """Count one piece on this node. The walk comes first, since the next piece waits for its carry."""
 
 import asyncio
+import os
 import threading
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -43,6 +44,9 @@ class Counting:
 
     def use_cores(self, cores: int) -> None:
         self._threads = ThreadPoolExecutor(COUNTS_PER_CORE * cores, "count")
+        self._idle_threads = ThreadPoolExecutor(
+            cores, "idle count", os.nice, (10,)
+        )  # Linux has one a thread.
         self._walking = asyncio.Semaphore(cores)  # Sharing a core would make each of them late.
         self._sorting = threading.Semaphore(cores)  # More would only take the core from the walks.
 
@@ -101,8 +105,12 @@ class Counting:
         skip: int = 0,
         on_carry: Callable[[bytes], object] = lambda _: None,
         walk: Walk | None = None,
+        idly: bool = False,
     ) -> tuple[PieceCensus, tuple[LeafEntry, ...]]:
-        """With no prefix the leaves are dropped. `on_carry` is called on the event loop."""
+        """With no prefix the leaves are dropped. `on_carry` is called on the event loop.
+
+        What is counted `idly` holds up no other count, and gets a tenth of a core that has other work.
+        """
         loop, packer = asyncio.get_running_loop(), Packer(prefix or "", self.save)
 
         def count() -> PieceCensus:
@@ -113,7 +121,8 @@ class Counting:
                     if walk:
                         loop.call_soon_threadsafe(walk.end)
                         walk.passed.wait(PASS_S)
-                    turn.enter_context(self._sorting)
+                    if not idly:
+                        turn.enter_context(self._sorting)
 
                 return count_piece(
                     stream,
@@ -125,7 +134,7 @@ class Counting:
                     sample_stride=self._sample_stride,
                 )
 
-        census = await self.run(count)
+        census = await (asyncio.wrap_future(self._idle_threads.submit(count)) if idly else self.run(count))
         if walk:
             walk.end()
         return census, await packer.finish()

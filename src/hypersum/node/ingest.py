@@ -20,6 +20,7 @@ from hypersum.client.spreading import Ask, Job, Put, Reach, Spreading
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node import assembly
 from hypersum.node.captures import Captures
+from hypersum.node.compacting import Joined, joined
 from hypersum.node.counting import Counting
 from hypersum.node.funnel import Funnel
 from hypersum.node.receiving import SENDER_SILENCE_S, WRITE_BYTES
@@ -151,20 +152,18 @@ class Ingest:
             return await _Relay(self, spreading, spool, read).run()
 
     async def on_compact(self, call: Compact) -> Segment:
-        shards = ((stripe, index) for stripe in call.stripes for index in range(len(stripe.sizes)))
-        spreading = Spreading(uploads.COMPACTION, call.name, Stored(call.stripes).size, parent=call.parent)
         made: list[Segment] = []
-
-        async def read() -> bytes:
-            return await self._captures.rebuild_shard(*shard) if (shard := next(shards, None)) else b""
 
         def record(segment: Segment) -> Ack:
             made.append(segment)
             return Ack.of(segment, 0)
 
         self.storage.require_room()
-        with Spool(str(self.storage.blobs.root)) as spool:
-            await _Relay(self, spreading, spool, read, record).run()
+        async with joined(self._captures, call) as run:
+            spreading = Spreading(
+                uploads.COMPACTION, call.name, run.size, arrived=run.size, parent=call.parent
+            )
+            await _Relay(self, spreading, run, None, record).run()
         return made[-1]
 
 
@@ -172,7 +171,12 @@ class _Relay:
     """Drives a sender's jobs on the event loop."""
 
     def __init__(
-        self, ingest: Ingest, spreading: Spreading, spool: Spool, read: ReadBody, record: Record | None = None
+        self,
+        ingest: Ingest,
+        spreading: Spreading,
+        spool: Spool | Joined,
+        read: ReadBody | None,
+        record: Record | None = None,
     ) -> None:
         self._record = record
         self._ingest, self._spreading, self._spool, self._read = ingest, spreading, spool, read
@@ -219,6 +223,7 @@ class _Relay:
 
     async def _perform(self, job: Job) -> object:
         if isinstance(job, Reach):
+            assert isinstance(self._spool, Spool) and self._read
             return await _fill(self._spool, self._read, job.end, self._ingest.storage)
         if isinstance(job, Put):
             return await self._ingest.shards.send(job.endpoint, job.head, self._chunks(job))
@@ -239,6 +244,8 @@ class _Relay:
             else await asyncio.to_thread(next, chunks, b"")
         ):
             yield chunk
+            if isinstance(self._spool, Joined):
+                await self._spool.pace.wait_for(len(chunk))
 
 
 async def _fill(spool: Spool, read: ReadBody, end: int, storage: Storage) -> int:

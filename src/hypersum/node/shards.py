@@ -125,6 +125,8 @@ class Shards:
             dict[str, float](),
         )
 
+        compacts = self._seals.open(call.ticket, Ticket).tap == COMPACTION
+
         def on_carry(carry: bytes) -> None:
             trace["walked_s"], trace["carry_bytes"] = round(time.time() - times[0], 3), len(carry)
             if not made.done():
@@ -143,6 +145,10 @@ class Shards:
             return carry, Piece(0, kept.size, *counted, *ref)
 
         async def walk(stream: BinaryIO, carry: bytes | None) -> tuple[PieceCensus, tuple[LeafEntry, ...]]:
+            if compacts:
+                return await self._counting.count(
+                    stream, carry, prefix, last=last, on_carry=on_carry, idly=True
+                )
             async with self._counting.walk(left) as turn:
                 trace["turn_came_s"] = round(time.time() - times[0], 3)
                 return await self._counting.count(
@@ -159,7 +165,7 @@ class Shards:
 
         both: list[Any] = [count(), pass_on()]
         (carry, piece), passed = await all_of(both)
-        if self._seals.open(call.ticket, Ticket).tap != COMPACTION:  # No round will add those.
+        if not compacts:  # No round will add those.
             self._counting.on_leaves(piece.leaves)
         if piece.carry:
             self._captures.evict(piece.carry.blob, piece.carry.size)

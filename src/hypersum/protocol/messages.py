@@ -230,6 +230,7 @@ class Compact(Call[Segment], frozen=True):
     name: str
     stripes: tuple[Stripe, ...]
     parent: Parent | None
+    bytes_per_s: float
 
 
 class ImportCapture(Call[None], frozen=True):

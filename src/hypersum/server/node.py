@@ -38,6 +38,7 @@ from hypersum.node.recounting import NodePieces
 from hypersum.node.repair import Repairer
 from hypersum.node.storage import Storage
 from hypersum.node.transport import BUFFER_BYTES, Peers
+from hypersum.node.usage import Usage
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.task import Order, Result
 from hypersum.protocol import api, messages, repairs, uploads
@@ -115,6 +116,7 @@ class Node:
         self._finished = Finished()
         self.pieces = NodePieces(self.storage, self.captures, self.counting)
         self.ingest = Ingest(self.storage, self.captures, self.counting, self.pieces, config.secret)
+        self._usage = Usage()
         self.repairer = Repairer(self.storage, self.captures.rebuild_shard)
         importer = Importer(self.ingest)
         self.etcd = EtcdMember(config, config_dir, folder, me.id, self.identity)
@@ -178,6 +180,7 @@ class Node:
             cpu_s=used.ru_utime + used.ru_stime,
             etcd_waiting=self.etcd.waiting,
             etcd_members=self.etcd.count,
+            busy=self._usage.share,
             probe_s=statistics.median(self._probes_s),
             spare_bytes=spare_bytes,
             clock_s=self.clock_s(),
@@ -206,6 +209,7 @@ class Node:
         while True:
             await asyncio.sleep(ROUTINE_S)
             self.pushing.forget_old()
+            self._usage.sample()
             if not self.report().uploads:
                 self._probes_s.append(await self.storage.compute(_time_a_probe))
             failing = not await asyncio.to_thread(self.blobs.is_writable)

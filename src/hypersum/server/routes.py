@@ -218,7 +218,8 @@ class Routes:
 
     async def _put_shard(self, request: web.Request) -> web.StreamResponse:
         head = uploads.PutShard.parse(request.match_info["head"])
-        request[STAYS_POOLED] = head.index < head.pieces  # The call to count it follows.
+        # The call to count it follows, or the tap's next append.
+        request[STAYS_POOLED] = head.index < head.pieces or head.pieces == 1
         return await respond(
             request, partial(self._node.ingest.shards.keep, head, request.content.iter_any())
         )

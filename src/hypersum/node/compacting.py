@@ -1,0 +1,53 @@
+"""A run of appends as the file that a compaction sends, read where it lies and at a steady pace."""
+
+import asyncio
+from bisect import bisect_right
+from collections.abc import AsyncIterator, Sequence
+from contextlib import AsyncExitStack, asynccontextmanager
+from itertools import accumulate
+
+from hypersum.node.captures import Captures
+from hypersum.protocol.messages import Compact
+from hypersum.store.blobs import Payload
+
+SENT_SHARE = 1.5  # Of a file's bytes, with parity.
+
+
+class Pace:
+    """Nobody waits for a compaction, and at full speed it would hold up its nodes' rounds and appends."""
+
+    def __init__(self, bytes_per_s: float) -> None:
+        self._bytes_per_s, self._free_s = bytes_per_s, 0.0
+
+    async def wait_for(self, size: float) -> None:
+        now_s = asyncio.get_running_loop().time()
+        self._free_s = max(self._free_s + size / self._bytes_per_s, now_s)
+        await asyncio.sleep(self._free_s - now_s)
+
+
+class Joined:
+    """A `Source`."""
+
+    in_memory = False
+
+    def __init__(self, payloads: Sequence[Payload], bytes_per_s: float) -> None:
+        self._payloads, self.pace = payloads, Pace(SENT_SHARE * bytes_per_s)
+        self._starts = list(accumulate((payload.size for payload in payloads), initial=0))
+        self.size = self._starts[-1]
+
+    def read(self, offset: int, size: int) -> bytes:
+        parts = []
+        while size:
+            index = bisect_right(self._starts, offset) - 1
+            count = min(size, self._starts[index + 1] - offset)
+            parts.append(self._payloads[index].at(offset - self._starts[index], count))
+            offset, size = offset + count, size - count
+        return b"".join(parts)
+
+
+@asynccontextmanager
+async def joined(captures: Captures, call: Compact) -> AsyncIterator[Joined]:
+    shards = [(stripe, index) for stripe in call.stripes for index in range(len(stripe.sizes))]
+    async with AsyncExitStack() as stack:
+        payloads = [await stack.enter_async_context(captures.open_shard(*shard)) for shard in shards]
+        yield Joined(payloads, call.bytes_per_s)
