@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import shutil
 import time
 from collections import Counter
@@ -22,6 +23,7 @@ from hypersum.protocol import api
 from tests.capture import forms
 from tests.client.commands import cells_of, json_lines, run, write
 from tests.client.spools import pretend_nfs
+from tests.ops.test_access import ask
 
 
 class Killed(Exception):
@@ -395,7 +397,7 @@ def test_any_mix_of_mishaps_counts_each_packet_once(tap, seed):
 
 
 def test_health_shows_each_taps_lag_and_warns_of_a_live_one_that_has_stopped(start_cluster, tmp_path, day):
-    tap = Tap(tmp_path / "east", start_cluster(1), day)
+    tap = Tap(tmp_path / "east", cluster := start_cluster(1), day)
     tap.link.call(api.SetTap("east", listed=True))
     tap.link.upload("west", "a.pcap", Capture(time.time() - 3000, seed=1).data())
     tap.link.upload("west", "wrong-clock.pcap", Capture(time.time() + 10 * DAY_S).data())
@@ -408,3 +410,6 @@ def test_health_shows_each_taps_lag_and_warns_of_a_live_one_that_has_stopped(sta
     assert [r["message"].split(" (")[0] for r in report["reasons"] if r["kind"] == "lagging-tap"] == [
         "no recent packet from east"
     ]
+    page = ask(cluster, cluster.nodes[0], "GET /v1/metrics", tap.link.config.token)[1]
+    lags_s = dict(re.findall(r'^hypersum_tap_lag_seconds{tap="(\w+)"} (.+)$', page, re.MULTILINE))
+    assert 1201 <= float(lags_s["east"]) <= time.time() - now_s + 1202 and lags_s.keys() == {"east", "west"}

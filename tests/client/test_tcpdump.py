@@ -112,6 +112,7 @@ WRITERS = {
     "tcpdump-ring": "tcpdump -i lo -Z {user} --immediate-mode -U -C 1 -W 2 -w {folder}/ring.pcap",
     "tcpdump-gzip": "tcpdump -i lo -Z {user} --immediate-mode -U -G 9 -z gzip -w {folder}/%H%M%S.pcap",
     "dumpcap": "dumpcap -i lo -s 64 -b packets:700 -w {folder}/x.pcapng -f",
+    "dumpcap-ring": "dumpcap -i lo -s 64 -b packets:700 -b files:2 -w {folder}/x.pcapng -f",
 }
 
 

@@ -39,6 +39,7 @@ def on_network(network, stored, piece_bytes):
         "Peers": lambda address, _secret, _context, handlers: MemoryPeers(network, address, handlers),
         "open_catalog": lambda _config, _folder, own: MemoryCatalog(network, f"{own.host}:1", stored),
         "_time_a_probe": lambda: 0.0,
+        "Usage": lambda: SimpleNamespace(share=0.0, sample=lambda: None),
     }
     with ExitStack() as stack:
         stack.enter_context(patch.multiple(node, **parts))
