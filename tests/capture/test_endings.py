@@ -126,6 +126,30 @@ def test_a_capture_appended_to_a_cut_one_invents_nothing(macs, payload):
             assert counted["cells"].keys() <= {(HOUR, *V4), (HOUR, "unaddressed", "truncated")}, missing
 
 
+@pytest.mark.parametrize("order", "<>")
+@pytest.mark.parametrize(("pause_s", "fraction"), [(0, 20_000), (9, 0), (86_400, 0)])
+def test_a_capture_appended_to_a_cut_one_hides_no_packet(order, pause_s, fraction):
+    def capture(second, fraction, frame, count):
+        return pcap([], order=order) + count * (
+            struct.pack(order + "4I", second, fraction, len(frame), len(frame)) + frame
+        )
+
+    long = ethernet(ip(*V4, b"\7" * 200))
+    first, second = capture(NOON, 0, long, 4), capture(NOON + pause_s, fraction, FRAME, 9)
+    whole = outcome(first + second[24:])["cells"]
+    for missing in range(1, len(long) + 1):
+        counted = agreed(first[:-missing] + second, 53)
+        if missing > 24 and not (missing - 24) % (16 + len(FRAME)):  # Whole records fill the gap.
+            assert "appended to one that was cut" in counted
+        assert isinstance(counted, str) or counted["cells"] == whole, missing
+
+
+@pytest.mark.parametrize("ahead_s", [-60, 0, 60])
+def test_a_packet_may_carry_whole_records_unless_they_fall_in_the_pause_after_it(ahead_s):
+    carried = ethernet(ip(*V4, pcap([(NOON + 100 + ahead_s, FRAME)] * 2)))
+    assert agreed(pcap([(NOON + 100, carried), (NOON + 105, FRAME)]))["cells"] == {(HOUR, *V4): 2}
+
+
 def test_a_packet_may_carry_a_capture_and_a_clock_may_jump():
     carried = ethernet(ip(*V4, pcap([])))
     packets = [(NOON, carried), (NOON + 86_400 * 30, FRAME), (5, FRAME), (NOON, carried)]

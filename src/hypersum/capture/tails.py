@@ -9,21 +9,22 @@ import numpy as np
 
 from hypersum.capture.window import UNTIMED
 
-_NEARBY_S = 86_400
+_EARLIER_S, _LATER_S = 86_400, 366 * 86_400  # The steps of a clock that the walk takes for usual.
 _MOST_TICKS = 10**9  # Some writers put nanoseconds under the magic for microseconds.
 
 
 def pcap_is_damaged(
     tail: memoryview, order: str, *, header_size: int, most_captured: int, latest_s: int
 ) -> bool:
-    """Whether the header is absurd, or the file ends with a whole record of about the same time."""
+    """Whether the header is absurd, or the file ends with a whole record of a likely time."""
     headers = np.ndarray((len(tail) - 15, 4), order + "u4", tail, strides=(1, 4))  # One at every offset.
     own_s, ticks, captured, _ = headers[0].tolist()
     if ticks > _MOST_TICKS or captured > most_captured:
         return True
     headers = headers[: max(len(tail) - header_size, 0)]
     last = headers[headers[:, 2] == np.arange(len(headers), 0, -1, dtype=np.int32)].astype(np.int64)
-    near = abs(last[:, 0] - (own_s if latest_s == UNTIMED else latest_s)) < _NEARBY_S
+    step_s = last[:, 0] - (own_s if latest_s == UNTIMED else latest_s)
+    near = (step_s > -_EARLIER_S) & (step_s < _LATER_S)
     return bool((near & (last[:, 1] < _MOST_TICKS) & (last[:, 2] <= last[:, 3])).any())
 
 

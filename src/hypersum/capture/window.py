@@ -37,9 +37,11 @@ class Position(Struct, frozen=True, array_like=True):
     identity: bytes = bytes(16)
     latest_s: int = UNTIMED
     suspect: bool = False  # Whether the latest record may have swallowed the start of the next.
+    hidden_until: int = 0  # If it ends with a whole capture of a later time, that time in the file's ticks.
 
     def is_possible(self) -> bool:
-        return 0 <= self.packets < 2**48 and len(self.identity) == 16 and UNTIMED <= self.latest_s < 2**38
+        timely = UNTIMED <= self.latest_s < 2**38 and 0 <= self.hidden_until < 2**63
+        return 0 <= self.packets < 2**48 and len(self.identity) == 16 and timely
 
 
 class Window:
@@ -48,7 +50,19 @@ class Window:
         identity = np.frombuffer(after.identity, "<i8")
         tunnelled = [0] * len(tunnels.KINDS)
         self.filled = np.array(
-            [0, 0, 0, 0, after.latest_s, after.packets, *identity, after.suspect, *tunnelled], np.int64
+            [
+                0,
+                0,
+                0,
+                0,
+                after.latest_s,
+                after.packets,
+                *identity,
+                after.suspect,
+                after.hidden_until,
+                *tunnelled,
+            ],
+            np.int64,
         )
         # A run is consecutive packets of one second: that second, and where it starts in each section.
         self.runs = np.empty((WINDOW_PACKETS, 4), np.int64)
@@ -59,7 +73,7 @@ class Window:
         if keep_keys:
             used = zip(self.buffers, self.filled.tolist(), strict=False)
             self._fill_next([np.empty_like(keys) if size else keys for keys, size in used])
-        self.filled[:4] = self.filled[9:] = 0
+        self.filled[:4] = self.filled[10:] = 0
 
     def _fill_next(self, buffers: list[Words]) -> None:
         self.buffers = buffers
@@ -82,11 +96,11 @@ class Window:
     @property
     def position(self) -> Position:
         identity = self.filled[6:8].astype("<i8").tobytes()
-        return Position(self.packets, identity, self.latest_s, bool(self.filled[8]))
+        return Position(self.packets, identity, self.latest_s, bool(self.filled[8]), int(self.filled[9]))
 
     @property
     def tunnelled(self) -> dict[str, int]:
-        return {kind: n for kind, n in zip(tunnels.KINDS, self.filled[9:].tolist(), strict=True) if n}
+        return {kind: n for kind, n in zip(tunnels.KINDS, self.filled[10:].tolist(), strict=True) if n}
 
     @property
     def seconds(self) -> npt.NDArray[np.int64]:

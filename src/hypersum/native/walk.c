@@ -14,6 +14,7 @@ enum { ERSPAN, TZSP, VXLAN, TUNNELS };
 
 #define MAX_RECORD (16 << 20)
 #define MAX_FILLER (256 << 10)
+#define RESTARTS_PER_S 100 /* No writer dies and starts again any faster. */
 #define END_OF_TIME 253402300800 /* The year 10000. */
 
 typedef struct { int64_t link, snap_length; uint64_t ticks_per_s; int64_t offset_s; } Interface;
@@ -21,7 +22,7 @@ typedef struct { int64_t link, snap_length; uint64_t ticks_per_s; int64_t offset
 typedef struct { int64_t second, starts[3]; } Run;
 typedef struct { uint64_t start, frame, captured, wire, link, second, ticks, ticks_per_s, section, ip; } Detail;
 /* capture.window.Window.filled. From `second` on, it describes the capture so far, and not only this window. */
-typedef struct { int64_t keys[3], runs, second, packets; uint64_t identity[2], suspect, tunnelled[TUNNELS]; } Filled;
+typedef struct { int64_t keys[3], runs, second, packets; uint64_t identity[2], suspect, hidden_until, tunnelled[TUNNELS]; } Filled;
 
 typedef struct {
     int64_t size; /* Of the record; after SHORT, the least that would get further. */
@@ -75,12 +76,31 @@ static int is_suspect(Bytes p, int big, int header) {
     return ends_with_time(p, big, header);
 }
 
-/* Whether a frame ends with a pcap file's header, as when a restarted writer has exactly filled a cut record. */
-INLINE int ends_with_header(Bytes end) { return !OFTEN(be64(end - 22) != 0xb2a1020004000000); }
+/* A pcap record's time, in ticks. */
+INLINE uint64_t ticks_of(Bytes p, int big, uint64_t ticks_per_s) { return load32(p, big) * ticks_per_s + load32(p + 4, big); }
 
-/* `before` is the latest packet's record, if this walk has seen one. Otherwise `suspect` speaks of it. */
+/* If a whole pcap record ends with a file header and records that came a restart later, the last one's time, or else 0.
+ * A packet that merely carries a capture is later than the packets in it. */
+static uint64_t hidden_until(Bytes p, int big, int header, uint64_t ticks_per_s) {
+    for (Bytes q = p + header, end = q + load32(p + 8, big); end - q >= 24 + header; q++) {
+        if (load32(q, big) >> 16 != 0xa1b2 || load32(q + 4, big) != (big ? 0x20004 : 0x40002)) continue;
+        int64_t at = 24;
+        uint64_t time = ticks_of(p, big, ticks_per_s) + ticks_per_s / RESTARTS_PER_S;
+        for (; end - q - at >= header && ticks_of(q + at, big, ticks_per_s) >= time; at += header + load32(q + at + 8, big))
+            time = ticks_of(q + at, big, ticks_per_s);
+        if (at == end - q) return time;
+    }
+    return 0;
+}
+
+/* Whether a frame ends with a pcap file's header, as when a restarted writer has exactly filled a cut record. */
+INLINE int ends_with_header(Bytes end, int big) {
+    return !OFTEN(big ? be64(end - 20) != 0x0002000400000000 || be16(end - 24) != 0xa1b2 : be64(end - 22) != 0xb2a1020004000000);
+}
+
+/* `before` is the latest packet's record, if this walk has seen one. Otherwise `filled` speaks of it. */
 INLINE int read_pcap(Record *r, Bytes p, int64_t left, int format, int big, const Interface *interface, Bytes before,
-                     int suspect) {
+                     const Filled *filled) {
     const int header = format == PCAP_MODIFIED ? 24 : 16;
     HAVE(header);
     uint64_t captured = load32(p + 8, big), wire = load32(p + 12, big);
@@ -93,7 +113,11 @@ INLINE int read_pcap(Record *r, Bytes p, int64_t left, int format, int big, cons
         return DAMAGED;
     if (wire > MAX_RECORD || (captured > (wire ? wire + 256 : MAX_FILLER) && r->link != LINK_ERF)) return DAMAGED;
     if (!OFTEN(step_s > -86400 && step_s < 366 * 86400) && (r->second || wire) && format != PCAP_OLD)
-        if (before ? is_suspect(before, big, header) : suspect) return ADRIFT;
+        if (before ? is_suspect(before, big, header) : filled->suspect) return ADRIFT;
+    uint64_t time = ticks_of(p, big, r->ticks_per_s), hidden = before ? 0 : filled->hidden_until;
+    if (before && format != PCAP_OLD && time >= ticks_of(before, big, r->ticks_per_s) + r->ticks_per_s / RESTARTS_PER_S)
+        hidden = hidden_until(before, big, header, r->ticks_per_s);
+    if (hidden && hidden <= time) return ADRIFT;
     HAVE(header + captured);
     if (wire && captured >= wire + 16 && ends_with_time(p, big, header)) { /* A footer, or a whole header? */
         uint32_t next_captured = load32(p + header + wire + 8, big), next_wire = load32(p + header + wire + 12, big);
@@ -172,6 +196,7 @@ typedef struct { uint64_t packets; int64_t waiting; Batch *batch; Bytes latest; 
 INLINE Bytes walk_plain(int ng, int words, Plain plain, Bytes p, Bytes end, uint64_t *keys, int64_t *filled,
                         int64_t *limit, Seen *seen) {
     const int64_t header = ng ? 28 : 16, needed = plain.tag + (words == 1 ? 34 : 54);
+    const int64_t restart = plain.ticks_per_s / RESTARTS_PER_S;
     uint64_t *first = keys + *filled * words, *key = first;
     for (const uint64_t *full = key + *limit * words; key < full && end - p >= header + needed + 4; key += words) {
         __builtin_prefetch(p + 2048), __builtin_prefetch(p + 2048 + 64);
@@ -186,7 +211,8 @@ INLINE Bytes walk_plain(int ng, int words, Plain plain, Bytes p, Bytes end, uint
                      || load32(p + size - 4, 0) != size
                : captured > wire || wire > MAX_RECORD - header)
             break;
-        if (ends_with_header(p + header + captured)) break;
+        if (ends_with_header(p + header + captured, 0)) break;
+        if (!ng && (int64_t)load32(p + 4, 0) - load32(seen->latest + 4, 0) >= restart) break;
         for (int i = 0; i < words; i++) key[i] = be64(p + header + needed - 8 * (words - i));
         note_tunnel(p + header + plain.tag + 14, words == 1 ? 20 : 40, p + header + captured, seen->tunnelled);
         uint64_t ticks = ng ? stamp(ng, p) - plain.from : load32(p + 4, 0);
@@ -220,11 +246,11 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
         r.second = filled.second, r.timed = 1;
         int read = format == PCAPNG ? read_pcapng(&r, p, end - p, big, interfaces, known)
                    : format == ERF  ? read_erf(&r, p, end - p)
-                                    : read_pcap(&r, p, end - p, format, big, interfaces, seen.latest, filled.suspect);
+                                    : read_pcap(&r, p, end - p, format, big, interfaces, seen.latest, kept);
         if (read == PACKET && r.link == LINK_ERF) read = r.end - r.frame < 16 ? DAMAGED : open_erf(&r);
         if (read == OTHER || (read == PACKET && !r.wire && r.end > r.frame)) continue; /* The second is filler. */
         if (read != PACKET) { stop = read; break; }
-        Found found = find_addresses(r.link, r.frame, r.end - (r.end - r.frame >= 24 && ends_with_header(r.end) ? 24 : 0), r.wire);
+        Found found = find_addresses(r.link, r.frame, r.end - (r.end - r.frame >= 24 && ends_with_header(r.end, big) ? 24 : 0), r.wire);
         if (found.outcome > SRC6) { stop = found.outcome == UNKNOWN_LINK ? BAD_LINK : DEEP; break; }
 
         if (r.second != filled.second || !filled.runs)
@@ -254,7 +280,10 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
     }
     hash_batch(&batch, seen.waiting);
     filled.packets = seen.packets, filled.identity[0] += batch.sums[0], filled.identity[1] += batch.sums[1];
-    if (seen.latest && format <= PCAP_MODIFIED) filled.suspect = is_suspect(seen.latest, big, format == PCAP ? 16 : 24);
+    if (seen.latest && format <= PCAP_MODIFIED) {
+        filled.suspect = is_suspect(seen.latest, big, format == PCAP ? 16 : 24);
+        filled.hidden_until = hidden_until(seen.latest, big, format == PCAP ? 16 : 24, interfaces->ticks_per_s);
+    }
     memcpy(kept, &filled, offsetof(Filled, tunnelled));
     *at = p - data, last->size = r.size, last->link = r.link;
     return stop;
