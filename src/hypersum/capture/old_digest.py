@@ -4,7 +4,9 @@ Receipts of format 1 whose captures have expired have no other, so an upload is 
 """
 
 import re
+import struct
 from collections.abc import Iterator
+from itertools import chain, product
 
 import numpy as np
 from xxhash import xxh3_128, xxh3_128_digest
@@ -13,43 +15,78 @@ from hypersum.capture.compression import Chunk, Content, Stream
 from hypersum.capture.records import DETAIL, USUAL_SNAP_LENGTH, Bookmark, Records
 from hypersum.capture.window import Position, Window
 
+_INTERFACES = 4
 _FILLER = re.compile(rb"(?:\xd4\xc3|\x4d\x3c)\xb2\xa1.{28}(?!\0{4})(....)\0{4}", re.DOTALL)  # No wire length.
 
 
 class Head:
-    """Finds the digest of the first packet's record, which a file shares with its longer self."""
+    """Finds the first packet, and the digest of its record, which a file shares with its longer self."""
 
     def __init__(self) -> None:
-        self.digest = self._start = b""
+        self.digest = self.frame = self._start = b""
+        self.detail = np.zeros(1, DETAIL)
         self._records, self._window = Records(Bookmark()), Window(Position())
+
+    @property
+    def found(self) -> bool:
+        return bool(len(self._window))
 
     def feed(self, chunk: Chunk) -> None:
         """Take the next chunk. An empty one is the capture's end."""
-        if self.digest:
+        if self.found:
             return
         self._start += chunk[: 40 + USUAL_SNAP_LENGTH - len(self._start)]
         if (filler := _FILLER.match(self._start)) and len(self._start) >= (
             end := 40 + int.from_bytes(filler[1], "little")
         ):
             self.digest = xxh3_128_digest(self._start[24:end])  # Counting rule 1 took it for a packet.
-            return
-        records, detail = self._records, np.empty(1, DETAIL)
+        records = self._records
         records.feed(chunk)
-        while records.ready and not len(self._window):
-            records.walk(self._window, 1, detail)
-        if len(self._window):
-            self.digest = xxh3_128_digest(records.data[detail["start"][0] : records.at])
+        while records.ready and not self.found:
+            records.walk(self._window, 1, self.detail)
+        if self.found:
+            start, frame, captured = self.detail[["start", "frame", "captured"]].item()
+            self.digest = self.digest or xxh3_128_digest(records.data[start : records.at])
+            self.frame = bytes(records.data[frame : frame + captured])
 
 
-def digest_head(stream: Stream) -> bytes:
-    """A receipt's `head`. It is empty for a capture with no packets."""
+def _head_of(stream: Stream) -> Head:
     head = Head()
-    for chunk in Content(stream):
+    for chunk in chain(Content(stream), [b""]):
         head.feed(chunk)
-        if head.digest:
+        if head.found:
             break
-    head.feed(b"")
-    return head.digest
+    return head
+
+
+def read_start(stream: Stream) -> tuple[bytes, int]:
+    """A receipt's `head`, and the first packet's second. They are empty and 0 if there is none."""
+    return (head := _head_of(stream)).digest, head.detail["second"].item()
+
+
+def converted_heads(stream: Stream) -> set[bytes]:
+    """The `head` of each pcap or pcapng file that a capture may have been converted from.
+
+    A conversion may have dropped the nanoseconds, the interface's number and the flags, so each is tried.
+    """
+    frame = (head := _head_of(stream)).frame
+    second, ticks, ticks_per_s, wire = head.detail[["second", "ticks", "ticks_per_s", "wire"]].item()
+    if not head.found or not 0 <= second < 2**32:
+        return set()
+    micros, lengths, heads = ticks * 10**6 // ticks_per_s, (len(frame), wire), set()
+    times = [(micros, 10**6), *((1000 * micros + nanos, 10**9) for nanos in range(1000))]
+    for order in "<>":
+        options = [b"", *(struct.pack(order + "HHII", 2, 4, flags, 0) for flags in range(3))]
+        padded = [frame + bytes(-len(frame) % 4) + option for option in options]
+        ends = [(32 + len(body), body + struct.pack(order + "I", 32 + len(body))) for body in padded]
+        for fraction, per_s in times:
+            heads.add(xxh3_128_digest(struct.pack(order + "4I", second, fraction, *lengths) + frame))
+            stamp = divmod(second * per_s + fraction, 2**32)
+            for interface, (size, end) in product(range(_INTERFACES), ends):
+                heads.add(
+                    xxh3_128_digest(struct.pack(order + "7I", 6, size, interface, *stamp, *lengths) + end)
+                )
+    return heads
 
 
 def read_prefix(stream: Stream, size: int) -> Iterator[Chunk]:

@@ -19,7 +19,7 @@ from hypersum.plan.receipt import Ack, Receipt, Segment
 class Offer(Struct, frozen=True):
     segment: Segment
     whole: Mapping[str, bool] = {}  # By upload: whether an equal segment was seen with all its copies.
-    old_head: bytes = b""  # What format 1 would have called its first packet, if a day has asked.
+    old_start: tuple[bytes, int] | None = None  # If a day has asked: see `old_digest.read_start`.
     restored: bool = False  # It was acknowledged once, so what has become of its other days is no matter.
 
     @property
@@ -36,7 +36,7 @@ class Verdict(Struct, frozen=True):
     relatives: tuple[Segment, ...] = ()  # Compare it with these.
     equals: tuple[Segment, ...] = ()  # See whether these are whole.
     recounts: tuple[tuple[int, int], ...] = ()  # Count these pieces with these skips.
-    wants_old_head: bool = False
+    wants_old_start: bool = False
 
 
 class Decision(Struct, frozen=True):
@@ -65,8 +65,8 @@ def require_parent(offer: Offer, ledgers: Mapping[str, Ledger]) -> None:
 def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger]], epoch: int) -> Decision:
     """Decide on an offer, given each day that it has packets in."""
     segment, shared = offer.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}
-    if not (offer.old_head or segment.parent) and any(ledger.has_old for _, ledger in days.values()):
-        return Decision(Verdict(wants_old_head=True))
+    if not (offer.old_start or segment.parent) and any(ledger.olds for _, ledger in days.values()):
+        return Decision(Verdict(wants_old_start=True))
     relatives, equals, recounts = dict[str, Segment](), dict[str, Segment](), set[tuple[int, int]]()
     receipts, relocations, added = dict[str, Receipt](), dict[str, tuple[int, Segment]](), list[Receipt]()
     for name, (day, ledger) in days.items():
@@ -80,7 +80,9 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger]], epoch: int) -> D
             elif index >= day.expired and not offer.whole[equal.upload]:
                 relocations[name] = index, segment.within(name)
             continue
-        related = {*ledger.relatives(segment, offer.old_head), *ledger.old_lookalikes(segment)}
+        related = ledger.relatives(segment) + (
+            ledger.old_relatives(*offer.old_start) if offer.old_start else []
+        )
         others = [(index, ledger.receipts[index].segment) for index in sorted(related)]
         if unseen := [(index, other) for index, other in others if other.key not in shared]:
             relatives |= {other.key: other for index, other in unseen if index >= day.expired}

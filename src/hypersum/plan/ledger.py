@@ -12,9 +12,8 @@ from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from hypersum.capture.census import HourCount
 from hypersum.capture.pieces import SHARED_START
-from hypersum.plan.receipt import VOID, Receipt, Segment, join_hours
+from hypersum.plan.receipt import VOID, Receipt, Segment
 
 ROTATION_S = 2  # A tap's consecutive files may share this much time.
 MAX_OVERLAPS = 3  # Named in one receipt.
@@ -34,7 +33,7 @@ class Ledger:
 
     def __init__(self, receipts: Iterable[Receipt] = ()) -> None:
         self.receipts: list[Receipt] = []
-        self.has_old = False  # Some have only the digest of format 1.
+        self.olds: list[int] = []  # The indexes of those that have only the digest of format 1.
         self.chains: set[bytes] = set()  # The heads of captures whose appends may yet be compacted.
         self._indexes: dict[str, int] = {}
         self._families: dict[bytes, list[int]] = defaultdict(list)
@@ -54,7 +53,8 @@ class Ledger:
             self.chains.add(segment.head)
         self._indexes[key := segment.key] = index
         insort(self._families[segment.head], index)
-        self.has_old |= bool(segment.old and segment.head)
+        if segment.old and segment.head:
+            self.olds.append(index)
         for fact in segment.comparisons:
             if fact.shared and fact.other != key:
                 self._shared.setdefault(key, {})[fact.other] = fact.shared
@@ -94,11 +94,10 @@ class Ledger:
         family = (self.receipts[index] for index in reversed(self.family(head)))
         return next((receipt for receipt in family if receipt.segment.identity == identity), None)
 
-    def relatives(self, segment: Segment, old_head: bytes = b"") -> list[int]:
+    def relatives(self, segment: Segment) -> list[int]:
         """Return the indexes of the receipts that may hold some of a segment's packets."""
         first, end, start = segment.first, segment.end, segment.start
-        heads = filter(None, (segment.head, old_head))
-        family = ((at, self.receipts[at].segment) for head in heads for at in self._families.get(head, ()))
+        family = ((index, self.receipts[index].segment) for index in self.family(segment.head))
         return [
             index
             for index, other in family
@@ -106,25 +105,15 @@ class Ledger:
             if not start or other.start in (start, b"")
         ]
 
-    def old_lookalikes(self, segment: Segment) -> list[int]:
-        """Return the indexes of those known only by their bytes, of which a segment may be a conversion.
-
-        They have as many packets as it has, and in each hour the same cells and first and last second.
-        """
-        if not self.has_old or segment.parent or segment.end < SHARED_START:
-            return []
-        own = _outline(segment.census.hours)
-
-        def looks_alike(index: int) -> bool:
-            """A file that had grown has its hours in several receipts."""
-            parts = (
-                self.receipts[at] for at in self.family(self.receipts[index].segment.head) if at <= index
-            )
-            return set() < _outline(hour for part in parts for hour in part.hours) <= own
-
-        olds = (index for index, other in enumerate(self.receipts) if other.segment.old)
+    def old_relatives(self, head: bytes, second: int) -> list[int]:
+        """The same among those of format 1, for a first packet. A conversion keeps only its time."""
+        olds = ((index, self.receipts[index]) for index in self.olds)
         return [
-            index for index in olds if self.receipts[index].segment.end == segment.end and looks_alike(index)
+            index
+            for index, old in olds
+            if old.segment.head == head
+            or old.other_days
+            or any(hour.first_s <= second <= hour.last_s for hour in old.segment.census.hours)
         ]
 
     def first_new(self, segment: Segment) -> int:
@@ -192,10 +181,6 @@ class Ledger:
             if span.head != receipt.segment.head
         )
         return tuple(dict.fromkeys(names))[:MAX_OVERLAPS]
-
-
-def _outline(hours: Iterable[HourCount]) -> set[tuple[int, int, int, int]]:
-    return {(hour.packets, hour.fingerprint, hour.first_s, hour.last_s) for hour in join_hours(hours)}
 
 
 class _Counted:

@@ -6,12 +6,11 @@ The identities at pieces' ends are stored. Any other costs reading one piece, wh
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from functools import partial
 
-from hypersum.capture.old_digest import digest_prefix
 from hypersum.capture.pieces import SHARED_START
 from hypersum.errors import NotFound, Refused
 from hypersum.plan.receipt import Comparison, Segment
+from hypersum.work.old_copies import compare_with_old
 from hypersum.work.pieces import Pieces
 from hypersum.work.site import all_of
 
@@ -45,35 +44,19 @@ class _Identities:
 
 async def compare(pieces: Pieces, segment: Segment, relatives: Sequence[Segment]) -> list[Comparison]:
     """Raises Refused if that needs the bytes of a relative that are gone."""
-    own = _Identities(pieces, segment)
+    own, kept = _Identities(pieces, segment), [other for other in relatives if not other.old]
     # A finished file may meet hundreds of its own live appends, and each of its pieces is read once.
-    await own.after(min(segment.end, other.end) for other in relatives if not other.old)
-    facts = []
-    for other in relatives:
+    await own.after(min(segment.end, other.end) for other in kept)
+    facts = await compare_with_old(pieces, segment, [other for other in relatives if other.old])
+    for other in kept:
         try:
-            shared = (
-                _shared_with_old(pieces, segment, other)
-                if other.old
-                else _shared(own, _Identities(pieces, other))
-            )
-            facts.append(Comparison(other.key, await shared))
+            facts.append(Comparison(other.key, await _shared(own, _Identities(pieces, other))))
         except NotFound as error:
             raise Refused(
                 f"it starts like {other.name} (receipt {other.id}), which is no longer kept to compare "
                 "with: if it is an early copy of that file, it has been counted already"
             ) from error
     return facts
-
-
-async def _shared_with_old(pieces: Pieces, segment: Segment, other: Segment) -> int:
-    """A digest of format 1 tells only whether all of that capture's bytes begin this one."""
-    assert other.old
-    found = await pieces.read(segment, partial(digest_prefix, size=other.old.size))
-    if found == other.old.digest:
-        return min(segment.end, other.end)
-    if found and min(segment.end, other.end) < SHARED_START:
-        return 0
-    raise NotFound(f"{other.origin} is no longer kept")
 
 
 async def _shared(a: _Identities, b: _Identities) -> int:

@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
-from hypersum.capture.old_digest import digest_head
+from hypersum.capture.old_digest import read_start
 from hypersum.errors import Refused, Unavailable
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import CAPTURES, Ack, Segment
@@ -15,12 +15,12 @@ from hypersum.work.site import all_of
 
 async def admit(segment: Segment, pieces: Pieces, offer: Callable[[Offer], Awaitable[Verdict]]) -> Ack:
     """Offer a segment, and find out whatever its days ask, until they have taken it."""
-    whole, old_head = dict[str, bool](), b""
+    whole, old_start = dict[str, bool](), None
     unreadable: tuple[Segment, ...] = ()
     lost = Unavailable("the upload has lost some of its pieces: send it again")
-    while not (verdict := await offer(Offer(segment, whole, old_head))).ack:
-        if verdict.wants_old_head:
-            old_head = await pieces.read(segment, digest_head)
+    while not (verdict := await offer(Offer(segment, whole, old_start))).ack:
+        if verdict.wants_old_start:
+            old_start = await pieces.read(segment, read_start)
         found = await all_of(map(pieces.is_whole, verdict.equals))
         whole = whole | dict(zip((equal.upload for equal in verdict.equals), found, strict=True))
         # Its bytes will stand in for theirs, and an upload that was held up may have lost its own.
