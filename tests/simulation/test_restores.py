@@ -120,7 +120,7 @@ def test_a_capture_is_restored_though_a_holders_disk_goes_bad_during_the_restore
     async def scenario():
         await publish(cluster := await started(), FILES[:1])
         stripe, read = cluster.judge.receipts(DAY)[0].stored.stripes[0], recovery._read_journal
-        disk = cluster.judge.copies.disks[min(cluster.judge.copies.spared[stripe.blob])]
+        disk = cluster.judge.copies.disks[min(cluster.judge.copies.spared[stripe.shard(0)])]
         await cluster.lose_the_catalog({})
 
         async def spoil_first(*arguments):
@@ -306,7 +306,7 @@ def test_a_half_deleted_upload_does_not_replace_a_whole_one():
     async def scenario():
         await publish(cluster := await started(data_stripes=1), FILES[:1])
         first = cluster.judge.receipts(DAY)[0].stored
-        disk = cluster.judge.copies.disks[min(cluster.judge.copies.spared[first.stripes[0].blob])]
+        disk = cluster.judge.copies.disks[min(cluster.judge.copies.spared[first.stripes[0].shard(0)])]
         missed, old = dict(disk.blobs), dict(cluster.stored.sealed)
         cluster.lose_everywhere(CAPTURES)
         await cluster.send(FILES[0])

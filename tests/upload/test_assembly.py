@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from hypersum.errors import Corrupt
 from hypersum.node.assembly import lost_nodes, stored_as
 from hypersum.node.seals import Kept
+from hypersum.plan.receipt import shard_name
 from hypersum.protocol.api import Group, Member
 from hypersum.protocol.placement import Layout
 
@@ -19,10 +20,11 @@ LAYOUT = Layout(MEMBERS, [Group("0", tuple(member.id for member in MEMBERS))])
 
 def sent(places):
     """Shards of zeros, each given as its index and its node."""
+    names = [shard_name(f"captures/1.stripe-0-{index}", b"sum") for index in range(6)]
     return [
         (
             f"@0.{node}",
-            Kept(f"captures/1.stripe-0-{index}", str(node), MEMBERS[node].disk, 1, b"sum", b"\0", 0),
+            Kept(names[index], str(node), MEMBERS[node].disk, 1, b"sum", b"\0", 0),
         )
         for index, node in places
     ]

@@ -100,7 +100,7 @@ def test_a_rebuild_needs_no_carry_nor_leaf_and_no_one_shard(nine, client, day):
     plain, cells = capture(day)
     client.upload("tap", "name", zstandard.compress(plain))
     segment = client.receipts(day)[0].segment
-    for pattern in "carry-[1-6]", "leaves-*", "stripe-4-1":
+    for pattern in "carry-[1-6]", "leaves-*", "stripe-4-1-*":
         paths = files(nine, f"captures/{segment.upload}.{pattern}")
         assert paths
         for path in paths:
@@ -235,17 +235,20 @@ def test_a_false_account_of_an_upload_is_never_acknowledged(client, day, monkeyp
     assert client.receipts(day) == []
 
 
-def test_an_acknowledged_shard_cannot_be_replaced(client, day, monkeypatch):
+def test_no_node_can_be_given_other_bytes_under_an_acknowledged_shards_name(nine, client, day, monkeypatch):
     puts, on_reply = [], Spreading.on_reply
     monkeypatch.setattr(
         Spreading, "on_reply", lambda self, job, *rest: (puts.append(job), on_reply(self, job, *rest))
     )
     client.upload("tap", "name", data := capture(day, 50)[0])
-    for put in (job for job in puts if isinstance(job, spreading.Put)):
-        exchange = upload.Exchange(client._transport, put.endpoint, 60)
-        with pytest.raises(Corrupt, match="other bytes"):
-            exchange.run("PUT", put.head.path("/v1"), len(data), [data[::-1]])
-    assert client.capture(client.receipts(day)[0]).read() == data
+    head = next(job.head for job in puts if isinstance(job, spreading.Put))
+    for member in client.call(api.GetRoster()).members:
+        exchange = upload.Exchange(client._transport, member.endpoint, 60)
+        exchange.run("PUT", replace(head, node=member.id).path("/v1"), len(data), [data[::-1]])
+    [receipt] = client.receipts(day)
+    copies = files(nine, receipt.stored.stripes[0].shard(0))
+    assert [path.read_bytes()[: len(data)] for path in copies] == [data] * 3
+    assert client.capture(receipt).read() == data
 
 
 @pytest.mark.parametrize("lapsed", [False, True])

@@ -28,6 +28,7 @@ def stored_as(upload: str, sent: Sent) -> Stored:
         pieces = DATA_SHARDS if shards[0].sketch else 1
         sizes, checksums = tuple(kept.size for kept in shards[:pieces]), tuple(k.checksum for k in shards)
         stripe = Stripe(stripe_blob(upload, first_piece, pieces), slots, sizes, checksums)
+        _require(pieces > 1 or len(set(checksums)) == 1, f"the copies of {stripe.blob} differ")
         _require(
             all((k.blob, k.size) == (stripe.shard(i), shard_size(sizes, i)) for i, k in enumerate(shards)),
             f"the shards of {stripe.blob} are not the ones that belong there",
@@ -37,9 +38,7 @@ def stored_as(upload: str, sent: Sent) -> Stored:
             {(k.blob, k.checksum) for _, k in pairs[SHARDS:]} <= {(k.blob, k.checksum) for k in shards},
             f"the copies of {stripe.blob} differ",
         )
-        if pieces == 1:
-            _require(len(set(checksums)) == 1, f"the copies of {stripe.blob} differ")
-        else:
+        if pieces > 1:
             true = len(shards) == SHARDS and is_true([kept.sketch for kept in shards])
             _require(true, f"the parity of {stripe.blob} doesn't match its data")
         stripes.append(stripe)

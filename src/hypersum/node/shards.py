@@ -24,7 +24,7 @@ from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
 from hypersum.node.storage import Storage
 from hypersum.periods import day_of
 from hypersum.plan import records
-from hypersum.plan.receipt import CAPTURES, LeafEntry, Piece
+from hypersum.plan.receipt import CAPTURES, LeafEntry, Piece, shard_name
 from hypersum.protocol import api
 from hypersum.protocol.stripes import DATA_SHARDS, ROWS, Bytes, Sketch
 from hypersum.protocol.uploads import COMPACTION, CountPiece, PieceCount, Protect, PutShard
@@ -75,7 +75,7 @@ class Shards:
 
             def commit() -> bytes:
                 draft.write(rest)
-                commit_once(self._blobs, draft, blob)
+                commit_once(self._blobs, draft, shard_name(blob, draft.checksum))
                 if sketch:
                     sketch.update(rest)
                 return sketch.finish() if sketch else b""
@@ -84,6 +84,7 @@ class Shards:
                 raise HypersumError(f"{blob} doesn't have the {size:,} bytes that were announced")
             times.append(time.time())
             sums = await asyncio.to_thread(commit)
+            blob = shard_name(blob, draft.checksum)
             self._captures.evict(blob, len(rest))
             self.kept += head.pieces > 1
             _trace("kept", blob, times, "received_s", "synced_s", size=size)

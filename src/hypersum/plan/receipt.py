@@ -38,6 +38,11 @@ class LeafEntry(Struct, frozen=True, array_like=True, gc=False):
     samples: tuple[bytes, ...]
 
 
+def shard_name(stem: str, checksum: bytes) -> str:
+    """A sender chooses the stem, and audits go by names. So other bytes must get another name."""
+    return f"{stem}-{checksum[:8].hex()}"
+
+
 class Stripe(Struct, frozen=True, array_like=True, gc=False):
     """A run of a file's bytes, as data shards and their parity. With one data shard, the rest are copies."""
 
@@ -47,7 +52,8 @@ class Stripe(Struct, frozen=True, array_like=True, gc=False):
     checksums: tuple[bytes, ...]  # Of every shard.
 
     def shard(self, index: int) -> str:
-        return f"{self.blob}-{index}" if len(self.sizes) > 1 else self.blob
+        stem, at = (f"{self.blob}-{index}", index) if len(self.sizes) > 1 else (self.blob, 0)
+        return shard_name(stem, self.checksums[at]) if self.checksums else stem
 
     def ref(self, index: int) -> Ref:
         """Return one shard, with the slots that it was written to."""

@@ -126,6 +126,7 @@ class PutShard(PathHead, frozen=True):
     size: Annotated[int, Meta(ge=0, le=MAX_SHARD_BYTES)]
 
     def blob(self, upload: str) -> str:
+        """Return the stem of its name: see `shard_name`."""
         blob = stripe_blob(upload, self.first_piece, self.pieces)
         return Stripe(blob, (), (0,) * self.pieces, ()).shard(self.index)
 
