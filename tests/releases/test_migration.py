@@ -19,6 +19,8 @@ from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
 from hypersum.periods import day_of
 from hypersum.plan import records
+from hypersum.plan.manifest import Part
+from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
 from hypersum.store import layout
 from hypersum.store.catalog import seal
@@ -95,13 +97,15 @@ def test_uploads_are_compared_with_expired_receipts_by_the_old_digest(stopped):
 
     assert json_lines(send("same.pcap", forms.COMPRESSORS["zstd"](traffic.pcap(600))))[0]["duplicate"]
     assert "no longer kept to compare with" in send("early.pcap", traffic.pcap(450), code=1).err
-    for packets in 300, 600:
+    for packets in 1, 50, 300, 450, 600, 1000:
         copy = as_pcapng(traffic.pcap(packets))
-        assert "no longer kept to compare with" in send(f"{packets}.pcapng", copy, code=1).err
+        assert "in another form, the first packet of expired" in send(f"{packets}.pcapng", copy, code=1).err
     assert Cluster(store).call(api.GetDay(EXPIRED)).receipts == 2
     assert json_lines(send("grown.pcap", traffic.pcap()))[0]["new_packets"] == 400
+    late = Traffic(EXPIRED, 1000, seed=1)  # It begins in the same second, on the same tap.
+    run("send", write(Path("a/late.pcapng"), as_pcapng(late.pcap())), "--store", store)
     run("publish", EXPIRED, "--store", store)
-    assert cells_of(store, EXPIRED) == traffic.cells()
+    assert cells_of(store, EXPIRED) == traffic.cells() + late.cells()
     assert "counted by rule 1 and 2" in run("manifest", EXPIRED, "--store", store).err
 
 
@@ -158,12 +162,36 @@ def lost_by_day(store, unreadable=""):
     return {one.day: one.lost for one in usages if one.lost and one.audited == (one.day != unreadable)}
 
 
-def forget_snapshots(directory, day):
-    """As if the cluster had stopped before the day's first round."""
+def change_day(directory, day, **fields):
     catalog, key = directory / "catalog.sqlite", layout.day_key(day)
-    old = replace(records.decode(read_file(catalog, key)[key], OldDay), snapshots=())
+    old = replace(records.decode(read_file(catalog, key)[key], OldDay), **fields)
     with closing(sqlite3.connect(catalog)) as database, database:
         database.execute("REPLACE INTO catalog VALUES (?, ?)", (key.encode(), seal(key, records.encode(old))))
+
+
+def lose_receipts(directory, day):
+    """As if they had been moved to an archive, which no disk has."""
+    change_day(directory, day, archive=Part(Ref(f"{day}/99-{0:016}.archive", (), 0, 1), b""))
+    with closing(sqlite3.connect(directory / "catalog.sqlite")) as database, database:
+        for key in read_file(directory / "catalog.sqlite", layout.receipts_prefix(day)):
+            assert database.execute("DELETE FROM catalog WHERE key = ?", (key.encode(),)).rowcount
+
+
+def test_days_whose_archives_are_lost_come_back_from_their_kept_captures(stopped):
+    change_day(stopped, UNPUBLISHED, snapshots=())
+    for day in MISCOUNTED, UNPUBLISHED, NEXT:
+        lose_receipts(stopped, day)
+    assert not any(day.doubtful for day in Cluster(check_cluster(stopped)).call(api.GetStatus()).days)
+
+
+def test_every_reader_is_told_if_files_were_lost_with_an_archive(stopped):
+    change_day(stopped, EXPIRED, receipts=3)  # One more than its snapshot has.
+    lose(stopped, f"{EXPIRED}/*.archive")
+    store = "--store", local.up(stopped).client_file
+    wait_for(lambda: versions(store[1]) == {EXPIRED: 1, MISCOUNTED: 2}, "the migration")
+    assert "may be incomplete" in run("top", EXPIRED, *store).err
+    assert json_lines(run("manifest", EXPIRED, "--json", *store))[0]["may_be_incomplete"]
+    assert "may be incomplete" not in run("top", MISCOUNTED, *store).err
 
 
 def test_a_day_whose_archive_is_lost_keeps_its_matrix_and_holds_up_no_other(stopped):
@@ -201,7 +229,7 @@ def test_a_lost_tile_is_made_redundant_when_a_copy_turns_up(stopped):
 
 @pytest.mark.parametrize("leaves_are_lost", [False, True])
 def test_a_lost_capture_is_published_from_its_leaves_or_can_be_left_out(stopped, leaves_are_lost):
-    forget_snapshots(stopped, UNPUBLISHED)
+    change_day(stopped, UNPUBLISHED, snapshots=())  # As if it had stopped before the day's first round.
     lose(stopped, f"{UNPUBLISHED}/3?-*.capture*", *[f"{UNPUBLISHED}/3?-*.noted-*"] * leaves_are_lost)
     store, expected = local.up(stopped).client_file, across_midnight(UNPUBLISHED)
     if leaves_are_lost:

@@ -124,7 +124,9 @@ class View:
             if manifest.left_out:
                 notes.append(f"{day} is incomplete: it leaves out {len(manifest.left_out):,} lost files")
             if manifest.doubtful:
-                notes.append(f"{day} may be incomplete: the catalog was restored without some nodes' disks")
+                notes.append(
+                    f"{day} may be incomplete: records of its captures may have been lost with some disks"
+                )
             if manifest.unsigned_taps:
                 notes.append(f"{day} may be incomplete: no sign-off from {', '.join(manifest.unsigned_taps)}")
         return notes

@@ -109,7 +109,7 @@ def _days(status: api.ClusterStatus) -> Iterator[Reason]:
         if rest := [day.day for day in days[:-NAMES_SHOWN]]:
             yield Reason(level, kind, f"the same holds for {_some(rest)}: see `hypersum status`")
     if doubtful := [day.day for day in status.days if day.doubtful]:
-        message = f"a restore was overridden, so {_some(doubtful)} may lack captures: send their files again"
+        message = f"after a loss of records, {_some(doubtful)} may lack captures: send their files again"
         yield Reason(Severity.WARNING, "doubtful", message)
 
 

@@ -22,6 +22,7 @@ from hypersum.control.state import HALTED, MIGRATING
 from hypersum.control.tables import MEMBERS
 from hypersum.control.term import Term
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.periods import day_of, start_s
 from hypersum.plan import records
 from hypersum.protocol import api
 from hypersum.store import layout
@@ -141,7 +142,12 @@ class Migration:
             try:
                 olds = old_receipts(old, await disks.part(old.archive) if old.archive else None, entries)
             except (NotFound, Corrupt):
-                return await migrate_matrix(old, disks, self._term.storage, owner)
+                # Each kept capture has a note, in the folder of the day that it begins in.
+                notes = await noted_receipts(disks, self._pieces, [day_of(start_s(name) // 3600 - 1), name])
+                found, olds = await recovered_day(disks, name, entries, notes.get(name, []))
+                if len(olds) < old.receipts or any(s.version for s in old.snapshots) > bool(found.snapshots):
+                    return await migrate_matrix(old, disks, self._term.storage, owner)
+                old = found
         disks.expendable = {r.census.digest for r in olds[: max((n for n, _ in old.secured), default=0)]}
         return await migrate_day(
             old, olds, disks, self._term.storage, self._pieces, owner, self._term.now_s()

@@ -99,6 +99,7 @@ async def recovered_day(
     ordered = [receipts.pop(digest) for digest in order] + sorted(
         receipts.values(), key=lambda r: r.received_s
     )
+    published = any(snapshot.version for snapshot in day.snapshots)
     times_s = [receipt.received_s for receipt in ordered] or [0]
     return OldDay(
         name,
@@ -107,7 +108,7 @@ async def recovered_day(
         last_received_s=max(times_s),
         snapshots=tuple(snapshots),
         last_version=max(versions),
-        requested=len(ordered) * bool(day.requested or max(versions) > day.last_version or day.snapshots),
+        requested=len(ordered) * bool(day.requested or max(versions) > day.last_version or published),
         signed_off=day.signed_off,
         deleted=day.deleted,
     ), ordered

@@ -62,9 +62,8 @@ class Doubt(Struct, frozen=True):
     epoch: int = 0
 
     def covers(self, day: Day) -> bool:
-        return day.deleted < self.epoch and (
-            start_s(day.day) <= self.at_s or 0 < day.first_received_s <= self.at_s
-        )
+        existed = start_s(day.day) <= self.at_s or 0 < day.first_received_s <= self.at_s
+        return day.doubtful or (existed and day.deleted < self.epoch)
 
 
 @dataclass

@@ -43,6 +43,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
     archived: int = 0  # Its first so many receipts have left the catalog: the newest snapshot lists them.
     expired: int = 0  # It no longer keeps the captures of its first so many receipts.
     deleted: int = 0  # The tombstone: receipts with a lower epoch than this are of a day that was deleted.
+    doubtful: bool = False  # Acknowledged captures were lost with their receipts, so none can name them.
     recounted_for: int = 0  # The newest counting rule for which it has been rebuilt unasked.
 
     @property

@@ -85,7 +85,7 @@ class Manifest(Struct, frozen=True):
     rules: tuple[int, ...] = ()  # The counting rules of its packets.
     overlaps: tuple[Overlap, ...] = ()
     left_out: tuple[int, ...] = ()  # The numbers of lost receipts. A publication has none.
-    doubtful: bool = False  # Never stored: a cluster's reader sets it after a restore that was overridden.
+    doubtful: bool = False  # Never stored: a cluster's reader sets it if the day may lack captures.
     format: int = FORMAT_VERSION
 
     @property

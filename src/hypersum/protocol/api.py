@@ -144,7 +144,7 @@ class DayStatus(Struct, frozen=True):
     waiting_for: str  # Why the last round failed, naming any missing captures; or empty.
     alarm: bool = False  # That was a count which didn't add up, and no round is tried until someone asks.
     left_out: tuple[int, ...] = ()  # Receipts that a salvage has left out of the newest snapshot.
-    doubtful: bool = False  # A restore was overridden, so it may lack captures that were acknowledged.
+    doubtful: bool = False  # Records were lost, so it may lack captures that were acknowledged.
 
 
 class Found(Part, frozen=True):

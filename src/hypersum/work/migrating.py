@@ -127,7 +127,7 @@ async def migrate_matrix(old: OldDay, store: OldStore, site: Site, owner: str) -
     notice = f"{old.day} has lost its receipts, so it can be read or deleted, but not added to"
     if late := day.receipts - day.included:
         notice += f": {late} captures that were acknowledged after its last snapshot are lost"
-    return Migrated(day, (), notice)
+    return Migrated(replace(day, doubtful=bool(late)), (), notice)
 
 
 async def migrate_day(
@@ -182,7 +182,7 @@ async def migrate_day(
         )
     elif published and not sound:
         notice = f"{name} has lost its newest matrix, and captures that it needs"
-    elif _repeats(ledger):
+    elif not right and _repeats(ledger):
         notice = f"{name} counts some packets twice, and can't be mended, since not all its captures are kept"
     return Migrated(day, receipts, notice)
 
