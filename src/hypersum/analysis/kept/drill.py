@@ -99,7 +99,7 @@ def _add(site: Here, group: Group, runs: list[Run], rank: Callable[..., Rank]) -
     """Add up a tree whose ranges of hashes narrow as it rises, until each range fits one job."""
     if (
         all(isinstance(run.data, bytes) for run in runs)
-        and sum(run.size for run in runs) <= groups.MERGE_BYTES
+        and sum(run.weight for run in runs) <= groups.MERGE_BYTES
     ):
         return [rank(group, tuple(runs)).run(site)]
     ranges, last = [runs], list[Rank]()
@@ -116,7 +116,7 @@ def _add(site: Here, group: Group, runs: list[Run], rank: Callable[..., Rank]) -
 def _narrower(runs: Sequence[Run]) -> list[list[Run]]:
     """Cut the runs between buckets, into as few ranges as are likely to fit a job each."""
     buckets = 1 << groups.BUCKET_BITS
-    ways = min(2 * sum(run.size for run in runs) // groups.MERGE_BYTES + 1, buckets)
+    ways = min(2 * sum(run.weight for run in runs) // groups.MERGE_BYTES + 1, buckets)
     edges = pairwise(buckets * n // ways for n in range(ways + 1))
     parts = ([run.part(run.marks[lo], run.marks[hi]) for run in runs] for lo, hi in edges)
     return [[part for part in own if part.size] for own in parts]
@@ -125,10 +125,10 @@ def _narrower(runs: Sequence[Run]) -> list[list[Run]]:
 def _batches(runs: Sequence[Run]) -> list[tuple[Run, ...]]:
     batches, size = list[list[Run]](), 0
     for run in runs:
-        size += run.size
+        size += run.weight
         if not batches or size > groups.MERGE_BYTES or len(batches[-1]) == groups.MERGE_RUNS:
             batches.append([])
-            size = run.size
+            size = run.weight
         batches[-1].append(run)
     return list(map(tuple, batches))
 

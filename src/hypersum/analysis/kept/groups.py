@@ -14,12 +14,21 @@ from typing import Annotated, Literal, get_args
 import numpy as np
 from msgspec import Meta, Struct
 
-from hypersum.analysis.kept.jobs import Chosen, Collector, Job, Output, Run
+from hypersum.analysis.kept.jobs import (
+    Chosen,
+    Collector,
+    Job,
+    Output,
+    Run,
+    packed,
+    read_all,
+    require_room,
+    unpacked,
+)
 from hypersum.analysis.selection import Count, Lengths, Rollup
 from hypersum.capture.census import WINDOW_PACKETS
 from hypersum.capture.cursor import TRANSPORT_MASK, TRANSPORT_SHIFTS
 from hypersum.capture.window import SECTIONS
-from hypersum.errors import HypersumError
 from hypersum.matrix.cells import Words
 from hypersum.matrix.keys import Section
 from hypersum.native import _loops
@@ -32,12 +41,12 @@ FIELDS: tuple[Field, ...] = get_args(Field)
 TABLE_ROWS = 400_000  # Of up to 80 bytes, in each section.
 BUCKET_BITS = 5
 MAX_DEPTH = 12  # Of the tree, by which the hash has no bits left.
-MERGE_BYTES, MERGE_RUNS = 32 << 20, 128  # The most that one job adds.
+MERGE_BYTES, MERGE_RUNS = 64 << 20, 128  # The most that one job adds, unpacked.
 TAP_SHIFT = 40  # Minutes since 1970 take the bits below.
 # A ranked row: the complement of what it is sorted by, the section, four words of addresses, the word of
 # the tap and the time, that of the transport, and the four values. So rows sort as lists do.
 RANKED_WORDS = 12
-_COUNTS = struct.Struct("<3Q")  # Of a bucket's rows in each section.
+_HEADER = struct.Struct("<4Q")  # A bucket's rows in each section, and their packed size.
 
 
 class Group(Collector, frozen=True):
@@ -119,11 +128,9 @@ class _Table:
         """A run's marks are where each bucket starts, and where the last ends."""
         if not any(self.sizes):
             return
-        buckets = []
-        for parts in zip(*(_dealt(rows, depth) for rows in self.rows()), strict=True):
-            header = _COUNTS.pack(*map(len, parts))
-            buckets.append(b"".join([header, *(part.tobytes() for part in parts)]) if any(header) else b"")
-        output.put(b"".join(buckets), *accumulate(map(len, buckets), initial=0))
+        buckets = list(map(_packed, zip(*(_dealt(rows, depth) for rows in self.rows()), strict=True)))
+        marks, weight = accumulate(map(len, buckets), initial=0), sum(rows.nbytes for rows in self.rows())
+        output.put(b"".join(buckets), *marks, weight=weight)
         self._clear()
 
 
@@ -172,23 +179,36 @@ class Rank(Job[Added], frozen=True):
         return Added(output.runs, count, packets)
 
 
+def _packed(sections: Sequence[Words]) -> bytes:
+    """Overwrites the rows. Most of a column's bytes are alike, so each byte of a row gets a plane."""
+    for rows in sections:
+        rows[:, -1] -= rows[:, -2]
+    data = packed(b"".join(rows.view(np.uint8).T.tobytes() for rows in sections))
+    return _HEADER.pack(*map(len, sections), len(data)) + data if any(map(len, sections)) else b""
+
+
 def _added(site: JobSite, group: Group, runs: Sequence[Run]) -> _Table:
-    if sum(run.size for run in runs) > 2 * MERGE_BYTES:
-        raise HypersumError("a job has too much to add")
-    parts: list[tuple[Section, Words]] = []
-    for run in runs:
+    buckets, widths = [], [sum(group.words(section)) + 4 for section in SECTIONS]
+    for run in read_all(site, runs):
+        data = memoryview(run)
+        while data:
+            *counts, size = _HEADER.unpack_from(data)
+            if size > len(data) - _HEADER.size:
+                raise ValueError("a bucket is cut short")
+            buckets.append((counts, data[_HEADER.size :][:size]))
+            data = data[_HEADER.size + size :]
+    room = [sum(counts[section] for counts, _ in buckets) for section in SECTIONS]
+    require_room(8 * count * width for count, width in zip(room, widths, strict=True))
+    table = _Table(group, room)
+    for counts, data in buckets:
         site.pause()
-        data, at = run.read(site), 0
-        while at < len(data):
-            counts, at = _COUNTS.unpack_from(data, at), at + _COUNTS.size
-            for section, count in zip(SECTIONS, counts, strict=True):
-                width = sum(group.words(section)) + 4
-                parts.append((section, np.frombuffer(data, np.uint64, count * width, at).reshape(-1, width)))
-                at += 8 * count * width
-    table = _Table(group, [sum(len(rows) for own, rows in parts if own is section) for section in SECTIONS])
-    for section, rows in parts:
-        site.pause()
-        table.add(section, rows)
+        planes = np.frombuffer(unpacked(data), np.uint8)
+        for section, count, width in zip(SECTIONS, counts, widths, strict=True):
+            own, planes = planes[: 8 * count * width], planes[8 * count * width :]
+            if count:
+                rows = own.reshape(8 * width, count).T.copy().view(np.uint64)
+                rows[:, -1] += rows[:, -2]
+                table.add(section, rows)
     return table
 
 

@@ -8,6 +8,7 @@ from itertools import product
 from typing import Annotated, ClassVar, Generic, TypeVar
 
 import numpy as np
+import zstandard
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
@@ -17,6 +18,7 @@ from hypersum.analysis.rows import filtered, join, mask_of, passing
 from hypersum.analysis.scan import Span
 from hypersum.analysis.selection import Count, Filter, Rollup
 from hypersum.analysis.sweep import MAX_SPANS, spans_of
+from hypersum.analysis.threads import each
 from hypersum.capture.compression import Chunk
 from hypersum.capture.cursor import Packets, describe, read_packets
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
@@ -32,6 +34,7 @@ C = TypeVar("C", bound="Collector")
 
 MAX_PIECES = 512  # In one job. Looking in their leaves takes about a millisecond each.
 FETCHED_BYTES = 256 << 20  # The most that a job holds of its inputs. A reader's own plans need half of that.
+PACK_LEVEL = -1
 INLINE_BYTES = 1 << 16  # Of one job's results, so much comes back in its reply. The rest is scratch.
 
 
@@ -54,15 +57,17 @@ class Run(Struct, frozen=True, array_like=True):
 
     data: bytes | Ref
     marks: tuple[int, ...] = ()
+    weight: Count = 0  # About how many bytes it takes once it is unpacked.
 
     @property
     def size(self) -> int:
         return len(self.data) if isinstance(self.data, bytes) else self.data.size
 
     def part(self, start: int, end: int) -> "Run":
+        weight = self.weight * (size := min(end, self.size) - start) // (self.size or 1)
         if isinstance(self.data, bytes):
-            return Run(self.data[start:end])
-        return Run(replace(self.data, offset=self.data.offset + start, size=min(end, self.size) - start))
+            return Run(self.data[start:end], weight=weight)
+        return Run(replace(self.data, offset=self.data.offset + start, size=size), weight=weight)
 
     def read(self, site: JobSite) -> bytes:
         if len(data := self.data if isinstance(self.data, bytes) else site.read(self.data)) != self.size:
@@ -70,15 +75,42 @@ class Run(Struct, frozen=True, array_like=True):
         return data
 
 
+def read_all(site: JobSite, runs: Sequence[Run]) -> list[bytes]:
+    """Several at once, since a busy node takes longer to get round to a request than to answer it."""
+    require_room(run.size for run in runs)
+    return each(lambda run: run.read(site), runs)
+
+
+def read_slices(site: JobSite, tiles: Sequence[Ref], lo: bytes, hi: bytes) -> list[bytes]:
+    sizes = list[int]()
+
+    def fetch(tile: Ref) -> bytes:
+        require_room(sizes)
+        sizes.append(len(data := site.slice(tile, lo, hi)))
+        return data
+
+    return each(fetch, tiles)
+
+
+def packed(data: Chunk) -> bytes:
+    """Scratch mostly crosses the network, where a byte costs several times as much as packing it."""
+    return zstandard.compress(data, PACK_LEVEL)
+
+
+def unpacked(data: Chunk) -> bytes:
+    require_room([zstandard.frame_content_size(data)])  # The library allocates whatever a frame claims.
+    return zstandard.decompress(data)
+
+
 class Output:
     def __init__(self, site: JobSite) -> None:
         self.runs: list[Run] = []
         self._site, self._inline_bytes = site, INLINE_BYTES
 
-    def put(self, data: bytes, *marks: int) -> None:
+    def put(self, data: bytes, *marks: int, weight: int = 0) -> None:
         inline = len(data) <= self._inline_bytes
         self._inline_bytes -= inline * len(data)
-        self.runs.append(Run(data if inline else self._site.keep(data), marks))
+        self.runs.append(Run(data if inline else self._site.keep(data), marks, weight))
 
     def keep(self, data: bytes) -> None:
         """Put it in scratch however small it is, so that it can be sliced."""

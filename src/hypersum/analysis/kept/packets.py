@@ -5,21 +5,23 @@ The result is checked against the matrix, so a capture that is gone is never pas
 
 from bisect import bisect_left
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from itertools import groupby, pairwise
 from typing import BinaryIO
 
 import numpy as np
 from msgspec.structs import astuple
 
-from hypersum.analysis.export.workers import on_all_cores
 from hypersum.analysis.kept.conditions import Conditions
-from hypersum.analysis.kept.jobs import Chosen, Collector, Output, Run
+from hypersum.analysis.kept.jobs import Chosen, Collector, Output, Run, packed, unpacked
 from hypersum.analysis.kept.reading import Found, Reading, twice_if_need_be
 from hypersum.analysis.view import View
 from hypersum.capture.evidence import CAPTURE, COLUMNS, INDEX, SIZE, Copies, PcapngWriter
+from hypersum.capture.threads import in_order
 from hypersum.errors import InvariantError, NotFound
 
 SORTED_BYTES = 16 << 20  # A node sorts so much at once,
+FETCHED_RUNS = 8  # At once.
 RUN_BYTES = 1 << 20  # and cuts it into runs. The reader holds one of each capture that covers the same time.
 
 
@@ -42,12 +44,12 @@ def _put(parts: list[Copies], output: Output) -> None:
     copies = Copies.in_order(parts)
     runs = np.cumsum(copies.table[:, SIZE] + 8 * COLUMNS) // RUN_BYTES
     for first, end in pairwise([*np.flatnonzero(np.diff(runs, prepend=-1)).tolist(), len(copies)]):
-        output.put(copies[first:end].to_bytes(), *copies.table[first, : INDEX + 1].tolist())
+        output.put(packed(copies[first:end].to_bytes()), *copies.table[first, : INDEX + 1].tolist())
 
 
 def write_packets(view: View, file: BinaryIO, conditions: Conditions | None = None) -> Found:
     """Write all that are still kept. Raises NotFound if there were some, and none is."""
-    with Reading(view, conditions) as reading:
+    with Reading(view, conditions) as reading, ThreadPoolExecutor(FETCHED_RUNS) as pool:
         found, site = twice_if_need_be(lambda: reading.read(Copy())), reading.site
         if found.missing and not found.selected:
             count = f" {found.expected:,}" if found.expected else ""
@@ -61,7 +63,9 @@ def write_packets(view: View, file: BinaryIO, conditions: Conditions | None = No
 
         runs, held, written = sorted(map(placed, found.runs), key=lambda run: run.marks), list[Copies](), 0
         fetched_bytes = left_bytes = 0
-        for number, data in enumerate(on_all_cores(lambda run: run.read(site), runs), 1):
+        for number, data in enumerate(
+            in_order(pool, FETCHED_RUNS, lambda run: unpacked(run.read(site)), runs), 1
+        ):
             table, frames = astuple(Copies.from_bytes(data))
             held.append(Copies(table.copy(), frames))
             held[-1].table[:, CAPTURE] = runs[number - 1].marks[CAPTURE]

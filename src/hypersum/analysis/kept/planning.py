@@ -23,10 +23,10 @@ from hypersum.analysis.kept.jobs import (
     Run,
     Share,
     Stretch,
+    read_all,
 )
 from hypersum.analysis.kept.teams import Cores, Team
 from hypersum.analysis.selection import Count, Filter
-from hypersum.analysis.threads import each
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.plan import records
@@ -158,8 +158,7 @@ class Plan(Job[Plans], frozen=True):
 
 
 def fetch_plans(site: JobSite, parts: Sequence[Run]) -> list[Planned]:
-    lists = each(lambda run: records.decode(run.read(site), list[Planned]), parts)
-    return [piece for own in lists for piece in own]
+    return [piece for data in read_all(site, parts) for piece in records.decode(data, list[Planned])]
 
 
 class ReadPlans(Job[Outcome], Generic[C], frozen=True):

@@ -3,6 +3,7 @@
 import struct
 
 import msgspec
+import zstandard
 
 from hypersum.analysis.kept.groups import Group, Merge, Rank
 from hypersum.analysis.kept.jobs import Probe, ReadPieces
@@ -30,5 +31,12 @@ def run_job(request: bytes, site: JobSite) -> bytes:
     """The `JobRunner` of every node."""
     try:
         return records.encode(_REQUESTS.decode(request).perform(site))
-    except (msgspec.DecodeError, struct.error, ValueError, IndexError, OverflowError) as error:
+    except (
+        msgspec.DecodeError,
+        struct.error,
+        zstandard.ZstdError,
+        ValueError,
+        IndexError,
+        OverflowError,
+    ) as error:
         raise HypersumError(f"a job is malformed ({error}): use the nodes' version") from None

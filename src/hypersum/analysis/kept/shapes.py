@@ -14,7 +14,17 @@ import numpy as np
 from msgspec import Meta, Struct
 from msgspec.structs import astuple
 
-from hypersum.analysis.kept.jobs import Chosen, Collector, Job, Output, Run, require_room
+from hypersum.analysis.kept.jobs import (
+    Chosen,
+    Collector,
+    Job,
+    Output,
+    Run,
+    packed,
+    read_all,
+    read_slices,
+    unpacked,
+)
 from hypersum.analysis.query.distributions import NAMES, Distribution, fitted
 from hypersum.analysis.query.stats import Stats
 from hypersum.analysis.reductions import Histogram
@@ -80,7 +90,9 @@ _NONE = np.empty(0, np.uint64)
 def _encoded(batches: Sequence[Sequence[np.ndarray]]) -> bytes:
     is_v6, v4, v6, seconds = map(np.concatenate, zip(*batches, strict=True))
     starts = run_starts(seconds[:, None])
-    return records.encode((is_v6.data, (v4.data, v6.data), seconds[starts].data, starts.astype("<i8").data))
+    return packed(
+        records.encode((is_v6.data, (v4.data, v6.data), seconds[starts].data, starts.astype("<i8").data))
+    )
 
 
 class Shape(Struct, frozen=True, array_like=True):
@@ -168,8 +180,10 @@ class AddBlock(Job[Block], frozen=True):
         step = self.sizes[0] if self.sizes else count
         if not 0 < count <= min(BLOCK_PACKETS, step * BLOCK_WINDOWS) or count % step:
             raise HypersumError("a block must be a few whole windows")
-        require_room(run.size for run, _, _ in self.parts)
-        is_v6, v4, v6, seconds = map(np.concatenate, zip(*(_load(site, *p) for p in self.parts), strict=True))
+        fetched = zip(read_all(site, [run for run, _, _ in self.parts]), self.parts, strict=True)
+        loaded = [_load(data, start, end) for data, (_, start, end) in fetched]
+        is_v6, v4, v6, seconds = map(np.concatenate, zip(*loaded, strict=True))
+        del loaded, fetched
         ends_v6 = np.cumsum(is_v6.reshape(-1, step).sum(axis=1))
         families = [(v4, np.arange(step, count + 1, step) - ends_v6), (v6, ends_v6)]
         shapes = [[Shape()] * (count // size) for size in self.sizes]
@@ -200,9 +214,8 @@ class AddBlock(Job[Block], frozen=True):
         return Block(measured, list(times), site.keep(writer.finish()) if self.keep else None, tuple(samples))
 
 
-def _load(site: JobSite, run: Run, start: int, end: int) -> tuple[np.ndarray, ...]:
-    site.pause()
-    kept = records.decode(run.read(site), _Keys)
+def _load(data: bytes, start: int, end: int) -> tuple[np.ndarray, ...]:
+    kept = records.decode(unpacked(data), _Keys)
     is_v6 = np.frombuffer(kept.is_v6, bool)
     v4, v6 = (
         np.frombuffer(keys, "<u8").reshape(-1, s.words) for keys, s in zip(kept.keys, _SOURCES, strict=True)
@@ -210,7 +223,9 @@ def _load(site: JobSite, run: Run, start: int, end: int) -> tuple[np.ndarray, ..
     first, last = np.count_nonzero(is_v6[:start]), np.count_nonzero(is_v6[:end])
     lengths = np.diff(np.clip(np.frombuffer(kept.starts, "<i8"), start, end), append=min(end, len(is_v6)))
     seconds = np.repeat(np.frombuffer(kept.seconds, "<i8"), lengths)
-    return is_v6[start:end], v4[start - first : end - last], v6[first:last], seconds
+    own = is_v6[start:end], v4[start - first : end - last], v6[first:last], seconds
+    # A view of a few packets would keep all of their run in memory.
+    return own if 2 * (end - start) > len(is_v6) else tuple(map(np.copy, own))
 
 
 class AddTiles(Job[Measured], frozen=True):
@@ -225,11 +240,7 @@ class AddTiles(Job[Measured], frozen=True):
         def chunks(section: Section) -> Iterator[Cells]:
             inside = (cut for cut in self.cuts if cut.startswith(section.prefix))
             for lo, hi in pairwise([section.prefix, *inside, bytes([section + 1])]):
-                slices: list[bytes] = []
-                for tile in self.tiles:
-                    slices.append(site.slice(tile, lo, hi))
-                    require_room(map(len, slices))
-                for cells in sum_tiles(slices, lo, hi):
+                for cells in sum_tiles(read_slices(site, self.tiles, lo, hi), lo, hi):
                     site.pause()
                     yield cells
 
