@@ -1,10 +1,12 @@
 """Lists as people type, save and publish them give the clean set, or a refusal with the cause."""
 
 import json
+from random import Random
 
+import msgspec
 import pytest
 
-from hypersum.analysis import lists
+from hypersum.analysis import addresses, lists
 from hypersum.analysis.addresses import Addresses
 from hypersum.errors import HypersumError
 
@@ -122,3 +124,28 @@ def test_lines_are_counted_through_a_long_list_and_an_endless_one_is_refused(tmp
     monkeypatch.setattr(lists, "MAX_LIST_BYTES", 1 << 20)
     with pytest.raises(HypersumError, match="limited to 1 MiB"):
         Addresses.parse(["@/dev/zero"], files=True)
+
+
+def test_a_long_list_is_packed_and_means_the_same(monkeypatch):
+    random = Random(1)
+    ranges = [
+        (
+            first.to_bytes(width),
+            min(first + random.choice([0, 0, 300, 2 ** (7 * width - 14)]), 256**width - 1).to_bytes(width),
+        )
+        for width in (4, 16)
+        for first in [0, 256**width - 1, *(random.getrandbits(8 * width) for _ in range(20_000))]
+    ]
+    sent = msgspec.msgpack.encode(Addresses.of(ranges))
+    packed = msgspec.msgpack.decode(sent, type=Addresses)
+    inverse, near = ~packed, packed.near(b"\x10\0\0\0", b"\xf0\0\0\0")
+    monkeypatch.setattr(addresses, "PLAIN_BYTES", 2**30)
+    plain = Addresses.of(ranges)
+    assert len(sent) < 0.7 * len(plain.v4 + plain.v6) and packed.count() == plain.count() > 30_000
+    assert list(packed.ranges()) == list(plain.ranges())
+    assert (inverse.joined(), near.joined()) == (
+        (~plain).joined(),
+        plain.near(b"\x10\0\0\0", b"\xf0\0\0\0").joined(),
+    )
+    with pytest.raises(HypersumError, match="malformed"):
+        Addresses(addresses.Packed(80, packed.v4.planes)).ends(4)

@@ -5,25 +5,60 @@ An address is 4 or 16 big-endian bytes. In arrays it is a row of one or two uint
 
 from collections.abc import Iterable, Iterator
 from functools import cached_property
-from typing import Any
+from typing import Annotated, Any
 
 import numpy as np
-from msgspec import Struct
+import zstandard
+from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
 from hypersum.analysis.lists import entries
 from hypersum.analysis.notation import V4, V6, Range
+from hypersum.errors import HypersumError
 
 Words = NDArray[np.uint64]
 # The first and the last addresses of ranges of one family. IPv4 may be uint32, which halves a long list.
 Ends = tuple[NDArray[Any], NDArray[Any]]
 
+PLAIN_BYTES = 1 << 16  # A family with more is packed.
+_STEP_RANGES = 1 << 12
+
+
+class Packed(Struct, frozen=True, array_like=True):
+    """A long list goes with every scan. As differences, a million IPv4 addresses take 1.6 MB and not 8."""
+
+    size: Annotated[int, Meta(ge=0, le=1 << 27)]  # Unpacked.
+    planes: tuple[bytes, ...]  # Each has one byte of every range.
+
+    def __len__(self) -> int:
+        return self.size
+
+    @classmethod
+    def of(cls, firsts: Words, lasts: Words) -> "Packed":
+        steps = np.diff(firsts, axis=0, prepend=np.zeros_like(firsts[:1])), lasts - firsts
+        planes = (np.ascontiguousarray(plane) for step in steps for plane in step.view(np.uint8).T)
+        return cls(2 * firsts.nbytes, tuple(zstandard.compress(plane.data, 1) for plane in planes))
+
+    def ends(self, width: int) -> Ends:
+        count = self.size // (2 * width)
+        octets = np.empty((2, count, width), np.uint8)
+        try:
+            for plane, (end, at) in zip(self.planes, np.ndindex(2, width), strict=True):
+                if zstandard.frame_content_size(plane) != count:
+                    raise ValueError("a plane has another size")
+                octets[end, :, at] = np.frombuffer(zstandard.decompress(plane), np.uint8)
+        except (zstandard.ZstdError, ValueError) as error:
+            raise HypersumError(f"a list of addresses is malformed ({error})") from None
+        firsts, lasts = octets.view(_native(width))
+        lasts += np.cumsum(firsts, axis=0, out=firsts)
+        return firsts, lasts
+
 
 class Addresses(Struct, frozen=True, array_like=True, dict=True):
     """For each family, the first and last addresses of disjoint ranges, joined in order."""
 
-    v4: bytes = b""
-    v6: bytes = b""
+    v4: bytes | Packed = b""
+    v6: bytes | Packed = b""
 
     def __post_init__(self) -> None:
         if len(self.v4) % (2 * V4) or len(self.v6) % (2 * V6):
@@ -50,9 +85,15 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
         return sum(len(joined) // (2 * size) for size, joined in self._families(width))
 
     def ranges(self, width: int | None = None) -> Iterator[Range]:
-        for size, joined in self._families(width):
-            for at in range(0, len(joined), 2 * size):
-                yield joined[at : at + size], joined[at + size : at + 2 * size]
+        for size, _ in self._families(width):
+            firsts, lasts = self.ends(size)
+            for start in range(0, len(firsts), _STEP_RANGES):
+                joined = _plain(firsts[start:][:_STEP_RANGES], lasts[start:][:_STEP_RANGES])
+                for at in range(0, len(joined), 2 * size):
+                    yield joined[at : at + size], joined[at + size : at + 2 * size]
+
+    def joined(self) -> bytes:
+        return b"".join(_plain(*self.ends(width)) for width in (V4, V6))
 
     def family(self, width: int) -> "Addresses":
         if not self.count(V6 if width == V4 else V4):
@@ -60,13 +101,13 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
         return Addresses(v4=self.v4) if width == V4 else Addresses(v6=self.v6)
 
     def ends(self, width: int) -> Ends:
-        return _ends(self.v4 if width == V4 else self.v6, width)
+        return self._ends[width]
 
     def __or__(self, other: "Addresses") -> "Addresses":
         return Addresses.covering(each.ends(width) for each in (self, other) for width in (V4, V6))
 
     def __invert__(self) -> "Addresses":
-        gaps = []
+        gaps = list[bytes | Packed]()
         for width in (V4, V6):
             firsts, lasts = self.ends(width)
             least, most = _ends(bytes(width) + b"\xff" * width, width)
@@ -85,7 +126,7 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
         firsts, lasts = self._bounds[width]
         low, high = comparable(words_of(first + last, width)).astype(firsts.dtype)
         start, end = lasts.searchsorted(low), firsts.searchsorted(high, "right")
-        kept = (self.v4 if width == V4 else self.v6)[2 * width * start : 2 * width * end]
+        kept = _bytes(*(own[start:end] for own in self.ends(width)))
         return Addresses(v4=kept) if width == V4 else Addresses(v6=kept)
 
     def coarse(self, most: int) -> "Addresses":
@@ -111,10 +152,17 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
         return np.asarray((after > 0) & (values <= lasts[after - 1]))
 
     @cached_property
+    def _ends(self) -> dict[int, Ends]:
+        families = self._families(None)
+        return {
+            size: own.ends(size) if isinstance(own, Packed) else _ends(own, size) for size, own in families
+        }
+
+    @cached_property
     def _bounds(self) -> dict[int, list[NDArray[Any]]]:
         return {width: [comparable(end) for end in self.ends(width)] for width in (V4, V6)}
 
-    def _families(self, width: int | None) -> list[tuple[int, bytes]]:
+    def _families(self, width: int | None) -> list[tuple[int, bytes | Packed]]:
         return [(size, joined) for size, joined in ((V4, self.v4), (V6, self.v6)) if width in (None, size)]
 
 
@@ -153,11 +201,22 @@ def _ends(joined: bytes | bytearray, width: int) -> Ends:
     return stored[::2].astype(native), stored[1::2].astype(native)
 
 
-def _bytes(firsts: Words, lasts: Words) -> bytes:
+def _native(width: int) -> type[np.unsignedinteger[Any]]:
+    return np.uint32 if width == V4 else np.uint64
+
+
+def _plain(firsts: Words, lasts: Words) -> bytes:
     return np.hstack([firsts, lasts], dtype=">u4" if firsts.shape[1] == 1 else ">u8").tobytes()
 
 
-def _joined(parts: list[Ends]) -> bytes:
+def _bytes(firsts: Words, lasts: Words) -> bytes | Packed:
+    width = V4 if firsts.shape[1] == 1 else V6
+    if 2 * width * len(firsts) <= PLAIN_BYTES:
+        return _plain(firsts, lasts)
+    return Packed.of(*(np.ascontiguousarray(end, _native(width)) for end in (firsts, lasts)))
+
+
+def _joined(parts: list[Ends]) -> bytes | Packed:
     # Sorted apart, the two ends still show every gap: it lies between a last and the next first.
     firsts, lasts = (_sorted(np.concatenate(end)) for end in zip(*parts, strict=True))
     if not len(firsts):

@@ -127,16 +127,22 @@ class Table:
 
 
 def read_text(path: Path) -> str:
-    from ftfy import guess_bytes
-
+    text, rest, size = "", list[bytes](), 0
     with path.open("rb") as file:
-        data = b"".join(islice(iter(lambda: file.read(1 << 20), b""), (MAX_LIST_BYTES >> 20) + 1))
-    if len(data) > MAX_LIST_BYTES:
-        raise HypersumError(f"{path}: a list is limited to {MAX_LIST_BYTES >> 20} MiB: use prefixes")
-    try:
-        text = guess_bytes(data)[0].removeprefix("\N{BYTE ORDER MARK}")
-    except UnicodeDecodeError as error:
-        raise HypersumError(f"{path}: {error}: save it as UTF-8") from None
+        for chunk in iter(lambda: file.read(1 << 20), b""):
+            if (size := size + len(chunk)) > MAX_LIST_BYTES:
+                raise HypersumError(f"{path}: a list is limited to {MAX_LIST_BYTES >> 20} MiB: use prefixes")
+            if rest or not chunk.isascii():
+                rest.append(chunk)
+            else:
+                text += chunk.decode()  # It grows in place, so a long feed is in memory only once.
+    if rest:
+        from ftfy import guess_bytes
+
+        try:
+            text = guess_bytes(b"".join([text.encode(), *rest]))[0].removeprefix("\N{BYTE ORDER MARK}")
+        except UnicodeDecodeError as error:
+            raise HypersumError(f"{path}: {error}: save it as UTF-8") from None
     if "\0" in text:
         raise HypersumError(f"{path}: this is not text: unpack it, or save it as UTF-8")
     return text

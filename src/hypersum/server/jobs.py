@@ -98,7 +98,7 @@ class _Site:
             raise HypersumError("a job names no stored piece")
         stack = AsyncExitStack()
         try:
-            yield self._wait(stack.enter_async_context(self._node.pieces.open(source)))
+            yield self._wait(stack.enter_async_context(self._node.pieces.open(source, whole=True)))
         finally:
             self._wait(stack.aclose())
 

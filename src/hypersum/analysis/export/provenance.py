@@ -49,4 +49,4 @@ def noted_rollup(data: bytes) -> Rollup:
 def _listed(keys: Addresses) -> object:
     if keys.count() <= MAX_LISTED_RANGES:
         return [range_text(*entry) for entry in keys.ranges()]
-    return {"ranges": keys.count(), "sha256": sha256(keys.v4 + keys.v6).hexdigest()}
+    return {"ranges": keys.count(), "sha256": sha256(keys.joined()).hexdigest()}
