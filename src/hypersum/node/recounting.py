@@ -42,10 +42,9 @@ from hypersum.work.pieces import first_carry
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-ASK_S = 0.3  # How often a busy neighbour is offered a piece.
-FETCH_FACTOR = 2  # Fetching and counting a piece takes about this many times as long as counting it.
+ASK_S = 0.3  # How often a slow node offers a neighbour a piece.
 STUCK_S = 2.0  # A node that has finished no piece for this long offers even those that it has begun.
-SLOW_S = 0.4  # For a piece, which usually takes 0.1 to 0.25 s.
+SLOW_S = 0.8  # For a piece, which usually takes 0.1 to 0.25 s.
 TRIES = 3  # Nodes that are asked for one piece. Any of them can fetch it, or make it from parity.
 
 
@@ -169,10 +168,9 @@ class NodePieces:
         return replace(job, source=replace(job.source, stored=Stored(tuple(stripes))))
 
     async def on_count_pieces(self, call: CountPieces) -> list[Piece | None]:
-        """Idle neighbours take the last jobs, so that a slow or crowded node doesn't set a rebuild's time."""
+        """Idle neighbours take a very slow node's last jobs. Otherwise moving a piece costs more than it."""
         follower, helped, progressed_s = self._follower, dict[int, Piece | None](), monotonic()
         began_s, pace_s = monotonic(), 0.0  # The pace is from one piece to the next, lately.
-        few = (FETCH_FACTOR + 1) * (follower.me.cores + 1)  # Those under way, and as many as a fetch takes.
 
         async def count(job: CountStored) -> Piece | None:
             nonlocal progressed_s, pace_s
@@ -184,11 +182,11 @@ class NodePieces:
             while True:
                 await asyncio.sleep(ASK_S)
                 while left := [at for at, task in enumerate(own) if not task.done() and at not in helped]:
-                    if self._is_absent(member) or (len(left) <= few and monotonic() < progressed_s + STUCK_S):
+                    slow = pace_s > SLOW_S and len(left) > follower.me.cores + 1
+                    if self._is_absent(member) or not (slow or monotonic() > progressed_s + STUCK_S):
                         break
                     helped[at := left[-1]] = None
-                    slow = max(pace_s, monotonic() - progressed_s) > SLOW_S
-                    job = self._from_parity(call.jobs[at]) if slow else call.jobs[at]
+                    job = self._from_parity(call.jobs[at])
                     with suppress(Unavailable):
                         helped[at] = await follower.peers.call(member.endpoint, HelpCount(job))
                     if helped[at] is None:
