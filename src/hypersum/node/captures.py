@@ -13,7 +13,7 @@ from hypersum.plan.receipt import Stored, Stripe
 from hypersum.protocol import stripes
 from hypersum.protocol.api import Member
 from hypersum.protocol.uploads import MAX_SHARD_BYTES
-from hypersum.store.blobs import CHUNK_BYTES, DIRECT_BYTES, Draft, Payload, trailer
+from hypersum.store.blobs import CHUNK_BYTES, DIRECT_BYTES, Draft, Payload, trailer, whole_of
 from hypersum.work.site import all_of
 
 EARLY_LOADS = 2  # Pieces that are in memory while they wait for their carries.
@@ -64,10 +64,14 @@ class Captures:
             async for chunk in chunks:
                 yield chunk
 
-    async def _copy(self, stack: AsyncExitStack, stripe: Stripe, index: int) -> Payload:
+    async def _copy(
+        self, stack: AsyncExitStack, stripe: Stripe, index: int, verified: bool = True
+    ) -> Payload:
         """Return a shard as some node has it. NotFound means that all who might have been asked."""
         ref, checksum = stripe.ref(index), _checksum(stripe, index)
         with suppress(NotFound, Corrupt):
+            if not verified:
+                return stack.enter_context(await asyncio.to_thread(self._blobs.open, ref.blob))
             return stack.enter_context(await asyncio.to_thread(self.open_local, ref.blob, checksum, ref.size))
         failure: HypersumError = NotFound(f"no node has {ref.blob}")
         me, down = self._follower.me.id, self._follower.down
@@ -121,16 +125,25 @@ class Captures:
         return stack.enter_context(draft.open())
 
     @asynccontextmanager
-    async def open_shard(self, stripe: Stripe, index: int) -> AsyncIterator[Payload]:
-        """Raises NotFound if it is gone for good, and Unavailable if it may yet come back."""
-        _require_shape(stripe)
+    async def open_shard(
+        self, stripe: Stripe, index: int, *, verified: bool = True
+    ) -> AsyncIterator[Payload]:
+        """Raises NotFound if it is gone for good, and Unavailable if it may yet come back.
+
+        Unless it is `verified`, the caller must check its checksum.
+        """
+        shape = len(stripe.sizes), len(stripe.holders), len(stripe.checksums)
+        if shape != (stripes.DATA_SHARDS, stripes.SHARDS, stripes.SHARDS) and not (
+            shape[0] == 1 and all(shape)
+        ):
+            raise HypersumError(f"{stripe.blob[:80]} is not described as a receipt would")
         async with AsyncExitStack() as stack:
             payload = None
             if len(stripe.sizes) > 1 and self._is_away(stripe, index):
                 with suppress(NotFound, Unavailable):  # Quicker than finding that nobody has a copy.
                     payload = await self._decoded(stack, stripe, index, absent=True)
             try:
-                payload = payload or await self._copy(stack, stripe, index)
+                payload = payload or await self._copy(stack, stripe, index, verified)
             except (NotFound, Unavailable) as error:
                 if len(stripe.sizes) == 1:
                     raise
@@ -156,23 +169,15 @@ class Captures:
     async def load(self, stored: Stored, offset: int, size: int) -> AsyncIterator[BinaryIO]:
         """The same for a caller that reads it all, and has room for a whole piece."""
         data, spans = None, list(stored.spans(offset, size))
-        if len(spans) == 1 and size <= MAX_SHARD_BYTES:
+        if len(spans) == 1 and size <= MAX_SHARD_BYTES and size == spans[0][0].sizes[spans[0][1]]:
             [(stripe, index, *_)] = spans
-            _require_shape(stripe)
-            with suppress(NotFound, Corrupt):
-                if (ref := stripe.ref(index)).size == size:
-                    data = await asyncio.to_thread(self._blobs.load, ref.blob, _checksum(stripe, index), size)
+            async with self.open_shard(stripe, index, verified=False) as payload:
+                data = await asyncio.to_thread(whole_of, payload, _checksum(stripe, index), size)
         if data is not None:
             yield _Loaded.stream(lambda: data)
         else:
             async with self.open(stored, offset, size) as stream:
                 yield stream
-
-
-def _require_shape(stripe: Stripe) -> None:
-    shape = len(stripe.sizes), len(stripe.holders), len(stripe.checksums)
-    if shape != (stripes.DATA_SHARDS, stripes.SHARDS, stripes.SHARDS) and not (shape[0] == 1 and all(shape)):
-        raise HypersumError(f"{stripe.blob[:80]} is not described as a receipt would")
 
 
 def _checksum(stripe: Stripe, index: int) -> bytes:

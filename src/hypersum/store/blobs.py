@@ -181,6 +181,17 @@ class Payload(io.RawIOBase):
         super().close()
 
 
+def whole_of(payload: Payload, checksum: bytes, size: int) -> memoryview | None:
+    """Read a payload once, past the page cache. Returns None unless it is the one described."""
+    try:
+        data = payload.direct(0, size)
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        return None
+    return data if payload.size == size and xxhash.xxh3_128_digest(data) == checksum else None
+
+
 class Blobs:
     def __init__(self, root: Path) -> None:
         self.root = root
@@ -249,15 +260,10 @@ class Blobs:
             return payload.at(ref.offset, ref.size)
 
     def load(self, name: str, checksum: bytes, size: int) -> memoryview:
-        """Return a whole payload, which must be the one described. It is read once, past the page cache."""
+        """Return a whole payload, or raise Corrupt unless it is the one described."""
         with self.open(name) as payload:
-            try:
-                data = payload.direct(0, size)
-                if payload.size == size and xxhash.xxh3_128_digest(data) == checksum:
-                    return data
-            except OSError:
-                self.verify(name)
-                raise
+            if (data := whole_of(payload, checksum, size)) is not None:
+                return data
         self.verify(name)
         raise Corrupt(f"{name} is not the blob that its record names")
 
