@@ -74,7 +74,7 @@ def name_of(order):
     return f"{kind_of(order)} {order.lo.hex()}-{order.hi.hex()}-{order.inputs[0].ref.blob[-12:]}"
 
 
-def describe_task(site, orders):
+def describe_task(site, orders, known):
     task.set(name_of(orders[0]))
     return kind_of(orders[0]), len(orders[0].inputs), [len(order.old) for order in orders]
 

@@ -8,10 +8,19 @@ import zstandard
 from xxhash import xxh3_64_intdigest
 
 from hypersum.errors import Corrupt, InvariantError, Refused
+from hypersum.matrix.add import add_apart
 from hypersum.matrix.block import BLOCK_CELLS
 from hypersum.matrix.cells import count_keys
 from hypersum.matrix.keys import Section
-from hypersum.matrix.tile import block_index, decode, encode, slice_tile
+from hypersum.matrix.tile import (
+    assemble,
+    block_index,
+    decode,
+    encode,
+    interleave,
+    slice_stretches,
+    slice_tile,
+)
 from tests.matrix.fuzz import fuzz, seal
 from tests.matrix.oracle import in_range, items, random_bound, random_matrix, to_chunks
 
@@ -21,7 +30,11 @@ def read_as_documented(tile):
     magic, version, index_size, checksum = struct.unpack_from("<4sIIQ", tile)
     index, at = tile[20 : 20 + index_size], 20 + index_size
     assert (magic, version, checksum) == (b"HSUM", 1, xxh3_64_intdigest(index, seed=1))
-    for first, _, cells, size, checksum in msgspec.msgpack.decode(index):
+    for entry in msgspec.msgpack.decode(index):
+        if isinstance(entry, int):
+            at += entry
+            continue
+        first, _, cells, size, checksum = entry
         block, at = tile[at : at + size], at + size
         assert xxh3_64_intdigest(block) == checksum
         yield from read_block(block, first[:1], len(first) // 8, cells)
@@ -67,6 +80,24 @@ def test_any_range_of_a_tile_or_its_slice_reads_back(seed):
         part = slice_tile(lambda at, size: tile[at : at + size], len(tile), lo, hi)
         assert items(decode(tile, lo, hi)) == items(decode(part, lo, hi)) == in_range(matrix, lo, hi)
         assert all(len(cells) for cells in decode(tile, lo, hi))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_tiles_that_share_blocks_each_read_back(seed):
+    rng = random.Random(seed)
+    matrix = random_matrix(rng, 300)
+    cuts = sorted({b"", b"\xff", *rng.sample(sorted(matrix), 12)})
+    blocks = add_apart([encode(to_chunks(matrix))], cuts)
+    runs = [range(*sorted(rng.sample(range(len(blocks) + 1), 2))) for _ in range(6)]
+    data, places = interleave(blocks, runs)
+    for run in runs:
+        tile, own = data[places[run][0] :][: places[run][1]], assemble(blocks[run.start : run.stop])
+        assert items(decode(tile)) == list(read_as_documented(tile)) == items(decode(own))
+        where = (lambda at, size, tile=tile: tile[at : at + size]), len(tile), b"", b"\xff"
+        assert slice_tile(*where) == own
+        sent = b"".join(tile[at : at + size] for at, size in slice_stretches(*where))
+        assert sent == b"".join(data for _, data in blocks[run.start : run.stop])
+    assert all(data.count(bytes(block)) <= 1 for _, block in blocks)
 
 
 @pytest.mark.parametrize("section", [Section.SRC4, Section.SRC6])

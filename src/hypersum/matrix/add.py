@@ -5,8 +5,9 @@ a few blocks of cells for each input. The output bytes depend only on the blocks
 range, so attempts at a task are interchangeable.
 """
 
+from bisect import bisect_right
 from collections.abc import Iterator, Sequence
-from itertools import groupby, zip_longest
+from itertools import groupby, pairwise, zip_longest
 from operator import itemgetter
 
 from msgspec import Struct
@@ -69,6 +70,16 @@ def sum_tiles(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Iterator[Cells]:
     """The sum over [lo, hi), as chunks in key order. No chunk is empty."""
     spans = _spans(inputs, lo, hi, max(DECODED_SPAN_BLOCKS, 4 * min(len(inputs), MAX_INPUTS)))
     return filter(len, (Addends(span.inputs).sum(span.lo, span.hi) for span in spans))
+
+
+def add_apart(inputs: Sequence[bytes], cuts: Sequence[bytes]) -> list[StoredBlock]:
+    """The blocks of the sum from the first of the sorted cuts to the last. None lies across a cut."""
+    writer = TileWriter()
+    for cells in sum_tiles(inputs, cuts[0], cuts[-1]):
+        inside = cuts[bisect_right(cuts, cells.key(0)) : bisect_right(cuts, cells.key(-1))]
+        for start, stop in pairwise([0, *map(cells.position, inside), len(cells)]):
+            writer.write(cells[start:stop])
+    return writer.blocks
 
 
 def summarize_sum(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Summary:

@@ -1,15 +1,17 @@
 """The tile format: a header, an index of blocks, then the blocks. docs/formats.md defines it.
 
-Any key range can be read from the index and the blocks that overlap it. Damaged bytes raise
-`Corrupt`, and an intact tile of a newer format raises `Refused`.
+Any key range can be read from the index and the blocks that overlap it. An index may skip bytes, so that
+tiles can share blocks. Damaged bytes raise `Corrupt`, and an intact tile of a newer format raises `Refused`.
 """
 
 import struct
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
-from itertools import accumulate, groupby, pairwise
+from itertools import groupby, pairwise
 from operator import attrgetter
+from typing import Annotated
 
 import msgspec
 import xxhash
@@ -29,7 +31,7 @@ _MAGIC = b"HSUM"
 # keeps this header, so that a newer tile can be told from a damaged one.
 _HEADER = struct.Struct("<4sIIQ")
 _KEY_SIZES = {section.prefix: 1 + 8 * section.words for section in Section}
-_index_decoder = msgspec.msgpack.Decoder(list[Block])
+_index_decoder = msgspec.msgpack.Decoder(list[Block | Annotated[int, msgspec.Meta(ge=1)]])
 
 Read = Callable[[int, int], bytes | memoryview]  # (offset, size)
 
@@ -39,8 +41,7 @@ class TileWriter:
 
     def __init__(self) -> None:
         self.cells = 0
-        self._index: list[Block] = []
-        self._data: list[bytes | memoryview] = []
+        self.blocks: list[StoredBlock] = []
 
     def write(self, cells: Cells) -> None:
         # Equal parts, so that no chunk leaves a tiny block behind.
@@ -51,14 +52,13 @@ class TileWriter:
 
     def extend(self, blocks: Iterable[StoredBlock]) -> None:
         for block, data in blocks:
-            if self._index and block.first <= self._index[-1].last:
+            if self.blocks and block.first <= self.blocks[-1][0].last:
                 raise InvariantError("a tile's cells were written out of key order")
-            self._index.append(block)
-            self._data.append(data)
+            self.blocks.append((block, data))
             self.cells += block.cells
 
     def finish(self) -> bytes:
-        return _assemble(self._index, self._data)
+        return assemble(self.blocks)
 
 
 def encode(cells: Iterable[Cells]) -> bytes:
@@ -83,7 +83,16 @@ def slice_tile(read: Read, size: int, lo: bytes, hi: bytes) -> bytes:
     blocks = _read_blocks(read, size, lo, hi)
     for block, data in blocks:
         block.verify(data)
-    return _assemble([block for block, _ in blocks], [data for _, data in blocks])
+    return assemble(blocks)
+
+
+def slice_stretches(read: Read, size: int, lo: bytes, hi: bytes) -> list[tuple[int, int]]:
+    """The offset and size of each unbroken run of the blocks that `slice_tile` takes."""
+    runs: list[tuple[int, int]] = []
+    for block, offset in _locate(read, size, lo, hi):
+        start, length = runs.pop() if runs and sum(runs[-1]) == offset else (offset, 0)
+        runs.append((start, length + block.size))
+    return runs
 
 
 def block_index(tile: bytes) -> list[Block]:
@@ -97,21 +106,55 @@ def stored_blocks(tile: bytes, lo: bytes, hi: bytes) -> list[StoredBlock]:
     return _read_blocks(lambda offset, size: view[offset : offset + size], len(tile), lo, hi)
 
 
-def _assemble(index: Sequence[Block], data: Sequence[bytes | memoryview]) -> bytes:
+def assemble(blocks: Sequence[StoredBlock]) -> bytes:
+    """Make a tile of blocks in key order."""
+    return b"".join((_head([block for block, _ in blocks]), *(data for _, data in blocks)))
+
+
+def interleave(
+    blocks: Sequence[StoredBlock], runs: Iterable[range]
+) -> tuple[bytes, dict[range, tuple[int, int]]]:
+    """Make a tile of each run of the blocks, storing no block twice. Return their offsets and sizes too.
+
+    A tile's header and index lie just before its first block, and any tile that spans those skips them.
+    """
+    heads = defaultdict[int, list[tuple[range, bytes]]](list)  # By the block that they lie before.
+    for run in sorted(set(runs), key=lambda run: (-run.start, run.stop)):
+        index: list[Block | int] = []
+        for at in run:
+            skipped = sum(len(head) for _, head in heads[at])
+            index += [skipped, blocks[at][0]] if skipped else [blocks[at][0]]
+        heads[run.start].insert(0, (run, _head(index)))
+    parts, starts, ends, size = list[bytes | memoryview](), {}, {}, 0
+    for at in sorted(heads):
+        for run, head in heads[at]:
+            starts[run], size = size, size + len(head)
+            parts.append(head)
+        parts.append(blocks[at][1])
+        ends[at + 1] = size = size + len(blocks[at][1])
+    return b"".join(parts), {run: (start, ends[run.stop] - start) for run, start in starts.items()}
+
+
+def _head(index: Sequence[Block | int]) -> bytes:
     encoded = msgspec.msgpack.encode(index)
     checksum = xxhash.xxh3_64_intdigest(encoded, seed=FORMAT_VERSION)
-    return b"".join((_HEADER.pack(_MAGIC, FORMAT_VERSION, len(encoded), checksum), encoded, *data))
+    return _HEADER.pack(_MAGIC, FORMAT_VERSION, len(encoded), checksum) + encoded
+
+
+def _locate(read: Read, size: int, lo: bytes, hi: bytes) -> list[tuple[Block, int]]:
+    """The blocks that overlap [lo, hi), each with its offset."""
+    index, offsets = _read_index(read, size)
+    start = bisect_left(index, lo, key=attrgetter("last"))
+    stop = bisect_left(index, hi, key=attrgetter("first")) if lo < hi else start
+    return list(zip(index[start:stop], offsets[start:stop], strict=True))
 
 
 def _read_blocks(read: Read, size: int, lo: bytes, hi: bytes) -> list[StoredBlock]:
-    index, offsets = _read_index(read, size)
-    start = bisect_left(index, lo, key=attrgetter("last"))
-    stop = bisect_left(index, hi, key=attrgetter("first"))
-    if start >= stop or lo >= hi:
+    if not (found := _locate(read, size, lo, hi)):
         return []
-    base = offsets[start]
-    data = memoryview(read(base, offsets[stop] - base))
-    return [(index[i], data[offsets[i] - base : offsets[i + 1] - base]) for i in range(start, stop)]
+    (_, base), (last, last_at) = found[0], found[-1]
+    data = memoryview(read(base, last_at + last.size - base))
+    return [(block, data[at - base : at - base + block.size]) for block, at in found]
 
 
 def _read_index(read: Read, size: int) -> tuple[Sequence[Block], Sequence[int]]:
@@ -133,17 +176,22 @@ def _read_index(read: Read, size: int) -> tuple[Sequence[Block], Sequence[int]]:
 
 def _parse_index(encoded: bytes) -> tuple[Sequence[Block], Sequence[int]]:
     try:
-        index = _index_decoder.decode(encoded)
+        entries = _index_decoder.decode(encoded)
     except (msgspec.DecodeError, RecursionError) as error:
         raise Corrupt(f"the tile's index is malformed: {error}") from error
-    before = FIRST
-    for block in index:
+    index, offsets, before = [], [_HEADER.size + len(encoded)], FIRST
+    for block in entries:
+        if isinstance(block, int):
+            offsets[-1] += block
+            continue
         first, last = block.first, block.last
         sized = _KEY_SIZES.get(first[:1]) == len(first) == len(last)
         if not (sized and before < first <= last and first[0] == last[0]):
             raise Corrupt(f"the tile's index is malformed at key {first[:33].hex()}")
         before = last
-    return index, list(accumulate((block.size for block in index), initial=_HEADER.size + len(encoded)))
+        index.append(block)
+        offsets.append(offsets[-1] + block.size)
+    return index, offsets
 
 
 # Of about 70 kB for a full tile, so 36 MB. Parsing is most of the cost of a narrow read.

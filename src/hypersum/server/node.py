@@ -46,7 +46,7 @@ from hypersum.protocol.config import ClusterConfig, host_of
 from hypersum.protocol.jobs import JobRunner
 from hypersum.protocol.tls import Identity
 from hypersum.store.blobs import JOURNAL, Blobs
-from hypersum.work.adding import perform_together
+from hypersum.work.adding import Summaries, perform_together
 from hypersum.work.band import Finished, drive
 from hypersum.work.batching import Batching
 
@@ -113,7 +113,7 @@ class Node:
         self.counting = Counting(self.storage, shape_of(config.settings).sample_stride)
         self.pushing = Pushing(self.storage, shape_of(config.settings))
         self.counting.on_leaves = self.pushing.push
-        self._finished = Finished()
+        self._finished, self._summaries = Finished(), Summaries()
         self.pieces = NodePieces(self.storage, self.captures, self.counting)
         self.ingest = Ingest(self.storage, self.captures, self.counting, self.pieces, config.secret)
         self._usage = Usage()
@@ -194,7 +194,7 @@ class Node:
 
     async def _on_add(self, call: messages.Add) -> list[Result]:
         with self.storage.precedence.working():
-            return await perform_together(self.pushing, call.orders)
+            return await perform_together(self.pushing, call.orders, self._summaries)
 
     async def _on_lead(self, call: messages.Lead) -> BandResult:
         async def send(worker: str, orders: Sequence[Order]) -> list[Result]:

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.matrix.keys import is_narrow
-from hypersum.matrix.tile import block_index, slice_tile
+from hypersum.matrix.tile import slice_stretches
 from hypersum.node.storage import MAX_READ_BYTES, Storage
 from hypersum.plan.receipt import Ref
 from hypersum.protocol.messages import Read
@@ -88,36 +88,31 @@ class Replies:
 
     async def read(self, request: web.Request, call: Read) -> web.StreamResponse:
         large = call.keys and call.ref.size > LARGE_TILE_BYTES
-        head, rest = await _on(self._scanners if large else self._readers, partial(self._locate, call))
-        if not rest:
+        head, runs = await _on(self._scanners if large else self._readers, partial(self._locate, call))
+        if not runs:
             return web.Response(body=head)
-        with self._storage.blobs.open(rest.blob) as payload:
-            return await self.stretch(request, payload, rest.offset, rest.size, head)
+        with self._storage.blobs.open(call.ref.blob) as payload, self._place(reply := _Reply(request)):
+            runs = [(call.ref.offset + at, size) for at, size in runs]
+            runs = [(at, max(0, min(size, payload.size - at))) for at, size in runs]
+            length = len(head) + sum(size for _, size in runs)
+            await reply.start(response := web.StreamResponse(headers={"Content-Length": str(length)}), head)
+            for at, size in runs:
+                await self._send(reply, response, payload.at, at, size)
+            return response
 
-    def _locate(self, call: Read) -> tuple[bytes, Ref | None]:
-        """Return how a reply starts, and the stretch of the blob that is the rest of it."""
+    def _locate(self, call: Read) -> tuple[bytes, list[tuple[int, int]]]:
+        """Return how a reply starts, and the offset and size in `call.ref` of each further part."""
         ref = call.ref
         if call.keys is None:
             if not WRITE_BYTES < ref.size <= MAX_READ_BYTES:
-                return self._storage.read_local(call), None
-            return self._storage.read_local(Read(replace(ref, size=0))), ref  # That checks the request.
+                return self._storage.read_local(call), []
+            return self._storage.read_local(Read(replace(ref, size=0))), [(0, ref.size)]  # That checks it.
         tile = self._storage.read_local(call)
         if len(tile) <= WRITE_BYTES:
-            return tile, None
-        blocks = block_index(tile)
-        size = sum(block.size for block in blocks)
+            return tile, []
         with self._storage.blobs.open(ref.blob) as payload:
-            return tile[:-size], replace(ref, offset=_offset_of(blocks[0].first, ref, payload), size=size)
-
-    async def stretch(
-        self, request: web.Request, payload: Payload, offset: int, size: int, head: bytes = b""
-    ) -> web.StreamResponse:
-        """Send `head`, and then what the payload has of that stretch."""
-        size = max(0, min(size, payload.size - offset))
-        with self._place(reply := _Reply(request)):
-            response = web.StreamResponse(headers={"Content-Length": str(len(head) + size)})
-            await reply.start(response, head)
-            return await self._send(reply, response, payload.at, offset, size)
+            runs = slice_stretches(lambda at, size: payload.at(ref.offset + at, size), ref.size, *call.keys)
+        return tile[: -sum(size for _, size in runs)], runs
 
     async def stretches(
         self,
@@ -224,15 +219,3 @@ async def _on(threads: ThreadPoolExecutor, work: Callable[[], T]) -> T:
 
 def _part_of(data: bytes | memoryview, offset: int, size: int) -> memoryview:
     return memoryview(data)[offset : offset + size]
-
-
-def _offset_of(key: bytes, tile: Ref, payload: Payload) -> int:
-    """Return where in its blob the block starts that holds `key`. A slice reads its blocks last."""
-    offsets = []
-
-    def read(at: int, size: int) -> bytes:
-        offsets.append(tile.offset + at)
-        return payload.at(tile.offset + at, size)
-
-    slice_tile(read, tile.size, key, key + b"\0")
-    return offsets[-1]

@@ -1,16 +1,20 @@
 """A worker's attempt at a task."""
 
 import os
+from bisect import bisect_left
+from collections import deque
 from collections.abc import Iterable, Sequence
 from functools import partial
+from itertools import chain, islice
 from typing import Any
 
 from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, NotFound, Unavailable
-from hypersum.matrix.add import Tile, add_tiles, summarize_sum
+from hypersum.matrix.add import Tile, add_apart, add_tiles, summarize_sum
+from hypersum.matrix.block import StoredBlock
 from hypersum.matrix.summary import Summary, merge
-from hypersum.matrix.tile import block_index
+from hypersum.matrix.tile import assemble, block_index, interleave
 from hypersum.plan.cuts import Mark, block_mark, thin
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.merging import HARD, layers_kept
@@ -20,13 +24,35 @@ from hypersum.plan.task import OLD, Input, Order, Result, refuse_overlap
 from hypersum.store.blobs import PARTIAL
 from hypersum.work.site import Site, all_of
 
+KNOWN_TILES = 256  # A summary takes up to 40 kB.
+
+
+class Summaries:
+    """Those of the tiles that a worker made last. A scanner's row gains no cells once the scan is over."""
+
+    def __init__(self) -> None:
+        self._known: dict[Ref, tuple[TileEntry, Summary]] = {}  # By base, the oldest first.
+
+    def get(self, tile: TileEntry) -> Summary | None:
+        known, summary = self._known.get(tile.ref, (None, None))
+        return summary if known == tile else None
+
+    def put(self, tile: TileEntry, summary: Summary) -> None:
+        self._known.pop(tile.ref, None)
+        self._known[tile.ref] = tile, summary
+        if len(self._known) > KNOWN_TILES:
+            del self._known[next(iter(self._known))]
+
 
 async def perform(site: Site, order: Order) -> Result:
     return (await perform_together(site, [order]))[0]
 
 
-async def perform_together(site: Site, orders: Sequence[Order]) -> list[Result]:
-    """Perform orders that add the same new cells over ranges that overlap, fetching and adding those once."""
+async def perform_together(
+    site: Site, orders: Sequence[Order], known: Summaries | None = None
+) -> list[Result]:
+    """Perform orders that add the same new cells over one run of keys, fetching and adding those once."""
+    known = known or Summaries()
     new = list(dict.fromkeys(one for order in orders for one in order.inputs))
     for order in orders:
         refuse_overlap([*(Input(tile.lo, tile.hi, tile.ref, OLD) for tile in order.old), *order.inputs])
@@ -34,14 +60,34 @@ async def perform_together(site: Site, orders: Sequence[Order]) -> list[Result]:
     lo, hi = min(order.lo for order in orders), max(order.hi for order in orders)
     try:
         inputs = await _fetch(site, [one.ref for one in new], lo, hi)
-        if len(inputs) > 1 and sum(len(order.kept) or 1 for order in orders) > 1:
-            inputs = [tile.data for tile in await site.compute(partial(_add, inputs, lo, hi))]
-        return await all_of((_append if order.kept else _write)(site, order, inputs) for order in orders)
+        if len(orders) == 1 and not orders[0].kept:
+            return [await _write(site, orders[0], inputs, known)]
+        steps = [_steps(order) for order in orders]
+        cuts = sorted({key for own in steps for step in own for key in (step.lo, step.hi)})
+        blocks = await site.compute(partial(add_apart, inputs, cuts))
+        del inputs
+        results = iter(await _extend(site, list(chain.from_iterable(steps)), blocks, known))
+        return [_joined(list(islice(results, len(own)))) for own in steps]
     except InputLost as error:
         return [Result(lost=error.ref, silent=isinstance(error.__cause__, Unavailable))] * len(orders)
 
 
-async def _write(site: Site, order: Order, new: Sequence[bytes]) -> Result:
+def _steps(order: Order) -> list[Order]:
+    """Return an order for each of the old tiles that it keeps."""
+    if not order.kept:
+        return [order]
+    tiles = zip(order.old, order.kept, strict=True)
+    return [replace(order, lo=tile.lo, hi=tile.hi, old=(tile,), kept=(kept,)) for tile, kept in tiles]
+
+
+def _joined(parts: Sequence[Result]) -> Result:
+    if len(parts) == 1:
+        return parts[0]
+    tiles = tuple(tile for part in parts for tile in part.tiles)
+    return Result(tiles, merge(part.summary for part in parts if part.summary))
+
+
+async def _write(site: Site, order: Order, new: Sequence[bytes], known: Summaries) -> Result:
     """Make tiles of the old ones and the new cells."""
     inputs = [*await _fetch(site, (ref for tile in order.old for ref in tile.refs), order.lo, order.hi), *new]
 
@@ -52,60 +98,87 @@ async def _write(site: Site, order: Order, new: Sequence[bytes]) -> Result:
 
     tiles, marks = await site.compute(add)
     refs = await all_of(site.save(_name(order), tile.data, durable=order.final) for tile in tiles)
+    entries = tuple(TileEntry(t.lo, t.hi, ref, t.cells) for t, ref in zip(tiles, refs, strict=True))
+    for entry, tile in zip(entries, tiles, strict=True):
+        if tile.summary:
+            known.put(entry, tile.summary)
     return Result(
-        tiles=tuple(TileEntry(t.lo, t.hi, ref, t.cells) for t, ref in zip(tiles, refs, strict=True)),
+        tiles=entries,
         summary=merge([tile.summary for tile in tiles if tile.summary]) if order.final else None,
         marks=tuple(marks),
     )
 
 
-async def _append(site: Site, order: Order, inputs: Sequence[bytes]) -> Result:
-    """Keep the old tiles, and store the new cells beside them. All the additions share one blob."""
-    news = await site.compute(lambda: [_add(inputs, tile.lo, tile.hi)[0] for tile in order.old])
-    results: dict[bytes, Result] = {}  # By low key.
-    grown: list[tuple[TileEntry, Tile]] = []
-    for tile, planned, new in zip(order.old, order.kept, news, strict=True):
-        # The plan knew the new cells only by samples, so the hard limits are applied here.
-        kept = min(planned, layers_kept(tile, len(new.data), HARD)) if new.cells else planned
-        if (overfull := tile.cells + new.cells > order.tile_cells) or not kept:
-            most = min(order.tile_cells, (tile.cells + new.cells) // 2 + 1) if overfull else order.tile_cells
-            alone = replace(order, lo=tile.lo, hi=tile.hi, old=(tile,), tile_cells=most)
-            results[tile.lo] = await _write(site, alone, [new.data])
+async def _extend(
+    site: Site, steps: Sequence[Order], new: Sequence[StoredBlock], known: Summaries
+) -> list[Result]:
+    """Add the new blocks in each step. The additions share one blob, and the blocks that they both have."""
+    blocks, firsts = list(new), [block.first for block, _ in new]
+    results: dict[int, Result] = {}  # By step.
+    written: deque[tuple[int, Order, Sequence[StoredBlock]]] = deque()
+    grown: dict[int, tuple[TileEntry, range]] = {}  # The layers that stay, and the blocks of the next.
+    for at, step in enumerate(steps):
+        run = range(bisect_left(firsts, step.lo), bisect_left(firsts, step.hi))
+        own = new[run.start : run.stop]
+        if not (step := _within_limits(step, own)).kept:
+            written.append((at, step, own))
             continue
+        [tile], [kept] = step.old, step.kept
         if merged := await _fetch(site, tile.refs[kept:], tile.lo, tile.hi):
-            [new] = await site.compute(partial(_add, [*merged, new.data], tile.lo, tile.hi))
-        grown.append((replace(tile, additions=tile.additions[: kept - 1]), new))
-    both: list[Any] = [_save_together(site, order, [new for _, new in grown]), _summaries(site, grown)]
-    for (tile, _), refs, summary in zip(grown, *await all_of(both), strict=True):
-        entry = replace(tile, cells=summary.stored_cells, additions=(*tile.additions, *refs))
-        results[tile.lo] = Result((entry,), summary)
-    parts = [results[tile.lo] for tile in order.old]
-    tiles = tuple(tile for part in parts for tile in part.tiles)
-    return Result(tiles, merge(part.summary for part in parts if part.summary))
+            own = await site.compute(partial(add_apart, [*merged, assemble(own)], (tile.lo, tile.hi)))
+            run = range(len(blocks), len(blocks) + len(own))
+            blocks += own
+        grown[at] = replace(tile, additions=tile.additions[: kept - 1]), run
+
+    async def write() -> None:
+        while written:
+            at, step, own = written.popleft()
+            results[at] = await _write(site, step, [assemble(own)], known)
+
+    async def summarize() -> list[Summary]:
+        """Only one tile is held at a time."""
+        return [
+            await _summary(site, tile, blocks[run.start : run.stop], known) for tile, run in grown.values()
+        ]
+
+    save = _save_together(site, steps[0], blocks, [run for _, run in grown.values() if run])
+    work: list[Any] = [save, summarize(), write(), write()]  # One computes while the other stores.
+    refs, summaries, *_ = await all_of(work)
+    for (at, (tile, run)), summary in zip(grown.items(), summaries, strict=True):
+        additions = (*tile.additions, refs[run]) if run else tile.additions
+        known.put(tile := replace(tile, cells=summary.stored_cells, additions=additions), summary)
+        results[at] = Result((tile,), summary)
+    return [results[at] for at in range(len(steps))]
 
 
-async def _summaries(site: Site, grown: Sequence[tuple[TileEntry, Tile]]) -> list[Summary]:
-    """Degrees and top lists don't add, so each tile is read once. Only one is held at a time."""
-    summaries = []
-    for tile, new in grown:
-        layers = [*await _fetch(site, tile.refs, tile.lo, tile.hi), new.data]
-        summaries.append(await site.compute(partial(summarize_sum, layers, tile.lo, tile.hi)))
-    return summaries
+def _within_limits(step: Order, new: Sequence[StoredBlock]) -> Order:
+    """The plan knew the new cells only by samples, so the hard limits are applied here."""
+    if not step.kept:
+        return step
+    [tile], [kept] = step.old, step.kept
+    if (cells := tile.cells + sum(block.cells for block, _ in new)) > step.tile_cells:
+        return replace(step, kept=(), tile_cells=min(step.tile_cells, cells // 2 + 1))
+    if new:
+        kept = min(kept, layers_kept(tile, len(assemble(new)), HARD))
+    return replace(step, kept=(kept,) if kept else ())
 
 
-async def _save_together(site: Site, order: Order, tiles: Sequence[Tile]) -> list[tuple[Ref, ...]]:
-    """Return where each is. An empty one is nowhere."""
-    if not (data := b"".join(tile.data for tile in tiles if tile.cells)):
-        return [()] * len(tiles)
-    blob, offset, refs = await site.save(_name(order), data, durable=True), 0, list[tuple[Ref, ...]]()
-    for tile in tiles:
-        refs.append((replace(blob, offset=offset, size=len(tile.data)),) if tile.cells else ())
-        offset += sum(ref.size for ref in refs[-1])
-    return refs
+async def _summary(site: Site, tile: TileEntry, new: Sequence[StoredBlock], known: Summaries) -> Summary:
+    """Degrees and top lists don't add, so a tile that gains any cell is read whole."""
+    if not new and (summary := known.get(tile)):
+        return summary
+    layers = [*await _fetch(site, tile.refs, tile.lo, tile.hi), assemble(new)]
+    return await site.compute(partial(summarize_sum, layers, tile.lo, tile.hi))
 
 
-def _add(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> list[Tile]:
-    return list(add_tiles(inputs, lo, hi, max_cells=1 << 62, summarize=False))
+async def _save_together(
+    site: Site, order: Order, blocks: Sequence[StoredBlock], runs: Sequence[range]
+) -> dict[range, Ref]:
+    if not runs:
+        return {}
+    data, places = interleave(blocks, runs)
+    blob = await site.save(_name(order), data, durable=True)
+    return {run: replace(blob, offset=offset, size=size) for run, (offset, size) in places.items()}
 
 
 async def _fetch(site: Site, refs: Iterable[Ref], lo: bytes, hi: bytes) -> list[bytes]:

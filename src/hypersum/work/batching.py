@@ -16,6 +16,13 @@ class _Batch:
     reply: asyncio.Future[list[Result]] = field(init=False)
 
 
+def _go_together(one: Order, other: Order) -> bool:
+    """Neighbours do if each would otherwise ask every input's holder for a sliver."""
+    if one.final and len(one.inputs) > 1:
+        return one.lo <= other.hi and other.lo <= one.hi
+    return one.lo < other.hi and other.lo < one.hi
+
+
 class Batching:
     """A `Dispatch`. It joins the orders that come in one turn of the event loop, if they share new cells."""
 
@@ -27,7 +34,7 @@ class Batching:
         # Equal coverage means the same sums, in whichever tiles.
         key = worker, order.final, frozenset(one.covers for one in order.inputs)
         batches = self._open.setdefault(key, [])
-        sharing = (b for b in batches if any(o.lo < order.hi and order.lo < o.hi for o in b.orders))
+        sharing = (b for b in batches if any(_go_together(order, other) for other in b.orders))
         if not (batch := next(sharing, None)):
             batches.append(batch := _Batch())
             batch.reply = asyncio.ensure_future(self._send_soon(key, worker, batch))
