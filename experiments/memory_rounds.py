@@ -19,11 +19,10 @@ from hypersum.generate.records import Compression, stream
 from hypersum.generate.traffic import File, Traffic
 from hypersum.matrix.cells import reuse_memory
 from hypersum.matrix.tile import block_index, slice_tile
-from hypersum.periods import WHOLE_DAY
-from hypersum.plan.bands import Band, Shape, Worker, plan_bands
+from hypersum.plan.bands import Band, Shape, Worker, edges_of, plan_bands
 from hypersum.plan.manifest import Page, Part
 from hypersum.plan.receipt import LeafEntry, Ref
-from hypersum.plan.snapshot import BandResult, check, join_pages
+from hypersum.plan.snapshot import BandResult, check, join_pages, with_bands
 from hypersum.plan.task import Order, Result
 from hypersum.plan.tree import levels
 from hypersum.work.adding import perform
@@ -112,13 +111,21 @@ async def add_files(
     machines: int,
     lead: Callable[[Band], Awaitable[BandResult]],
     shape: Shape = SHAPE,
+    *,
+    merge: bool = False,
 ) -> Contents:
     """Add the receipts that `base` lacks, as planned for one-core machines. The sum is checked as usual."""
     new, workers = receipts[base.cutoff :], [Worker(str(n), 1) for n in range(machines)]
     leaves = [leaf for receipt in new for leaf in receipt.leaves]
-    bands = plan_bands(day="day", round_id="1", old=base.pages, leaves=leaves, workers=workers, shape=shape)
+    # Each lies on some machine, as in a cluster.
+    leaves = [
+        replace(x, ref=replace(x.ref, holders=(str(at * 7919 % machines),))) for at, x in enumerate(leaves)
+    ]
+    bands = plan_bands(
+        day="day", round_id="1", old=base.pages, leaves=leaves, workers=workers, shape=shape, merge=merge
+    )
     pages = join_pages(part for result in await all_of(map(lead, bands)) for part in result.pages.items())
-    pages[WHOLE_DAY] = replace(pages[WHOLE_DAY], bands=tuple(band.lo for band in bands))
+    pages = with_bands(pages, base.pages, edges_of(bands))
     check("day", pages := {**base.pages, **pages}, new, base.pages)
     return Contents(len(receipts), pages)
 

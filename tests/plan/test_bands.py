@@ -3,11 +3,13 @@
 import random
 from itertools import pairwise
 
+import pytest
+
 from hypersum.matrix.keys import FIRST, LAST
-from hypersum.matrix.summary import merge
+from hypersum.matrix.summary import merge as merge_summaries
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import bands
-from hypersum.plan.bands import Shape, Worker, plan_bands
+from hypersum.plan.bands import Shape, Worker, edges_of, plan_bands
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import LeafEntry, Ref
 from hypersum.plan.task import Result
@@ -23,48 +25,61 @@ def test_leaves_of_one_size_do_not_all_offer_the_same_quantiles(monkeypatch):
     workers = [Worker(str(number), 1) for number in range(320)]
     planned = plan_bands(day="day", round_id="1", old={}, leaves=leaves, workers=workers, shape=Shape())
     shares = [sum(len(leaf.samples) for leaf in band.leaves) for band in planned]
-    assert (len(shares), sum(shares)) == (10, 500 * 64)
-    assert max(shares) < 1.25 * 500 * 64 / 10
+    assert (len(shares), sum(shares)) == (19, 500 * 64)
+    assert max(shares) < 1.25 * 500 * 64 / 19
 
 
-def _bands_after(new_cells, made=(9, 11, 10), down=()):
+def _bands_after(new_cells, made=(31, 33, 32), down=(), merge=False):
     """Plan a round on a day whose tiles were made by three teams, with new cells in its first tile."""
-    workers = [Worker(str(number), int(number not in down)) for number in range(96)]
-    makers = [str(32 * team + at) for team, count in enumerate(made) for at in range(count)]
+    workers = [Worker(str(number), int(number not in down)) for number in range(24)]
+    makers = [str(8 * team + 8 * at // count) for team, count in enumerate(made) for at in range(count)]
     cuts = [FIRST, *(bytes([1, at]) for at in range(1, len(makers))), LAST]
+    layers = [(Ref("day/tile", (maker,), 0, 4_000_000), Ref("day/more", (maker,), 0, 9)) for maker in makers]
     tiles = tuple(
-        TileEntry(lo, hi, Ref("day/tile", (maker,), 0, 1), 1_000_000)
-        for (lo, hi), maker in zip(pairwise(cuts), makers, strict=True)
+        TileEntry(lo, hi, base, 1_000_000, (addition,))
+        for (lo, hi), (base, addition) in zip(pairwise(cuts), layers, strict=True)
     )
     samples = tuple(b"\x01\x00" + at.to_bytes(2) for at in range(new_cells // Shape().sample_stride))
     leaves = [LeafEntry(0, Ref("day/leaf", ("0",), 0, 1), new_cells, samples)]
-    old = {WHOLE_DAY: Page(merge([]), tiles, (FIRST, cuts[made[0]], cuts[made[0] + made[1]]))}
-    return plan_bands(day="day", round_id="1", old=old, leaves=leaves, workers=workers, shape=Shape())
-
-
-def _stay_home(planned):
-    return all(
-        int(tile.ref.holders[0]) // 32 == int(band.team[0].id) // 32
-        for band in planned
-        for tile in band.old[WHOLE_DAY]
+    old = {WHOLE_DAY: Page(merge_summaries([]), tiles, (FIRST, cuts[made[0]], cuts[made[0] + made[1]]))}
+    shape = Shape(fan_in=16)
+    return plan_bands(
+        day="day", round_id="1", old=old, leaves=leaves, workers=workers, shape=shape, merge=merge
     )
 
 
-def test_tiles_stay_with_their_team_while_the_bands_are_near_even():
-    planned = _bands_after(500_000, down=(0, 1, 2, 40))
+def _stay_home(planned):
+    return all(tile.ref.holders[0] in band.seats for band in planned for tile in band.old[WHOLE_DAY])
+
+
+@pytest.mark.parametrize("merge", [False, True])
+def test_tiles_stay_with_their_team_while_the_bands_are_near_even(merge):
+    planned = _bands_after(500_000, down=(0, 1, 2, 10), merge=merge)
     assert _stay_home(planned)
-    assert [len(band.team) for band in planned] == [29, 31, 32]
+    assert [len(band.team) for band in planned] == [5, 7, 8]
 
 
-def test_a_band_that_outgrows_its_share_is_cut_again():
-    assert not _stay_home(_bands_after(20_000_000))
+def test_a_burst_in_a_few_keys_gets_bands_for_one_round():
+    planned = _bands_after(20_000_000)
+    assert edges_of(planned).temporary
+    assert [len(band.samples) for band in planned] == pytest.approx([640 / 3] * 3, abs=1)
+
+
+def test_only_a_background_round_moves_the_bands_for_good_and_then_their_tiles():
+    assert _stay_home(_bands_after(1_000_000, made=(48, 24, 24)))
+    planned = _bands_after(1_000_000, made=(48, 24, 24), merge=True)
+    assert not edges_of(planned).temporary
+    assert [len(band.old[WHOLE_DAY]) for band in planned] == pytest.approx([32] * 3, abs=1)
+    moved = [task for task in _last_level(planned[1]) if task.period == WHOLE_DAY and not task.kept]
+    assert {task.near[0] for task in moved} <= set(planned[1].seats)
+    assert any(task.old[0].ref.holders[0] in planned[0].seats for task in moved)
 
 
 def test_a_tile_that_changes_band_is_kept_and_added_to_on_its_own_node():
     planned = _bands_after(20_000_000)
     tasks = [task for band in planned for task in _last_level(band) if task.kept]
     assert [task.near for task in tasks] == [task.old[0].ref.holders for task in tasks]
-    assert sum(len(task.old) for task in tasks) == 29  # All but the swamped one.
+    assert sum(len(task.old) for task in tasks) == 95  # All but the swamped one.
 
 
 def _last_level(band):
@@ -75,9 +90,9 @@ def _last_level(band):
 
 
 def test_the_tiles_of_a_team_that_is_down_go_to_the_others():
-    planned = _bands_after(100_000, down=range(32, 64))
-    assert [(band.lo, band.hi) for band in planned] == [(FIRST, planned[0].hi), (planned[0].hi, LAST)]
-    assert [band.team[0].id for band in planned] == ["0", "64"]
+    planned = _bands_after(100_000, down=range(8, 16))
+    assert [band.lo for band in planned] == [band.lo for band in _bands_after(100_000)]
+    assert [worker.id for worker in planned[1].team] == ["5", "6", "7", "16", "17"]
 
 
 def test_a_worker_gathers_the_leaves_of_one_team_only():
@@ -101,10 +116,15 @@ def test_a_worker_gathers_the_leaves_of_one_team_only():
 def test_a_band_of_ipv6_tiles_has_a_quarter_of_the_cells():
     cuts = [FIRST, *(bytes([1, at]) for at in range(1, 80)), *(bytes([2, at]) for at in range(20)), LAST]
     tiles = tuple(
-        TileEntry(lo, hi, Ref("day/tile", ("gone",), 0, (17 if lo >= b"\x02" else 4) * 1_200_000), 1_200_000)
+        TileEntry(lo, hi, Ref("day/tile", ("gone",), 0, (16 if lo >= b"\x02" else 4) * 1_200_000), 1_200_000)
         for lo, hi in pairwise(cuts)
     )
-    leaves, old = [LeafEntry(0, Ref("day/leaf", ("0",), 0, 1), 1, ())], {WHOLE_DAY: Page(merge([]), tiles)}
-    workers = [Worker(str(number), 1) for number in range(128)]
-    planned = plan_bands(day="day", round_id="1", old=old, leaves=leaves, workers=workers, shape=Shape())
+    leaves, old = (
+        [LeafEntry(0, Ref("day/leaf", ("0",), 0, 1), 1, ())],
+        {WHOLE_DAY: Page(merge_summaries([]), tiles)},
+    )
+    workers = [Worker(str(number), 1) for number in range(32)]
+    planned = plan_bands(
+        day="day", round_id="1", old=old, leaves=leaves, workers=workers, shape=Shape(fan_in=8)
+    )
     assert [len(band.old[WHOLE_DAY]) for band in planned] == [40, 40, 10, 10]

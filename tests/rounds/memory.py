@@ -5,7 +5,6 @@ import random
 from collections import Counter
 
 import numpy as np
-from msgspec.structs import replace
 
 from hypersum.errors import NotFound
 from hypersum.matrix.cells import count_keys, sample_keys
@@ -13,10 +12,10 @@ from hypersum.matrix.keys import Section
 from hypersum.matrix.summarize import summarize
 from hypersum.matrix.tile import encode, slice_tile
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan.bands import Shape, Worker, plan_bands
+from hypersum.plan.bands import Shape, Worker, edges_of, plan_bands
 from hypersum.plan.merging import HARD
 from hypersum.plan.receipt import LeafEntry, Ref
-from hypersum.plan.snapshot import join_pages
+from hypersum.plan.snapshot import join_pages, with_bands
 from hypersum.work.adding import perform_together
 from hypersum.work.band import drive
 from hypersum.work.batching import Batching
@@ -95,8 +94,8 @@ class Day:
 
         results = asyncio.run(drive_all())
         if not (lost := {result.lost for result in results if result.lost}):
-            self.pages = join_pages(part for result in results for part in result.pages.items())
-            self.pages[WHOLE_DAY] = replace(self.pages[WHOLE_DAY], bands=tuple(band.lo for band in bands))
+            pages = join_pages(part for result in results for part in result.pages.items())
+            self.pages = with_bands(pages, self.pages, edges_of(bands))
         return lost
 
     def add(self, packets, *, merge, row=None):

@@ -1,13 +1,18 @@
-"""Which days get a round now. No I/O.
+"""Which days get a round now, and how much each adds. No I/O.
 
 Someone who waits comes first, and then the day with most to add. So thousands of stray days, from a tap
 with a wrong clock, take their turns without ever standing before a real one.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
+from hypersum.plan.receipt import Receipt
+
 MAX_ROUNDS = 4
+# A backlog is added in steps, each a round of its own, so that a failure or a new coordinator loses only one.
+STEP_TILES = 8  # For each core, a step has as many packets as these have cells: about 4 s of its work.
+STEP_RECEIPTS = 1500  # Or about 20,000 leaves, which bounds the coordinator's planning.
 
 
 class Need(NamedTuple):
@@ -27,3 +32,13 @@ def choose(ready: Iterable[Need], running: Collection[Need]) -> list[str]:
         chosen.append(need.day)
         running.append(need)
     return chosen
+
+
+def step_of(waiting: Sequence[Receipt], cores: int, tile_cells: int) -> int:
+    """Return how many of the receipts the next round adds. It doesn't leave less than half a step."""
+    packets = 0
+    for count, receipt in enumerate(waiting, 1):
+        packets += receipt.packets
+        if count == STEP_RECEIPTS or packets >= STEP_TILES * tile_cells * cores:
+            return count if 2 * (len(waiting) - count) > count else len(waiting)
+    return len(waiting)

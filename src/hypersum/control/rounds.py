@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.control import events
 from hypersum.control.compactor import Compactor
-from hypersum.control.round_order import Need, choose
+from hypersum.control.round_order import Need, choose, step_of
 from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.state import shape_of
 from hypersum.control.term import Term
@@ -44,7 +44,7 @@ log = logging.getLogger(__name__)
 TICK_S = 0.25
 GATHER_S = 4.0  # From a day's first new file, or from the start of its last round, to a background round.
 # A publication waits for one that has run this long, since adding the rest takes less than starting again.
-KEEP_AFTER_S = 5.0
+KEEP_AFTER_S = 2.0
 RETRY_S = 1.0
 TRIES_AT_ONCE = 4  # After a leaf is lost or a lead fails. Each keeps what the ones before it finished.
 LEAD_TRIES = 4
@@ -75,10 +75,13 @@ class _Running:
     salvage: bool
     started_s: float
     compactions: list[Compaction] = field(default_factory=list)
+    is_step: bool = False  # It stops short of the day's receipts.
 
 
 def _may_merge(running: _Running, new: Gathered, tile_cells: int) -> bool:
     """Not in a close, which the first sign-off announces, nor for a small late file."""
+    if running.day.awaited and running.is_step:
+        return False
     if running.day.publication:
         return not running.awaited and sum(leaf.cells for leaf in new.leaves) >= tile_cells
     return not running.awaited and not running.day.signed_off
@@ -100,7 +103,7 @@ class Rounds:
 
     @property
     def closing(self) -> bool:
-        return any(running.awaited and running.need.asked for running in self._running.values())
+        return any((one.awaited or one.is_step) and one.need.asked for one in self._running.values())
 
     def is_running(self, day: str) -> bool:
         return day in self._running
@@ -161,7 +164,7 @@ class Rounds:
         if day.is_due(state.listed_taps, agreed_s, state.settings.publish_after_s):
             self._index.put(day := day.request(self._term.now_s()))
         if running := self._running.get(name):
-            if running.salvage or running.awaited or not day.awaited:
+            if running.salvage or running.awaited or running.is_step or not day.awaited:
                 return None
             running.awaited = running.day.receipts >= day.requested
             if running.awaited or now_s - running.started_s > KEEP_AFTER_S:
@@ -221,19 +224,26 @@ class Rounds:
         except (Unavailable, NotFound, Corrupt):
             self._failures[day.day].afresh = True
             raise
-        lost, tried, recounted = failure.lost_leaves, list[str](), dict[tuple[str, int, int], Piece]()
+        shape = shape_of(state.settings)
+        # What stands in for a missing capture may come much later.
+        if not (afresh or running.salvage or base.left_out or failure.missing):
+            cores = sum(member.cores for member in state.layout.ring)
+            cutoff = base.cutoff + step_of(
+                ledger.receipts[base.cutoff : day.receipts], cores, shape.tile_cells
+            )
+            if cutoff < day.receipts:
+                day, running.is_step, running.awaited = replace(day, receipts=cutoff), True, False
+        lost, recounted = failure.lost_leaves, dict[tuple[str, int, int], Piece]()
 
         def distrusts(leaf: Ref) -> bool:
             absent = all(not m or m.id in state.down for m in map(state.layout.member, leaf.holders))
             return rebuild or absent or leaf.holders in lost or len(lost) > LOST_HOLDERS
 
-        sums = OwnSums(self._term.follower, day.day, shape := shape_of(state.settings))
+        sums = OwnSums(self._term.follower, day.day, shape)
+        round_: Round | None = None
         while True:
-            round_ = Round(
-                self._term.storage, day=day.day, round_id=new_id(), shape=shape, resumes=tuple(tried)
-            )
+            round_ = Round(self._term.storage, day=day.day, round_id=new_id(), shape=shape, after=round_)
             round_.started_s = started_s
-            tried.append(round_.id)
             new = await gather(
                 self._pieces,
                 day,
@@ -252,7 +262,7 @@ class Rounds:
                 round_.note("summed")
             earlier, homes = ledger.receipts[: base.cutoff], state.layout.homes
             merge = _may_merge(running, new, shape.tile_cells)
-            if not (running.awaited or running.salvage or base.left_out):
+            if not (running.awaited or day.awaited or running.salvage or base.left_out):
                 running.compactions = self.compactor.ready(day.day, ledger, base.cutoff)
             try:
                 added = round_.add(
@@ -278,7 +288,7 @@ class Rounds:
                         for key, piece in recounted.items()
                         if all(leaf.ref.holders != holders for leaf in piece.leaves)
                     }
-                if len(tried) == TRIES_AT_ONCE:
+                if len(round_.resumes) + 1 == TRIES_AT_ONCE:
                     raise
                 log.warning("a round of %s goes on after a failure: %s", day.day, error)
 
@@ -291,7 +301,8 @@ class Rounds:
         # Once a day is published, every later snapshot is a new version.
         satisfies = 0 < day.requested <= contents.cutoff and not contents.left_out
         taps = {*state.listed_taps, *day.signed_off}
-        unsigned = day.unsigned(sorted(taps), at_cutoff=running.day, sent_since=sent_since)
+        at_cutoff = replace(running.day, signed_off=()) if running.is_step else running.day
+        unsigned = day.unsigned(sorted(taps), at_cutoff=at_cutoff, sent_since=sent_since)
         pointer, contents = await round_.write(
             contents,
             version=day.last_version + 1 if running.awaited or day.publication or satisfies else 0,
@@ -317,7 +328,7 @@ class Rounds:
         if WHOLE_DAY in contents.pages and len(starts := contents.pages[WHOLE_DAY].bands) > 1:
             self._term.handle(events.BandsCut(name, starts))
         if index.day(name).is_behind:
-            self._due_s[name] = running.started_s + GATHER_S
+            self._due_s[name] = running.started_s + GATHER_S * (not running.is_step)
         self.swapped.set()
         self.swapped.clear()
         tasks = [sum(level.tasks for level in band.levels) for band in round_.bands]

@@ -22,6 +22,8 @@ from hypersum.matrix.tile import TileWriter, encode, stored_blocks
 # A span is added in one native call. The block of each input that lies across its end is decoded twice.
 ENCODED_SPAN_BLOCKS = 512  # Their expanded frames take 6 MB for IPv4, and 19 MB for IPv6.
 DECODED_SPAN_BLOCKS = 32  # Or 4 for each input: at most 320 x 8,192 cells of 40 bytes, which is 105 MB.
+LEAST_BLOCK_WORDS = 1024  # Of keys. With fewer, a block's handling would cost more than its cells.
+SLICE_BLOCK_BYTES = 64  # Of input, for each word of a block. Repeats halve it, so a slice has about 8 blocks.
 
 
 class Tile(Struct, frozen=True):
@@ -35,9 +37,12 @@ class Tile(Struct, frozen=True):
 
 
 def add_tiles(
-    inputs: Sequence[bytes], lo: bytes, hi: bytes, *, max_cells: int, summarize: bool
+    inputs: Sequence[bytes], lo: bytes, hi: bytes, *, max_cells: int, summarize: bool, slices: int = 1
 ) -> Iterator[Tile]:
-    """Yield the sum as one or more tiles of at most `max_cells`, which together cover [lo, hi)."""
+    """Yield the sum as one or more tiles of at most `max_cells`, which together cover [lo, hi).
+
+    A sum that will be read in many `slices` gets smaller blocks, since each slice takes whole ones.
+    """
     if max_cells < 1:
         raise ValueError("a tile must have room for a cell")
     writer, outlines, tile_lo = TileWriter(), Outlines(), lo
@@ -47,8 +52,14 @@ def add_tiles(
             tile_lo, tile_hi, writer.finish(), writer.cells, outlines.summary() if summarize else None
         )
 
-    for span in _spans(inputs, lo, hi, ENCODED_SPAN_BLOCKS):
+    spans = list(_spans(inputs, lo, hi, ENCODED_SPAN_BLOCKS))
+    size = sum(block.size for span in spans for run in span.inputs for block, _ in run)
+    block_words = (
+        max(LEAST_BLOCK_WORDS, size // (SLICE_BLOCK_BYTES * slices)) if slices > 1 else 4 * BLOCK_CELLS
+    )
+    for span in spans:
         addends = Addends(span.inputs)
+        block_cells = min(BLOCK_CELLS, block_words // addends.section.words)
         if span.untouched and writer.cells + sum(block.cells for block, _ in span.inputs[0]) <= max_cells:
             cells = addends.sum(span.lo, span.hi)  # Which checks them.
             writer.extend(span.inputs[0])
@@ -58,7 +69,7 @@ def add_tiles(
         start: bytes | None = span.lo
         while start is not None:
             outline = outlines[addends.section] if summarize else None
-            blocks, start = addends.encode_sum(start, span.hi, max_cells - writer.cells, outline)
+            blocks, start = addends.encode_sum(start, span.hi, max_cells - writer.cells, outline, block_cells)
             writer.extend(blocks)
             if start is not None and writer.cells == max_cells:
                 yield finish(start)

@@ -113,11 +113,11 @@ class Addends:
         )
 
     def encode_sum(
-        self, lo: bytes, hi: bytes, max_cells: int, outline: Records | None
+        self, lo: bytes, hi: bytes, max_cells: int, outline: Records | None, block_cells: int
     ) -> tuple[list[StoredBlock], bytes | None]:
         """The sum's first blocks, which also go into `outline`, and the next key if there are more."""
-        whole, rest = divmod(cells := min(max_cells, self._cells), BLOCK_CELLS)
-        plan = _plan([BLOCK_CELLS] * whole + [rest])
+        whole, rest = divmod(cells := min(max_cells, self._cells), block_cells)
+        plan = _plan([block_cells] * whole + [rest])
         room = _room(self.section, min(cells, _ROOM_CELLS // self.section.words), whole + 1)
         out = Cells.allocate(self.section, self._step_cells + BLOCK_CELLS)
         more = self._add(lo, hi, out, plan, room, _NOTHING if outline is None else outline) == Stop.MORE

@@ -16,7 +16,7 @@ from hypersum.errors import Corrupt, HypersumError
 from hypersum.matrix.tile import slice_tile
 from hypersum.node.storage import Storage
 from hypersum.periods import day_of
-from hypersum.plan.bands import Shape, origin_of, seat_of, shares_of, teams_of
+from hypersum.plan.bands import Shape, origin_of, seat_of, shares_of
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import CAPTURES, LeafEntry, Ref
 from hypersum.protocol.api import Member
@@ -59,18 +59,18 @@ class Pushing:
 
     def _targets(self, leaf: LeafEntry) -> list[tuple[bytes, bytes, Member]]:
         """Return who gathers each slice, if the day's next round has the bands of its last."""
-        follower = self._follower
-        starts = dict(follower.heartbeat.bands).get(day_of(leaf.epoch_hour)) if follower.heartbeat else None
-        if not starts or not _is_pushed(leaf.ref):
+        follower, ring = self._follower, self._follower.layout.ring
+        position = next((at for at, member in enumerate(ring) if member.id == follower.me.id), None)
+        if position is None or not _is_pushed(leaf.ref):
             return []
-        ring = [member.id for member in follower.layout.ring]
-        teams = teams_of(follower.layout.ring, self._shape.fan_in)
-        if follower.me.id not in ring or len(starts) > len(teams):
-            return []
-        origin = origin_of(ring.index(follower.me.id), len(ring))
-        seats = [(lo, hi, seat_of(origin, team)) for lo, hi, team in shares_of(starts, teams)]
-        absent = {follower.me.id, *follower.down, *follower.quiet}
+        origin, absent = origin_of(position, len(ring)), {follower.me.id, *follower.down, *follower.quiet}
+        seats = [(lo, hi, seat_of(origin, team)) for lo, hi, team in self._shares(day_of(leaf.epoch_hour))]
         return [seat for seat in seats if seat[2].id not in absent]
+
+    def _shares(self, day: str) -> list[tuple[bytes, bytes, Sequence[Member]]]:
+        heartbeat, ring = self._follower.heartbeat, self._follower.layout.ring
+        starts = dict(heartbeat.bands).get(day) if heartbeat else None
+        return shares_of(starts, ring, self._shape.fan_in) if starts and ring else []
 
     async def _push(self, ref: Ref, targets: Sequence[tuple[bytes, bytes, Member]]) -> None:
         def cut() -> list[PushSlice]:
@@ -98,7 +98,8 @@ class Pushing:
     async def _greet_team(self, ref: Ref) -> None:
         """Open now the connections on which the next level will fetch. Small rounds use few of them."""
         follower = self._follower
-        for team in teams_of(follower.layout.ring, self._shape.fan_in):
+        days = dict(follower.heartbeat.bands) if follower.heartbeat else ()
+        for *_, team in (share for day in days for share in self._shares(day)):
             for member in team if any(member.id == follower.me.id for member in team) else ():
                 with suppress(HypersumError, TimeoutError):
                     async with asyncio.timeout(PUSH_S):

@@ -3,12 +3,11 @@
 A band needs nothing from any other, so its lead plans and drives the rest alone.
 """
 
-from bisect import bisect_left
+from bisect import bisect_right
 from collections.abc import Mapping, Sequence
 from functools import cached_property
 from itertools import pairwise
 from math import isqrt
-from operator import itemgetter
 from types import MappingProxyType
 from typing import TypeVar
 
@@ -16,19 +15,19 @@ import zstandard
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from hypersum.matrix.keys import FIRST, LAST
+from hypersum.matrix.keys import LAST
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
-from hypersum.plan.cuts import READ_SHARE, Mark, marks_within, overlapping, split, tile_weight, weight
+from hypersum.plan.cuts import overlapping, tile_weight
+from hypersum.plan.edges import Edges, choose_edges
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import LeafEntry, Ref
 
 T = TypeVar("T")
 MAX_SAMPLES = 50_000  # Hundreds for each band. Sorting all of a full day's would take seconds.
 TEAM = 32
+SMALL_TEAM = 8
 NO_HOMES: Mapping[str, str] = MappingProxyType({})
-# Moving a band's edge rewrites the hours' tiles that lie across it, and wastes the slices that were pushed.
-MAX_KEPT_SHARE = 1.5
 
 
 class Shape(Struct, frozen=True):
@@ -66,8 +65,8 @@ class Band(Struct, frozen=True, dict=True):
     lo: bytes
     hi: bytes
     old: dict[int, tuple[TileEntry, ...]]  # By period, for those that gain cells.
-    packed_leaves: bytes  # The same for every band: see `pack_leaves`. Neighbours' holders are near.
-    samples: tuple[tuple[bytes, int], ...]  # Those in the band, in order, each with its leaf's index.
+    packed_leaves: bytes  # Without samples, and the same for every band. Neighbours' holders are near.
+    samples: tuple[tuple[bytes, int], ...]  # Those in the band, each with its leaf's index.
     team: tuple[Worker, ...]
     shape: Shape
     task_weight: int = field(name="task_cells")
@@ -78,6 +77,12 @@ class Band(Struct, frozen=True, dict=True):
     homes: dict[str, str] = {}  # The node of each holder of an old tile, where their names differ.
     resumes: tuple[str, ...] = ()  # Failed rounds whose blobs are still spared, so their results may be used.
     merge: bool = False  # Nobody waits for this round, so it may merge old additions.
+    temporary: bool = False  # As in `Edges`.
+
+    @property
+    def settled(self) -> bool:
+        """Whether later rounds will have this band and team, so that tiles should lie with them."""
+        return not self.temporary and self.seats == tuple(worker.id for worker in self.team)
 
     @cached_property
     def leaves(self) -> list[LeafEntry]:
@@ -86,13 +91,6 @@ class Band(Struct, frozen=True, dict=True):
         for key, at in self.samples:
             leaves[at] = replace(leaves[at], samples=(*leaves[at].samples, key))
         return leaves
-
-
-def pack_leaves(leaves: Sequence[LeafEntry]) -> tuple[bytes, list[tuple[bytes, int]]]:
-    """Return them without their samples, and those in order. A day's take seconds, so it is done once."""
-    bare = [LeafEntry(leaf.epoch_hour, leaf.ref, leaf.cells, ()) for leaf in leaves]
-    samples = [(key, at) for at, leaf in enumerate(leaves) for key in leaf.samples]
-    return zstandard.compress(records.encode(bare), 1), sorted(samples, key=itemgetter(0))
 
 
 def nodes_of(ref: Ref, homes: Mapping[str, str]) -> list[str]:
@@ -105,10 +103,23 @@ def teams_of(nodes: Sequence[T], size: int = TEAM) -> list[Sequence[T]]:
     return [nodes[len(nodes) * at // count : len(nodes) * (at + 1) // count] for at in range(count)]
 
 
-def shares_of(starts: Sequence[bytes], teams: Sequence[T]) -> list[tuple[bytes, bytes, T]]:
-    """Return each band's keys, and the team that adds them."""
-    bounds = pairwise([*starts, LAST])
-    return [(lo, hi, teams[at * len(teams) // len(starts)]) for at, (lo, hi) in enumerate(bounds)]
+def team_size(nodes: int, fan_in: int) -> int:
+    """The smaller a team, the more of the adding is done by its first level, whose slices come early."""
+    return nodes if nodes <= fan_in else max(min(SMALL_TEAM, fan_in), isqrt(nodes))
+
+
+def shares_of(
+    starts: Sequence[bytes], nodes: Sequence[T], fan_in: int
+) -> list[tuple[bytes, bytes, Sequence[T]]]:
+    """Return each band's keys, and the team that adds them. A small day has fewer teams, which are larger."""
+    firsts = [len(nodes) * at // len(starts) for at in range(len(starts) + 1)]
+    most = max(fan_in, isqrt(len(nodes)) + 1)
+    teams = (nodes[first : min(max(first + 1, end), first + most)] for first, end in pairwise(firsts))
+    return list(zip(starts, [*starts[1:], LAST], teams, strict=True))
+
+
+def edges_of(bands: Sequence[Band]) -> Edges:
+    return Edges(tuple(band.lo for band in bands), any(band.temporary for band in bands))
 
 
 def origin_of(position: int, workers: int) -> int:
@@ -131,30 +142,35 @@ def plan_bands(
     homes: Mapping[str, str] = NO_HOMES,
     merge: bool = False,
     resumes: Sequence[str] = (),
+    edges: Edges | None = None,
 ) -> list[Band]:
     """Plan adding `leaves` to the `old` pages. `workers` come in the order that copies are placed in.
 
     `homes` gives the node for each holder that a `Ref` names. It only guides where tasks run.
+    A round that `resumes` others is given their `edges`, or none of their results would fit.
     """
     if not leaves:
         return []
     touched = {leaf.epoch_hour % 24 for leaf in leaves} | {WHOLE_DAY}
     tiles = {period: old[period].tiles if period in old else () for period in touched}
-    # A new cell is added twice: into its hour and into the day. The first sample taken differs from
-    # leaf to leaf, or leaves of one size would all offer the same few quantiles.
+    # The first sample taken differs from leaf to leaf, or leaves of one size would all offer the same few
+    # quantiles.
     step = 1 + sum(len(leaf.samples) for leaf in leaves) // MAX_SAMPLES
-    stride = 2 * shape.sample_stride * step
-    new = [(key, stride) for at, leaf in enumerate(leaves) for key in leaf.samples[at % step :: step]]
-    new.sort()
-    held = [(tile.lo, tile_weight(tile)) for run in tiles.values() for tile in run]
-    marks = sorted([*new, *((key, cells // READ_SHARE) for key, cells in held)])
-    total = weight(new) + weight(held)
+    stride = shape.sample_stride * step
+    keys = sorted(key for at, leaf in enumerate(leaves) for key in leaf.samples[at % step :: step])
+    # A new cell is added twice: into its hour and into the day.
+    total = 2 * stride * len(keys) + sum(sum(map(tile_weight, run)) for run in tiles.values())
 
-    teams = [team for team in teams_of(workers, shape.fan_in) if any(worker.cores for worker in team)]
-    count = max(1, min(len(teams), total // (4 * shape.tile_cells)))
-    starts = old[WHOLE_DAY].bands if WHOLE_DAY in old else ()
-    if len(starts) > len(teams) or not _are_even(starts, marks, count):
-        starts = _afresh(tiles[WHOLE_DAY], marks, count)
+    size, kept = team_size(len(workers), shape.fan_in), old[WHOLE_DAY].bands if WHOLE_DAY in old else ()
+    most, least_weight = -(-len(workers) // size), size * shape.least_task_weight
+    starts, temporary = edges or choose_edges(
+        kept if len(kept) <= most + most // 4 else (),
+        tiles[WHOLE_DAY],
+        [(key, stride) for key in keys],
+        count=max(1, min(most, total // least_weight)),
+        spare_weight=least_weight,
+        may_move=merge,
+    )
     # Tasks are small enough to keep every core busy.
     fair_share = total // (2 * sum(worker.cores for worker in workers))
     task_weight = max(shape.least_task_weight, min(fair_share, shape.most_task_weight))
@@ -162,15 +178,23 @@ def plan_bands(
     position = {worker.id: index for index, worker in enumerate(workers)}
 
     def origin(leaf: LeafEntry) -> int:
-        return position.get(nodes_of(leaf.ref, homes)[0], 0)
+        return position.get(homes.get(holder := leaf.ref.holders[0], holder), 0)
 
     leaves = sorted(leaves, key=lambda leaf: (leaf.epoch_hour, origin(leaf)))
     origins = bytes(origin_of(origin(leaf), len(workers)) for leaf in leaves)
-    packed, samples = pack_leaves(leaves)
+    packed = zstandard.compress(records.encode([replace(leaf, samples=()) for leaf in leaves]), 1)
+    samples = [list[tuple[bytes, int]]() for _ in starts]
+    for at, leaf in enumerate(leaves):
+        for key in leaf.samples:
+            samples[bisect_right(starts, key) - 1].append((key, at))
+    able = [worker for worker in workers if worker.cores]
 
-    def band(lo: bytes, hi: bytes, team: Team) -> Band:
+    def band(number: int, lo: bytes, hi: bytes, seats: Team) -> Band:
+        team = [worker for worker in seats if worker.cores] or shares_of(starts, able, shape.fan_in)[number][
+            2
+        ]
         own = {period: tuple(overlapping(run, lo, hi)) for period, run in tiles.items()}
-        holders = {h for run in own.values() for tile in run for ref in tile.refs for h in ref.holders}
+        holders = {holder for run in own.values() for tile in run for holder in tile.ref.holders}
         others = {homes.get(holder, holder) for holder in holders} - {worker.id for worker in team}
         guests = (workers[at] for at in sorted(position[node] for node in others if node in position))
         return Band(
@@ -180,33 +204,18 @@ def plan_bands(
             hi=hi,
             old=own,
             packed_leaves=packed,
-            samples=tuple(samples[bisect_left(samples, (lo,)) : bisect_left(samples, (hi,))]),
-            team=tuple(worker for worker in team if worker.cores),
+            samples=tuple(samples[number]),
+            team=tuple(team),
             shape=shape,
             task_weight=task_weight,
             alone=len(starts) == 1,
-            seats=tuple(worker.id for worker in team),
+            seats=tuple(worker.id for worker in seats),
             origins=origins,
             guests=tuple(worker for worker in guests if worker.cores),
             homes={holder: homes[holder] for holder in holders if holder in homes},
             merge=merge,
             resumes=tuple(resumes),
+            temporary=temporary,
         )
 
-    return [band(*share) for share in shares_of(starts, teams)]
-
-
-def _afresh(tiles: Sequence[TileEntry], marks: Sequence[Mark], count: int) -> tuple[bytes, ...]:
-    def at_an_edge(cut: bytes) -> bytes:
-        """A tile that lies across a cut is written again, which is only worth it if it gains much."""
-        for tile in overlapping(tiles, cut, cut):
-            if weight(marks_within(marks, tile.lo, tile.hi)) <= 2 * tile_weight(tile):
-                return tile.lo
-        return cut
-
-    return tuple(sorted({at_an_edge(lo) for lo, _, _ in split(FIRST, LAST, marks, count)}))
-
-
-def _are_even(starts: Sequence[bytes], marks: Sequence[Mark], count: int) -> bool:
-    weights = [weight(marks_within(marks, lo, hi)) for lo, hi in pairwise([*starts, LAST])]
-    return bool(starts) and max(weights) <= MAX_KEPT_SHARE * weight(marks) / count
+    return [band(number, *share) for number, share in enumerate(shares_of(starts, workers, shape.fan_in))]

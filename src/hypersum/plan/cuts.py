@@ -10,6 +10,7 @@ CPU and the bytes. Its kind lie together, so by cells alone one team would get n
 from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 from math import ceil
+from operator import itemgetter
 from typing import NamedTuple
 
 from hypersum.matrix.block import Block
@@ -20,6 +21,7 @@ Mark = tuple[bytes, int]  # A key, and about what the cells weigh from there to 
 WORD_BYTES = 4  # About what a tile stores for each word of its keys.
 READ_SHARE = 6  # Reading a kept tile for its summary costs about a sixth of adding and storing as much.
 SLACK = 0.25  # The part of a share that a range may have too much. At a half, a task had twice the mean.
+_WORDS = [section.words for section in Section]
 
 
 class Stretch(NamedTuple):
@@ -34,8 +36,16 @@ def block_mark(block: Block) -> Mark:
 
 def tile_weight(tile: TileEntry) -> int:
     if tile.lo[:1] == tile.hi[:1]:
-        return tile.cells * Section(tile.lo[0]).words
+        return tile.cells * _WORDS[tile.lo[0]]
     return max(tile.cells, min(tile.ref.size // WORD_BYTES, tile.cells * Section.SRC6.words))
+
+
+def stored_weight(tile: TileEntry) -> int:
+    """What it counts for when tiles are shared out among the workers.
+
+    A close's cost follows its new cells. Those fall much as the bytes do, of which a scanner's row has few.
+    """
+    return (tile.ref.size + tile.size) // (2 * WORD_BYTES) + 1
 
 
 def marks_within(marks: Sequence[Mark], lo: bytes, hi: bytes) -> Sequence[Mark]:
@@ -43,7 +53,7 @@ def marks_within(marks: Sequence[Mark], lo: bytes, hi: bytes) -> Sequence[Mark]:
 
 
 def weight(marks: Iterable[Mark]) -> int:
-    return sum(cells for _, cells in marks)
+    return sum(map(itemgetter(1), marks))
 
 
 def thin(marks: Iterable[Mark], stride: int) -> list[Mark]:

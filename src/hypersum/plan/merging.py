@@ -19,7 +19,7 @@ class Limits(NamedTuple):
 
 
 SOFT = Limits(additions=4, share=0.25)
-HARD = Limits(additions=12, share=3.0)
+HARD = Limits(additions=12, share=8.0)
 # A round may merge this many bytes for each new one. Keeping within SOFT takes about half of it.
 PACE = 12
 
@@ -36,8 +36,8 @@ def layers_kept(tile: TileEntry, new_bytes: int, limits: Limits) -> int:
     return min(range(1, len(tile.refs)), key=lambda at: sizes[at] / max(1, sum(sizes[at + 1 :])))
 
 
-def paced_merges(tiles: Sequence[TileEntry], new_bytes: Sequence[int], full: Sequence[bool]) -> list[int]:
-    """Return `layers_kept` for each tile of a background round. One that is `full` is due to be split.
+def paced_merges(tiles: Sequence[TileEntry], new_bytes: Sequence[int], due: Sequence[bool]) -> list[int]:
+    """Return `layers_kept` for each tile of a background round. Some are `due` to be split or moved.
 
     Tiles grow alike, so they fall due together. Those nearest a hard limit go first, and at least one.
     """
@@ -46,10 +46,10 @@ def paced_merges(tiles: Sequence[TileEntry], new_bytes: Sequence[int], full: Seq
     def urgency(at: int) -> float:
         tile = tiles[at]
         share = (tile.size - tile.ref.size) / tile.ref.size
-        return max(len(tile.additions) / HARD.additions, share / HARD.share, full[at])
+        return max(len(tile.additions) / HARD.additions, share / HARD.share, due[at])
 
     for at in sorted(range(len(tiles)), key=urgency, reverse=True):
-        kept[at] = 0 if full[at] else layers_kept(tiles[at], new_bytes[at], SOFT)
+        kept[at] = 0 if due[at] else layers_kept(tiles[at], new_bytes[at], SOFT)
         if (budget := budget - sum(ref.size for ref in tiles[at].refs[kept[at] :])) < 0:
             break
     return kept

@@ -17,6 +17,7 @@ from hypersum.plan.task import Result
 from hypersum.plan.tree import Task
 
 TASKS_PER_CORE = 4  # Some compute while others wait, and those that start together share their inputs.
+PINNED_SHARE = 0.5  # Of those places. A worker's pinned tasks are neighbours, and should all start together.
 SLOW_S = 0.7  # No attempt is slow before this,
 SLOW_FACTOR = 3  # nor before this many times the median of its level,
 SLOW_S_EACH = 6e-7  # nor before this for each unit of its weight, unless its worker is down.
@@ -51,7 +52,7 @@ class Schedule:
         self._team = [worker.id for worker in team]
         self._guests = {worker.id for worker in guests}
         self._cores = {worker.id: worker.cores for worker in (*team, *guests)}
-        self._free = {worker: TASKS_PER_CORE * cores for worker, cores in self._cores.items()}
+        self._free = {worker: float(TASKS_PER_CORE * cores) for worker, cores in self._cores.items()}
         self._queues: dict[str, deque[Task]] = {worker: deque() for worker in self._cores}
         self._down: Collection[str] = ()
         self._started_s = inf
@@ -91,15 +92,15 @@ class Schedule:
             raise Unavailable(f"no worker of {', '.join(self._team)} answers")
         started = []
         for worker in usable:
-            while self._free[worker] and (task := self._next(self._queues[worker])):
+            while self._free[worker] > 0 and (task := self._next(self._queues[worker])):
                 started.append(self._begin(task, worker, now_s))
         for far in (False, True) if any(self._queues.values()) else ():
             for worker in sorted(usable, key=self._free.__getitem__, reverse=True):
-                while self._free[worker] and (task := self._steal(worker, now_s, far=far)):
+                while self._free[worker] > 0 and (task := self._steal(worker, now_s, far=far)):
                     started.append(self._begin(task, worker, now_s))
         for task in self._slow(now_s):
             busy = {attempt.worker for attempt in self._running[task.id]}
-            if idle := [w for w in usable if self._free[w] and w not in busy and self._may(w, task)]:
+            if idle := [w for w in usable if self._free[w] > 0 and w not in busy and self._may(w, task)]:
                 near = [worker for worker in idle if worker in task.near]
                 started.append(self._begin(task, max(near or idle, key=self._free.__getitem__), now_s))
         return started
@@ -149,7 +150,7 @@ class Schedule:
         min((self._queues[worker] for worker in self._team), key=len).appendleft(task)
 
     def _may(self, worker: str, task: Task) -> bool:
-        return worker in self._team or (worker in self._guests and bool(task.kept) and worker in task.near)
+        return worker in self._team or (worker in self._guests and bool(task.old) and worker in task.near)
 
     def _is_ready(self, task: Task) -> bool:
         return all(task_id in self.results for task_id, _ in task.computed)
@@ -204,13 +205,13 @@ class Schedule:
         ]
 
     def _begin(self, task: Task, worker: str, now_s: float) -> Attempt:
-        self._free[worker] -= 1
+        self._free[worker] -= PINNED_SHARE if task.pinned else 1
         self._progressed_s[worker] = now_s
         self._running[task.id].append(attempt := Attempt(task, worker, now_s))
         return attempt
 
     def _end(self, attempt: Attempt) -> None:
-        self._free[attempt.worker] += 1
+        self._free[attempt.worker] += PINNED_SHARE if attempt.task.pinned else 1
         self._running[attempt.task.id].remove(attempt)
         if not self._running[attempt.task.id]:
             del self._running[attempt.task.id]

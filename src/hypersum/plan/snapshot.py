@@ -4,11 +4,13 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hypersum.errors import InvariantError
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.summary import merge
 from hypersum.periods import WHOLE_DAY
+from hypersum.plan.edges import Edges
 from hypersum.plan.manifest import Page, TapHours
 from hypersum.plan.receipt import VOID, Receipt, Ref
 
@@ -36,6 +38,12 @@ def join_pages(parts: Iterable[tuple[int, Page]]) -> dict[int, Page]:
         period: Page(merge([page.summary for page in pages]), tuple(t for page in pages for t in page.tiles))
         for period, pages in by_period.items()
     }
+
+
+def with_bands(pages: Mapping[int, Page], old: Mapping[int, Page], edges: Edges) -> dict[int, Page]:
+    """Return a round's pages, of which the day's has the bands that the next round should start from."""
+    starts = old[WHOLE_DAY].bands if edges.temporary else edges.starts
+    return {n: replace(page, bands=starts) if n == WHOLE_DAY else page for n, page in pages.items()}
 
 
 def expected_totals(receipts: Iterable[Receipt], base: Mapping[int, Page]) -> dict[int, tuple[int, int]]:

@@ -41,6 +41,7 @@ class Order(Struct, frozen=True):
     old: tuple[TileEntry, ...] = ()
     # For each old tile, how many of its layers stay. Without it they are all written again, as new tiles.
     kept: tuple[int, ...] = ()
+    readers: int = 1  # About how many tasks will each read a slice of a partial.
 
 
 class Result(Struct, frozen=True):

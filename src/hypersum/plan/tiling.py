@@ -5,6 +5,7 @@ many they are, and fetches and stores once. The hour that is growing is cut wher
 """
 
 from bisect import bisect_right
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from itertools import accumulate, groupby
 from operator import itemgetter
@@ -21,6 +22,7 @@ from hypersum.plan.cuts import (
     marks_within,
     overlapping,
     recut,
+    stored_weight,
     tile_weight,
     weight,
 )
@@ -28,6 +30,7 @@ from hypersum.plan.manifest import TileEntry
 from hypersum.plan.merging import HARD, paced_merges
 
 FULL_SHARE = 0.8  # Of a tile's cells. A background round splits a fuller tile, so that a close needn't.
+TILES_EACH = 3  # Of the day, for each worker. Whole tiles are shared out, so one may get a tile too many.
 LONG_TASK = 1.5  # Of a core's share. A worker with more to add to gets several tasks.
 
 
@@ -42,22 +45,21 @@ class Cut(NamedTuple):
     pinned: bool = False  # It goes to the first of `near` even if that is busy, or later rounds would suffer.
 
 
-def _parts(cut: Cut) -> list[tuple[bytes, int]]:
-    """Return the low key and the weight of each tile that it leaves."""
-    return [(tile.lo, tile_weight(tile)) for tile in cut.old] if cut.kept else [cut.stretch[::2]]
-
-
 class Tiling:
     def __init__(self, band: Band, period: int, marks: Sequence[Mark], day: Sequence[Cut] = ()) -> None:
         """`marks` are of the new cells. What is written goes to the workers that have the `day` there."""
         self._band, self._old, self._marks = band, band.old[period], marks
         self._workers = {worker.id for worker in (*band.team, *band.guests)}
         self._cores = sum(worker.cores for worker in band.team)
-        self._total = weight(marks) + sum(map(tile_weight, self._old))
-        share = max(band.shape.least_task_weight, self._total // self._cores)
+        self._gain = weight(marks)
+        self._total = self._gain + sum(map(tile_weight, self._old))
+        parts = max(self._cores, TILES_EACH * len(band.team) * (len(band.team) > 1))
+        share = max(band.shape.least_task_weight, self._total // parts)
         self._target = min(band.task_weight, share) if period == WHOLE_DAY else band.task_weight
+        self._is_spread = 2 * self._total >= len(band.team) * self._target
         # A close must spread its work, whatever that does to later rounds.
-        self._pins = band.merge or not band.old[WHOLE_DAY]
+        self._pins = (band.merge or not band.old[WHOLE_DAY]) and not band.temporary
+        self._is_day = period == WHOLE_DAY
         self._owners = self._owners_of(day)
 
     def cuts(self) -> list[Cut]:
@@ -74,13 +76,23 @@ class Tiling:
                 cuts += self._appended(tiles, kept, longest)
         return cuts if self._owners else self._placed(cuts)
 
+    def _parts(self, cut: Cut) -> list[tuple[bytes, int]]:
+        """Return the low key of each tile that it leaves, and what that counts for in sharing them out."""
+        if cut.kept:
+            return [(tile.lo, stored_weight(tile) + self._new(tile)) for tile in cut.old]
+        lo, hi, total = cut.stretch
+        new, stored = weight(marks_within(self._marks, lo, hi)), sum(map(stored_weight, cut.old))
+        return [(lo, new + max(0, total - new) * stored // max(1, sum(map(tile_weight, cut.old))))]
+
     def _owners_of(self, day: Sequence[Cut]) -> list[tuple[bytes, tuple[str, ...]]]:
         """Return where each worker's share of the day starts, and who now holds the middle of it.
 
-        The shares go by weight alone, so that no cut depends on which attempt at an earlier task won.
+        One team's shares go by weight alone, so that no cut depends on which attempt at an earlier task won.
+        Among several, tiles lie where earlier bands left them.
         """
-        parts = [(*part, cut.near[:1]) for cut in day for part in _parts(cut)]
-        placed = zip(self._places([size for _, size, _ in parts]), parts, strict=True)
+        parts = [(*part, cut.near[:1]) for cut in day for part in self._parts(cut)]
+        owners = self._places([size for _, size, _ in parts]) if self._band.alone else (p[2] for p in parts)
+        placed = zip(owners, parts, strict=True)
         shares = ([part for _, part in share] for _, share in groupby(placed, itemgetter(0)))
         return [(share[0][0], share[len(share) // 2][2]) for share in shares]
 
@@ -94,7 +106,8 @@ class Tiling:
     def _must_be_cut(self, tile: TileEntry) -> bool:
         """Whether it lies across the band's edge, or gains too much for one addition or one task."""
         band = self._band
-        most = min(HARD.share * tile_weight(tile), (1 + SLACK) * band.task_weight)
+        usual = min(2 * self._gain // self._cores, band.shape.tile_cells)
+        most = min(HARD.share * tile_weight(tile), max(usual, (1 + SLACK) * band.task_weight))
         return tile.lo < band.lo or band.hi < tile.hi or self._new(tile) > most
 
     def _layers_kept(self) -> list[int]:
@@ -103,8 +116,31 @@ class Tiling:
         if band.merge:
             most = max(FULL_SHARE * band.shape.tile_cells, (1 + SLACK) * self._target)
             new_bytes = [self._new(tile) * WORD_BYTES for tile in old]
-            kept = paced_merges(old, new_bytes, [tile_weight(tile) > most for tile in old])
+            # A tile that never gains cells costs nothing where it is.
+            due = (far and bool(tile.additions) for tile, far in zip(old, self._displaced(), strict=True))
+            kept = paced_merges(
+                old, new_bytes, [far or tile_weight(t) > most for t, far in zip(old, due, strict=True)]
+            )
         return [0 if self._must_be_cut(tile) else layers for tile, layers in zip(old, kept, strict=True)]
+
+    def _displaced(self) -> list[bool]:
+        """Which tiles the bands have moved away from, so that their holders fetch or add more than others."""
+        band, old = self._band, self._old
+        if band.alone or not band.settled or not (self._is_day or self._owners):
+            return [False] * len(old)
+        holders = ["".join(self._holders(tile)[:1]) for tile in old]
+        if not self._is_day:
+            owners = (self._owners[bisect_right(self._owners, t.lo, key=itemgetter(0)) - 1][1] for t in old)
+            return [owner not in ((), (holder,)) for holder, owner in zip(holders, owners, strict=True)]
+        sizes = [stored_weight(tile) + self._new(tile) for tile in old]
+        places, loads = list(self._places(sizes)), Counter[str]()
+        for holder, place, size in zip(holders, places, sizes, strict=True):
+            loads[holder if holder in band.seats else place] += size
+        shares = {worker.id: (1 + SLACK) * sum(sizes) * worker.cores / self._cores for worker in band.team}
+        return [
+            holder not in shares or (self._is_spread and holder != place and loads[holder] > shares[holder])
+            for holder, place in zip(holders, places, strict=True)
+        ]
 
     def _appended(self, tiles: tuple[TileEntry, ...], kept: tuple[int, ...], longest: float) -> Iterator[Cut]:
         """Fetching these tiles would cost several times the task, so it is pinned."""
@@ -119,8 +155,10 @@ class Tiling:
     def _written(self, lo: bytes, hi: bytes) -> Iterator[Cut]:
         owners = self._owners or [(lo, ())]
         for (start, owner), end in zip(owners, [*(start for start, _ in owners[1:]), hi], strict=True):
-            for cut in self._recut(max(lo, start), min(hi, end)) if max(lo, start) < min(hi, end) else ():
-                yield cut._replace(near=owner, pinned=self._pins) if owner else cut
+            if (start := max(lo, start)) < (end := min(hi, end)):
+                usual = weight(marks_within(self._marks, start, end)) * len(self._band.team) <= 2 * self._gain
+                for cut in self._recut(start, end):
+                    yield cut._replace(near=owner, pinned=self._pins or usual) if owner else cut
 
     def _recut(self, lo: bytes, hi: bytes) -> Iterator[Cut]:
         def has_outgrown(tile: TileEntry) -> bool:
@@ -147,9 +185,9 @@ class Tiling:
 
     def _placed(self, cuts: list[Cut]) -> list[Cut]:
         """Give what is written to the worker at the same place in the team, unless there is too little."""
-        if 2 * self._total < len(self._band.team) * self._target:
+        if not self._is_spread:
             return cuts
-        workers = self._places([sum(size for _, size in _parts(cut)) for cut in cuts])
+        workers = self._places([sum(size for _, size in self._parts(cut)) for cut in cuts])
         return [
             cut if cut.kept else cut._replace(near=(worker,), pinned=self._pins)
             for cut, worker in zip(cuts, workers, strict=True)

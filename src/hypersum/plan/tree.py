@@ -52,6 +52,7 @@ class Task:
             final,
             self.old,
             self.kept,
+            1 if final else len(band.team),
         )
 
 
@@ -126,8 +127,11 @@ class _Tree:
             return True
         if len(runs) <= MAX_LAST_TASKS or len(self.team) == 1 or not self.band.old[hour]:
             return False
-        tasks = sum(len(self._cuts(runs, period)) for period in (hour, WHOLE_DAY))
-        return tasks > MAX_LAST_TASKS * sum(worker.cores for worker in self.band.team)
+        # Neighbours on one worker fetch together.
+        owners = (cut.near[:1] for period in (hour, WHOLE_DAY) for cut in self._cuts(runs, period))
+        return sum(1 for _ in groupby(owners)) > MAX_LAST_TASKS * sum(
+            worker.cores for worker in self.band.team
+        )
 
     def gather_leaves(self, runs: list[_Run]) -> list[_Run]:
         """Of many leaves, worker i of every team adds those that lie on team i. Then it has few peers."""

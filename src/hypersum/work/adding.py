@@ -92,7 +92,16 @@ async def _write(site: Site, order: Order, new: Sequence[bytes], known: Summarie
     inputs = [*await _fetch(site, (ref for tile in order.old for ref in tile.refs), order.lo, order.hi), *new]
 
     def add() -> tuple[list[Tile], list[Mark]]:
-        tiles = list(add_tiles(inputs, order.lo, order.hi, max_cells=order.tile_cells, summarize=order.final))
+        tiles = list(
+            add_tiles(
+                inputs,
+                order.lo,
+                order.hi,
+                max_cells=order.tile_cells,
+                summarize=order.final,
+                slices=order.readers,
+            )
+        )
         blocks = (block for tile in tiles for block in block_index(tile.data))
         return tiles, thin(map(block_mark, blocks), order.sample_stride)
 

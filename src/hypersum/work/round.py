@@ -10,11 +10,11 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import chain, count, pairwise
 
-from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records, snapshot
-from hypersum.plan.bands import NO_HOMES, Band, Shape, Worker, plan_bands
+from hypersum.plan.bands import NO_HOMES, Band, Shape, Worker, edges_of, plan_bands
 from hypersum.plan.compaction import Compaction
 from hypersum.plan.day import Snapshot
+from hypersum.plan.edges import Edges
 from hypersum.plan.manifest import Manifest, Overlap, Page, Part, Period, ReceiptList, TapHours
 from hypersum.plan.receipt import VOID, Receipt, Ref
 from hypersum.plan.schedule import InputLost
@@ -102,11 +102,13 @@ async def write_lists(
 
 class Round:
     def __init__(
-        self, site: Site, *, day: str, round_id: str, shape: Shape, resumes: Sequence[str] = ()
+        self, site: Site, *, day: str, round_id: str, shape: Shape, after: "Round | None" = None
     ) -> None:
-        """It may use the results of the failed rounds that it `resumes`, whose blobs the caller spares."""
-        self.resumes = resumes
-        self.site, self.day, self.id, self.shape = site, day, round_id, shape
+        """It may use the results of failed rounds that it comes `after`, whose blobs the caller spares."""
+        self.id: str = round_id
+        self.resumes: tuple[str, ...] = (*after.resumes, after.id) if after else ()
+        self.edges: Edges | None = after.edges if after else None
+        self.site, self.day, self.shape = site, day, shape
         self.prefix = f"{day}/{round_id}"  # Of the names of its blobs.
         self.bands: list[BandResult] = []
         self.listed: Sequence[Receipt] = ()  # The last receipts of its snapshot, as far as it wrote them.
@@ -193,10 +195,12 @@ class Round:
                 homes=homes,
                 merge=merge,
                 resumes=self.resumes,
+                edges=self.edges,
             )
         )
         planned_s = self.note("planned")
-        runs, starts = list(map(run, bands)), tuple(band.lo for band in bands)
+        runs, edges = list(map(run, bands)), edges_of(bands)
+        self.edges = edges if bands else None
         del bands  # Each then goes as it ends. Freeing a full day's at once takes most of a second.
         self.bands = await all_of(runs)
         for band in self.bands:
@@ -205,9 +209,7 @@ class Round:
                 self._timeline[f"level {number}"] = max(self._timeline.get(f"level {number}", 0), ended_s)
         self.note("added")
         pages = snapshot.join_pages(part for band in self.bands for part in band.pages.items())
-        return {
-            n: Page(page.summary, page.tiles, starts if n == WHOLE_DAY else ()) for n, page in pages.items()
-        }
+        return snapshot.with_bands(pages, base.pages, edges)
 
     async def write(
         self,
