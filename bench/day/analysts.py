@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cache
-from importlib.metadata import version
+from importlib.util import find_spec
 from ipaddress import IPv4Address
 from typing import Any
 
@@ -130,7 +130,7 @@ def run_commands(machine: Machine, timeout_s: float) -> Iterator[reports.Asked]:
     traffic, listed = machine.job.traffic, machine.folder / "listed.txt"
     listed.write_text("".join(f"{IPv4Address(int(host))}\n" for host in _listed(traffic)))
     for name, (words, brief) in _commands(traffic, f"@{listed}").items():
-        if name == "seen" and version("hypersum") == "0.4.0":
+        if name == "seen" and not find_spec("hypersum.analysis.query"):  # Release 0.4.0 has neither.
             continue
         command = [sys.executable, "-m", "hypersum", *words, "--store", machine.client_file]
         started_s = time.time()
