@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from hypersum.client import resuming, spreading, upload
 from hypersum.client.cluster import Cluster
+from hypersum.client.link import Link
 from hypersum.client.spreading import Spreading
 from hypersum.errors import Busy, Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import start_s
@@ -188,13 +189,7 @@ def test_a_node_spreads_a_whole_file_that_it_is_given(nine, client, day):
 @pytest.fixture
 def own_parity(monkeypatch):
     """The sender makes every shard itself."""
-    on_lease = Spreading._on_lease
-
-    def never_idle(self, call, lease):
-        placements = tuple(tuple(replace(p, idle=False) for p in run) for run in lease.placements)
-        on_lease(self, call, replace(lease, placements=placements))
-
-    monkeypatch.setattr(Spreading, "_on_lease", never_idle)
+    monkeypatch.setattr(Link, "nodes_have_time", lambda _: False)
 
 
 @pytest.mark.parametrize(
@@ -202,7 +197,7 @@ def own_parity(monkeypatch):
 )
 def test_false_redundancy_is_never_acknowledged(client, day, monkeypatch, own_parity, packets, index, cause):
     def falsified(source, offset, sizes, at, honest=upload.shard_chunks):
-        data = bytearray().join(honest(source, offset, sizes, at))
+        data = bytearray().join(map(bytes, honest(source, offset, sizes, at)))
         data[-1] ^= at == index and not offset
         return [data]
 

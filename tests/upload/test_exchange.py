@@ -81,7 +81,7 @@ def test_a_growing_file_is_read_up_to_its_first_size(tmp_path):
         source = FileSource(file)
         with path.open("ab") as growing:
             growing.write(b"more")
-        assert b"".join(shard_chunks(source, 0, [source.size], 0)) == DATA
+        assert b"".join(map(bytes, shard_chunks(source, 0, [source.size], 0))) == DATA
 
 
 @pytest.mark.parametrize("successor", [b"short", DATA[::-1]], ids=["shorter", "as long"])

@@ -18,6 +18,7 @@ from hypersum.plan import records
 from hypersum.plan.receipt import Ack
 from hypersum.protocol.uploads import (
     MAX_SHARD_BYTES,
+    AwaitReady,
     CountPiece,
     Ending,
     Lease,
@@ -110,6 +111,9 @@ class World:
             self.sent += job.head.size
             yield from self.work(job.node, PUT_S * job.head.size / PIECE_BYTES)
             return f"{job.node} {job.head.blob(job.head.ticket.decode())}".encode()
+        if isinstance(job.call, AwaitReady):
+            yield from self.work(job.node, 0.005 if self.idle or not job.call.wait else 0.5)
+            return self.idle or job.call.wait
         if isinstance(job.call, CountPiece):
             return (yield from self.count(job))
         if isinstance(job.call, Protect):
@@ -156,9 +160,7 @@ class World:
             held, shards = (4, 6) if pieces == 4 and len(safe) == 6 else (1, 3)
             if len(safe) >= shards:
                 spares = tuple(target for target in usable if target not in safe[:shards])
-                return (Placement(held, tuple(safe[:shards]), spares, 2, self.idle and held > 1),) * (
-                    pieces // held
-                )
+                return (Placement(held, tuple(safe[:shards]), spares, 2),) * (pieces // held)
         return ()
 
     def end(self, call):
@@ -209,15 +211,15 @@ def test_a_file_that_is_too_large_is_refused_before_anything_is_sent():
         Spreading("tap", "name", 2**37 + 1).jobs(0)
 
 
-def test_idle_nodes_make_all_parity_but_that_of_the_last_runs():
-    world = World(size := 960 * MIB, idle=True)
-    assert world.run() == ACK and world.sent == size + 2 * sum(map(max, cut(size)[-2:]))
-
-
-@pytest.mark.parametrize(("put_s", "delegated_runs"), [(0.2, 0), (4, 1)])
-def test_a_short_files_first_parity_is_left_to_nodes_only_on_a_slow_link(monkeypatch, put_s, delegated_runs):
+@pytest.mark.parametrize(
+    ("mib", "put_s", "idle", "delegated_runs"),
+    [(960, 0.4, False, 0), (960, 0.4, True, 5), (232, 0.2, True, 0), (232, 4, True, 1), (232, 4, False, 0)],
+)
+def test_idle_nodes_make_the_parity_that_they_can_have_before_the_sender(
+    monkeypatch, mib, put_s, idle, delegated_runs
+):
     monkeypatch.setitem(globals(), "PUT_S", put_s)
-    world = World(size := 232 * MIB, idle=True)
+    world = World(size := mib * MIB, idle=idle)
     assert world.run() == ACK and world.sent == size + 2 * sum(map(max, cut(size)[delegated_runs:]))
 
 
@@ -268,7 +270,8 @@ def test_a_restarted_sender_goes_on_from_its_progress(monkeypatch, streams):
     )
 
 
-def test_a_taps_files_share_its_streams():
+def test_a_taps_files_share_its_streams(monkeypatch):
+    monkeypatch.setattr(link, "STREAMS", 8)
     worlds, shared = [World(999 * MIB) for _ in range(4)], link.Link()
     for until_s in 0.1, 3:
         for world in worlds:

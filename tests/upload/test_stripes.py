@@ -28,7 +28,7 @@ def encode(pieces, chunk_bytes=1000):
     with Spool() as spool:
         spool.extend([b"before", *pieces])
         sizes = [len(piece) for piece in pieces]
-        return [b"".join(shard_chunks(spool, 6, sizes, index, chunk_bytes)) for index in range(6)]
+        return [b"".join(map(bytes, shard_chunks(spool, 6, sizes, index, chunk_bytes))) for index in range(6)]
 
 
 def sketch(shard, seed=7, step=1000):

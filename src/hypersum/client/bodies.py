@@ -11,6 +11,7 @@ from itertools import accumulate
 from typing import BinaryIO, Protocol, Self
 
 from hypersum.errors import HypersumError
+from hypersum.native import _loops
 from hypersum.protocol import stripes
 
 CHUNK_BYTES = 1 << 18  # Small enough to be still in the core's cache when it is encrypted.
@@ -28,8 +29,8 @@ class Overwritten(HypersumError):
 class Source(Protocol):
     size: int  # So far.
 
-    def read(self, offset: int, size: int) -> bytes:
-        """Return exactly these bytes. Any thread may call this."""
+    def read_into(self, offset: int, buffer: memoryview) -> None:
+        """Fill the whole buffer. Any thread may call this."""
 
 
 class FileSource:
@@ -40,13 +41,12 @@ class FileSource:
         self.size = self.status.st_size
         self.head = os.pread(file.fileno(), min(self.size, HEAD_BYTES), 0)
 
-    def read(self, offset: int, size: int) -> bytes:
-        chunk = os.pread(self._file.fileno(), size, offset)
+    def read_into(self, offset: int, buffer: memoryview) -> None:
+        size = os.preadv(self._file.fileno(), [buffer], offset)
         # tcpdump reuses a name by truncating. The start of one capture and the end of another could pass
         # for a third, so no chunk is given out unless the start is still the same afterwards.
-        if len(chunk) < size or os.pread(self._file.fileno(), len(self.head), 0) != self.head:
+        if size < len(buffer) or os.pread(self._file.fileno(), len(self.head), 0) != self.head:
             raise Overwritten
-        return chunk
 
 
 class Spool:
@@ -72,10 +72,10 @@ class Spool:
             self._file.seek(self.size)
             self.size += sum(map(self._file.write, chunks))
 
-    def read(self, offset: int, size: int) -> bytes:
+    def read_into(self, offset: int, buffer: memoryview) -> None:
         with self._lock:
             self._file.seek(offset)
-            return self._file.read(size)
+            self._file.readinto(buffer)
 
 
 @dataclass(frozen=True)
@@ -98,16 +98,23 @@ def stream_body(stream: BinaryIO) -> Iterator[Body]:
 
 def shard_chunks(
     source: Source, offset: int, sizes: Sequence[int], index: int, chunk_bytes: int = CHUNK_BYTES
-) -> Iterator[stripes.Bytes]:
-    """Yield one shard of the stripe whose data starts at `offset`. Parity is made as it is sent."""
-    starts, size = list(accumulate(sizes, initial=offset)), stripes.shard_size(sizes, index)
+) -> Iterator[memoryview]:
+    """Yield one shard of the stripe whose data starts at `offset`. Parity is made as it is sent.
 
-    def read(piece: int, at: int) -> bytes:
-        return source.read(starts[piece] + at, max(0, min(chunk_bytes, sizes[piece] - at)))
+    A chunk lasts only until the next is asked for. Faulting in fresh ones was a tenth of a sender's time.
+    """
+    starts, size = list(accumulate(sizes, initial=offset)), stripes.shard_size(sizes, index)
+    is_parity = index >= len(sizes) > 1
+    total, other = (memoryview(bytearray(min(chunk_bytes, size) * used)) for used in (True, is_parity))
+
+    def read(piece: int, at: int, buffer: memoryview) -> memoryview:
+        source.read_into(starts[piece] + at, buffer := buffer[: max(0, sizes[piece] - at)])
+        return buffer
 
     for at in range(0, size, chunk_bytes):
-        if len(sizes) == 1 or index < len(sizes):
-            yield read(index % len(sizes), at)
-        else:
-            chunks = (read(piece, at) for piece in range(len(sizes)))
-            yield stripes.combine(stripes.ROWS[index], chunks, min(chunk_bytes, size - at))
+        chunk = total[: size - at]
+        filled = len(read(0 if is_parity else index % len(sizes), at, chunk))  # Each parity weighs it by 1.
+        chunk[filled:] = bytes(len(chunk) - filled)
+        for piece in range(1, len(sizes) * is_parity):
+            _loops.add_scaled(chunk, read(piece, at, other), stripes.ROWS[index][piece])
+        yield chunk

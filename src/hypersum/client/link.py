@@ -6,11 +6,14 @@ from math import exp
 
 from hypersum.protocol.uploads import Lease
 
-STREAMS = 8  # Shards on their way at once, from all files together. A busy node takes only 20 MB/s of one.
+STREAMS = 6  # Shards on their way at once, from all files together. A busy node takes 40 MB/s of one.
 # A shard takes about ten round trips to connect and to reach full speed, so a far sender needs more.
 ROUND_TRIP_A_STREAM_S, MAX_STREAMS = 0.01, 20
 SILENCE_S, MAX_SILENCE_S = 1.25, 15.0  # A node that is at work says so twice a second.
 PROMPT_LEASE_S, MAX_STRETCH, FORGET_STRETCH = 0.25, 4.0, 0.9
+IDLE_WEIGHT = 0.2
+IDLE_SHARE = 0.5
+PROMPT_NODE_S = 0.2
 GAP_FACTOR, FORGET_GAP_S = 2.0, 20.0
 
 
@@ -21,13 +24,15 @@ class Link:
     round_trip_s: float = 0  # The least that any connection has had.
     sending: set[object] = field(default_factory=set)  # The uploads that have shards to send.
     via: dict[str, str] = field(default_factory=dict)  # The addresses of the nodes to ask for leases, by id.
+    idle_share: float = 0.5  # Of the nodes that were lately asked.
+    node_wait_s: float = 0  # How long a shard has lately waited for a node that was ready.
     heard_s: float = 0  # When any node last sent anything.
     lease_stretch: float = 1  # Of the waits for those. If they are busy, asking others too makes all busier.
     _gap: tuple[float, float] = 0, 0  # The longest recent silence, and when it was.
 
-    def streams(self, nearby: int | None = None) -> int:
+    def streams(self) -> int:
         """Return one upload's share. More than the link needs would only make every node's queue longer."""
-        total = min(MAX_STREAMS, (nearby or STREAMS) + int(self.round_trip_s / ROUND_TRIP_A_STREAM_S))
+        total = min(MAX_STREAMS, STREAMS + int(self.round_trip_s / ROUND_TRIP_A_STREAM_S))
         return max(1, total // max(1, len(self.sending)))
 
     def note_lease(self, lease: Lease, doubted: Collection[str], took_s: float) -> None:
@@ -40,6 +45,16 @@ class Link:
         self.via = lease.ask or via
         stretch = MAX_STRETCH if lease.ask else min(MAX_STRETCH, took_s / PROMPT_LEASE_S)
         self.lease_stretch = max(1, stretch, FORGET_STRETCH * self.lease_stretch)
+
+    def note_node(self, *, idle: bool) -> None:
+        self.idle_share += IDLE_WEIGHT * (idle - self.idle_share)
+
+    def note_wait(self, waited_s: float) -> None:
+        self.node_wait_s += IDLE_WEIGHT * (waited_s - self.node_wait_s)
+
+    def nodes_have_time(self) -> bool:
+        """A node's parity takes 2.5 times the transfers of the sender's. So a backlog needs idle nodes."""
+        return self.idle_share >= IDLE_SHARE or (len(self.sending) <= 1 and self.node_wait_s < PROMPT_NODE_S)
 
     def _gap_s(self, now_s: float) -> float:
         gap_s, at_s = self._gap

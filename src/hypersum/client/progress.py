@@ -11,9 +11,6 @@ from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
 from hypersum.protocol.uploads import Placement, Target
 
 PIECE_BYTES = 2**24
-LATE_RUNS = 2  # A node needs a second or more for a stripe's parity, so the sender makes that of the last.
-SHORT_RUNS = 4  # And all of a short file's, unless its link proves slower than the counting.
-KEEPING_UP = 2  # Pieces that are stored but not counted.
 PIECES_A_FILE = 10  # About, while a piece then has between one and two times PIECE_BYTES.
 MAX_FILE_BYTES = 2**37  # Its receipt then has about 2 MiB, which any catalog can hold.
 
@@ -44,6 +41,7 @@ def cut(size: int, *, awaited: bool = True) -> list[tuple[int, ...]]:
 class Shard(Struct, eq=False):
     target: Target
     index: int  # In its stripe.
+    bound: bool = True  # Until then its target is only a plan: see `binding.py`.
     kept: bytes = b""  # Its node's reply.
     count: bytes = b""  # That to counting it, if it is a piece.
     passed_to: str | None = None  # The node that has the carry from it.
@@ -59,8 +57,7 @@ class Run(Struct, eq=False):
     spares: list[Target] = []
     most_in_zone: int = 0
     delegated: bool = False  # A node makes its parity or its copies.
-    is_late: bool = False  # It is among the file's last.
-    idle: bool = False  # A node would have time to make its parity.
+    may_delegate: bool = False
 
     @property
     def pieces(self) -> list[Shard]:
@@ -73,6 +70,21 @@ class Run(Struct, eq=False):
         zones = Counter(other.target.zone for other in self.shards[:SHARDS] if other is not shard)
         most = self.most_in_zone + (crowded and len(self.sizes) > 1)
         return [spare for spare in self.spares if zones[spare.zone] < most]
+
+    def choices(self, shard: Shard) -> list[Target]:
+        """Return where else a shard that is not yet bound could go."""
+        loose = [other for other in self.shards if not other.bound]
+        targets = (target for other in loose for target in (other.target, *self.spares_for(other)))
+        return [target for target in dict.fromkeys(targets) if target != shard.target and not target.slow]
+
+    def bind(self, shard: Shard, target: Target) -> None:
+        """Give a shard its planned target or one of its `choices`. Other loose shards make way."""
+        loose = [shard, *(other for other in self.shards if not other.bound)]
+        other = next(other for other in loose if target in (other.target, *self.spares_for(other)))
+        self.spares = [other.target if spare == target else spare for spare in self.spares]
+        other.target = shard.target
+        shard.target, shard.bound = target, True
+        self.cover()
 
     def _outside(self, zone: str) -> list[Target]:
         return [shard.target for shard in self.shards[:SHARDS] if shard.target.zone != zone]
@@ -89,17 +101,19 @@ class Run(Struct, eq=False):
                     next(fitting, Shard(outside[-1], inside[0]))
                 )  # A piece is cheapest to send.
 
-    def placed(self, placements: Sequence[Placement], *, is_late: bool) -> Iterator["Run"]:
+    def placed(self, placements: Sequence[Placement], *, awaited: bool) -> Iterator["Run"]:
         at = 0
         for place in placements:
             run = Run(
                 self.first_piece + at, self.offset + sum(self.sizes[:at]), self.sizes[at:][: place.pieces]
             )
-            run.shards, run.spares = list(map(Shard, place.targets, range(SHARDS))), list(place.spares)
+            small = is_small(sum(run.sizes))  # Asking for the best nodes would cost more than it saves.
+            fixed = small or not awaited
+            run.shards = [Shard(target, index, fixed) for index, target in enumerate(place.targets)]
+            run.spares, run.most_in_zone = list(place.spares), place.most_in_zone
             # Copies cost a sender three times the piece.
-            worthwhile = len(run.shards) > 1 and not is_small(run.sizes[0])
-            run.delegated = place.idle and not is_late if place.pieces > 1 else worthwhile
-            run.most_in_zone, run.is_late, run.idle = place.most_in_zone, is_late, place.idle and is_late
+            run.delegated = place.pieces == 1 and len(run.shards) > 1 and not small
+            run.may_delegate = place.pieces > 1 and not fixed
             run.cover()
             at += place.pieces
             yield run
@@ -132,9 +146,8 @@ class Progress(Struct):
             self.counted_whole |= self.all_cut and offset < PIECE_BYTES  # Carries would outweigh its pieces.
         return None
 
-    def place(self, placements: Iterable[Sequence[Placement]]) -> None:
+    def place(self, placements: Iterable[Sequence[Placement]], *, awaited: bool) -> None:
         """Give the first runs that have no place one each."""
-        late = self.runs if len(self.runs) <= SHORT_RUNS else self.runs[-LATE_RUNS:]
         left, runs = iter(placements), list[Run]()
         for run in self.runs:
             offered = () if run.shards else next(left, ())
@@ -142,21 +155,16 @@ class Progress(Struct):
             if sum(placement.pieces for placement in offered) != len(run.sizes):
                 runs.append(run)
             else:
-                runs += run.placed(offered, is_late=self.all_cut and run in late)
+                runs += run.placed(offered, awaited=awaited)
         self.runs, self.settled = runs, 0
 
-    def undecided(self) -> list[Run]:
-        """Return a short file's runs whose parity a node could still make while the rest is sent."""
-        if len(self.runs) > SHORT_RUNS or sum(not p.kept for r in self.runs for p in r.pieces) < DATA_SHARDS:
-            return []
-        return [run for run in self.runs[:-LATE_RUNS] if run.idle]
-
-    def delegate_if_slow(self) -> None:
-        """Where the counting keeps up, the link is the limit."""
-        for run in self.undecided():
-            waiting = sum(bool(piece.kept) and not piece.count for r in self.runs for piece in r.pieces)
-            if waiting <= KEEPING_UP and all(bool(s.kept) == (s in run.pieces) for s in run.shards):
-                run.delegated, run.idle = True, False  # Once, since the sender takes over if it fails.
+    def bytes_to_send(self) -> int:
+        """Return what the sender has left to send of the runs so far, if it delegates no more."""
+        left = 0
+        for run in self.runs[self.settled :]:
+            own = run.pieces if run.delegated else run.shards
+            left += max(run.sizes) * (sum(not shard.kept for shard in own) if run.shards else SHARDS)
+        return left
 
     def run_of(self, piece: int) -> Run:
         return next(run for run in reversed(self.runs) if run.first_piece <= piece)
@@ -226,7 +234,7 @@ class Progress(Struct):
     def unplace(self, run: Run) -> None:
         for shard in run.shards:
             self.forget(run, shard)
-        run.shards, run.delegated = [], False
+        run.shards, run.delegated, run.may_delegate = [], False, False
 
     def start_afresh(self) -> None:
         self.upload, self.runs, self.all_cut, self.settled = "", [], False, 0

@@ -14,8 +14,8 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import cache
 from io import FileIO
-from multiprocessing.pool import ThreadPool
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
@@ -32,6 +32,7 @@ from hypersum.errors import Denied, HypersumError, Unavailable
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 
+T = TypeVar("T")
 JOBS = 8
 # Large files whose pieces are on their way. Later ones wait, so that their places are chosen when they are
 # needed. With eight at once, some nodes had queues of 40 shards while others idled (journal/backlog.md).
@@ -95,12 +96,11 @@ class Sender:
             return None
 
         unsent = 0
-        with ThreadPool(self.jobs) as pool:  # Its threads are daemons, so Ctrl-C acts at once.
-            for outcome in pool.imap_unordered(attempt, paths):
-                if outcome:
-                    yield outcome
-                else:
-                    unsent += 1
+        for outcome in _each(attempt, paths, self.jobs):
+            if outcome:
+                yield outcome
+            else:
+                unsent += 1
         for error in (*denials.values(), *outages):
             raise type(error)(f"{unsent:,} of {len(paths):,} files not acknowledged: {error}")
 
@@ -144,6 +144,16 @@ class Sender:
         except OSError as error:
             kind = Vanished if isinstance(error, FileNotFoundError) else HypersumError
             return Outcome(path, tap, stamp, kind(f"{path}: {error.strerror}"))
+
+
+def _each(attempt: Callable[[Path], T], paths: Sequence[Path], jobs: int) -> Iterator[T]:
+    if len(paths) < 2:  # A tap's last file needn't wait for the import.
+        yield from map(attempt, paths)
+        return
+    from multiprocessing.pool import ThreadPool
+
+    with ThreadPool(jobs) as pool:  # Its threads are daemons, so Ctrl-C acts at once.
+        yield from pool.imap_unordered(attempt, paths)
 
 
 @dataclass

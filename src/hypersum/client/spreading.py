@@ -13,6 +13,7 @@ from typing import Any
 
 from msgspec import Struct
 
+from hypersum.client.binding import Binding
 from hypersum.client.link import MAX_SILENCE_S, Link
 from hypersum.client.progress import Progress, Run, Shard
 from hypersum.client.stragglers import Stragglers
@@ -21,11 +22,12 @@ from hypersum.errors import Busy, Corrupt, HypersumError, InvariantError, NotFou
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol import uploads
 from hypersum.protocol.stripes import SHARDS, shard_size
-from hypersum.protocol.uploads import CountPiece, EndUpload, OpenUpload, Protect, PutShard, Target
+from hypersum.protocol.uploads import AwaitReady, CountPiece, EndUpload, OpenUpload, Protect, PutShard, Target
 
 COUNTS_AHEAD = 4  # Calls that wait for a carry.
 OVERTAKE_EVERY = 16  # Shards. In a crowded cluster many nodes look slow, and more would make it worse.
-IDLE_STREAMS = 5  # Idle nodes take more of each, and streams that end together leave the counting behind.
+PARITY_BYTES_PER_S, PARITY_DELAY_S = 50e6, 0.3  # How long a node takes over a stripe's.
+FIRST_STREAMS = 2
 OPEN_RUNS = 8  # How far sending may run ahead of counting.
 RUNS_AT_ONCE = 4  # In one call for places. A tap's usual file then needs no coordinator until its end.
 IDLE_RENEW_S = 1.5  # While no node is at work on an upload, only this shows that it is under way.
@@ -45,7 +47,7 @@ class Put(Struct, frozen=True):
     head: PutShard
     offset: int  # Of its stripe in the file.
     sizes: tuple[int, ...]
-    deferred: bool  # It is parity that goes after all the pieces, while the last of those are counted.
+    deferred: bool  # It is no piece. It goes after those, while they are counted.
 
     @property
     def rank(self) -> tuple[int, ...]:
@@ -59,7 +61,7 @@ class Put(Struct, frozen=True):
 class Ask(Struct, frozen=True):
     endpoint: str
     node: str
-    call: CountPiece | Protect | EndUpload
+    call: AwaitReady | CountPiece | Protect | EndUpload
 
 
 Job = Reach | OpenUpload | Put | Ask
@@ -84,12 +86,14 @@ class Spreading:
         self.resumable = progress is not None  # Its driver has saved the progress.
         self.setbacks = 0  # Failures since a shard was last stored.
         self._tap, self._name, self._size, self._arrived, self._parent = tap, name, size, arrived, parent
+        self._awaited = tap != uploads.COMPACTION
         self._opening: OpenUpload | None = None
         self._reaching: Reach | None = None
         self._renewed_s = self._wary_until_s = -inf
         self._sending: list[Put] = []
         self._stragglers = Stragglers[Put | Ask]()
-        self._zones = Zones()
+        self._zones, self._binding = Zones(), Binding()
+        self._began_s, self._stored_bytes = inf, 0
         self._failures: Counter[str] = Counter()
         # When each of these failed. It may be our own link that is down, until something else answers.
         self._doubted: dict[str, float] = {}
@@ -108,25 +112,16 @@ class Spreading:
             self._overtake(job, now_s)
         if zone := self._zones.gone(self.link.heard_s, self.silence_s("") / 2):
             progress.leave(zone, sure=False)
-        if needed := progress.cut_more(self._size, self._arrived, awaited=self._tap != uploads.COMPACTION):
+        if needed := progress.cut_more(self._size, self._arrived, awaited=self._awaited):
             # To cancel one would lose bytes. The last reads past the end, where a stream may yet fail.
             self._reaching = self._reaching or Reach(needed + (needed == self._size))
         progress.settle()
-        progress.delegate_if_slow()
         self._opening = self._opening or self._open_if_due(now_s)
         leased = bool(progress.upload) and self._renewed_s > -inf  # Saved progress may be out of date.
         window = range(len(progress.runs))[progress.settled :][: OPEN_RUNS * leased]
-        alone = self.link.sending <= {self}  # In a backlog, parity that waited would leave its nodes idle.
-        puts = sorted(
-            (put for at in window for put in self._puts(progress.runs[at])),
-            key=lambda put: put.rank[not alone :],
-        )
-        self.link.sending.add(self) if puts else self.link.sending.discard(self)
-        self._sending = [put for put in puts if put in self._sending]
-        waiting = [put for put in puts if put not in self._sending and put.node not in self._doubted]
-        self._sending += waiting[: max(0, self._streams() - len(self._sending))]
+        asks = self._send_more([progress.runs[at] for at in window], now_s)
         uncounted = (entry for at in window for entry in progress.uncounted(at))
-        asks = [*self._counts(islice(uncounted, COUNTS_AHEAD)), *self._protections(window)]
+        asks += [*self._counts(islice(uncounted, COUNTS_AHEAD)), *self._protections(window)]
         if leased and progress.all_cut and progress.settled == len(progress.runs):
             asks.append(self._ending())
         asks = [ask for ask in asks if ask.node not in self._doubted]
@@ -136,12 +131,49 @@ class Spreading:
         others: list[Job | None] = [self._reaching, self._opening]
         return [*filter(None, others), *on_nodes]
 
+    def _send_more(self, runs: list[Run], now_s: float) -> list[Ask]:
+        """Start the next shards that have a node, and return the calls that will find nodes for others."""
+        for run in runs:
+            if self._is_worth_delegating(run, now_s):
+                run.delegated, run.may_delegate = (
+                    True,
+                    False,
+                )  # If that fails, the sender takes over.
+        puts = {put: (run, shard) for run in runs for shard, put in self._puts(run)}
+        self.link.sending.add(self) if puts else self.link.sending.discard(self)
+        self._sending = [put for put in self._sending if put in puts]
+        waiting = [put for put in puts if put not in self._sending and put.node not in self._doubted]
+        alone = self.link.sending <= {self}  # In a backlog, parity that waited would leave its nodes idle.
+        waiting.sort(key=lambda put: put.rank[not alone :])
+        del waiting[max(0, self._streams() - len(self._sending)) :]
+        self._sending += [put for put in waiting if puts[put][1].bound]
+        self._began_s = min(self._began_s, now_s if waiting else inf)
+        seeking = [puts[put] for put in waiting]
+        seeking += [(run, run.shards[len(run.sizes)]) for run in runs if self._is_for_a_node(run)]
+        seeking = [(run, shard) for run, shard in seeking if not shard.bound]
+        asked = self._binding.asks(seeking, lambda target: not self._mistrust(target), now_s)
+        return [Ask(target.endpoint, target.node, call) for target, call in asked]
+
+    def _is_worth_delegating(self, run: Run, now_s: float) -> bool:
+        """Whether nodes have time for its parity, and would have made it before the sender could."""
+        if not run.may_delegate or not self._stored_bytes or not self.link.nodes_have_time():
+            return False
+        if not all(piece.kept for piece in run.pieces) or any(s.bound for s in run.shards[len(run.sizes) :]):
+            return False
+        left_s = self.progress.bytes_to_send() * (now_s - self._began_s) / self._stored_bytes
+        return not self.progress.all_cut or left_s > PARITY_DELAY_S + sum(run.sizes) / PARITY_BYTES_PER_S
+
+    def _is_for_a_node(self, run: Run) -> bool:
+        return run.delegated and all(piece.kept for piece in run.pieces)
+
     def _streams(self) -> int:
         """Few at first, since the counting can't begin until the first piece has arrived."""
         share = self.link.streams()
-        if any(run.delegated for run in self.progress.runs[self.progress.settled :][:OPEN_RUNS]):
-            share = min(share, self.link.streams(IDLE_STREAMS))
-        return share if self.progress.counted_whole else min(share, max(2, share // 4) + 2 * self._stored)
+        return (
+            share
+            if self.progress.counted_whole
+            else min(share, max(FIRST_STREAMS, share // 4) + 2 * self._stored)
+        )
 
     def _open_if_due(self, now_s: float) -> OpenUpload | None:
         progress = self.progress
@@ -174,31 +206,25 @@ class Spreading:
             day=progress.day,
         )
 
-    def _puts(self, run: Run) -> Iterator[Put]:
-        only_pieces = run.delegated or run in self.progress.undecided()
-        for shard in run.pieces + run.shards[SHARDS:] if only_pieces else run.shards:
+    def _puts(self, run: Run) -> Iterator[tuple[Shard, Put]]:
+        for shard in run.pieces + run.shards[SHARDS:] if run.delegated else run.shards:
             if not shard.kept:
-                size, node = shard_size(run.sizes, index := shard.index), shard.target.node
-                head = PutShard(self.progress.ticket, node, run.first_piece, len(run.sizes), index, size)
-                yield Put(
-                    shard.target.endpoint,
-                    head,
-                    run.offset,
-                    run.sizes,
-                    run.is_late and shard not in run.pieces,
-                )
+                size, target, pieces = shard_size(run.sizes, shard.index), shard.target, len(run.sizes)
+                head = PutShard(self.progress.ticket, target.node, run.first_piece, pieces, shard.index, size)
+                yield shard, Put(target.endpoint, head, run.offset, run.sizes, shard not in run.pieces)
 
     def _counts(self, uncounted: Iterable[tuple[int, Shard, Shard | None]]) -> Iterator[Ask]:
         for index, piece, after in uncounted:
             next_node = after.target.node if after else None
-            if piece.kept and not (piece.count and next_node in self._doubted):
+            if piece.kept and (not after or after.bound) and not (piece.count and next_node in self._doubted):
                 count = CountPiece(self.progress.ticket, index, piece.kept, next_node, self._parent)
                 yield Ask(piece.target.endpoint, piece.target.node, count)
 
     def _protections(self, window: range) -> Iterator[Ask]:
         for run in (self.progress.runs[at] for at in window):
-            if not (run.delegated and all(kept := tuple(piece.kept for piece in run.pieces))):
+            if not (self._is_for_a_node(run) and run.shards[len(run.sizes)].bound):
                 continue
+            kept = tuple(piece.kept for piece in run.pieces)
             targets = [shard.target for shard in run.shards[len(kept) : SHARDS]]
             call = Protect(
                 self.progress.ticket, run.first_piece, kept, tuple(target.node for target in targets)
@@ -223,7 +249,7 @@ class Spreading:
         """Return which jobs its time compares with, unless it is waiting for another."""
         if isinstance(job, Put) or isinstance(job.call, Protect):
             return Put
-        if isinstance(job.call, EndUpload):
+        if isinstance(job.call, AwaitReady | EndUpload):
             return None
         before = self.progress.piece(job.call.index - 1)
         after = self.progress.piece(job.call.index + 1) if job.call.next_node else None
@@ -274,14 +300,19 @@ class Spreading:
                 if (shard.index, shard.target.node) == (job.head.index, job.node):
                     shard.kept = reply
             self._failures[job.node] = self.setbacks = 0
-            self._stored += 1
+            self._stored, self._stored_bytes = self._stored + 1, self._stored_bytes + job.head.size
             self._may_overtake = min(2, self._may_overtake + 1 / OVERTAKE_EVERY)
+        elif isinstance(job.call, AwaitReady):
+            if (since_s := self._binding.on_reply(job.node, ready=reply)) is not None:
+                self.link.note_wait(now_s - since_s)
+            if not job.call.wait:
+                self.link.note_node(idle=reply)
         elif isinstance(job.call, CountPiece):
             self._on_count(job.call, reply, now_s)
         elif isinstance(job.call, Protect):
             run = self.progress.run_of(job.call.first_piece)
             for shard, kept in zip(run.shards[len(run.sizes) : SHARDS], reply, strict=True):
-                shard.kept, run.delegated = kept, False
+                shard.kept, shard.bound, run.delegated = kept, True, False
         else:
             self.ack = reply.ack
             for node in reply.lost:
@@ -310,7 +341,7 @@ class Spreading:
             progress.start_afresh()
         if not progress.upload:  # Another ticket for the same upload would make every job a new one.
             progress.upload, progress.ticket = lease.upload, lease.ticket
-        progress.place(lease.placements)
+        progress.place(lease.placements, awaited=self._awaited)
         for zone in lease.absent_zones:
             progress.leave(zone, sure=True)
         for node in lease.down:  # What it has finished stands for now, since it may soon be back.
@@ -339,6 +370,8 @@ class Spreading:
         self._stragglers.drop(job)
         if isinstance(job, Put):
             self._sending = [put for put in self._sending if put != job]
+        elif isinstance(job.call, AwaitReady):
+            self._binding.on_reply(job.node, ready=False)
         elif isinstance(job.call, Protect):
             progress.run_of(job.call.first_piece).delegated = False  # Any of six nodes may be the cause.
             return

@@ -18,7 +18,7 @@ from hypersum.forks import per_process
 from hypersum.protocol.config import ClientConfig, host_of
 
 READ_BYTES = 1 << 20
-_RTT_AT = 68  # Of `tcpi_rtt` in Linux's `struct tcp_info`.
+_RTT_AT = 148  # Of `tcpi_min_rtt` in Linux's `struct tcp_info`.
 
 
 class Unreachable(Unavailable):
@@ -44,6 +44,11 @@ def network_errors(address: str) -> Iterator[None]:
         ) from error
     except (OSError, HTTPException) as error:
         raise Unreachable(f"{address}: {getattr(error, 'strerror', None) or error}") from error
+
+
+def least_round_trip_s(link: socket.socket) -> float:
+    info = link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RTT_AT + 4)
+    return int.from_bytes(info[_RTT_AT:], sys.byteorder) / 1e6
 
 
 def check(response: HTTPResponse) -> None:
@@ -95,8 +100,7 @@ class Transport:
         connection = HTTPSConnection(address, timeout=timeout_s, context=self._context)
         with network_errors(address):
             connection.connect()
-            info = connection.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RTT_AT + 4)
-        round_trip_s = int.from_bytes(info[_RTT_AT:], sys.byteorder) / 1e6
+            round_trip_s = least_round_trip_s(connection.sock)
         self.link.round_trip_s = min(self.link.round_trip_s or round_trip_s, round_trip_s)
         return connection
 

@@ -3,7 +3,7 @@
 import random
 from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterator
-from itertools import count, filterfalse
+from itertools import count
 from math import inf
 from time import monotonic
 from typing import NamedTuple
@@ -24,10 +24,9 @@ from hypersum.protocol.uploads import COMPACTION, Lease, Placement, Target
 STEP_S = 0.6  # About how long a tap takes to send four pieces.
 CHOICES = 8  # Groups to compare, unless all are busy. Looking at all would cost nodes times stripes.
 # Work, in units of receiving one shard.
-PIECE_WORK, CODING_WORK, CONTROL_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 3.0, 0.5, 10.0, 100.0
-IDLE_UPLOADS = 1.5  # Nodes that are at work on fewer, for each core, have time to make parity.
-IDLE_WORK = 10.0  # Unless they have been given more than this, as at the start of a backlog.
 Load = Callable[[Member], float]
+PIECE_WORK, CONTROL_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 0.5, 10.0, 100.0
+SLOW = 2.5  # Times the median. A sender that finds such a node idle still passes it over.
 
 
 _Rank = tuple[bool, float, float]  # Whether it is avoided, its load, and a draw.
@@ -189,18 +188,16 @@ class Slots:
         choice, layout = self._choose(pieces, step, avoid, load), self._state.layout
         members = choice.members
         held, chosen = 1 if choice.copied else pieces, choice.chosen
-        idle = not choice.copied and choice.work < IDLE_WORK
-        idle = idle and sum(self._uploads(members[slot]) for slot in chosen) < IDLE_UPLOADS * SHARDS
-        if idle:  # It may be asked for the parity.
-            self._add_work(members[chosen[DATA_SHARDS]], step + 1, CODING_WORK)
         for index, slot in enumerate(chosen):
             self._add_work(members[slot], step, PIECE_WORK if index < held else 1, not choice.copied)
         spares = [slot for slot in choice.usable if slot not in chosen]
         limit = layout.zone_limit(len(chosen), striped=not choice.copied)
-        for slot in filterfalse(self._targets.__contains__, members):
-            self._targets[slot] = Target(slot, (member := members[slot]).id, member.endpoint, member.zone)
+        for slot, member in members.items():
+            slow = self._slowness.get(member.id, 1) > SLOW
+            if slot not in self._targets or self._targets[slot].slow != slow:
+                self._targets[slot] = Target(slot, member.id, member.endpoint, member.zone, slow)
         targets, others = (tuple(map(self._targets.__getitem__, some)) for some in (chosen, spares))
-        yield Placement(held, targets, others, limit, idle)
+        yield Placement(held, targets, others, limit)
         for _ in range(pieces - held):
             yield from self._place(1, step, avoid)
 

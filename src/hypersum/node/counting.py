@@ -6,7 +6,9 @@ import threading
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, asynccontextmanager, contextmanager
-from typing import BinaryIO, TypeVar
+from math import inf
+from time import monotonic
+from typing import Any, BinaryIO, TypeVar
 
 from hypersum.capture.census import PieceCensus
 from hypersum.capture.pieces import count_piece
@@ -15,8 +17,9 @@ from hypersum.plan.receipt import LeafEntry, Ref
 from hypersum.work.pieces import Packer
 
 T = TypeVar("T")
-GIVE_WAY_S = 0.05  # For each megabyte or two of shards, so that they move however many walks there are.
+GIVE_WAY_S = 0.4  # For each megabyte or two of shards, so that they move however many walks there are.
 MOVERS = 2  # Shards that are read at once. With twenty, a turn of the event loop took over a second.
+MOVING_S = 0.12  # A shard that has moved no megabyte for this long is no load.
 WALK_S = 0.4  # A longer one, of a flood that compresses well, mustn't hold up shards or other walks.
 PASS_S = 0.05  # How long the sorting waits for the carry to leave.
 COUNTS_PER_CORE = 3  # Each may hold 150 MB.
@@ -40,6 +43,7 @@ class Counting:
         self.on_leaves: Callable[[Sequence[LeafEntry]], None] = lambda _: None  # Of an upload's piece.
         self._walks: set[asyncio.Future[None]] = set()  # And carries on their way.
         self._moving = asyncio.Semaphore(MOVERS)
+        self._moving_until_s: dict[asyncio.Task[Any] | None, float] = {}  # By each shard's task.
         self.use_cores(storage.follower.me.cores)
 
     def use_cores(self, cores: int) -> None:
@@ -58,10 +62,27 @@ class Counting:
     async def moving(self) -> AsyncIterator[None]:
         """Take a turn with some of a shard's bytes, after the walks. The rest wait in their senders."""
         self._storage.precedence.note_work()
-        async with self._moving:
-            if self._walks:
-                await asyncio.wait(self._walks, timeout=GIVE_WAY_S)
-            yield
+        self.note_moving(inf)
+        try:
+            async with self._moving:
+                if self._walks:
+                    await asyncio.wait(self._walks, timeout=GIVE_WAY_S)
+                yield
+        finally:
+            self.note_moving()
+
+    def note_moving(self, for_s: float = MOVING_S) -> None:
+        if (task := asyncio.current_task()) and task not in self._moving_until_s:
+            task.add_done_callback(self._moving_until_s.pop)
+        self._moving_until_s[task] = monotonic() + for_s
+
+    def load(self) -> int:
+        """Return the shards that are moving, and one more for any counting or adding."""
+        now_s = monotonic()
+        return (
+            sum(now_s < until_s for until_s in self._moving_until_s.values())
+            + self._storage.precedence.is_working
+        )
 
     @contextmanager
     def first(self) -> Iterator[None]:

@@ -237,7 +237,7 @@ class _Relay:
         return await self._ingest.open(job, COMMIT_PATIENCE_S)
 
     async def _chunks(self, put: Put) -> AsyncIterator[Bytes]:
-        chunks = shard_chunks(self._spool, put.offset, put.sizes, put.head.index, WRITE_BYTES)
+        chunks = map(bytes, shard_chunks(self._spool, put.offset, put.sizes, put.head.index, WRITE_BYTES))
         while (
             chunk := next(chunks, b"")
             if self._spool.in_memory

@@ -19,6 +19,10 @@ class Precedence:
         self._jobs = 0
         self._worked_s = self._rest_until_s = -inf
 
+    @property
+    def is_working(self) -> bool:
+        return self._jobs > 0
+
     def note_work(self) -> None:
         self._worked_s = monotonic()
 

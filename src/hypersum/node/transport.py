@@ -7,9 +7,10 @@ Wherever an address is taken, `Member.endpoint` is better: then no other disk ca
 
 import asyncio
 import logging
+import socket
 import ssl
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable, Mapping
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from functools import cached_property
 from time import monotonic
@@ -19,6 +20,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
+from hypersum.client.transport import least_round_trip_s
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable, from_status
 from hypersum.plan import records
 from hypersum.protocol.api import DISK_HEADER, Call
@@ -37,6 +39,8 @@ BUFFER_BYTES = 2**19  # aiohttp holds up to twice this for each stream.
 POOLED_BYTES = 2**19  # Moving this much costs more than a new handshake.
 POOLED_COPY_BYTES = 2**23
 WRITE_BYTES = 2**17  # A reply leaves in parts of this size, so that its connection's buffers stay small.
+SHARD_BUFFER_BYTES = 2**19
+NEARBY_S = 0.02  # From further away, so small a buffer would slow a stream.
 STAYS_POOLED = web.RequestKey("stays_pooled", bool)
 PROTOCOL_HEADER = "Hypersum-Protocol"
 
@@ -133,6 +137,8 @@ class Peers:
         async with self._session.request(method, url, data=body, headers=headers) as response:
             if response.status != 200:
                 raise from_status(response.status, f"{line.address}: {await response.text()}")
+            if response.connection and (response.content_length or 0) > POOLED_COPY_BYTES:
+                keep_buffer_small(response.connection.transport)
             async for chunk in response.content.iter_any():
                 line.heard()
                 yield chunk
@@ -154,6 +160,14 @@ class Peers:
                 raise as_error(error) from error
         reply = await self.post(address, peer_route(type(call)), records.encode(call), hasty=call.hasty)
         return records.decode(reply, call.reply())
+
+
+def keep_buffer_small(transport: asyncio.BaseTransport | None) -> None:
+    """The kernel would buffer a whole shard, and so go on receiving it while the node gives way to a walk."""
+    with suppress(OSError):  # The other end has gone.
+        link = transport and transport.get_extra_info("socket")
+        if link and least_round_trip_s(link) < NEARBY_S:
+            link.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, SHARD_BUFFER_BYTES)
 
 
 def unpooled_if_large(request: web.Request, response: R) -> R:

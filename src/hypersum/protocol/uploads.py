@@ -43,6 +43,7 @@ class Target(Struct, frozen=True, array_like=True, gc=False):
     node: str
     endpoint: str
     zone: str
+    slow: bool = False  # It is taken only as planned, or in place of a node that has failed.
 
 
 class Placement(Struct, frozen=True):
@@ -52,7 +53,6 @@ class Placement(Struct, frozen=True):
     targets: tuple[Target, ...]  # One for each shard.
     spares: tuple[Target, ...]
     most_in_zone: int
-    idle: bool = False  # The group has time to make the redundancy itself.
 
 
 class Lease(Struct, frozen=True):
@@ -129,6 +129,18 @@ class PutShard(PathHead, frozen=True):
         """Return the stem of its name: see `shard_name`."""
         blob = stripe_blob(upload, self.first_piece, self.pieces)
         return Stripe(blob, (), (0,) * self.pieces, ()).shard(self.index)
+
+
+class AwaitReady(Call[bool], frozen=True):
+    """Reply once this node is ready for another shard. Without `wait`, say whether it is idle now."""
+
+    role = "tap"
+    wait: bool
+    for_parity: bool = False
+
+    @property
+    def hasty(self) -> bool:
+        return True
 
 
 class PieceCount(Struct, frozen=True):

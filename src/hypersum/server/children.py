@@ -37,6 +37,7 @@ LOCAL = (
     messages.Read,
     messages.HasBlobs,
     messages.PassCarry,
+    uploads.AwaitReady,
     uploads.CountPiece,
     uploads.Protect,
     uploads.EndUpload,

@@ -34,6 +34,7 @@ from hypersum.node.importing import Importer
 from hypersum.node.ingest import Ingest
 from hypersum.node.own_sums import on_add_own
 from hypersum.node.pushing import Pushing
+from hypersum.node.readiness import Readiness
 from hypersum.node.recounting import NodePieces
 from hypersum.node.repair import Repairer
 from hypersum.node.storage import Storage
@@ -139,6 +140,7 @@ class Node:
                 messages.ReadPushed: self.pushing.on_read_pushed,
                 messages.Read: self.storage.on_read,
                 messages.PassCarry: self.ingest.shards.carries.on_pass_carry,
+                uploads.AwaitReady: Readiness(self.counting.load).on_await_ready,
                 uploads.CountPiece: self.ingest.shards.on_count_piece,
                 uploads.Protect: self.ingest.shards.on_protect,
                 uploads.EndUpload: self.ingest.on_end_upload,

@@ -15,7 +15,15 @@ from hypersum.control import coordinator
 from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Refused, Unavailable
 from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.node.storage import receive
-from hypersum.node.transport import PROTOCOL_HEADER, STAYS_POOLED, as_error, keep_alive, peer_route, respond
+from hypersum.node.transport import (
+    PROTOCOL_HEADER,
+    STAYS_POOLED,
+    as_error,
+    keep_alive,
+    keep_buffer_small,
+    peer_route,
+    respond,
+)
 from hypersum.periods import parse_day
 from hypersum.plan import records
 from hypersum.plan.receipt import CAPTURES, Ref, Stored
@@ -75,7 +83,7 @@ class Routes:
         for kind in coordinator.CALLS:
             if kind.__module__ == api.__name__:
                 add("POST", kind.route(), kind.role, partial(self._forward, kind))
-        for kind in uploads.CountPiece, uploads.Protect, uploads.EndUpload:
+        for kind in uploads.AwaitReady, uploads.CountPiece, uploads.Protect, uploads.EndUpload:
             add("POST", kind.route(), "tap", partial(self._peer_call, kind, node.handlers[kind]))
         add("PUT", "/peer/shards/{head}", "node", self._put_shard)
         add("PUT", "/v1/shards/{head}", "tap", self._put_shard)
@@ -220,6 +228,7 @@ class Routes:
         head = uploads.PutShard.parse(request.match_info["head"])
         # The call to count it follows, or the tap's next append.
         request[STAYS_POOLED] = head.index < head.pieces or head.pieces == 1
+        keep_buffer_small(request.transport)
         return await respond(
             request, partial(self._node.ingest.shards.keep, head, request.content.iter_any())
         )

@@ -1,0 +1,40 @@
+"""Tells senders when this node can take another shard, so that shards queue nowhere while others idle.
+
+It is advice. A sender that doesn't ask is served all the same.
+"""
+
+import asyncio
+from collections.abc import Callable
+from time import monotonic
+
+from hypersum.protocol.uploads import AwaitReady
+
+MOST_LOAD = 3  # With 2, cores idled between round trips, and a close took 0.3 s longer.
+HEAD_START_S = 0.04  # For the idle nodes that a sender has asked too.
+CLAIM_S = 0.04  # A sender that was told to go ahead counts as load until its shard should have begun.
+PARITY_BEHIND_S = 1.0  # A file's counting waits for each piece, but for no parity.
+POLL_S = 0.01
+
+
+class Readiness:
+    def __init__(self, load: Callable[[], int]) -> None:
+        self._load = load
+        self._waiting: dict[object, float] = {}  # With each one's place in the queue.
+        self._claimed_until_s = 0.0
+
+    async def on_await_ready(self, call: AwaitReady) -> bool:
+        began_s = monotonic()
+        self._waiting[me := object()] = began_s + PARITY_BEHIND_S * call.for_parity
+        try:
+            while not self._is_ready(me, MOST_LOAD if monotonic() > began_s + HEAD_START_S else 1):
+                if not call.wait:
+                    return False
+                await asyncio.sleep(POLL_S)
+        finally:
+            del self._waiting[me]
+        self._claimed_until_s = monotonic() + CLAIM_S
+        return True
+
+    def _is_ready(self, waiter: object, most_load: int) -> bool:
+        is_first = min(self._waiting, key=self._waiting.__getitem__) is waiter
+        return is_first and monotonic() >= self._claimed_until_s and self._load() < most_load
