@@ -35,14 +35,12 @@ class Joined:
         self._starts = list(accumulate((payload.size for payload in payloads), initial=0))
         self.size = self._starts[-1]
 
-    def read(self, offset: int, size: int) -> bytes:
-        parts = []
-        while size:
+    def read_into(self, offset: int, buffer: memoryview) -> None:
+        while buffer:
             index = bisect_right(self._starts, offset) - 1
-            count = min(size, self._starts[index + 1] - offset)
-            parts.append(self._payloads[index].at(offset - self._starts[index], count))
-            offset, size = offset + count, size - count
-        return b"".join(parts)
+            count = min(len(buffer), self._starts[index + 1] - offset)
+            buffer[:count] = self._payloads[index].at(offset - self._starts[index], count)
+            offset, buffer = offset + count, buffer[count:]
 
 
 @asynccontextmanager
