@@ -36,15 +36,13 @@ class Binding:
                 self._asked.setdefault(target.node, (target, AwaitReady(wait=True, for_parity=for_parity)))
         return list(self._asked.values())
 
-    def on_reply(self, node: str, *, ready: bool) -> float | None:
-        """If that binds a shard, return since when it has waited. A node that has failed is not ready."""
+    def on_reply(self, node: str, *, ready: bool) -> None:
+        """A node that has failed is not ready."""
         del self._asked[node]
         for run, shard in self._seeking:
             if not shard.bound and shard in run.shards:
                 for target in (shard.target, *run.choices(shard)) if ready else ():
                     if target.node == node:
-                        run.bind(shard, target)
-                        return self._since_s[shard]
+                        return run.bind(shard, target)
                 if shard.target.node == node:
                     self._refused.add(shard)
-        return None

@@ -13,7 +13,6 @@ SILENCE_S, MAX_SILENCE_S = 1.25, 15.0  # A node that is at work says so twice a 
 PROMPT_LEASE_S, MAX_STRETCH, FORGET_STRETCH = 0.25, 4.0, 0.9
 IDLE_WEIGHT = 0.2
 IDLE_SHARE = 0.5
-PROMPT_NODE_S = 0.2
 GAP_FACTOR, FORGET_GAP_S = 2.0, 20.0
 
 
@@ -25,7 +24,6 @@ class Link:
     sending: set[object] = field(default_factory=set)  # The uploads that have shards to send.
     via: dict[str, str] = field(default_factory=dict)  # The addresses of the nodes to ask for leases, by id.
     idle_share: float = 0.5  # Of the nodes that were lately asked.
-    node_wait_s: float = 0  # How long a shard has lately waited for a node that was ready.
     heard_s: float = 0  # When any node last sent anything.
     lease_stretch: float = 1  # Of the waits for those. If they are busy, asking others too makes all busier.
     _gap: tuple[float, float] = 0, 0  # The longest recent silence, and when it was.
@@ -49,12 +47,9 @@ class Link:
     def note_node(self, *, idle: bool) -> None:
         self.idle_share += IDLE_WEIGHT * (idle - self.idle_share)
 
-    def note_wait(self, waited_s: float) -> None:
-        self.node_wait_s += IDLE_WEIGHT * (waited_s - self.node_wait_s)
-
     def nodes_have_time(self) -> bool:
-        """A node's parity takes 2.5 times the transfers of the sender's. So a backlog needs idle nodes."""
-        return self.idle_share >= IDLE_SHARE or (len(self.sending) <= 1 and self.node_wait_s < PROMPT_NODE_S)
+        """A node's parity takes 2.5 times the sender's transfers. On busy nodes that lost a second."""
+        return self.idle_share > IDLE_SHARE
 
     def _gap_s(self, now_s: float) -> float:
         gap_s, at_s = self._gap

@@ -27,7 +27,7 @@ from hypersum.protocol.uploads import AwaitReady, CountPiece, EndUpload, OpenUpl
 COUNTS_AHEAD = 4  # Calls that wait for a carry.
 OVERTAKE_EVERY = 16  # Shards. In a crowded cluster many nodes look slow, and more would make it worse.
 PARITY_BYTES_PER_S, PARITY_DELAY_S = 50e6, 0.3  # How long a node takes over a stripe's.
-FIRST_STREAMS = 2
+FIRST_STREAMS = 3
 OPEN_RUNS = 8  # How far sending may run ahead of counting.
 RUNS_AT_ONCE = 4  # In one call for places. A tap's usual file then needs no coordinator until its end.
 IDLE_RENEW_S = 1.5  # While no node is at work on an upload, only this shows that it is under way.
@@ -160,7 +160,9 @@ class Spreading:
             return False
         if not all(piece.kept for piece in run.pieces) or any(s.bound for s in run.shards[len(run.sizes) :]):
             return False
-        left_s = self.progress.bytes_to_send() * (now_s - self._began_s) / self._stored_bytes
+        begun = sum(put.head.size for put in self._sending) / 2
+        rate = (self._stored_bytes + begun) / max(now_s - self._began_s, 1e-3)
+        left_s = (self.progress.bytes_to_send() - begun) / rate
         return not self.progress.all_cut or left_s > PARITY_DELAY_S + sum(run.sizes) / PARITY_BYTES_PER_S
 
     def _is_for_a_node(self, run: Run) -> bool:
@@ -303,8 +305,7 @@ class Spreading:
             self._stored, self._stored_bytes = self._stored + 1, self._stored_bytes + job.head.size
             self._may_overtake = min(2, self._may_overtake + 1 / OVERTAKE_EVERY)
         elif isinstance(job.call, AwaitReady):
-            if (since_s := self._binding.on_reply(job.node, ready=reply)) is not None:
-                self.link.note_wait(now_s - since_s)
+            self._binding.on_reply(job.node, ready=reply)
             if not job.call.wait:
                 self.link.note_node(idle=reply)
         elif isinstance(job.call, CountPiece):

@@ -8,8 +8,6 @@ from math import inf
 from time import monotonic
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from hypersum.control.lasting import Lasting
 from hypersum.control.loads import Loads
 from hypersum.control.speeds import STALLING, slowness
@@ -84,7 +82,7 @@ class Slots:
     def _place_compaction(self, pieces: int, step: int, avoid: Collection[str]) -> Iterator[Placement]:
         for placement in self._place(pieces, step, avoid, self._lasting_load):
             self._lasting.note(placement)
-            yield replace(placement, idle=False)  # Its sender has all the pieces at hand, for the parity.
+            yield placement
 
     def _lasting_load(self, member: Member) -> float:
         return self._lasting.load(member) + (member.id in self._state.quiet)
