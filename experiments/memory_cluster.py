@@ -14,10 +14,11 @@ from hypersum.matrix.tile import block_index
 from hypersum.plan.bands import Band, Shape
 from hypersum.plan.receipt import Ref
 from hypersum.plan.task import Order, Result
-from hypersum.work.adding import Summaries, perform_together
+from hypersum.work.adding import perform_together
 from hypersum.work.band import drive
 from hypersum.work.batching import Batching
 from hypersum.work.round import Contents
+from hypersum.work.summaries import Summaries
 
 
 @dataclass

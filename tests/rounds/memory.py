@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 
 import numpy as np
 
@@ -19,6 +19,7 @@ from hypersum.plan.snapshot import join_pages, with_bands
 from hypersum.work.adding import perform_together
 from hypersum.work.band import drive
 from hypersum.work.batching import Batching
+from hypersum.work.summaries import Summaries
 from tests.matrix.oracle import summed
 
 SHAPE = Shape(tile_cells=4000, fan_in=3)
@@ -49,9 +50,9 @@ class Site:
 class Day:
     """Six workers in two teams, which add cells with a few busy rows to one hour."""
 
-    def __init__(self, seed=0):
+    def __init__(self, seed=0, held_bytes=200_000):
         self.blobs, self.pages, self.truth, self.orders = {}, {}, Counter(), []
-        self.calls = 0
+        self.calls, self.summaries = 0, defaultdict(lambda: Summaries(held_bytes))
         self._random = random.Random(seed)
 
     @property
@@ -82,7 +83,7 @@ class Day:
     def send(self, worker, orders):
         self.orders += orders
         self.calls += 1
-        return perform_together(Site(self.blobs, worker), orders)
+        return perform_together(Site(self.blobs, worker), orders, self.summaries[worker])
 
     def run(self, bands, wrap=lambda band, dispatch: dispatch):
         """Return the inputs that were lost. With none, the day has the bands' result."""

@@ -3,7 +3,7 @@
 import pytest
 
 from hypersum.plan.merging import HARD, PACE, SOFT
-from tests.rounds.memory import SHAPE, Day
+from tests.rounds.memory import SHAPE, Day, Site
 
 
 def test_a_late_file_writes_in_proportion_to_itself_and_shares_the_rest():
@@ -91,4 +91,37 @@ def test_each_worker_adds_a_close_to_the_hour_and_the_day_in_one_call():
     leaves, before = [day.leaf(400, holder=holder) for holder in "abcdef"], day.calls
     day.run(day.plan(leaves))
     assert day.calls - before == 6 + 6  # To gather the leaves, and to add them.
+    day.check()
+
+
+def old_layers_read(day, monkeypatch, packets):
+    """Add to the day, and return how many of its layers that read."""
+    read, original = set(), Site.slice
+    old = {ref for page in day.pages.values() for tile in page.tiles for ref in tile.refs}
+    monkeypatch.setattr(Site, "slice", lambda site, ref, *keys: read.add(ref) or original(site, ref, *keys))
+    day.add(packets, merge=False)
+    day.check()
+    return len(read & old)
+
+
+def test_only_the_tiles_that_gain_cells_are_read(monkeypatch):
+    (day := Day(held_bytes=0)).add(60_000, merge=False)
+    assert old_layers_read(day, monkeypatch, 1) == 2  # One of the hour, and one of the day.
+
+
+@pytest.mark.parametrize("held_bytes", [0, 100_000, 10**7])
+def test_tiles_are_read_again_only_where_a_worker_cannot_hold_their_cells(held_bytes, monkeypatch):
+    (day := Day(held_bytes=held_bytes)).add(60_000, merge=False)
+    day.add(3000, merge=False)
+    layers = sum(len(tile.refs) for page in day.pages.values() for tile in page.tiles)
+    read = old_layers_read(day, monkeypatch, 3000)
+    assert {0: read > 0.8 * layers, 100_000: 0 < read < 0.8 * layers, 10**7: read == 0}[held_bytes]
+
+
+def test_the_hour_and_the_day_store_their_new_cells_once():
+    (day := Day()).add(200_000, merge=False)
+    written = day.add(30_000, merge=False)
+    assert written < 0.6 * sum(
+        tile.size - tile.ref.size for page in day.pages.values() for tile in page.tiles
+    )
     day.check()

@@ -37,7 +37,7 @@ def block_mark(block: Block) -> Mark:
 def tile_weight(tile: TileEntry) -> int:
     if tile.lo[:1] == tile.hi[:1]:
         return tile.cells * _WORDS[tile.lo[0]]
-    return max(tile.cells, min(tile.ref.size // WORD_BYTES, tile.cells * Section.SRC6.words))
+    return max(tile.cells, min(tile.size // WORD_BYTES, tile.cells * Section.SRC6.words))
 
 
 def stored_weight(tile: TileEntry) -> int:

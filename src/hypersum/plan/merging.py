@@ -19,7 +19,7 @@ class Limits(NamedTuple):
 
 
 SOFT = Limits(additions=4, share=0.25)
-HARD = Limits(additions=12, share=8.0)
+HARD = Limits(additions=16, share=32.0)
 # A round may merge this many bytes for each new one. Keeping within SOFT takes about half of it.
 PACE = 12
 

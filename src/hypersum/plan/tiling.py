@@ -11,7 +11,7 @@ from itertools import accumulate, groupby
 from operator import itemgetter
 from typing import NamedTuple
 
-from hypersum.periods import WHOLE_DAY
+from hypersum.periods import HOURS, WHOLE_DAY
 from hypersum.plan.bands import Band, nodes_of
 from hypersum.plan.cuts import (
     READ_SHARE,
@@ -56,6 +56,10 @@ class Tiling:
         parts = max(self._cores, TILES_EACH * len(band.team) * (len(band.team) > 1))
         share = max(band.shape.least_task_weight, self._total // parts)
         self._target = min(band.task_weight, share) if period == WHOLE_DAY else band.task_weight
+        if period == HOURS[-1]:  # The close goes into these tiles, and mustn't find one too full for it.
+            self._target = min(
+                self._target, max(band.shape.least_task_weight // TILES_EACH + 1, self._total // parts)
+            )
         self._is_spread = 2 * self._total >= len(band.team) * self._target
         # A close must spread its work, whatever that does to later rounds.
         self._pins = (band.merge or not band.old[WHOLE_DAY]) and not band.temporary

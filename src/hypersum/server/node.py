@@ -47,9 +47,10 @@ from hypersum.protocol.config import ClusterConfig, host_of
 from hypersum.protocol.jobs import JobRunner
 from hypersum.protocol.tls import Identity
 from hypersum.store.blobs import JOURNAL, Blobs
-from hypersum.work.adding import Summaries, perform_together
+from hypersum.work.adding import perform_together
 from hypersum.work.band import Finished, drive
 from hypersum.work.batching import Batching
+from hypersum.work.summaries import HELD_BYTES, Summaries
 
 log = logging.getLogger(__name__)
 
@@ -114,7 +115,7 @@ class Node:
         self.counting = Counting(self.storage, shape_of(config.settings).sample_stride)
         self.pushing = Pushing(self.storage, shape_of(config.settings))
         self.counting.on_leaves = self.pushing.push
-        self._finished, self._summaries = Finished(), Summaries()
+        self._finished, self._summaries = Finished(), Summaries(HELD_BYTES)
         self.pieces = NodePieces(self.storage, self.captures, self.counting)
         self.ingest = Ingest(self.storage, self.captures, self.counting, self.pieces, config.secret)
         self._usage = Usage()

@@ -11,9 +11,9 @@ from typing import Any
 from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, NotFound, Unavailable
-from hypersum.matrix.add import Tile, add_apart, add_tiles, summarize_sum
+from hypersum.matrix.add import Tile, add_apart, add_tiles
 from hypersum.matrix.block import StoredBlock
-from hypersum.matrix.summary import Summary, merge
+from hypersum.matrix.summary import merge
 from hypersum.matrix.tile import assemble, block_index, interleave
 from hypersum.plan.cuts import Mark, block_mark, thin
 from hypersum.plan.manifest import TileEntry
@@ -23,25 +23,7 @@ from hypersum.plan.schedule import InputLost
 from hypersum.plan.task import OLD, Input, Order, Result, refuse_overlap
 from hypersum.store.blobs import PARTIAL
 from hypersum.work.site import Site, all_of
-
-KNOWN_TILES = 256  # A summary takes up to 40 kB.
-
-
-class Summaries:
-    """Those of the tiles that a worker made last. A scanner's row gains no cells once the scan is over."""
-
-    def __init__(self) -> None:
-        self._known: dict[Ref, tuple[TileEntry, Summary]] = {}  # By base, the oldest first.
-
-    def get(self, tile: TileEntry) -> Summary | None:
-        known, summary = self._known.get(tile.ref, (None, None))
-        return summary if known == tile else None
-
-    def put(self, tile: TileEntry, summary: Summary) -> None:
-        self._known.pop(tile.ref, None)
-        self._known[tile.ref] = tile, summary
-        if len(self._known) > KNOWN_TILES:
-            del self._known[next(iter(self._known))]
+from hypersum.work.summaries import Sum, Summaries
 
 
 async def perform(site: Site, order: Order) -> Result:
@@ -108,9 +90,11 @@ async def _write(site: Site, order: Order, new: Sequence[bytes], known: Summarie
     tiles, marks = await site.compute(add)
     refs = await all_of(site.save(_name(order), tile.data, durable=order.final) for tile in tiles)
     entries = tuple(TileEntry(t.lo, t.hi, ref, t.cells) for t, ref in zip(tiles, refs, strict=True))
+    for old in order.old:
+        known.forget(old)
     for entry, tile in zip(entries, tiles, strict=True):
         if tile.summary:
-            known.put(entry, tile.summary)
+            known.put(entry, Sum(tile.summary))
     return Result(
         tiles=entries,
         summary=merge([tile.summary for tile in tiles if tile.summary]) if order.final else None,
@@ -144,7 +128,7 @@ async def _extend(
             at, step, own = written.popleft()
             results[at] = await _write(site, step, [assemble(own)], known)
 
-    async def summarize() -> list[Summary]:
+    async def summarize() -> list[Sum]:
         """Only one tile is held at a time."""
         return [
             await _summary(site, tile, blocks[run.start : run.stop], known) for tile, run in grown.values()
@@ -152,11 +136,11 @@ async def _extend(
 
     save = _save_together(site, steps[0], blocks, [run for _, run in grown.values() if run])
     work: list[Any] = [save, summarize(), write(), write()]  # One computes while the other stores.
-    refs, summaries, *_ = await all_of(work)
-    for (at, (tile, run)), summary in zip(grown.items(), summaries, strict=True):
+    refs, sums, *_ = await all_of(work)
+    for (at, (tile, run)), total in zip(grown.items(), sums, strict=True):
         additions = (*tile.additions, refs[run]) if run else tile.additions
-        known.put(tile := replace(tile, cells=summary.stored_cells, additions=additions), summary)
-        results[at] = Result((tile,), summary)
+        known.put(tile := replace(tile, cells=total.summary.stored_cells, additions=additions), total)
+        results[at] = Result((tile,), total.summary)
     return [results[at] for at in range(len(steps))]
 
 
@@ -172,12 +156,9 @@ def _within_limits(step: Order, new: Sequence[StoredBlock]) -> Order:
     return replace(step, kept=(kept,) if kept else ())
 
 
-async def _summary(site: Site, tile: TileEntry, new: Sequence[StoredBlock], known: Summaries) -> Summary:
-    """Degrees and top lists don't add, so a tile that gains any cell is read whole."""
-    if not new and (summary := known.get(tile)):
-        return summary
-    layers = [*await _fetch(site, tile.refs, tile.lo, tile.hi), assemble(new)]
-    return await site.compute(partial(summarize_sum, layers, tile.lo, tile.hi))
+async def _summary(site: Site, tile: TileEntry, new: Sequence[StoredBlock], known: Summaries) -> Sum:
+    fetch = partial(_fetch, site, tile.refs, tile.lo, tile.hi)
+    return await known.of(site, tile, assemble(new) if new else b"", fetch)
 
 
 async def _save_together(
