@@ -14,12 +14,11 @@ from hypersum.control.tables import TOKENS
 from hypersum.plan import records
 from hypersum.plan.changes import Changes
 from hypersum.plan.day import Day
-from hypersum.plan.receipt import Receipt, Segment
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store import layout
 from hypersum.store.journal import Batch
 
-ORPHAN_RECEIPTS, ORPHAN_DAYS = "orphan/receipt/", "orphan/day/"
+ORPHANS = "orphan/"  # Before the key of a day's record that lost to another history's.
 OF_DAYS = (layout.DAYS, layout.RECEIPTS, layout.RESENT)
 
 
@@ -27,6 +26,9 @@ OF_DAYS = (layout.DAYS, layout.RECEIPTS, layout.RESENT)
 class History:
     entries: Mapping[str, bytes]
     whole: bool  # No batch is missing between its checkpoint and its end.
+    told: bool = (
+        True  # It has answered somebody since it parted from the first, and so has batches of its own.
+    )
 
 
 def _includes(head: Batch, batch: Batch) -> bool:
@@ -43,7 +45,8 @@ def histories(current: Batch, batches: Sequence[Batch]) -> list[History]:
         if not any(_includes(head, batch) for head in heads):
             heads.append(batch)
     lost = [_replay([batch for batch in batches if _includes(head, batch)]) for head in heads[1:]]
-    return [*lost, History(current.changes.puts, whole=True)]
+    told = any(_includes(current, b) and not any(_includes(head, b) for head in heads[1:]) for b in batches)
+    return [*lost, History(current.changes.puts, whole=True, told=told)]
 
 
 def _replay(batches: Sequence[Batch]) -> History:
@@ -53,12 +56,13 @@ def _replay(batches: Sequence[Batch]) -> History:
     for batch in sorted(batches, key=lambda batch: (batch.through, batch.after)):
         if batch.through > reached:
             whole &= batch.after <= reached
-            state, reached = state.then(batch.changes.puts, batch.changes.deletes), batch.through
+            state, reached = state.then(batch.changes), batch.through
     return History(state.puts, whole)
 
 
 def merge(found: Sequence[History]) -> dict[str, bytes]:
     """The first history has the last word on nodes, taps and settings, and the only one on tokens."""
+    found = [found[0], *(other for other in found[1:] if other.told or not found[0].whole)]
     merged = {
         key: value
         for history in reversed(found)
@@ -80,7 +84,7 @@ def _by_day(entries: Mapping[str, bytes]) -> dict[str, dict[str, bytes]]:
 
 
 def _merge_day(name: str, versions: Sequence[Mapping[str, bytes]]) -> dict[str, bytes]:
-    key, prefix, resent = layout.day_key(name), layout.receipts_prefix(name), layout.resent_prefix(name)
+    key = layout.day_key(name)
     days = [records.decode(entries[key], Day) if key in entries else Day(name) for entries in versions]
     # A history with a gap may have a day without some of its receipts, which then can't be numbered.
     sound = [
@@ -94,28 +98,13 @@ def _merge_day(name: str, versions: Sequence[Mapping[str, bytes]]) -> dict[str, 
         range(len(days)),
         key=lambda at: (days[at].deleted, sound[at], days[at].last_version, days[at].receipts),
     )
-    day, merged = days[best], dict(versions[best])
-    if not sound[best]:
-        day, merged = _start_of(day), {}
+    day, kept = (days[best], versions[best]) if sound[best] else (_start_of(days[best]), {})
     others = {tap for other in days if other.deleted == day.deleted for tap in other.signed_off}
-    signed = others.difference(day.withdrawals).union(day.signed_off)
-    last_version = max(other.last_version for other in days)
-    merged[key] = records.encode(replace(day, last_version=last_version, signed_off=tuple(sorted(signed))))
-    for other, entries in zip(days, versions, strict=True):
-        for value in (
-            value for k, value in entries.items() if k.startswith(prefix) and merged.get(k) != value
-        ):
-            if (receipt := records.decode(value, Receipt)).epoch >= day.deleted:
-                merged[f"{ORPHAN_RECEIPTS}{name}/{receipt.epoch:020}-{receipt.segment.upload}"] = value
-        for value in (
-            value for k, value in entries.items() if k.startswith(resent) and merged.get(k) != value
-        ):
-            if other.deleted == day.deleted:  # It sorts after the receipts, whose bytes it may replace.
-                copy = Receipt(records.decode(value, Segment), day.deleted, 0, (), ())
-                merged[f"{ORPHAN_RECEIPTS}{name}/resent-{copy.segment.upload}"] = records.encode(copy)
-        if other.archived and other.deleted == day.deleted and other.newest not in day.snapshots:
-            merged[f"{ORPHAN_DAYS}{name}/{records.digest(entries[key]).hex()}"] = entries[key]
-    return merged
+    signed = tuple(sorted(others.difference(day.withdrawals).union(day.signed_off)))
+    day = replace(day, last_version=max(other.last_version for other in days), signed_off=signed)
+    losers = ((k, value) for entries in versions for k, value in entries.items() if kept.get(k) != value)
+    orphans = {f"{ORPHANS}{k}/{records.digest(value).hex()}": value for k, value in losers}
+    return {**kept, **orphans, key: records.encode(day)}
 
 
 def _start_of(day: Day) -> Day:

@@ -29,7 +29,7 @@ from hypersum.store import layout
 from hypersum.store.commits import Commits
 from hypersum.store.format1 import OldDay, OldReceipt, old_receipts
 from hypersum.store.index import DayIndex
-from hypersum.store.journal import Journal
+from hypersum.store.journal import UNJOURNALLED, Journal
 from hypersum.work.migrating import Migrated, migrate_day, migrate_matrix
 from hypersum.work.pieces import Pieces
 
@@ -45,6 +45,16 @@ RETRY_S = 1.0
 
 def moved_aside(entries: Mapping[str, bytes]) -> dict[str, bytes]:
     return {OLD + key if key.startswith(MOVED) else key: value for key, value in entries.items()}
+
+
+async def old_catalog(term: Term, backup: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Return what a restore starts from if the disks are of format 1, which had no journal."""
+    disks = OldDisks(term, {})
+    for folder in sorted(await list_folders(term), reverse=True):
+        if any(".noted-" in blob or blob.endswith(".archive") for blob in await disks.folder(folder)):
+            kept = {key: value for key, value in backup.items() if not key.startswith(UNJOURNALLED)}
+            return moved_aside(kept) | {FROM_DISKS: b""}
+    return {}
 
 
 async def move_aside(commits: Commits) -> None:

@@ -7,7 +7,6 @@ No count, version or deletion is decided again.
 
 import asyncio
 import logging
-from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -18,9 +17,8 @@ from msgspec.structs import replace
 
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.listing import list_blobs, list_folders
-from hypersum.control.merging import ORPHAN_DAYS, ORPHAN_RECEIPTS, histories, merge
-from hypersum.control.migration import FROM_DISKS, OLD, moved_aside
-from hypersum.control.old_disks import OldDisks
+from hypersum.control.merging import ORPHANS, histories, merge
+from hypersum.control.migration import OLD, old_catalog
 from hypersum.control.proving import is_tolerated
 from hypersum.control.state import HALTED, INTERIM, LINEAGE, WATERMARK
 from hypersum.control.tables import MEMBERS, TOKENS
@@ -29,18 +27,18 @@ from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailab
 from hypersum.periods import start_s
 from hypersum.plan import records
 from hypersum.plan.day import Day
-from hypersum.plan.receipt import VOID, Receipt, Ref, Segment
+from hypersum.plan.receipt import Receipt, Ref, Segment
 from hypersum.protocol import api
 from hypersum.protocol.messages import Read
 from hypersum.protocol.placement import SPARE_CONTROL_FROM
 from hypersum.protocol.watermark import Watermark
 from hypersum.protocol.witness import Lineage
-from hypersum.store.blobs import JOURNAL
+from hypersum.store import layout
+from hypersum.store.blobs import JOURNAL, epoch_of
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex, read_lists
 from hypersum.store.journal import PENDING, UNJOURNALLED, Batch
-from hypersum.work.comparing import compare
 from hypersum.work.intake import admit
 from hypersum.work.pieces import Pieces
 from hypersum.work.site import all_of
@@ -78,7 +76,7 @@ class Restored(Exception):
         commits.jump_past(self.commit)
         old = await commits.catalog.read("")
         # What only the old catalog has goes in before anything of it is replaced.
-        for key in sorted(self.entries, key=lambda key: not key.startswith((ORPHAN_RECEIPTS, ORPHAN_DAYS))):
+        for key in sorted(self.entries, key=lambda key: not key.startswith(ORPHANS)):
             if old.get(key) != self.entries[key]:
                 commits.stage_encoded({key: self.entries[key]})
         stale = [
@@ -107,15 +105,12 @@ async def plan_restore(term: Term, heartbeats: Heartbeats, call: api.Restore) ->
         current = Batch.of_catalog(entries, entries[LINEAGE])
         found = await asyncio.to_thread(histories, current, batches)
         merged = await asyncio.to_thread(merge, found)
-        if old := not batches and await _has_format_1(term):  # Its backups have no head.
-            kept = {key: value for key, value in call.backup.items() if not key.startswith(UNJOURNALLED)}
-            merged |= moved_aside(kept) | {FROM_DISKS: b""}
+        merged |= (old := {} if batches else await old_catalog(term, call.backup))
         expected = _holders(merged)
         bad = [member for member in expected if member.id not in answered - term.state.unaware]
         last = max(term.state.ahead.values(), key=lambda echo: (echo.journalled, echo.ahead), default=None)
-        folders = await list_folders(term)
         reached = max((batch.through for batch in batches), default=0)
-        gap = not found[0].whole or (not batches and not old and bool(folders))
+        gap = not found[0].whole or (not (batches or old) and bool(await list_folders(term)))
         gap |= reached < (last.journalled if last else 0)
         # Those that were down at the end have only lagged. If a batch of theirs is gone, that is a gap.
         lagged = answered & last.down if last else set()
@@ -152,14 +147,6 @@ def _holders(entries: Mapping[str, bytes]) -> list[api.Member]:
     return members
 
 
-async def _has_format_1(term: Term) -> bool:
-    disks = OldDisks(term, {})
-    for folder in sorted(await list_folders(term), reverse=True):
-        if any(".noted-" in blob or blob.endswith(".archive") for blob in await disks.folder(folder)):
-            return True
-    return False
-
-
 async def _read_journal(term: Term, refs: Sequence[Ref]) -> dict[str, Batch]:
     """A blob that can't be read is left out, and shows as a gap if it mattered."""
     batches, waiting = dict[str, Batch](), iter(refs)
@@ -180,49 +167,35 @@ async def _read_journal(term: Term, refs: Sequence[Ref]) -> dict[str, Batch]:
 
 async def finish_restore(term: Term, index: DayIndex, pieces: Pieces, doubt: Doubt) -> Doubt:
     """Offer the receipts of side histories. Returns the doubt that is left."""
-    catalog, orphans = term.commits.catalog, list[Receipt]()
-    for day in (records.decode(value, Day) for value in (await catalog.read(ORPHAN_DAYS)).values()):
-        with suppress(NotFound, Corrupt, Unavailable):  # The main history has let that snapshot go.
-            for data in await read_lists(day, term.storage.part):
-                orphans += (receipt for receipt in records.each_listed(data) if receipt is not VOID)
-    orphans += (records.decode(value, Receipt) for value in (await catalog.read(ORPHAN_RECEIPTS)).values())
-    orphans = [receipt for receipt in orphans if receipt.segment.days]  # Of format 1, some added nothing.
-    for receipt in await _uncompacted(index, pieces, orphans):
-        if not await _take_in(index, pieces, receipt):
-            log.error("%s (receipt %s) can't be compared or read, and is left out", receipt.name, receipt.id)
-            term.commits.stage({DOUBT: (doubt := Doubt(term.now_s(), term.commits.head.commit))})
+    # In the order of their keys, an append comes after its parent, and a re-send after what it heals.
+    for key, value in sorted((await term.commits.catalog.read(ORPHANS)).items()):
+        for epoch, segment in await _segments_in(term, key.removeprefix(ORPHANS), value):
+            # Some of format 1 added nothing, and so have no day.
+            is_live = any(epoch >= index.day(day).deleted for day in segment.days)
+            if is_live and not await _take_in(index, pieces, segment):
+                log.error("%s can't be compared or read, and is left out", segment.origin)
+                term.commits.stage({DOUBT: (doubt := Doubt(term.now_s(), term.commits.head.commit))})
     for day in list(index.days.values()):
         if day.publication and day.published < day.receipts:
             index.put(day.request(term.now_s()))
-    term.commits.stage({}, [ORPHAN_RECEIPTS, ORPHAN_DAYS])
+    term.commits.stage({}, [ORPHANS])
     return doubt
 
 
-async def _uncompacted(index: DayIndex, pieces: Pieces, orphans: Sequence[Receipt]) -> list[Receipt]:
-    """Leave out the appends that the main history has compacted, whose own bytes and parents are gone."""
-    within = defaultdict[tuple[str, int], list[Segment]](list)
-    for segment in (receipt.segment for receipt in orphans):
-        with suppress(NotFound, Corrupt, Unavailable):
-            ledger = await index.ledger(day := segment.days[0])
-            for at in ledger.relatives(segment):
-                if (run := ledger.receipts[at]).compacts_from and segment.end <= run.segment.end:
-                    within[day, at].append(segment)
-    covered = set[tuple[str, str]]()
-    for (day, at), segments in within.items():
-        if at < index.day(day).expired:
-            # No bytes are left to compare. Whatever a false history took in came later than this run.
-            own = (await index.ledger(day)).receipts[at].segment
-            earlier = (s for s in segments if s.received_s <= own.received_s and own.first <= s.first)
-            covered |= {(day, s.key) for s in earlier if (s.tap, s.name) == (own.tap, own.name)}
-            continue
-        with suppress(Refused, NotFound, Corrupt, Unavailable):
-            facts = await compare(pieces, (await index.ledger(day)).receipts[at].segment, segments)
-            covered |= {(day, s.key) for s, fact in zip(segments, facts, strict=True) if fact.shared == s.end}
-    return [receipt for receipt in orphans if (receipt.segment.days[0], receipt.segment.key) not in covered]
+async def _segments_in(term: Term, key: str, value: bytes) -> list[tuple[int, Segment]]:
+    """Return those that one of a day's records holds or names, each with its epoch."""
+    if key.startswith(layout.RESENT):
+        return [(epoch_of((copy := records.decode(value, Segment)).upload), copy)]
+    if key.startswith(layout.RECEIPTS):
+        return [((receipt := records.decode(value, Receipt)).epoch, receipt.segment)]
+    with suppress(NotFound, Corrupt, Unavailable):  # The main history has let that snapshot go.
+        lists = await read_lists(records.decode(value, Day), term.storage.part)
+        return [(receipt.epoch, receipt.segment) for data in lists for receipt in records.each_listed(data)]
+    return []
 
 
-async def _take_in(index: DayIndex, pieces: Pieces, receipt: Receipt) -> bool:
-    [day] = (segment := receipt.segment).days
+async def _take_in(index: DayIndex, pieces: Pieces, segment: Segment) -> bool:
+    [day] = segment.days
     for _ in range(ORPHAN_TRIES):
         try:
             at = (ledger := await index.ledger(day)).index_of(segment.key)

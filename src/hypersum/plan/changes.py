@@ -1,6 +1,6 @@
 """A run of changes to a map, joined into one that has the same effect."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 from msgspec import Struct
 
@@ -14,7 +14,6 @@ class Changes(Struct, frozen=True):
     def __bool__(self) -> bool:
         return bool(self.puts or self.deletes)
 
-    def then(self, puts: Mapping[str, bytes], deletes: Sequence[str]) -> "Changes":
-        prefixes = tuple(deletes)
-        kept = {key: value for key, value in self.puts.items() if not key.startswith(prefixes)}
-        return Changes(kept | dict(puts), tuple(dict.fromkeys((*self.deletes, *prefixes))))
+    def then(self, later: "Changes") -> "Changes":
+        kept = {key: value for key, value in self.puts.items() if not key.startswith(later.deletes)}
+        return Changes(kept | dict(later.puts), tuple(dict.fromkeys((*self.deletes, *later.deletes))))

@@ -119,16 +119,16 @@ class Ledger:
     def first_new(self, segment: Segment) -> int:
         """Return where the own packets begin of a segment that comes after all these."""
         shared = {fact.other: fact.shared for fact in segment.comparisons}
-        return self._first_new(segment, shared, range(len(self.receipts)))
+        return self._first_new(segment, shared, ())
 
-    def _first_new(self, segment: Segment, shared: Mapping[str, int], counted: Container[int]) -> int:
+    def _first_new(self, segment: Segment, shared: Mapping[str, int], waiting: Container[int]) -> int:
         def ends(facts: Mapping[str, int]) -> list[tuple[str, int, int]]:
             """For each counted one: its key, the packets in common, and its length."""
             found = ((key, packets, self._indexes.get(key)) for key, packets in facts.items())
             return [
                 (key, packets, self.receipts[index].segment.end)
                 for key, packets, index in found
-                if index is not None and index in counted
+                if index is not None and index not in waiting
             ]
 
         def is_continued(key: str, end: int) -> bool:
@@ -151,14 +151,14 @@ class Ledger:
         Those in `last` come last, with the appends that may continue them. Unless it `adds_last`, each of
         these is judged as if the others weren't there. The `owed` are below `start`, and yet to be added.
         """
-        counted, firsts = _Counted(start, owed), dict[int, int]()
+        waiting, firsts = {*owed, *range(start, len(self.receipts))}, dict[int, int]()
         late = self.with_appends(last, cutoff)
         indexes = [index for index in (*owed, *range(start, cutoff)) if self.receipts[index] is not VOID]
         for index in sorted(indexes, key=late.__contains__):
             segment = self.receipts[index].segment
-            firsts[index] = self._first_new(segment, self._shared.get(segment.key, {}), counted)
+            firsts[index] = self._first_new(segment, self._shared.get(segment.key, {}), waiting)
             if adds_last or index not in late:
-                counted.more.add(index)
+                waiting.discard(index)
         return firsts
 
     def with_appends(self, indexes: Collection[int], cutoff: int) -> set[int]:
@@ -181,13 +181,3 @@ class Ledger:
             if span.head != receipt.segment.head
         )
         return tuple(dict.fromkeys(names))[:MAX_OVERLAPS]
-
-
-class _Counted:
-    """The indexes below `start` but for the `owed`, and some more."""
-
-    def __init__(self, start: int, owed: Iterable[int]) -> None:
-        self._start, self._owed, self.more = start, set(owed), set[int]()
-
-    def __contains__(self, index: object) -> bool:
-        return (index in range(self._start) and index not in self._owed) or index in self.more

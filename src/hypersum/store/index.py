@@ -106,12 +106,10 @@ class DayIndex:
 
     def release(self, *, before_s: float) -> None:
         """Let go of the appends that were compacted before a time."""
-        for name, runs in list(self._superseded.items()):
-            if runs[0][0] < before_s:
-                self._superseded[name] = [run for run in runs if run[0] >= before_s]
+        for name, runs in self._superseded.items():
+            while runs and runs[0][0] < before_s:
+                del runs[0]
                 self.edits[name] += 1
-            if not self._superseded[name]:
-                del self._superseded[name]
 
     async def offer(
         self, offer: Offer, check: Callable[[], None] = lambda: None, now_s: float = 0

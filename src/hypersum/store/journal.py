@@ -54,7 +54,7 @@ class Batch(Struct, frozen=True):
     @classmethod
     def of_catalog(cls, entries: Mapping[str, bytes], lineage: bytes) -> "Batch":
         head = decode_head(entries[HEAD])
-        return cls(head.term_id, 0, head.commit, lineage, Changes(_journalled(entries)))
+        return cls(head.term_id, 0, head.commit, lineage, _journalled(entries))
 
 
 class _Pending(Struct, frozen=True):
@@ -63,8 +63,9 @@ class _Pending(Struct, frozen=True):
     deletes: tuple[str, ...] = ()
 
 
-def _journalled(puts: Mapping[str, bytes]) -> dict[str, bytes]:
-    return {key: value for key, value in puts.items() if key != HEAD and not key.startswith(UNJOURNALLED)}
+def _journalled(puts: Mapping[str, bytes], deletes: Sequence[str] = ()) -> Changes:
+    kept = {key: value for key, value in puts.items() if key != HEAD and not key.startswith(UNJOURNALLED)}
+    return Changes(kept, tuple(prefix for prefix in deletes if not prefix.startswith(UNJOURNALLED)))
 
 
 def _blob_key(through: int, kind: str) -> str:
@@ -102,10 +103,7 @@ class Journal:
         return list(self._blobs.values())
 
     def before(self, commit: int, puts: Mapping[str, bytes], deletes: Sequence[str]) -> Mapping[str, bytes]:
-        owed = self._writing.then(self._unwritten.puts, self._unwritten.deletes)
-        owed = owed.then(
-            _journalled(puts), [prefix for prefix in deletes if not prefix.startswith(UNJOURNALLED)]
-        )
+        owed = self._writing.then(self._unwritten).then(_journalled(puts, deletes))
         more, self._unnoted = self._unnoted, {}
         pending = _Pending(self.written, tuple(owed.puts), owed.deletes) if self.written else _Pending()
         if pending != self._noted:
@@ -113,12 +111,8 @@ class Journal:
         return {key: value for key, value in more.items() if not key.startswith(tuple(deletes))}
 
     def after(self, commit: int, puts: Mapping[str, bytes], deletes: Sequence[str]) -> None:
-        puts, deletes = (
-            _journalled(puts),
-            [prefix for prefix in deletes if not prefix.startswith(UNJOURNALLED)],
-        )
-        if puts or deletes:
-            self._unwritten, self._changed = self._unwritten.then(puts, deletes), commit
+        if changes := _journalled(puts, deletes):
+            self._unwritten, self._changed = self._unwritten.then(changes), commit
 
     async def secure(self) -> None:
         """Return once all staged changes are committed and on the nodes."""
@@ -166,8 +160,8 @@ class Journal:
             self._progressed.notify_all()
 
     async def _batch(self, save: Save) -> int:
-        head, more, self._unwritten = self._commits.head, self._unwritten, Changes()
-        self._writing = self._writing.then(more.puts, more.deletes)
+        head = self._commits.head
+        self._writing, self._unwritten = self._writing.then(self._unwritten), Changes()
         batch = Batch(head.term_id, self.written, head.commit, self._lineage, self._writing)
         self._keep(_blob_key(head.commit, "batch"), await save("batch", batch.encode()))
         return head.commit
