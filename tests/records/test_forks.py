@@ -1,12 +1,15 @@
 """Two histories of one catalog are joined, and each capture keeps the bytes that still exist."""
 
 import asyncio
+from collections import Counter
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.control.merging import History, merge
 from hypersum.control.recovery import Doubt, finish_restore
+from hypersum.errors import Unavailable
 from tests.records.model import DAYS
 from tests.records.test_compaction import PACKETS, chain_of
 
@@ -28,10 +31,45 @@ def test_a_capture_that_both_histories_took_keeps_its_whole_copy(sent_before_the
             world.pieces.lost.add(uploads.pop(lost))
             world.catalog.entries |= merge([History(ends[name], True) for name in ("main", "side")])
             await world.take_over()
-            term = SimpleNamespace(commits=world.commits, now_s=lambda: 0)
+            term = SimpleNamespace(
+                commits=world.commits, now_s=lambda: 0, storage=SimpleNamespace(part=world.read)
+            )
             assert await finish_restore(term, world.index, world.pieces, Doubt()) == Doubt()
             [receipt] = (await world.index.ledger(DAYS[0])).receipts
             assert [receipt.segment.upload] == list(uploads.values())
             assert world.index.day(DAYS[0]).packets == 200
+
+    asyncio.run(history())
+
+
+@pytest.mark.parametrize("readable", [False, True])
+def test_the_archived_receipts_of_a_side_history_are_taken_in_or_leave_a_doubt(readable):
+    async def history():
+        async with chain_of() as world:
+            await world.commits.flush()
+            common, ends = dict(world.catalog.entries), {}
+            for name, rounds in ("side", 1), ("main", 2):
+                world.catalog.entries, world.truth, world.cells = dict(common), [set()], [Counter()]
+                await world.take_over()
+                await world.upload(((0, name),) * 200)
+                for _ in range(rounds):
+                    await world.round(0, afresh=True)
+                world.index.put(replace(world.index.day(DAYS[0]), archived=1))
+                await world.commits.flush()
+                ends[name] = dict(world.catalog.entries)
+                if name == "side" and not readable:
+                    world.blobs.clear()
+
+            async def read(part):
+                if part.digest not in world.blobs:
+                    raise Unavailable("no holder answers")
+                return await world.read(part)
+
+            world.catalog.entries |= merge([History(ends[name], True) for name in ("main", "side")])
+            await world.take_over()
+            term = SimpleNamespace(commits=world.commits, now_s=lambda: 1, storage=SimpleNamespace(part=read))
+            doubt = await finish_restore(term, world.index, world.pieces, Doubt())
+            day = world.index.day(DAYS[0])
+            assert (day.packets, doubt.covers(day)) == ((400, False) if readable else (200, True))
 
     asyncio.run(history())

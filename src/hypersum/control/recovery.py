@@ -167,14 +167,17 @@ async def _read_journal(term: Term, refs: Sequence[Ref]) -> dict[str, Batch]:
 
 async def finish_restore(term: Term, index: DayIndex, pieces: Pieces, doubt: Doubt) -> Doubt:
     """Offer the receipts of side histories. Returns the doubt that is left."""
+    left_out = []
     # In the order of their keys, an append comes after its parent, and a re-send after what it heals.
     for key, value in sorted((await term.commits.catalog.read(ORPHANS)).items()):
-        for epoch, segment in await _segments_in(term, key.removeprefix(ORPHANS), value):
-            # Some of format 1 added nothing, and so have no day.
-            is_live = any(epoch >= index.day(day).deleted for day in segment.days)
-            if is_live and not await _take_in(index, pieces, segment):
-                log.error("%s can't be compared or read, and is left out", segment.origin)
-                term.commits.stage({DOUBT: (doubt := Doubt(term.now_s(), term.commits.head.commit))})
+        try:
+            segments = await _segments_in(term, index, key.removeprefix(ORPHANS), value)
+            left_out += [one.origin for one in segments if not await _take_in(index, pieces, one)]
+        except (NotFound, Corrupt, Unavailable):
+            left_out.append(f"the receipts of {key.split('/')[2]}")
+    if left_out:
+        log.error("%d can't be compared or read, and are left out, such as %s", len(left_out), left_out[0])
+        term.commits.stage({DOUBT: (doubt := Doubt(term.now_s(), term.commits.head.commit))})
     for day in list(index.days.values()):
         if day.publication and day.published < day.receipts:
             index.put(day.request(term.now_s()))
@@ -182,16 +185,19 @@ async def finish_restore(term: Term, index: DayIndex, pieces: Pieces, doubt: Dou
     return doubt
 
 
-async def _segments_in(term: Term, key: str, value: bytes) -> list[tuple[int, Segment]]:
-    """Return those that one of a day's records holds or names, each with its epoch."""
+async def _segments_in(term: Term, index: DayIndex, key: str, value: bytes) -> list[Segment]:
+    """Return those that one of a day's records holds or names, unless the day has been deleted since."""
+    deleted, receipts = index.day(key.split("/")[1]).deleted, list[Receipt]()
     if key.startswith(layout.RESENT):
-        return [(epoch_of((copy := records.decode(value, Segment)).upload), copy)]
+        return [copy] if epoch_of((copy := records.decode(value, Segment)).upload) >= deleted else []
     if key.startswith(layout.RECEIPTS):
-        return [((receipt := records.decode(value, Receipt)).epoch, receipt.segment)]
-    with suppress(NotFound, Corrupt, Unavailable):  # The main history has let that snapshot go.
-        lists = await read_lists(records.decode(value, Day), term.storage.part)
-        return [(receipt.epoch, receipt.segment) for data in lists for receipt in records.each_listed(data)]
-    return []
+        receipts.append(records.decode(value, Receipt))
+    elif (day := records.decode(value, Day)).deleted == deleted:
+        receipts += (
+            r for data in await read_lists(day, term.storage.part) for r in records.each_listed(data)
+        )
+    # Void receipts have no day, nor have those of format 1 that added nothing.
+    return [receipt.segment for receipt in receipts if receipt.epoch >= deleted and receipt.segment.days]
 
 
 async def _take_in(index: DayIndex, pieces: Pieces, segment: Segment) -> bool:
