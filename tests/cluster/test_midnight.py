@@ -69,3 +69,18 @@ def test_stray_days_are_deleted_by_range_and_the_real_day_keeps_its_capture(star
         wait_for(lambda: not list(cluster.directory.glob("nodes/*/blobs/19*/*")), "the stray days' blobs go")
         assert client.rebuild(FIRST).packets == 800
     assert "800 packets" in run("packets", FIRST, "--out", tmp_path / "all.pcapng", *store).err
+
+
+def test_two_thousand_stray_days_do_not_stand_before_a_real_one(start_cluster):
+    cluster = start_cluster(3)
+    with connect(cluster) as client:
+        for number in range(5):
+            client.upload(
+                "tap", str(number), bulk((400 * number + np.arange(400)) * 86400, np.zeros(400, int))
+            )
+        client.upload("tap", "real", capture(0, 100))
+        wait_for(lambda: client.call(api.GetDay(FIRST)).included, "the real day's snapshot")
+        status = client.call(api.GetStatus())
+        assert (status.term, len(status.days)) == (1, 2001)
+        assert sum(day.included for day in status.days) < 2001, "it went before some that came earlier"
+        assert client.manifest(FIRST, so_far=True).cutoff == 1
