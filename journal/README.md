@@ -50,6 +50,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [merge-growth](merge-growth.md) | Every level of a round is cut into key ranges, so the largest task stays under 100 MB where one tree's reaches 4.4 GB |
 | [node-cores](node-cores.md) | A node forks a process for each core, which made uploads to an 8-core node 2.5 times as fast |
 | [node-memory](node-memory.md) | Large replies are sent from files, so 500 readers no longer take a node past its limit of memory |
+| [old-disks](old-disks.md) | Labels are saved at each heartbeat with the nodes that are down, so a restore tells a lagging disk from an old one. A small cluster's restart waits for all its control nodes |
 | [one-key-space](one-key-space.md) | Both orientations and all address families share one key space, so there is one kind of task and a small period is one file |
 | [pieces](pieces.md) | The sender cuts a file into pieces and runs the upload itself, so no one node limits a file's speed or costs all of it by failing |
 | [placement-groups](placement-groups.md) | Records name slots of stored groups, and one loop moves data. No one clock, settings file or disk can now cause a deletion |

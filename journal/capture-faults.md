@@ -63,3 +63,24 @@ with a dictionary of lengths and EtherTypes. They are not guided by coverage.
 
 Neither sanitizer ever reported. The faults that could have given wrong counts were all found by tests that knew the right answer, which
 this fuzzer doesn't.
+
+## A cut record that another capture exactly fills
+
+If a restarted writer's header and first records exactly fill the record that was cut, the file is valid, and those records were lost without a word. The same bytes could be a packet that carries a capture.
+But such a packet is later than the packets in it. So the file is refused if the inner records are at least 10 ms later than the outer one, and no later than the next.
+
+Refusing on the inner header alone would let anybody on the link have a tap's files refused, with one packet. They now need 10 ms of silence on the link after it.
+For the same reason a file's last record is never refused: nothing after it bounds the time. The walk looks inside a record only before such a pause, and at the end of a chunk.
+
+## zstd with no checksum
+
+`python -m experiments.zstd_damage LOG COUNT` flips one bit of a frame, and decodes it in five pieces, with `zstd -d`, and with the library's call for a whole frame.
+
+| Window | Files | Wrong bytes from all three | Refused by all three | Passed in pieces, and refused by `zstd -d` | Refused in pieces, and passed by `zstd -d` |
+| --- | --- | --- | --- | --- | --- |
+| 1 KiB | 3,000 | 2,595 | 373 | 24 | 5 |
+| 16 KiB | 3,000 | 2,635 | 351 | 0 | 14 |
+| 128 KiB | 2,000 | 1,694 | 299 | 0 | 7 |
+| 512 KiB | 1,000 | 774 | 223 | 0 | 3 |
+
+The format can't show most damage to any decoder, and decoders differ on up to 1% of it. Counting such frames in one pass would slow every sound file, and catch next to nothing more.

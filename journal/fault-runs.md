@@ -376,8 +376,10 @@ After da86b75, `etcd/member.py` got a fix for members that join together, which 
 | da86b75 | `beyond`, seed 2 | 3 | 1,055, 405, 38 | 6.8 s, 10.5 s | Passed |
 | da86b75 | `catalog`, seed 2 | 5 | 656, 605, 43 | 2.9 s, 3.3 s | Passed |
 | da86b75 | `mixed`, seed 6 | 23 | 1,414, 632, 75 | 10.9 s, 15.6 s | **Failed**: shared packets went to the wrong tap. 94ef633 fixes it |
-| da86b75 | `lagging`, seed 2 | 8 | 236, 85, 19 | 5.0 s, and then none | **Failed**: a restore refused, and the run was cut off after nine minutes. Not fixed |
+| da86b75 | `lagging`, seed 2 | 8 | 236, 85, 19 | 5.0 s, and then none | **Failed**: a restore refused, and the run was cut off after nine minutes. [Fixed since](old-disks.md) |
 | 94ef633 | `mixed`, seed 6 | 23 | 1,519, 717, 80 | 9.1 s, 34.0 s | Passed. The failure depends on timing, so its direct test is the better evidence |
+| 5baf634 | `lagging`, seed 2 | | | | **Failed** in the same way, and was cut off after seven minutes |
+| cf0a208 | `lagging`, seed 2 | 8 | 432, 390, 29 | 10.0 s, 11.5 s | Passed |
 
 No run gave a wrong cell.
 

@@ -31,12 +31,12 @@ added nothing would have crashed a restore. An upload could name one slot twice.
 For the absent node we weighed going on against waiting. Going on keeps the cluster's stop short, but the janitor deletes the old blobs as soon as their node is back.
 Waiting happens only after a third loss, and an empty folder under the node's id ends it.
 
+A tap with its ticket could put other bytes under one of its shards' names on another node, which an audit then took for a copy. Audits could have read every blob's checksum, at a seek for each.
+A shard's name now ends in its checksum, so other bytes get another name.
+
 ## Left as they are
 
-- A tap that still has its ticket can put other bytes under one of its own shards' names, on another node or in a race with the first. Reads check the receipt's
-  checksum, so no count is wrong. But audits check only a blob's own trailer, so that capture can have less redundancy than they report. Repairs would have to carry checksums.
 - Carries that are made again aren't stored. After a change of the counting rule, each piece walks all the pieces before it, so a file of n pieces costs about n/2 times as much.
-- If a day of format 1 has lost its archive, the files acknowledged after its last snapshot are dropped with a warning. Nothing can say which of their packets are new.
 - A re-send of a lost capture of format 1 that is already published is acknowledged as a duplicate, and doesn't replace it.
 
 ## Structure

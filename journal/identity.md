@@ -83,7 +83,7 @@ A piece is walked to its end before any key is sorted, with at most 64 MiB of ke
 
 Trying every cut for the last case found one that causes no jump: the new file's 24-byte header exactly fills the cut record, and gave the
 address 212.195.178.161. No address is read from such a header now, and that packet counts as `truncated`. A cut record that is exactly
-filled by a header and whole records still hides those records.
+filled by a header and whole records is [told by their times](capture-faults.md#a-cut-record-that-another-capture-exactly-fills).
 
 A first piece whose packets have no timestamp yet can't give them an hour. Carrying their keys would make the carry unbounded, so that file is
 counted as one piece.
