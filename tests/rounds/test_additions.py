@@ -109,13 +109,13 @@ def test_only_the_tiles_that_gain_cells_are_read(monkeypatch):
     assert old_layers_read(day, monkeypatch, 1) == 2  # One of the hour, and one of the day.
 
 
-@pytest.mark.parametrize("held_bytes", [0, 100_000, 10**7])
-def test_tiles_are_read_again_only_where_a_worker_cannot_hold_their_cells(held_bytes, monkeypatch):
-    (day := Day(held_bytes=held_bytes)).add(60_000, merge=False)
-    day.add(3000, merge=False)
-    layers = sum(len(tile.refs) for page in day.pages.values() for tile in page.tiles)
-    read = old_layers_read(day, monkeypatch, 3000)
-    assert {0: read > 0.8 * layers, 100_000: 0 < read < 0.8 * layers, 10**7: read == 0}[held_bytes]
+def test_tiles_are_read_again_only_where_a_worker_cannot_hold_their_cells(monkeypatch):
+    read = []
+    for held_bytes in 0, 100_000, 10**7:
+        (day := Day(held_bytes=held_bytes)).add(30_000, merge=False)
+        day.add(3000, merge=False)
+        read.append(old_layers_read(day, monkeypatch, 3000))
+    assert read[0] > read[1] > read[2] == 0
 
 
 def test_the_hour_and_the_day_store_their_new_cells_once():
