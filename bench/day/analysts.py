@@ -126,7 +126,7 @@ def _commands(traffic: Traffic, listed: str) -> dict[str, tuple[list[str], Calla
     }
 
 
-def run_commands(machine: Machine, timeout_s: float) -> Iterator[reports.Asked]:
+def run_commands(machine: Machine, timeout_s: float) -> Iterator[reports.Asked | reports.Failed]:
     traffic, listed = machine.job.traffic, machine.folder / "listed.txt"
     listed.write_text("".join(f"{IPv4Address(int(host))}\n" for host in _listed(traffic)))
     for name, (words, brief) in _commands(traffic, f"@{listed}").items():
@@ -137,7 +137,7 @@ def run_commands(machine: Machine, timeout_s: float) -> Iterator[reports.Asked]:
         try:
             output = subprocess.check_output(command + ["--json"] * (name != "export"), timeout=timeout_s)
         except subprocess.SubprocessError as error:
-            yield reports.Asked(name, time.time() - started_s, str(error))
+            yield reports.Failed(machine.index, f"{name}: {error}")
             continue
         seconds = time.time() - started_s
         found = csv.DictReader(output.decode().splitlines()) if name == "export" else json.loads(output)
