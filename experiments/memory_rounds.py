@@ -19,7 +19,7 @@ from hypersum.generate.records import Compression, stream
 from hypersum.generate.traffic import File, Traffic
 from hypersum.matrix.cells import reuse_memory
 from hypersum.matrix.tile import block_index, slice_tile
-from hypersum.plan.bands import Band, Shape, Worker, edges_of, plan_bands
+from hypersum.plan.bands import Band, Shape, Worker, plan_bands
 from hypersum.plan.manifest import Page, Part
 from hypersum.plan.receipt import LeafEntry, Ref
 from hypersum.plan.snapshot import BandResult, check, join_pages, with_bands
@@ -125,7 +125,7 @@ async def add_files(
         day="day", round_id="1", old=base.pages, leaves=leaves, workers=workers, shape=shape, merge=merge
     )
     pages = join_pages(part for result in await all_of(map(lead, bands)) for part in result.pages.items())
-    pages = with_bands(pages, base.pages, edges_of(bands))
+    pages = with_bands(pages, tuple(band.lo for band in bands))
     check("day", pages := {**base.pages, **pages}, new, base.pages)
     return Contents(len(receipts), pages)
 

@@ -9,10 +9,11 @@ from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.summary import merge as merge_summaries
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import bands
-from hypersum.plan.bands import Shape, Worker, edges_of, plan_bands
+from hypersum.plan.bands import Shape, Worker, plan_bands
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import LeafEntry, Ref
 from hypersum.plan.task import Result
+from hypersum.plan.tiling import Tiling
 from hypersum.plan.tree import levels
 
 
@@ -59,27 +60,33 @@ def test_tiles_stay_with_their_team_while_the_bands_are_near_even(merge):
     assert [len(band.team) for band in planned] == [5, 7, 8]
 
 
-def test_a_burst_in_a_few_keys_gets_bands_for_one_round():
+def test_other_teams_make_the_tiles_of_a_burst_and_the_bands_stay():
     planned = _bands_after(20_000_000)
-    assert edges_of(planned).temporary
-    assert [len(band.samples) for band in planned] == pytest.approx([640 / 3] * 3, abs=1)
+    assert _stay_home(planned)
+    assert [len(band.helpers) for band in planned] == [16, 0, 0]
+    helpers = {worker.id for worker in planned[0].helpers}
+    assert {cut.near[0] for cut in _day_cuts(planned[0]) if not cut.kept} == helpers
+
+
+def _day_cuts(band):
+    marks = [(key, band.shape.sample_stride) for key, _ in band.samples]
+    return Tiling(band, WHOLE_DAY, marks).cuts()
 
 
 def test_only_a_background_round_moves_the_bands_for_good_and_then_their_tiles():
     assert _stay_home(_bands_after(1_000_000, made=(48, 24, 24)))
     planned = _bands_after(1_000_000, made=(48, 24, 24), merge=True)
-    assert not edges_of(planned).temporary
     assert [len(band.old[WHOLE_DAY]) for band in planned] == pytest.approx([32] * 3, abs=1)
     moved = [task for task in _last_level(planned[1]) if task.period == WHOLE_DAY and not task.kept]
     assert {task.near[0] for task in moved} <= set(planned[1].seats)
     assert any(task.old[0].ref.holders[0] in planned[0].seats for task in moved)
 
 
-def test_a_tile_that_changes_band_is_kept_and_added_to_on_its_own_node():
-    planned = _bands_after(20_000_000)
+def test_a_tile_that_changes_band_is_added_to_on_its_own_node_until_it_is_moved():
+    planned = _bands_after(1_000_000, made=(48, 24, 24), merge=True)
     tasks = [task for band in planned for task in _last_level(band) if task.kept]
     assert [task.near for task in tasks] == [task.old[0].ref.holders for task in tasks]
-    assert sum(len(task.old) for task in tasks) == 95  # All but the swamped one.
+    assert any(task.near[0] not in band.seats for band in planned for task in _last_level(band))
 
 
 def _last_level(band):

@@ -12,7 +12,7 @@ from hypersum.matrix.keys import Section
 from hypersum.matrix.summarize import summarize
 from hypersum.matrix.tile import encode, slice_tile
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan.bands import Shape, Worker, edges_of, plan_bands
+from hypersum.plan.bands import Shape, Worker, plan_bands
 from hypersum.plan.merging import HARD
 from hypersum.plan.receipt import LeafEntry, Ref
 from hypersum.plan.snapshot import join_pages, with_bands
@@ -96,7 +96,7 @@ class Day:
         results = asyncio.run(drive_all())
         if not (lost := {result.lost for result in results if result.lost}):
             pages = join_pages(part for result in results for part in result.pages.items())
-            self.pages = with_bands(pages, self.pages, edges_of(bands))
+            self.pages = with_bands(pages, tuple(band.lo for band in bands))
         return lost
 
     def add(self, packets, *, merge, row=None):

@@ -43,7 +43,7 @@ def test_a_scanner_in_a_close_rewrites_only_the_tile_that_it_lands_in():
     (day := Day()).add(60_000, merge=False)
     before = {tile.ref for tile in day.tiles}
     day.add(30_000, merge=False, row=3000)
-    assert len(before - {tile.ref for tile in day.tiles}) <= 2  # The other lies across a new band's edge.
+    assert len(before - {tile.ref for tile in day.tiles}) == 1
     day.check()
 
 

@@ -19,7 +19,7 @@ from hypersum.matrix.keys import LAST
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
 from hypersum.plan.cuts import overlapping, tile_weight
-from hypersum.plan.edges import Edges, choose_edges
+from hypersum.plan.edges import choose_helpers, choose_starts
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import LeafEntry, Ref
 
@@ -73,16 +73,16 @@ class Band(Struct, frozen=True, dict=True):
     alone: bool  # No other band reads these leaves.
     seats: tuple[str, ...]  # The whole team, with those who take no work.
     origins: bytes  # For each leaf, how far round the cluster it lies, in 256ths.
-    guests: tuple[Worker, ...] = ()  # Outside the team. They only add to old tiles that they hold.
+    guests: tuple[Worker, ...] = ()  # Outside the team. They only take tasks that are near them.
     homes: dict[str, str] = {}  # The node of each holder of an old tile, where their names differ.
     resumes: tuple[str, ...] = ()  # Failed rounds whose blobs are still spared, so their results may be used.
     merge: bool = False  # Nobody waits for this round, so it may merge old additions.
-    temporary: bool = False  # As in `Edges`.
+    helpers: tuple[Worker, ...] = ()  # Guests that make the new tiles of a burst, such as a late scanner.
 
     @property
     def settled(self) -> bool:
-        """Whether later rounds will have this band and team, so that tiles should lie with them."""
-        return not self.temporary and self.seats == tuple(worker.id for worker in self.team)
+        """Whether later rounds will have this team, so that tiles should lie with it."""
+        return self.seats == tuple(worker.id for worker in self.team)
 
     @cached_property
     def leaves(self) -> list[LeafEntry]:
@@ -118,10 +118,6 @@ def shares_of(
     return list(zip(starts, [*starts[1:], LAST], teams, strict=True))
 
 
-def edges_of(bands: Sequence[Band]) -> Edges:
-    return Edges(tuple(band.lo for band in bands), any(band.temporary for band in bands))
-
-
 def origin_of(position: int, workers: int) -> int:
     return (256 * position + 128) // workers
 
@@ -142,12 +138,12 @@ def plan_bands(
     homes: Mapping[str, str] = NO_HOMES,
     merge: bool = False,
     resumes: Sequence[str] = (),
-    edges: Edges | None = None,
+    starts: tuple[bytes, ...] = (),
 ) -> list[Band]:
     """Plan adding `leaves` to the `old` pages. `workers` come in the order that copies are placed in.
 
     `homes` gives the node for each holder that a `Ref` names. It only guides where tasks run.
-    A round that `resumes` others is given their `edges`, or none of their results would fit.
+    A round that `resumes` others is given the `starts` of their bands, or none of their results would fit.
     """
     if not leaves:
         return []
@@ -163,13 +159,13 @@ def plan_bands(
 
     size, kept = team_size(len(workers), shape.fan_in), old[WHOLE_DAY].bands if WHOLE_DAY in old else ()
     most, least_weight = -(-len(workers) // size), size * shape.least_task_weight
-    starts, temporary = edges or choose_edges(
-        kept if len(kept) <= most + most // 4 else (),
-        tiles[WHOLE_DAY],
-        [(key, stride) for key in keys],
-        count=max(1, min(most, total // least_weight)),
-        spare_weight=least_weight,
-        may_move=merge,
+    new, count = [(key, stride) for key in keys], max(1, min(most, total // least_weight))
+    kept = kept if len(kept) <= most + most // 4 else ()
+    starts = starts or choose_starts(kept, tiles[WHOLE_DAY], new, count, may_move=merge)
+    shares = shares_of(starts, workers, shape.fan_in)
+    teams = [[worker for worker in seats if worker.cores] for *_, seats in shares]
+    helpers: Sequence[tuple[Worker, ...]] = (
+        [()] * len(starts) if merge else choose_helpers(starts, teams, new, least_weight)
     )
     # Tasks are small enough to keep every core busy.
     fair_share = total // (2 * sum(worker.cores for worker in workers))
@@ -190,12 +186,11 @@ def plan_bands(
     able = [worker for worker in workers if worker.cores]
 
     def band(number: int, lo: bytes, hi: bytes, seats: Team) -> Band:
-        team = [worker for worker in seats if worker.cores] or shares_of(starts, able, shape.fan_in)[number][
-            2
-        ]
+        team = teams[number] or shares_of(starts, able, shape.fan_in)[number][2]
         own = {period: tuple(overlapping(run, lo, hi)) for period, run in tiles.items()}
         holders = {holder for run in own.values() for tile in run for holder in tile.ref.holders}
-        others = {homes.get(holder, holder) for holder in holders} - {worker.id for worker in team}
+        others = {homes.get(holder, holder) for holder in holders} | {worker.id for worker in helpers[number]}
+        others -= {worker.id for worker in team}
         guests = (workers[at] for at in sorted(position[node] for node in others if node in position))
         return Band(
             day=day,
@@ -215,7 +210,7 @@ def plan_bands(
             homes={holder: homes[holder] for holder in holders if holder in homes},
             merge=merge,
             resumes=tuple(resumes),
-            temporary=temporary,
+            helpers=helpers[number],
         )
 
-    return [band(number, *share) for number, share in enumerate(shares_of(starts, workers, shape.fan_in))]
+    return [band(number, *share) for number, share in enumerate(shares)]

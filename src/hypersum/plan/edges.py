@@ -1,56 +1,33 @@
-"""Where a round's bands begin.
+"""Where a round's bands begin, and who helps a band that gets a burst.
 
 Tiles are added to where they lie, so a day keeps its bands from round to round, and only a round that may
-also move tiles changes them for good. A burst in a few keys gets bands of its own for one round.
-journal/band-weights.md has the figures.
+also move tiles changes them. journal/band-weights.md has the figures.
 """
 
 from collections.abc import Sequence
-from itertools import pairwise
-from typing import NamedTuple
+from itertools import chain, cycle, islice, pairwise
+from typing import TypeVar
 
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.plan.cuts import Mark, marks_within, overlapping, split, stored_weight, tile_weight, weight
 from hypersum.plan.manifest import TileEntry
 
+T = TypeVar("T")
 MAX_KEPT_SHARE = 1.25  # Of the mean. Moving the edges costs about one more writing of the day.
-# New edges waste the slices that were pushed, and have most workers fetch from another team.
-MAX_NEW_SHARE = 1.5
+BURST_SHARE = 1.5  # Of the mean band's new cells.
+MAX_HELPING_TEAMS = 4  # Helpers keep the tiles that they make, so the band's lead calls them in every round.
 
 
-class Edges(NamedTuple):
-    starts: tuple[bytes, ...]
-    temporary: bool = False  # The next round goes back to the bands of the last.
-
-
-def choose_edges(
-    kept: tuple[bytes, ...],
-    tiles: Sequence[TileEntry],
-    new: Sequence[Mark],
-    *,
-    count: int,
-    spare_weight: int,
-    may_move: bool,
-) -> Edges:
-    """Return about `count` bands, given the day's last ones and its tiles.
-
-    A band may have `spare_weight` too much of the `new` cells, since so few are quickly added.
-    """
-    starts = kept
-    if may_move or 2 * len(kept) <= count:
-        marks = sorted([*new, *((tile.lo, stored_weight(tile)) for tile in tiles)])
-        if not kept or _heaviest(kept, marks) > MAX_KEPT_SHARE * weight(marks) / count:
-            fresh = _cut(tiles, marks, new, count)
-            # Large tiles may allow no better.
-            starts = fresh if not kept or _heaviest(fresh, marks) < _heaviest(kept, marks) / 1.1 else kept
-    if starts == kept and _heaviest(starts, new) > MAX_NEW_SHARE * weight(new) / count + spare_weight:
-        return Edges(_cut(tiles, new, new, count), temporary=True)
-    return Edges(starts)
-
-
-def _cut(
-    tiles: Sequence[TileEntry], marks: Sequence[Mark], new: Sequence[Mark], count: int
+def choose_starts(
+    kept: tuple[bytes, ...], tiles: Sequence[TileEntry], new: Sequence[Mark], count: int, *, may_move: bool
 ) -> tuple[bytes, ...]:
+    """Return about `count` bands, given the day's last ones, its tiles and the new cells."""
+    if not may_move and 2 * len(kept) > count:
+        return kept
+    marks = sorted([*new, *((tile.lo, stored_weight(tile)) for tile in tiles)])
+    if kept and max(_weights(kept, marks)) <= MAX_KEPT_SHARE * weight(marks) / count:
+        return kept
+
     def at_an_edge(cut: bytes) -> bytes:
         """A tile that lies across a cut is written again, which is only worth it if it gains much."""
         for tile in overlapping(tiles, cut, cut):
@@ -58,8 +35,27 @@ def _cut(
                 return tile.lo
         return cut
 
-    return tuple(sorted({at_an_edge(lo) for lo, _, _ in split(FIRST, LAST, marks, count)}))
+    fresh = tuple(sorted({at_an_edge(lo) for lo, _, _ in split(FIRST, LAST, marks, count)}))
+    # Large tiles may allow no better.
+    return kept if kept and max(_weights(kept, marks)) < 1.1 * max(_weights(fresh, marks)) else fresh
 
 
-def _heaviest(starts: Sequence[bytes], marks: Sequence[Mark]) -> int:
-    return max(weight(marks_within(marks, lo, hi)) for lo, hi in pairwise([*starts, LAST]))
+def choose_helpers(
+    starts: Sequence[bytes], teams: Sequence[Sequence[T]], new: Sequence[Mark], spare_weight: int
+) -> list[tuple[T, ...]]:
+    """Return who helps each band with its new tiles. Up to `spare_weight` too much is quickly added alone."""
+    weights, mean = _weights(starts, new), weight(new) / len(starts)
+    light = sorted((at for at, own in enumerate(weights) if own <= mean), key=weights.__getitem__)
+    idle = list(chain.from_iterable(teams[at] for at in light))
+    turns = cycle(idle)
+
+    def helpers(team: Sequence[T], own: int) -> tuple[T, ...]:
+        if own <= BURST_SHARE * mean + spare_weight:
+            return ()
+        return tuple(islice(turns, min(len(idle), len(team) * min(MAX_HELPING_TEAMS, int(2 * own / mean)))))
+
+    return list(map(helpers, teams, weights))
+
+
+def _weights(starts: Sequence[bytes], marks: Sequence[Mark]) -> list[int]:
+    return [weight(marks_within(marks, lo, hi)) for lo, hi in pairwise([*starts, LAST])]

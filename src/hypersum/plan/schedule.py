@@ -21,6 +21,7 @@ PINNED_SHARE = 0.5  # Of those places. A worker's pinned tasks are neighbours, a
 SLOW_S = 0.7  # No attempt is slow before this,
 SLOW_FACTOR = 3  # nor before this many times the median of its level,
 SLOW_S_EACH = 6e-7  # nor before this for each unit of its weight, unless its worker is down.
+PATIENCE = 5  # Times as long, for a pinned task. What another worker makes of it slows every later round.
 MAX_ATTEMPTS_AT_ONCE = 3
 MAX_FAILURES = 8
 LONG_QUEUE = 6  # A task this far back is done sooner elsewhere, though its old tile must then travel.
@@ -45,8 +46,11 @@ class Attempt:
 
 
 class Schedule:
-    def __init__(self, team: Sequence[Worker], guests: Sequence[Worker] = ()) -> None:
-        """Guests only add to the old tiles that they hold."""
+    def __init__(
+        self, team: Sequence[Worker], guests: Sequence[Worker] = (), *, patient: bool = False
+    ) -> None:
+        """Guests only take tasks that are near them. A round that nobody awaits can be `patient`."""
+        self._patience = PATIENCE if patient else 1
         self.results: dict[int, Result] = {}
         self.tasks: dict[int, Task] = {}
         self._team = [worker.id for worker in team]
@@ -150,7 +154,7 @@ class Schedule:
         min((self._queues[worker] for worker in self._team), key=len).appendleft(task)
 
     def _may(self, worker: str, task: Task) -> bool:
-        return worker in self._team or (worker in self._guests and bool(task.old) and worker in task.near)
+        return worker in self._team or (worker in self._guests and worker in task.near)
 
     def _is_ready(self, task: Task) -> bool:
         return all(task_id in self.results for task_id, _ in task.computed)
@@ -174,10 +178,14 @@ class Schedule:
             waited_s = now_s - self._progressed_s.get(owner, 0)
             for task in list(reversed(queue)):
                 if task.pinned and owner not in self._down:
-                    stuck = waited_s > self._limit_s(task.level) * (1 if worker in task.near else 2)
+                    stuck = waited_s > self._limit_s(task.level) * self._patience * (
+                        1 if worker in task.near else 2
+                    )
                 else:
                     stuck = waited_s > SLOW_S
-                stuck |= len(queue) > LONG_QUEUE and not task.kept
+                stuck |= (
+                    len(queue) > LONG_QUEUE and not task.kept and not (task.pinned and self._patience > 1)
+                )
                 near = worker in task.near and (stuck or not task.pinned or owner != task.near[0])
                 movable = far and (stuck or owner not in task.near or task.period is None)
                 if (near or movable) and self._may(worker, task):
@@ -193,6 +201,7 @@ class Schedule:
     def _is_slow(self, attempts: Sequence[Attempt], now_s: float) -> bool:
         task = attempts[0].task
         limit_s = max(self._limit_s(task.level), SLOW_S_EACH * task.stretch.weight)
+        limit_s *= self._patience if task.pinned else 1
         absent = all(attempt.worker in self._down for attempt in attempts)
         return now_s - attempts[-1].started_s > (SLOW_S if absent else len(attempts) * limit_s)
 

@@ -10,7 +10,6 @@ from hypersum.errors import InvariantError
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.summary import merge
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan.edges import Edges
 from hypersum.plan.manifest import Page, TapHours
 from hypersum.plan.receipt import VOID, Receipt, Ref
 
@@ -40,9 +39,8 @@ def join_pages(parts: Iterable[tuple[int, Page]]) -> dict[int, Page]:
     }
 
 
-def with_bands(pages: Mapping[int, Page], old: Mapping[int, Page], edges: Edges) -> dict[int, Page]:
-    """Return a round's pages, of which the day's has the bands that the next round should start from."""
-    starts = old[WHOLE_DAY].bands if edges.temporary else edges.starts
+def with_bands(pages: Mapping[int, Page], starts: tuple[bytes, ...]) -> dict[int, Page]:
+    """Return a round's pages, of which the day's says where its bands began."""
     return {n: replace(page, bands=starts) if n == WHOLE_DAY else page for n, page in pages.items()}
 
 

@@ -12,7 +12,7 @@ from operator import itemgetter
 from typing import NamedTuple
 
 from hypersum.periods import HOURS, WHOLE_DAY
-from hypersum.plan.bands import Band, nodes_of
+from hypersum.plan.bands import Band, Team, nodes_of
 from hypersum.plan.cuts import (
     READ_SHARE,
     SLACK,
@@ -53,7 +53,7 @@ class Tiling:
         self._cores = sum(worker.cores for worker in band.team)
         self._gain = weight(marks)
         self._total = self._gain + sum(map(tile_weight, self._old))
-        parts = max(self._cores, TILES_EACH * len(band.team) * (len(band.team) > 1))
+        parts = max(self._cores, TILES_EACH * len(band.team) * (len(band.team) > 1), len(band.helpers))
         share = max(band.shape.least_task_weight, self._total // parts)
         self._target = min(band.task_weight, share) if period == WHOLE_DAY else band.task_weight
         if period == HOURS[-1]:  # The close goes into these tiles, and mustn't find one too full for it.
@@ -61,8 +61,8 @@ class Tiling:
                 self._target, max(band.shape.least_task_weight // TILES_EACH + 1, self._total // parts)
             )
         self._is_spread = 2 * self._total >= len(band.team) * self._target
-        # A close must spread its work, whatever that does to later rounds.
-        self._pins = (band.merge or not band.old[WHOLE_DAY]) and not band.temporary
+        # A close that writes only a few tiles must spread those, whatever that does to later rounds.
+        self._pins = band.merge or bool(band.helpers) or 2 * self._gain >= self._total
         self._is_day = period == WHOLE_DAY
         self._owners = self._owners_of(day)
 
@@ -189,20 +189,23 @@ class Tiling:
 
     def _placed(self, cuts: list[Cut]) -> list[Cut]:
         """Give what is written to the worker at the same place in the team, unless there is too little."""
-        if not self._is_spread:
+        if helpers := self._band.helpers:
+            workers = self._places([0 if cut.kept else cut.stretch.weight for cut in cuts], helpers)
+        elif self._is_spread:
+            workers = self._places([sum(size for _, size in self._parts(cut)) for cut in cuts])
+        else:
             return cuts
-        workers = self._places([sum(size for _, size in self._parts(cut)) for cut in cuts])
         return [
             cut if cut.kept else cut._replace(near=(worker,), pinned=self._pins)
             for cut, worker in zip(cuts, workers, strict=True)
         ]
 
-    def _places(self, sizes: Sequence[int]) -> Iterator[str]:
+    def _places(self, sizes: Sequence[int], team: Team = ()) -> Iterator[str]:
         """Share neighbouring ranges out among the team, in order and by cores."""
-        team, total = self._band.team, sum(sizes) + 1
+        team, total = team or self._band.team, sum(sizes) + 1
         ends = list(accumulate(worker.cores for worker in team))
         for size, passed in zip(sizes, accumulate(sizes), strict=True):
-            yield team[bisect_right(ends, (passed - size // 2) * self._cores // total)].id
+            yield team[bisect_right(ends, (passed - size // 2) * ends[-1] // total)].id
 
     def _holders(self, tile: TileEntry) -> tuple[str, ...]:
         """Return the workers that hold its base, its maker first."""

@@ -130,7 +130,7 @@ class _Tree:
         # Neighbours on one worker fetch together.
         owners = (cut.near[:1] for period in (hour, WHOLE_DAY) for cut in self._cuts(runs, period))
         return sum(1 for _ in groupby(owners)) > MAX_LAST_TASKS * sum(
-            worker.cores for worker in self.band.team
+            worker.cores for worker in (*self.band.team, *self.band.helpers)
         )
 
     def gather_leaves(self, runs: list[_Run]) -> list[_Run]:

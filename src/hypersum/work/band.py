@@ -46,7 +46,7 @@ class Finished:
 async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[str]]) -> BandResult:
     """Run the band's tree on its team. `dispatch` has a worker perform an order."""
     clock = asyncio.get_running_loop().time
-    schedule, started_s = Schedule(band.team, band.guests), clock()
+    schedule, started_s = Schedule(band.team, band.guests, patient=band.merge), clock()
     running: dict[asyncio.Future[Result], Attempt] = {}
     done_levels, attempts = [], 0
     try:

@@ -11,10 +11,9 @@ from dataclasses import dataclass, field, replace
 from itertools import chain, count, pairwise
 
 from hypersum.plan import records, snapshot
-from hypersum.plan.bands import NO_HOMES, Band, Shape, Worker, edges_of, plan_bands
+from hypersum.plan.bands import NO_HOMES, Band, Shape, Worker, plan_bands
 from hypersum.plan.compaction import Compaction
 from hypersum.plan.day import Snapshot
-from hypersum.plan.edges import Edges
 from hypersum.plan.manifest import Manifest, Overlap, Page, Part, Period, ReceiptList, TapHours
 from hypersum.plan.receipt import VOID, Receipt, Ref
 from hypersum.plan.schedule import InputLost
@@ -107,7 +106,7 @@ class Round:
         """It may use the results of failed rounds that it comes `after`, whose blobs the caller spares."""
         self.id: str = round_id
         self.resumes: tuple[str, ...] = (*after.resumes, after.id) if after else ()
-        self.edges: Edges | None = after.edges if after else None
+        self.starts: tuple[bytes, ...] = after.starts if after else ()  # Of its bands.
         self.site, self.day, self.shape = site, day, shape
         self.prefix = f"{day}/{round_id}"  # Of the names of its blobs.
         self.bands: list[BandResult] = []
@@ -195,12 +194,11 @@ class Round:
                 homes=homes,
                 merge=merge,
                 resumes=self.resumes,
-                edges=self.edges,
+                starts=self.starts,
             )
         )
         planned_s = self.note("planned")
-        runs, edges = list(map(run, bands)), edges_of(bands)
-        self.edges = edges if bands else None
+        runs, self.starts = list(map(run, bands)), tuple(band.lo for band in bands)
         del bands  # Each then goes as it ends. Freeing a full day's at once takes most of a second.
         self.bands = await all_of(runs)
         for band in self.bands:
@@ -209,7 +207,7 @@ class Round:
                 self._timeline[f"level {number}"] = max(self._timeline.get(f"level {number}", 0), ended_s)
         self.note("added")
         pages = snapshot.join_pages(part for band in self.bands for part in band.pages.items())
-        return snapshot.with_bands(pages, base.pages, edges)
+        return snapshot.with_bands(pages, self.starts)
 
     async def write(
         self,
