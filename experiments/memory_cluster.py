@@ -9,7 +9,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from experiments.memory_rounds import Counted, Memory, add_files
+from experiments.memory_rounds import Counted, Memory, add_files, input_cells
 from hypersum.matrix.tile import block_index
 from hypersum.plan.bands import Band, Shape
 from hypersum.plan.receipt import Ref
@@ -33,6 +33,7 @@ class Call:
     reads: int = 0  # From other machines.
     fetched: int = 0  # Their bytes.
     stored: int = 0  # Bytes that need copies.
+    inputs: Sequence[int] = ()  # The cells of each order, with old tiles that it needn't read.
 
 
 class Machine(Memory):
@@ -69,6 +70,7 @@ class MemoryCluster:
                         Machine(self.site.blobs, call), orders, self._known[worker]
                     )
                     call.cpu_s = time.thread_time() - started_s
+                    call.inputs = [await input_cells(self.site, order) for order in orders]
                     return results
 
             return await drive(band, Batching(send), tuple)

@@ -77,11 +77,13 @@ def run_task(site: Memory, level: int, order: Order) -> Done:
     started_s = time.thread_time()
     result = asyncio.run(perform(site, order))
     cpu_s = time.thread_time() - started_s
+    return Done(level, order, result, cpu_s, asyncio.run(input_cells(site, order)))
+
+
+async def input_cells(site: Memory, order: Order) -> int:
     refs = [*(ref for tile in order.old for ref in tile.refs), *(one.ref for one in order.inputs)]
-    inputs = (asyncio.run(site.slice(ref, order.lo, order.hi)) for ref in refs)
-    return Done(
-        level, order, result, cpu_s, sum(block.cells for data in inputs for block in block_index(data))
-    )
+    inputs = [await site.slice(ref, order.lo, order.hi) for ref in refs]
+    return sum(block.cells for data in inputs for block in block_index(data))
 
 
 def _count(traffic: Traffic, file: File) -> tuple[PieceCensus, list[Leaf]]:

@@ -7,12 +7,15 @@ earlier files have been made. The naive variants deal the day's own inputs (its 
 leaves) to as many tasks as the planner gave the day, by a hash of the row.
 """
 
+import gc
 import sys
 import time
+from operator import attrgetter
 
 import numpy as np
 
-from experiments.memory_rounds import Memory, by_level, ingest, run_round
+from experiments.memory_cluster import MemoryCluster, unevenness
+from experiments.memory_rounds import SHAPE, Memory, ingest
 from hypersum.cli.common import print_table
 from hypersum.generate.laws import Words, scramble
 from hypersum.generate.traffic import Traffic, plan_files
@@ -21,7 +24,6 @@ from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.tile import decode, encode
 from hypersum.periods import WHOLE_DAY
-from hypersum.work.round import Contents
 
 LATE = (1435, 1440)
 
@@ -50,21 +52,27 @@ def naive(inputs: list[list[bytes]], parts: int, by_row: bool) -> tuple[int, int
 
 
 def measure(name: str, traffic: Traffic, machines: int, jobs: int) -> list[list[object]]:
+    gc.disable()  # A task would be charged for a pass over the whole day.
     site, files = Memory(), plan_files(traffic)
     early = sum(file.stretches[-1].end_us <= LATE[0] * 60_000_000 for file in files)
     if not early:
         sys.exit("every file of so small a day is a late one: use 1e8 packets or more")
     receipts = ingest(site, traffic, files, jobs)
-    before, _ = run_round(site, Contents(), receipts[:early], machines=machines, jobs=jobs)
-    after, done = run_round(site, before, receipts, machines=machines, jobs=jobs)
-    rows: list[list[object]] = []
-    for level, tasks in by_level(done).items():
-        sizes = [task.input_cells for task in tasks]
-        mean, cpu_s = sum(sizes) // len(sizes), max(task.cpu_s for task in tasks)
-        rows.append([name, f"ranges, level {level}", len(sizes), mean, max(sizes), max(sizes) / mean, cpu_s])
-
-    inputs = [[site.blobs[tile.ref.blob] for tile in before.pages[WHOLE_DAY].tiles]]
+    cluster = MemoryCluster(site, machines, SHAPE)
+    cluster.add(receipts[:early])
+    inputs = [[site.blobs[tile.ref.blob] for tile in cluster.contents.pages[WHOLE_DAY].tiles]]
     inputs += [[site.blobs[leaf.ref.blob]] for receipt in receipts[early:] for leaf in receipt.leaves]
+    calls, after, rows = cluster.add(receipts), cluster.contents, list[list[object]]()
+    for level, final in ("gathering", False), ("adding", True):
+        own = [call for call in calls if call.orders[0].final == final]
+        sizes = [cells for call in own for cells in call.inputs]
+        mean, cpu_s = sum(sizes) // len(sizes), max(call.cpu_s for call in own)
+        rows.append([name, f"ranges, {level}", len(sizes), mean, max(sizes), max(sizes) / mean, cpu_s])
+    busiest = (unevenness(calls, what, attrgetter("worker"), machines) for what in ("cells", "cpu_s"))
+    print(
+        "{}: the busiest machine reads {:.2f} times the mean, in {:.2f} times the CPU".format(name, *busiest)
+    )
+
     parts = len(after.pages[WHOLE_DAY].tiles)
     for variant, by_row in ("by source", False), ("by row in each orientation", True):
         mean, largest, cpu_s = naive(inputs, parts, by_row)
