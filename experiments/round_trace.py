@@ -8,6 +8,8 @@ it fetched, computed and copied meanwhile. Times are milliseconds, from the whol
 
 import json
 import sys
+from collections import Counter
+from operator import sub
 from pathlib import Path
 
 GAP_S = 1.5  # Between rounds.
@@ -38,6 +40,11 @@ def describe(spans: list[list], start_s: float, end_s: float) -> str:
     gathering = [span for span in of("compute") if span[3].startswith("leaves")]
     adding, copies = [span for span in of("compute") if span not in gathering], of("copy")
     reads = of("call", "Read for append", "Read for write")
+    used = Counter[str]()
+    for span in adding:
+        used[span[6]] += round(1000 * span[5])
+    samples = [span[4:12] for span in spans if span[0] == "cpu" and start_s - 0.25 < span[1] < end_s + 0.25]
+    user, nice, system, idle, waiting, irq, soft, stolen = map(sub, samples[-1], samples[0])
     return "".join(
         [
             f"{zero_s % 1000}:",
@@ -45,9 +52,10 @@ def describe(spans: list[list], start_s: float, end_s: float) -> str:
             stretch("missed", of("call", "Read for leaves")),
             stretch("add", of("perform", "append", "write")),
             stretch("read", reads, f" {sum(s[-1] for s in reads if s[-1] != 'failed') / 1e6:.1f}MB"),
-            stretch("compute", adding, f" cpu{1000 * sum(span[5] for span in adding):.0f}"),
+            *(f" {name}={ms}" for name, ms in used.items()),
             stretch("copy", copies, f" {sum(span[5] for span in copies) / 1e6:.1f}MB"),
             stretch("connect", of("connect")),
+            f" user{user}0 system{nice + system + irq + soft}0 idle{idle + waiting}0 stolen{stolen}0",
         ]
     )
 

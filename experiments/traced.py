@@ -94,7 +94,8 @@ async def compute(self, function, compute=storage.Storage.compute):
         try:
             return function()
         finally:
-            record("compute", started_s, round(started_s - queued_s, 4), round(time.thread_time() - cpu_s, 4))
+            used_s, name = time.thread_time() - cpu_s, getattr(function, "func", function).__name__
+            record("compute", started_s, round(started_s - queued_s, 4), round(used_s, 4), name)
 
     queued_s = time.time()
     return await compute(self, functools.partial(contextvars.copy_context().run, timed))
