@@ -57,7 +57,7 @@ async def _with_joined_leaves(band: Band) -> Band:
         own = list(own)
         cells, samples = sum(leaf.cells for leaf in own), sorted(key for leaf in own for key in leaf.samples)
         leaves.append(LeafEntry(hour, replace(own[0].ref, size=cells), cells, tuple(samples)))
-    packed, samples = pack_leaves(leaves)
+    packed, [samples] = pack_leaves(leaves, [band.lo])
     return replace(band, packed_leaves=packed, samples=tuple(samples), origins=bytes(len(leaves)))
 
 

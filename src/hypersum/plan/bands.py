@@ -93,6 +93,17 @@ class Band(Struct, frozen=True, dict=True):
         return leaves
 
 
+def pack_leaves(
+    leaves: Sequence[LeafEntry], starts: Sequence[bytes]
+) -> tuple[bytes, list[list[tuple[bytes, int]]]]:
+    """Return them without their samples, and each band's samples. Sorting those would hold up the loop."""
+    samples = [list[tuple[bytes, int]]() for _ in starts]
+    for at, leaf in enumerate(leaves):
+        for key in leaf.samples:
+            samples[bisect_right(starts, key) - 1].append((key, at))
+    return zstandard.compress(records.encode([replace(leaf, samples=()) for leaf in leaves]), 1), samples
+
+
 def nodes_of(ref: Ref, homes: Mapping[str, str]) -> list[str]:
     return [homes.get(holder, holder) for holder in ref.holders]
 
@@ -178,11 +189,7 @@ def plan_bands(
 
     leaves = sorted(leaves, key=lambda leaf: (leaf.epoch_hour, origin(leaf)))
     origins = bytes(origin_of(origin(leaf), len(workers)) for leaf in leaves)
-    packed = zstandard.compress(records.encode([replace(leaf, samples=()) for leaf in leaves]), 1)
-    samples = [list[tuple[bytes, int]]() for _ in starts]
-    for at, leaf in enumerate(leaves):
-        for key in leaf.samples:
-            samples[bisect_right(starts, key) - 1].append((key, at))
+    packed, samples = pack_leaves(leaves, starts)
     able = [worker for worker in workers if worker.cores]
 
     def band(number: int, lo: bytes, hi: bytes, seats: Team) -> Band:
