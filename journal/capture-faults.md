@@ -71,6 +71,7 @@ But such a packet is later than the packets in it. So the file is refused if the
 
 Refusing on the inner header alone would let anybody on the link have a tap's files refused, with one packet. They now need 10 ms of silence on the link after it.
 For the same reason a file's last record is never refused: nothing after it bounds the time. The walk looks inside a record only before such a pause, and at the end of a chunk.
+On a busy machine, the walk of a capture with 17,000 packets a second was no slower. At 50 a second, where every record is searched, it went from about 10 to 25 ns for a packet of 54 bytes, and from 90 to 210 for one of 1,500.
 
 ## zstd with no checksum
 

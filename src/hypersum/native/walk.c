@@ -82,7 +82,10 @@ INLINE uint64_t ticks_of(Bytes p, int big, uint64_t ticks_per_s) { return load32
 /* If a whole pcap record ends with a file header and records that came a restart later, the last one's time, or else 0.
  * A packet that merely carries a capture is later than the packets in it. */
 static uint64_t hidden_until(Bytes p, int big, int header, uint64_t ticks_per_s) {
+    const int mark = big ? 0 : 3; /* Where the magic's byte 0xa1 lies. */
     for (Bytes q = p + header, end = q + load32(p + 8, big); end - q >= 24 + header; q++) {
+        if (!(q = memchr(q + mark, 0xa1, end - q - 23 - header))) break;
+        q -= mark;
         if (load32(q, big) >> 16 != 0xa1b2 || load32(q + 4, big) != (big ? 0x20004 : 0x40002)) continue;
         int64_t at = 24;
         uint64_t time = ticks_of(p, big, ticks_per_s) + ticks_per_s / RESTARTS_PER_S;
