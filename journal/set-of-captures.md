@@ -48,12 +48,12 @@ Such a receipt knows its file by a digest of the bytes, and one of the first pac
 
 | Sign | Finds | Cost |
 | --- | --- | --- |
-| The same tap and first second | Any copy by that tap | It refuses late files of a tap with two interfaces |
+| The same tap, and a start during the old file | Any copy by that tap | It refuses late files of a tap with two interfaces |
 | The fingerprint of the first so many packets | Longer copies | A count for each candidate, and it can't find a shorter copy |
 | **The first packet, written again in each form that the old file may have had** | Any length, from any tap | 34,000 digests, for both byte orders, the lost nanoseconds, four interfaces and the flags |
 
 An ERF record, or a pcapng block with other options, can't be written again. For files with such names the first sign is used too, and for all files an hour with equal cells.
-That leaves one case: such a file's copy, of another length, from another tap. It counts as that tap's own observation.
+That leaves one case: such a file's copy, of another length, from another tap or with an original that was named `.pcap`, as a file of the modified pcap format is. It counts as a second observation.
 
 A day whose archive is lost now gets its receipts from the notes of its kept captures, as after a lost catalog. If some have expired, nothing can say which packets of a later file are new, so the day is marked as doubtful.
 
@@ -67,11 +67,11 @@ The migration and the compaction of appends have modules of their own, which are
 | Admitting and comparing | 222 | 293 | 277 |
 | Indexing, archiving and expiring | 201 | 159 | 157 |
 | Deleting and salvaging | 223 | 74 | 74 |
-| Restoring, with the journal and the proof | 279 | 429 | 395 |
-| All | 925 | 955 | 903 |
+| Restoring, with the journal and the proof | 279 | 429 | 401 |
+| All | 925 | 955 | 909 |
 
 So it is smaller by only 2%, and the method matters. By `wc -l` of the files that hold nothing else, it is still larger: 1,346 against 1,212. That count leaves out the parts of 0.4.0's `admin.py` and `intake.py` that did these jobs.
-What the rule saved went into the journal and live appends. About 25 of the last 52 lines were code for format 1, and moved to the migration's modules. The rest were deleted:
+What the rule saved went into the journal and live appends. About 25 of the last 46 lines were code for format 1, and moved to the migration's modules. The rest were deleted:
 
 - A catalog that went back and answered nobody is no longer merged, since the journal has all that it holds. Its compacted appends had been a special case.
 - The records of a history that loses are set aside under one prefix, where there were three ways.

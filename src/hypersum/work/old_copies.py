@@ -11,6 +11,7 @@ from functools import partial
 from hypersum.capture.census import SHARED_START
 from hypersum.capture.old_digest import converted_heads, digest_prefix, read_start
 from hypersum.errors import Refused
+from hypersum.plan.ledger import ROTATION_S
 from hypersum.plan.receipt import Comparison, Segment
 from hypersum.work.pieces import Pieces
 
@@ -41,7 +42,7 @@ async def compare_with_old(pieces: Pieces, segment: Segment, olds: Sequence[Segm
 
 
 def _looks_alike(segment: Segment, second: int, other: Segment) -> bool:
-    """Whether they have an hour of the same cells and times, or one tap began both in the same second."""
+    """Whether they have an hour of the same cells and times, or one tap began it during the other."""
     ours, theirs = (
         {
             (h.packets, h.fingerprint, h.first_s, h.last_s)
@@ -50,8 +51,9 @@ def _looks_alike(segment: Segment, second: int, other: Segment) -> bool:
         }
         for one in (segment, other)
     )
-    began = other.tap == segment.tap and any(hour.first_s == second for hour in other.census.hours[:1])
-    return bool(ours & theirs or (began and not other.pieces[0].skip and _RICH_FORM.search(other.name)))
+    spans = ((hour.first_s, max(hour.first_s, hour.last_s - ROTATION_S)) for hour in other.census.hours)
+    during = other.tap == segment.tap and any(first_s <= second <= last_s for first_s, last_s in spans)
+    return bool(ours & theirs or (during and _RICH_FORM.search(other.name)))
 
 
 def _refusal(other: Segment, likeness: str) -> Refused:

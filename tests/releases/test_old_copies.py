@@ -1,0 +1,73 @@
+"""Whatever form a file had when it expired in format 1, no copy of it is taken for another capture."""
+
+import asyncio
+import io
+import shutil
+import subprocess
+from functools import partial
+from types import SimpleNamespace
+
+import pytest
+
+from hypersum.capture.old_digest import digest_all
+from hypersum.capture.pieces import count_piece
+from hypersum.errors import Refused
+from hypersum.plan.receipt import OldDigest, Piece, Segment, pack
+from hypersum.work.old_copies import compare_with_old
+from tests.capture.forms import FORMATS, NOON, Ng, traffic
+
+PACKETS = sorted(traffic(1000, hours=1)[0])  # Or editcap wouldn't recognise ERF.
+
+
+def in_nanoseconds(packets, code=2, value=b"\1\0\0\0"):
+    """As dumpcap may write them: on its second interface, and with an option."""
+    ng = Ng()
+    options = ng.option(code, value) + ng.option(0, b"")
+    blocks = (ng.packet(second * 10**9 + 123_456_789, frame, 1, options) for second, frame in packets)
+    return ng.section() + ng.interface(resolution=9) * 2 + b"".join(blocks)
+
+
+FORMS = {name: FORMATS[name] for name in ("pcap", "pcap-nano-big-endian", "pcapng-big-endian", "erf")}
+FORMS |= {"pcapng-flags": in_nanoseconds, "pcapng-comments": partial(in_nanoseconds, code=1, value=b"hello")}
+
+
+def segment_of(data, tap, name, old=None):
+    census = count_piece(io.BytesIO(data), None, last=True, on_leaf=lambda leaf: None, sample_stride=1000)
+    return Segment("", tap, name, 0, pack([Piece(0, len(data), census, ())]), old=old)
+
+
+def shared(data, tap, form):
+    """Compare with the first 600 packets, as tap a sent them in some form."""
+
+    async def read(_, reader):
+        return reader(io.BytesIO(data))
+
+    old = FORMS[form](PACKETS[:600])
+    old = segment_of(old, "a", f"00.{form.partition('-')[0]}", OldDigest(*digest_all(io.BytesIO(old))))
+    [fact] = asyncio.run(compare_with_old(SimpleNamespace(read=read), segment_of(data, tap, "new"), [old]))
+    return fact.shared
+
+
+@pytest.mark.skipif(not shutil.which("editcap"), reason="needs editcap")
+@pytest.mark.parametrize("saved_as", ["pcap", "nsecpcap", "pcapng"])
+@pytest.mark.parametrize("form", FORMS)
+def test_a_conversion_of_any_length_is_refused_or_counts_once(form, saved_as, tmp_path):
+    for packets in 50, 600, 1000:
+        (tmp_path / "file").write_bytes(FORMS[form](PACKETS[:packets]))
+        copy = subprocess.check_output(["editcap", "-F", saved_as, tmp_path / "file", "-"])
+        # From another tap, only an equal length can show a copy whose first record can't be made again.
+        for tap in "a" if form in ("erf", "pcapng-comments") and packets != 600 else "ab":
+            if copy.startswith(FORMS[form](PACKETS[:600])):
+                assert shared(copy, tap, form) == 600
+                continue
+            with pytest.raises(Refused, match="which an earlier release knew only by its bytes"):
+                shared(copy, tap, form)
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_the_file_itself_is_known_and_late_files_are_taken(form):
+    assert [shared(FORMS[form](PACKETS[:packets]), "b", form) for packets in (600, 1000)] == [600, 600]
+    other, last_s = traffic(500, seed=1)[0], max(second for second, _ in PACKETS[:600])
+    assert shared(FORMS[form]([(PACKETS[0][0], other[0][1]), *other]), "b", form) == 0
+    following = sorted((last_s + second - NOON, frame) for second, frame in [(NOON, other[0][1]), *other])
+    assert shared(FORMS[form](following), "a", form) == 0
