@@ -12,12 +12,7 @@
 #define GENERIC static inline __attribute__((always_inline))
 #define FOR_WIDTH(loop, words, ...) ((words) == 1 ? loop(1, __VA_ARGS__) : loop(4, __VA_ARGS__))
 
-/* Compiled for each level of x86-64, and chosen at load time. */
-#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
-#define CLONED __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
-#else
-#define CLONED
-#endif
+#include "cloned.h"
 
 #define RARELY(condition) __builtin_expect(!!(condition), 0)
 #define GOLDEN 0x9E3779B97F4A7C15u

@@ -4,6 +4,7 @@
 #include <Python.h>
 #include <stddef.h>
 
+#include "cloned.h"
 #include "walk_frame.h"
 #include "walk_identity.h"
 
@@ -79,6 +80,18 @@ static int is_suspect(Bytes p, int big, int header) {
 /* A pcap record's time, in ticks. */
 INLINE uint64_t ticks_of(Bytes p, int big, uint64_t ticks_per_s) { return load32(p, big) * ticks_per_s + load32(p + 4, big); }
 
+/* Return how far from a record's start, up to 4 KiB, there is surely no little-endian pcap file's magic.
+ * On a quiet tap nearly every record would otherwise be searched, which costs more than the rest of the walk. */
+CLONED static Bytes without_magic(Bytes p, Bytes end) {
+    enum { STEP = 256, STEPS = 16 };
+    int64_t at = 0;
+    for (uint8_t found = 0; at < STEP * STEPS && end - p - at >= STEP + 3; at += STEP) {
+        for (int64_t i = at; i < at + STEP; i++) found |= (p[i + 3] == 0xa1) & (p[i + 2] == 0xb2);
+        if (found) break;
+    }
+    return p + at;
+}
+
 /* If a whole pcap record ends with a file header and records that came a restart later, the last one's time, or else 0.
  * A packet that merely carries a capture is later than the packets in it. */
 static uint64_t hidden_until(Bytes p, int big, int header, uint64_t ticks_per_s) {
@@ -101,9 +114,10 @@ INLINE int ends_with_header(Bytes end, int big) {
     return !OFTEN(big ? be64(end - 20) != 0x0002000400000000 || be16(end - 24) != 0xa1b2 : be64(end - 22) != 0xb2a1020004000000);
 }
 
-/* `before` is the latest packet's record, if this walk has seen one. Otherwise `filled` speaks of it. */
+/* `before` is the latest packet's record, if this walk has seen one. Otherwise `filled` speaks of it.
+ * No magic starts between it and `clean`. */
 INLINE int read_pcap(Record *r, Bytes p, int64_t left, int format, int big, const Interface *interface, Bytes before,
-                     const Filled *filled) {
+                     Bytes clean, const Filled *filled) {
     const int header = format == PCAP_MODIFIED ? 24 : 16;
     HAVE(header);
     uint64_t captured = load32(p + 8, big), wire = load32(p + 12, big);
@@ -118,7 +132,7 @@ INLINE int read_pcap(Record *r, Bytes p, int64_t left, int format, int big, cons
     if (!OFTEN(step_s > -86400 && step_s < 366 * 86400) && (r->second || wire) && format != PCAP_OLD)
         if (before ? is_suspect(before, big, header) : filled->suspect) return ADRIFT;
     uint64_t time = ticks_of(p, big, r->ticks_per_s), hidden = before ? 0 : filled->hidden_until;
-    if (before && format != PCAP_OLD && time >= ticks_of(before, big, r->ticks_per_s) + r->ticks_per_s / RESTARTS_PER_S)
+    if (before && format != PCAP_OLD && p > clean && time >= ticks_of(before, big, r->ticks_per_s) + r->ticks_per_s / RESTARTS_PER_S)
         hidden = hidden_until(before, big, header, r->ticks_per_s);
     if (hidden && hidden <= time) return ADRIFT;
     HAVE(header + captured);
@@ -170,14 +184,14 @@ INLINE uint64_t microseconds(uint64_t ticks, uint64_t ticks_per_s) {
 /* Raw IP and PPP have several numbers each, and a converter writes the one that it prefers. */
 INLINE uint64_t usual_link(int64_t link) { return link == 12 || link == 14 ? LINK_RAW : link == 50 ? LINK_PPP : link; }
 
-/* By the low byte of GRE's payload type or UDP's destination port: its high byte, the IP protocol, and the kind. */
-static const struct { uint8_t high, protocol, kind, unused; } MIRRORS[256] = {
-    [0xbe] = {0x88, 47, ERSPAN}, [0xeb] = {0x22, 47, ERSPAN}, [0x90] = {0x90, 17, TZSP}, [0xb5] = {0x12, 17, VXLAN}};
+/* By the low byte of GRE's payload type or UDP's destination port: all of it, the IP protocol, and the kind. */
+static const struct { uint16_t port; uint8_t protocol, kind; } MIRRORS[256] = {
+    [0xbe] = {0x88be, 47, ERSPAN}, [0xeb] = {0x22eb, 47, ERSPAN}, [0x90] = {0x9090, 17, TZSP}, [0xb5] = {0x12b5, 17, VXLAN}};
 
 /* Count a packet that carries mirrored traffic. Its IP header of `size` bytes, and 4 more, may be read. */
 INLINE void note_tunnel(Bytes ip, int64_t size, Bytes end, uint64_t *tunnelled) {
     uint8_t low = ip[size + 3];
-    if (OFTEN(MIRRORS[low].high != ip[size + 2]) || !MIRRORS[low].protocol || end - ip < size + 4) return;
+    if (OFTEN(MIRRORS[low].port != be16(ip + size + 2)) || !MIRRORS[low].protocol || end - ip < size + 4) return;
     int protocol = ip[0] >> 4 == 6 ? ip[6] : be16(ip + 6) & 0x1fff ? 0 : ip[9]; /* A later fragment has no ports. */
     tunnelled[MIRRORS[low].kind] += protocol == MIRRORS[low].protocol;
 }
@@ -192,7 +206,7 @@ INLINE int on_first_interface(Bytes p) { return load32(p, 0) == 6 && !load32(p +
 /* What the records of a stretch share: one of the `span` stamps from `from`, and 0 or 4 bytes of VLAN tag. */
 typedef struct { uint64_t from, span, second_us, ticks_per_s; int64_t tag; } Plain;
 /* The packets so far: how many, those that wait in the batch, and the last one's record. */
-typedef struct { uint64_t packets; int64_t waiting; Batch *batch; Bytes latest; uint64_t *tunnelled; } Seen;
+typedef struct { uint64_t packets; int64_t waiting; Batch *batch; Bytes latest; uint64_t *tunnelled; Bytes clean; } Seen;
 
 /* Step over such records, if the general loop would find them whole, sound, and IP on Ethernet.
  * Most captures hold little else, and this needs few tests. */
@@ -215,7 +229,8 @@ INLINE Bytes walk_plain(int ng, int words, Plain plain, Bytes p, Bytes end, uint
                : captured > wire || wire > MAX_RECORD - header)
             break;
         if (ends_with_header(p + header + captured, 0)) break;
-        if (!ng && (int64_t)load32(p + 4, 0) - load32(seen->latest + 4, 0) >= restart) break;
+        if (!ng && p > seen->clean && (int64_t)load32(p + 4, 0) - load32(seen->latest + 4, 0) >= restart)
+            if (p > (seen->clean = without_magic(seen->latest, end))) break;
         for (int i = 0; i < words; i++) key[i] = be64(p + header + needed - 8 * (words - i));
         note_tunnel(p + header + plain.tag + 14, words == 1 ? 20 : 40, p + header + captured, seen->tunnelled);
         uint64_t ticks = ng ? stamp(ng, p) - plain.from : load32(p + 4, 0);
@@ -238,7 +253,7 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
     Filled *kept = buffers[FILLED].buf, filled = *kept;
     Batch batch;
     start_batch(&batch, data, end);
-    Seen seen = {filled.packets, 0, &batch, NULL, kept->tunnelled};
+    Seen seen = {filled.packets, 0, &batch, NULL, kept->tunnelled, data};
     Run *runs = buffers[RUNS].buf;
     uint64_t *reasons = buffers[REASONS].buf, *keys4 = buffers[KEYS4].buf, *keys6 = buffers[KEYS6].buf;
     Record r = {0};
@@ -249,7 +264,7 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
         r.second = filled.second, r.timed = 1;
         int read = format == PCAPNG ? read_pcapng(&r, p, end - p, big, interfaces, known)
                    : format == ERF  ? read_erf(&r, p, end - p)
-                                    : read_pcap(&r, p, end - p, format, big, interfaces, seen.latest, kept);
+                                    : read_pcap(&r, p, end - p, format, big, interfaces, seen.latest, seen.clean, kept);
         if (read == PACKET && r.link == LINK_ERF) read = r.end - r.frame < 16 ? DAMAGED : open_erf(&r);
         if (read == OTHER || (read == PACKET && !r.wire && r.end > r.frame)) continue; /* The second is filler. */
         if (read != PACKET) { stop = read; break; }
