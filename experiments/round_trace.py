@@ -53,6 +53,7 @@ def describe(spans: list[list], start_s: float, end_s: float) -> str:
             stretch("add", of("perform", "append", "write")),
             stretch("read", reads, f" {sum(s[-1] for s in reads if s[-1] != 'failed') / 1e6:.1f}MB"),
             *(f" {name}={ms}" for name, ms in used.items()),
+            stretch("write", of("_write"), f" of {[sum(span[4]) // 1000 for span in of('_write')]}k"),
             stretch("copy", copies, f" {sum(span[5] for span in copies) / 1e6:.1f}MB"),
             stretch("connect", of("connect")),
             f" user{user}0 system{nice + system + irq + soft}0 idle{idle + waiting}0 stolen{stolen}0",

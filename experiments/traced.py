@@ -25,6 +25,7 @@ from hypersum.node import sending, storage, transport
 from hypersum.protocol import messages
 from hypersum.server import node
 from hypersum.store import blobs
+from hypersum.work import adding
 
 SAMPLE_S = 0.25
 UNTRACED = messages.Heartbeat, messages.HeartbeatTeam
@@ -114,6 +115,11 @@ def sample(path):
 
 if __name__ == "__main__":
     trace(node, "perform_together", describe_task, "perform")
+    trace(
+        adding,
+        "_write",
+        lambda _, order, *rest: ([tile.cells for tile in order.old],) if order.final else None,
+    )
     trace(transport.Peers, "call", describe_call)
     trace(storage.Storage, "read_local", lambda *_: (), "read")
     trace(

@@ -79,11 +79,6 @@ class Band(Struct, frozen=True, dict=True):
     merge: bool = False  # Nobody waits for this round, so it may merge old additions.
     helpers: tuple[Worker, ...] = ()  # Guests that make the new tiles of a burst, such as a late scanner.
 
-    @property
-    def settled(self) -> bool:
-        """Whether later rounds will have this team, so that tiles should lie with it."""
-        return self.seats == tuple(worker.id for worker in self.team)
-
     @cached_property
     def leaves(self) -> list[LeafEntry]:
         """With only the samples in the band."""

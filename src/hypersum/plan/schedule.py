@@ -21,7 +21,9 @@ PINNED_SHARE = 0.5  # Of those places. A worker's pinned tasks are neighbours, a
 SLOW_S = 0.7  # No attempt is slow before this,
 SLOW_FACTOR = 3  # nor before this many times the median of its level,
 SLOW_S_EACH = 6e-7  # nor before this for each unit of its weight, unless its worker is down.
-PATIENCE = 5  # Times as long, for a pinned task. What another worker makes of it slows every later round.
+# Times as long, for a pinned task. Another worker starts with none of its tiles decoded, and may have to fetch
+# them. What it makes also lies in the wrong place for later rounds, which counts most if nobody waits.
+PATIENCE, BACKGROUND_PATIENCE = 2, 6
 MAX_ATTEMPTS_AT_ONCE = 3
 MAX_FAILURES = 8
 LONG_QUEUE = 6  # A task this far back is done sooner elsewhere, though its old tile must then travel.
@@ -50,7 +52,7 @@ class Schedule:
         self, team: Sequence[Worker], guests: Sequence[Worker] = (), *, patient: bool = False
     ) -> None:
         """Guests only take tasks that are near them. A round that nobody awaits can be `patient`."""
-        self._patience = PATIENCE if patient else 1
+        self._patience = BACKGROUND_PATIENCE if patient else PATIENCE
         self.results: dict[int, Result] = {}
         self.tasks: dict[int, Task] = {}
         self._team = [worker.id for worker in team]
@@ -183,9 +185,7 @@ class Schedule:
                     )
                 else:
                     stuck = waited_s > SLOW_S
-                stuck |= (
-                    len(queue) > LONG_QUEUE and not task.kept and not (task.pinned and self._patience > 1)
-                )
+                stuck |= len(queue) > LONG_QUEUE and not task.pinned
                 near = worker in task.near and (stuck or not task.pinned or owner != task.near[0])
                 movable = far and (stuck or owner not in task.near or task.period is None)
                 if (near or movable) and self._may(worker, task):

@@ -130,7 +130,7 @@ class Tiling:
     def _displaced(self) -> list[bool]:
         """Which tiles the bands have moved away from, so that their holders fetch or add more than others."""
         band, old = self._band, self._old
-        if band.alone or not band.settled or not (self._is_day or self._owners):
+        if band.alone or not (self._is_day or self._owners):
             return [False] * len(old)
         holders = ["".join(self._holders(tile)[:1]) for tile in old]
         if not self._is_day:
@@ -138,9 +138,9 @@ class Tiling:
             return [owner not in ((), (holder,)) for holder, owner in zip(holders, owners, strict=True)]
         sizes = [stored_weight(tile) + self._new(tile) for tile in old]
         places, loads = list(self._places(sizes)), Counter[str]()
-        for holder, place, size in zip(holders, places, sizes, strict=True):
-            loads[holder if holder in band.seats else place] += size
         shares = {worker.id: (1 + SLACK) * sum(sizes) * worker.cores / self._cores for worker in band.team}
+        for holder, place, size in zip(holders, places, sizes, strict=True):
+            loads[holder if holder in shares else place] += size
         return [
             holder not in shares or (self._is_spread and holder != place and loads[holder] > shares[holder])
             for holder, place in zip(holders, places, strict=True)

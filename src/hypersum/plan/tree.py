@@ -17,8 +17,8 @@ from hypersum.plan.task import Coverage, Input, Order, Result
 from hypersum.plan.tiling import Cut, Tiling
 
 MIN_LEAVES_EACH = 2  # With fewer for each worker, the first level would hardly shrink anything.
-# With more tasks than this for each core, each fetching from every run, a level that adds the runs up pays.
-MAX_LAST_TASKS = 4
+# With more reads than this for each core, a level that adds the runs up first pays for its wait and its bytes.
+MAX_LAST_READS = 128
 
 
 @dataclass(frozen=True, eq=False)
@@ -125,13 +125,12 @@ class _Tree:
         """Whether an hour's runs are better added up before they go into its tiles and the day's."""
         if len(runs) > self.band.shape.fan_in:
             return True
-        if len(runs) <= MAX_LAST_TASKS or len(self.team) == 1 or not self.band.old[hour]:
+        if len(runs) <= 2 or len(self.team) == 1 or not self.band.old[hour]:
             return False
         # Neighbours on one worker fetch together.
         owners = (cut.near[:1] for period in (hour, WHOLE_DAY) for cut in self._cuts(runs, period))
-        return sum(1 for _ in groupby(owners)) > MAX_LAST_TASKS * sum(
-            worker.cores for worker in (*self.band.team, *self.band.helpers)
-        )
+        cores = sum(worker.cores for worker in (*self.band.team, *self.band.helpers))
+        return len(runs) * sum(1 for _ in groupby(owners)) > MAX_LAST_READS * cores
 
     def gather_leaves(self, runs: list[_Run]) -> list[_Run]:
         """Of many leaves, worker i of every team adds those that lie on team i. Then it has few peers."""

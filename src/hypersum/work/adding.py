@@ -34,7 +34,7 @@ async def perform_together(
     site: Site, orders: Sequence[Order], known: Summaries | None = None
 ) -> list[Result]:
     """Perform orders that add the same new cells over one run of keys, fetching and adding those once."""
-    known = known or Summaries()
+    (known := known or Summaries()).begin(orders[0].round_id)
     new = list(dict.fromkeys(one for order in orders for one in order.inputs))
     for order in orders:
         refuse_overlap([*(Input(tile.lo, tile.hi, tile.ref, OLD) for tile in order.old), *order.inputs])

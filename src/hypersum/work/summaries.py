@@ -4,7 +4,7 @@ A worker remembers the tiles that it made last. One that gains nothing, as a sca
 over, then costs nothing. One whose cells are still held isn't decoded again, which is most of the work.
 """
 
-import asyncio
+from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from itertools import groupby
@@ -23,7 +23,6 @@ from hypersum.work.site import Site
 
 KNOWN_TILES = 256  # A summary takes up to 40 kB.
 HELD_BYTES = 96 << 20  # For a core. Its share of a full day and of one hour is about 75 MB.
-IDLE_S = 60.0  # Only then do cells give way, or a share that doesn't fit would push all of itself out.
 
 
 class Sum(NamedTuple):
@@ -39,13 +38,19 @@ class Summaries:
     def __init__(self, held_bytes: int = 0) -> None:
         self._held_bytes = held_bytes
         # By base, the least lately used first. A sum has no tile until its addition has been stored.
-        self._known: dict[Ref, tuple[TileEntry | None, Sum, float]] = {}
+        self._known: dict[Ref, tuple[TileEntry | None, Sum, str]] = {}
+        # Only cells that neither of these used give way, or a share that doesn't fit would push itself out.
+        self._rounds = deque([""], maxlen=2)
+
+    def begin(self, round_id: str) -> None:
+        if round_id not in self._rounds:
+            self._rounds.append(round_id)
 
     async def of(
         self, site: Site, tile: TileEntry, new: bytes, fetch: Callable[[], Awaitable[list[bytes]]]
     ) -> Sum:
         """Return the sum of a tile, whose layers `fetch` gives, and of a `new` layer unless that is empty."""
-        known, old, _ = self._known.get(tile.ref, (None, None, 0))
+        known, old, _ = self._known.get(tile.ref, (None, None, ""))
         if old and known == tile and not new:
             return old
         if old and known == tile and old.cells:
@@ -61,7 +66,7 @@ class Summaries:
     def _keep(self, tile: TileEntry, stored: TileEntry | None, total: Sum) -> Sum:
         self.forget(tile)
         held = total if self._make_room(total.size, tile) else Sum(total.summary)
-        self._known[tile.ref] = stored, held, asyncio.get_running_loop().time()
+        self._known[tile.ref] = stored, held, self._rounds[-1]
         if len(self._known) > KNOWN_TILES:
             del self._known[next(iter(self._known))]
         return held
@@ -74,9 +79,9 @@ class Summaries:
             return not size
         others = {ref: entry for ref, entry in self._known.items() if entry[1].cells and ref != instead.ref}
         size += sum(total.size for _, total, _ in others.values())
-        for ref, (tile, total, used_s) in others.items():
-            if size > self._held_bytes and used_s < asyncio.get_running_loop().time() - IDLE_S:
-                self._known[ref], size = (tile, Sum(total.summary), used_s), size - total.size
+        for ref, (tile, total, used) in others.items():
+            if size > self._held_bytes and used not in self._rounds:
+                self._known[ref], size = (tile, Sum(total.summary), used), size - total.size
         return size <= self._held_bytes
 
 
