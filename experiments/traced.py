@@ -72,7 +72,8 @@ def kind_of(order):
 
 
 def name_of(order):
-    return f"{kind_of(order)} {order.lo.hex()}-{order.hi.hex()}-{order.inputs[0].ref.blob[-12:]}"
+    first = order.inputs[0].ref.blob[-12:] if order.inputs else ""
+    return f"{kind_of(order)} {order.lo.hex()}-{order.hi.hex()}-{first}"
 
 
 def describe_task(site, orders, known):

@@ -31,5 +31,7 @@ class Outline:
         self.cells = {section: part.cells for section, part in sections.items()}  # Only those that have any.
 
     @cached_property
-    def summary(self) -> Summary:
-        return records.decode(self._summary, Summary)
+    def summary(self) -> Summary | None:
+        """A bare page has none, and its `cells` are upper bounds."""
+        is_bare = any(tile.sums is not None for tile in self.tiles[:1])
+        return None if is_bare else records.decode(self._summary, Summary)

@@ -265,7 +265,7 @@ def _check(entry: TileEntry, slicer: Slicer) -> Summary:
             raise Corrupt(f"{name(ref)} holds keys outside its range")
     with _computing:
         summary = summarize_sum(layers, FIRST, LAST)  # Decoding checks each block's keys against the index.
-    if summary.stored_cells != entry.cells:
+    if summary.stored_cells > entry.cells or (summary.stored_cells < entry.cells and entry.sums is None):
         raise Corrupt(
             f"{name(entry.ref)} holds {summary.stored_cells} cells, and its page says {entry.cells}"
         )

@@ -154,7 +154,7 @@ class View:
         if self.is_stored:
             (manifest,), (period,) = self.manifests.values(), self.selection.periods
             held = manifest.periods.get(period)
-            return Totals(held.packets, held.cells, held.unaddressed) if held else Totals(0, 0, 0)
+            return Totals(held.packets, held.cells or 0, held.unaddressed) if held else Totals(0, 0, 0)
         # Either orientation has the same totals, so read the one whose rows are selected.
         by_destination = self.selection.filter.src is None and self.selection.filter.dst is not None
         summary = self.summary([Section.UNADDRESSED, *addressed_sections(by_destination)])
@@ -165,7 +165,10 @@ class View:
     def is_stored(self) -> bool:
         """Whether this is one period as it was published, which its page already summarizes."""
         chosen = self.selection
-        return len(chosen.days) == len(chosen.periods) == 1 and all(map(chosen.keeps_all, Section))
+        if not (len(chosen.days) == len(chosen.periods) == 1 and all(map(chosen.keeps_all, Section))):
+            return False
+        held = self.manifests[chosen.days[0]].periods.get(chosen.periods[0])
+        return not held or held.cells is not None
 
     def summary(self, sections: Iterable[Section] = Section) -> Summary:
         """Summarize these sections, given in order. It reads no tile where a page has the answer."""
@@ -174,8 +177,8 @@ class View:
 
     def _summary(self, section: Section) -> Summary:
         pages = self.pages()
-        if len(pages) == 1 and self.selection.keeps_all(section):
-            stored = pages[0].summary.sections
+        if len(pages) == 1 and self.selection.keeps_all(section) and (summary := pages[0].summary):
+            stored = summary.sections
             return Summary({section: stored[section]} if section in stored else {})
         return merge(self.reduce(section, Summarize()))
 

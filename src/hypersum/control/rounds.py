@@ -42,10 +42,12 @@ from hypersum.work.round import Contents, Round, read_contents
 log = logging.getLogger(__name__)
 
 TICK_S = 0.25
-GATHER_S = 4.0  # From a day's first new file, or from the start of its last round, to a background round.
+GATHER_S = 2.0  # From a day's first new file, or from the start of its last round, to a background round.
 # A publication waits for one that has run this long, since adding the rest takes less than starting again.
 KEEP_AFTER_S = 2.0
 RETRY_S = 1.0
+QUICK_TILES = 3  # With more tiles' worth of cells for each core to read, appends get quick rounds.
+SETTLE_S = 10.0  # Once a day has had no receipt for this long, its bare pages get their summaries.
 TRIES_AT_ONCE = 4  # After a leaf is lost or a lead fails. Each keeps what the ones before it finished.
 LEAD_TRIES = 4
 LOST_HOLDERS = 4  # With leaves lost on more nodes than this, all are made again.
@@ -85,6 +87,14 @@ def _may_merge(running: _Running, new: Gathered, tile_cells: int) -> bool:
     if running.day.publication:
         return not running.awaited and sum(leaf.cells for leaf in new.leaves) >= tile_cells
     return not running.awaited and not running.day.signed_off
+
+
+def _is_quick(running: _Running, base: Contents, new: Gathered, most_cells: int) -> bool:
+    """Reading every tile for its summary would make open files' packets wait longer as the day grows."""
+    if running.day.publication or running.salvage or not any(r.segment.parent for r in new.receipts):
+        return False
+    periods = {WHOLE_DAY, *(leaf.epoch_hour % 24 for leaf in new.leaves)} & base.pages.keys()
+    return sum(tile.cells for period in periods for tile in base.pages[period].tiles) > most_cells
 
 
 class Rounds:
@@ -173,7 +183,9 @@ class Rounds:
         if now_s < failure.retry_s:
             return None
         if not day.awaited and failure.salvage is None:
-            if not (day.is_behind or failure.damaged or self.compactor.has_ready(name)):
+            cached, idle_s = self._contents.get(name), self._term.now_s() - day.last_received_s
+            unsettled = cached and cached[1].is_bare and idle_s > SETTLE_S
+            if not (day.is_behind or failure.damaged or unsettled or self.compactor.has_ready(name)):
                 return None
             # Progress reports aren't worth the room that a full cluster keeps for publishing.
             if now_s < self._due_s.setdefault(name, now_s + GATHER_S) or (
@@ -224,10 +236,9 @@ class Rounds:
         except (Unavailable, NotFound, Corrupt):
             self._failures[day.day].afresh = True
             raise
-        shape = shape_of(state.settings)
+        shape, cores = shape_of(state.settings), sum(member.cores for member in state.layout.ring)
         # What stands in for a missing capture may come much later.
         if not (afresh or running.salvage or base.left_out or failure.missing):
-            cores = sum(member.cores for member in state.layout.ring)
             cutoff = base.cutoff + step_of(
                 ledger.receipts[base.cutoff : day.receipts], cores, shape.tile_cells
             )
@@ -273,6 +284,7 @@ class Rounds:
                     self._lead,
                     homes=homes,
                     merge=merge,
+                    quick=merge and _is_quick(running, base, new, QUICK_TILES * shape.tile_cells * cores),
                     compactions=running.compactions,
                 )
                 return round_, new, await added
@@ -300,12 +312,13 @@ class Rounds:
         day = index.day(name)
         # Once a day is published, every later snapshot is a new version.
         satisfies = 0 < day.requested <= contents.cutoff and not contents.left_out
+        publishes = (running.awaited or day.publication or satisfies) and not contents.is_bare
         taps = {*state.listed_taps, *day.signed_off}
         at_cutoff = replace(running.day, signed_off=()) if running.is_step else running.day
         unsigned = day.unsigned(sorted(taps), at_cutoff=at_cutoff, sent_since=sent_since)
         pointer, contents = await round_.write(
             contents,
-            version=day.last_version + 1 if running.awaited or day.publication or satisfies else 0,
+            version=day.last_version + 1 if publishes else 0,
             unsigned_taps=[tap for tap in unsigned if tap in state.listed_taps],
             signed_off=sorted(taps.difference(unsigned)),
             now_s=self._term.now_s(),

@@ -109,7 +109,7 @@ def _swapped(keys: Words) -> Words:
 
 def sum_tiles(source: Source, manifest: Manifest, part: int = 0, parts: int = 1) -> list[Sums]:
     """Read one of `parts` shares of all the tiles. A share lies in few periods, so it needs few pages."""
-    sizes = {period: held.cells + 1 for period, held in sorted(manifest.periods.items())}
+    sizes = {period: (held.cells or 0) + 1 for period, held in sorted(manifest.periods.items())}
     total, start, found = sum(sizes.values()), 0, []
     for period, size in sizes.items():
         if start * parts // total <= part <= (start + size) * parts // total:

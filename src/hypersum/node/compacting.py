@@ -11,6 +11,7 @@ from hypersum.protocol.messages import Compact
 from hypersum.store.blobs import Payload
 
 SENT_SHARE = 1.5  # Of a file's bytes, with parity.
+CLOSE_RESTS = 4  # So a close leaves it a fifth of its pace.
 
 
 class Pace:
@@ -19,9 +20,9 @@ class Pace:
     def __init__(self, bytes_per_s: float) -> None:
         self._bytes_per_s, self._free_s = bytes_per_s, 0.0
 
-    async def wait_for(self, size: float) -> None:
+    async def wait_for(self, size: float, *, closing: bool) -> None:
         now_s = asyncio.get_running_loop().time()
-        self._free_s = max(self._free_s + size / self._bytes_per_s, now_s)
+        self._free_s = max(self._free_s + size / self._bytes_per_s * (1 + closing * CLOSE_RESTS), now_s)
         await asyncio.sleep(self._free_s - now_s)
 
 

@@ -245,7 +245,8 @@ class _Relay:
         ):
             yield chunk
             if isinstance(self._spool, Joined):
-                await self._spool.pace.wait_for(len(chunk))
+                heartbeat = self._ingest.follower.heartbeat
+                await self._spool.pace.wait_for(len(chunk), closing=bool(heartbeat and heartbeat.closing))
 
 
 async def _fill(spool: Spool, read: ReadBody, end: int, storage: Storage) -> int:

@@ -78,6 +78,7 @@ class Band(Struct, frozen=True, dict=True):
     resumes: tuple[str, ...] = ()  # Failed rounds whose blobs are still spared, so their results may be used.
     merge: bool = False  # Nobody waits for this round, so it may merge old additions.
     helpers: tuple[Worker, ...] = ()  # Guests that make the new tiles of a burst, such as a late scanner.
+    quick: frozenset[int] = frozenset()  # The periods whose kept tiles it doesn't read.
 
     @cached_property
     def leaves(self) -> list[LeafEntry]:
@@ -143,6 +144,7 @@ def plan_bands(
     shape: Shape,
     homes: Mapping[str, str] = NO_HOMES,
     merge: bool = False,
+    quick: bool = False,
     resumes: Sequence[str] = (),
     starts: tuple[bytes, ...] = (),
 ) -> list[Band]:
@@ -151,9 +153,9 @@ def plan_bands(
     `homes` gives the node for each holder that a `Ref` names. It only guides where tasks run.
     A round that `resumes` others is given the `starts` of their bands, or none of their results would fit.
     """
-    if not leaves:
+    growing = {period for leaf in leaves for period in (leaf.epoch_hour % 24, WHOLE_DAY)}
+    if not (touched := growing | {period for period, page in old.items() if page.is_bare}):
         return []
-    touched = {leaf.epoch_hour % 24 for leaf in leaves} | {WHOLE_DAY}
     tiles = {period: old[period].tiles if period in old else () for period in touched}
     # The first sample taken differs from leaf to leaf, or leaves of one size would all offer the same few
     # quantiles.
@@ -211,6 +213,7 @@ def plan_bands(
             guests=tuple(worker for worker in guests if worker.cores),
             homes={holder: homes[holder] for holder in holders if holder in homes},
             merge=merge,
+            quick=frozenset(growing if quick else ()),
             resumes=tuple(resumes),
             helpers=helpers[number],
         )

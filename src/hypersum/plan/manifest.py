@@ -2,10 +2,12 @@
 
 from msgspec import Struct
 
+from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Summary
 from hypersum.plan.receipt import Ref
 
 FORMAT_VERSION = 2
+Sums = tuple[tuple[Section, int, int, int], ...]  # For each section: cells, packets and fingerprint.
 
 
 class TileEntry(Struct, frozen=True, array_like=True, gc=False):
@@ -16,6 +18,7 @@ class TileEntry(Struct, frozen=True, array_like=True, gc=False):
     ref: Ref  # The base.
     cells: int  # Of the sum, over all sections.
     additions: tuple[Ref, ...] = ()  # Oldest first. Each is in the tile format, with keys in [lo, hi).
+    sums: Sums | None = None  # Of its layers, after a quick round. `cells` is then only an upper bound.
 
     @property
     def refs(self) -> tuple[Ref, ...]:
@@ -34,6 +37,11 @@ class Page(Struct, frozen=True):
     tiles: tuple[TileEntry, ...]
     bands: tuple[bytes, ...] = ()  # Of a whole day: where each band of its last round began.
 
+    @property
+    def is_bare(self) -> bool:
+        """Whether a quick round made it, so that its summary has only totals."""
+        return any(tile.sums is not None for tile in self.tiles[:1])
+
 
 class Part(Struct, frozen=True, array_like=True):
     """An encoded record inside a blob, with the digest that a reader checks."""
@@ -44,7 +52,7 @@ class Part(Struct, frozen=True, array_like=True):
 
 class Period(Struct, frozen=True):
     packets: int
-    cells: int  # Addressed cells, counted once.
+    cells: int | None  # Addressed cells, counted once. A quick round leaves them uncounted.
     unaddressed: int  # Packets.
     page: Part
 

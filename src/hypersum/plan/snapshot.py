@@ -12,6 +12,7 @@ from hypersum.matrix.summary import merge
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan.manifest import Page, TapHours
 from hypersum.plan.receipt import VOID, Receipt, Ref
+from hypersum.plan.sums import add_sums, bare_summary
 
 
 class Level(Struct, frozen=True):
@@ -42,6 +43,11 @@ def join_pages(parts: Iterable[tuple[int, Page]]) -> dict[int, Page]:
 def with_bands(pages: Mapping[int, Page], starts: tuple[bytes, ...]) -> dict[int, Page]:
     """Return a round's pages, of which the day's says where its bands began."""
     return {n: replace(page, bands=starts) if n == WHOLE_DAY else page for n, page in pages.items()}
+
+
+def with_sums(page: Page) -> Page:
+    """Give a bare page the totals of its tiles, which `check` then compares as it would a summary's."""
+    return Page(bare_summary(add_sums(tile.sums or () for tile in page.tiles)), page.tiles)
 
 
 def expected_totals(receipts: Iterable[Receipt], base: Mapping[int, Page]) -> dict[int, tuple[int, int]]:

@@ -42,6 +42,7 @@ class Order(Struct, frozen=True):
     # For each old tile, how many of its layers stay. Without it they are all written again, as new tiles.
     kept: tuple[int, ...] = ()
     readers: int = 1  # About how many tasks will each read a slice of a partial.
+    quick: bool = False  # Its tiles get their sums, and no summary.
 
 
 class Result(Struct, frozen=True):

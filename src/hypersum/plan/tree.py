@@ -13,7 +13,7 @@ from hypersum.periods import WHOLE_DAY
 from hypersum.plan.bands import Band, seat_of
 from hypersum.plan.cuts import Mark, Stretch, overlapping, recut
 from hypersum.plan.manifest import TileEntry
-from hypersum.plan.task import Coverage, Input, Order, Result
+from hypersum.plan.task import OLD, Coverage, Input, Order, Result
 from hypersum.plan.tiling import Cut, Tiling
 
 MIN_LEAVES_EACH = 2  # With fewer for each worker, the first level would hardly shrink anything.
@@ -53,6 +53,7 @@ class Task:
             self.old,
             self.kept,
             1 if final else len(band.team),
+            self.period in band.quick,
         )
 
 
@@ -91,6 +92,8 @@ def levels(band: Band, results: Mapping[int, Result]) -> Generator[list[Task], N
         hours |= {hour: tree.gather(hours[hour]) for hour in many}
         yield from tree.flush()
 
+    for hour in sorted(band.old.keys() - hours.keys() - {WHOLE_DAY}):  # It only lacks its summary.
+        tree.add([], period=hour)
     day: list[_Run] = []
     day_waits = False
     for hour, runs in hours.items():
@@ -114,7 +117,7 @@ class _Tree:
         self.ids, self.level = count(), 1
         self.planned: list[Task] = []
         self.team = [worker.id for worker in band.team]
-        self.last_hour = max(leaf.epoch_hour for leaf in band.leaves) % 24
+        self.last_hour = max((leaf.epoch_hour for leaf in band.leaves), default=0) % 24
 
     def flush(self) -> Generator[list[Task], None, None]:
         if self.planned:
@@ -189,7 +192,7 @@ class _Tree:
             for cut in cuts
         ]
         self.planned += tasks
-        return _Run((runs[0].covers[0], runs[-1].covers[1]), tasks=tasks)
+        return _Run((runs[0].covers[0], runs[-1].covers[1]) if runs else OLD, tasks=tasks)
 
 
 def _feeding(run: _Run, stretch: Stretch) -> Sequence[Task]:

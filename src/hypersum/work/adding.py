@@ -11,15 +11,16 @@ from typing import Any
 from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, NotFound, Unavailable
-from hypersum.matrix.add import Tile, add_apart, add_tiles
+from hypersum.matrix.add import Tile, add_apart, add_tiles, summarize_sum
 from hypersum.matrix.block import StoredBlock
-from hypersum.matrix.summary import merge
+from hypersum.matrix.summary import Summary, merge
 from hypersum.matrix.tile import assemble, block_index, interleave
 from hypersum.plan.cuts import Mark, block_mark, thin
-from hypersum.plan.manifest import TileEntry
+from hypersum.plan.manifest import Sums, TileEntry
 from hypersum.plan.merging import HARD, layers_kept
 from hypersum.plan.receipt import Ref
 from hypersum.plan.schedule import InputLost
+from hypersum.plan.sums import add_sums, sums_of
 from hypersum.plan.task import OLD, Input, Order, Result, refuse_overlap
 from hypersum.store.blobs import PARTIAL
 from hypersum.work.site import Site, all_of
@@ -92,6 +93,9 @@ async def _write(site: Site, order: Order, new: Sequence[bytes], known: Summarie
     entries = tuple(TileEntry(t.lo, t.hi, ref, t.cells) for t, ref in zip(tiles, refs, strict=True))
     for old in order.old:
         known.forget(old)
+    if order.quick:
+        sums = (sums_of(tile.summary or Summary()) for tile in tiles)
+        return Result(tuple(map(_with_sums, entries, sums)), Summary(), tuple(marks))
     for entry, tile in zip(entries, tiles, strict=True):
         if tile.summary:
             known.put(entry, Sum(tile.summary))
@@ -110,38 +114,66 @@ async def _extend(
     results: dict[int, Result] = {}  # By step.
     written: deque[tuple[int, Order, Sequence[StoredBlock]]] = deque()
     grown: dict[int, tuple[TileEntry, range]] = {}  # The layers that stay, and the blocks of the next.
+    merged: dict[int, Sequence[Ref]] = {}
     for at, step in enumerate(steps):
         run = range(bisect_left(firsts, step.lo), bisect_left(firsts, step.hi))
-        own = new[run.start : run.stop]
-        if not (step := _within_limits(step, own)).kept:
-            written.append((at, step, own))
-            continue
-        [tile], [kept] = step.old, step.kept
-        if merged := await _fetch(site, tile.refs[kept:], tile.lo, tile.hi):
-            own = await site.compute(partial(add_apart, [*merged, assemble(own)], (tile.lo, tile.hi)))
-            run = range(len(blocks), len(blocks) + len(own))
-            blocks += own
-        grown[at] = replace(tile, additions=tile.additions[: kept - 1]), run
+        if (step := _within_limits(step, new[run.start : run.stop])).kept:
+            [tile], [kept] = step.old, step.kept
+            grown[at], merged[at] = (
+                (replace(tile, additions=tile.additions[: kept - 1]), run),
+                tile.refs[kept:],
+            )
+        else:
+            written.append((at, step, new[run.start : run.stop]))
+    merging = [at for at in grown if merged[at]]
+    jobs = (
+        _merged(site, grown[at][0], merged[at], new[grown[at][1].start : grown[at][1].stop]) for at in merging
+    )
+    for at, (tile, own) in zip(merging, await all_of(jobs), strict=True):
+        grown[at] = tile, range(len(blocks), len(blocks) + len(own))
+        blocks += own
 
     async def write() -> None:
         while written:
             at, step, own = written.popleft()
             results[at] = await _write(site, step, [assemble(own)], known)
 
-    async def summarize() -> list[Sum]:
+    async def summarize() -> dict[int, Sum | Sums]:
         """Only one tile is held at a time."""
-        return [
-            await _summary(site, tile, blocks[run.start : run.stop], known) for tile, run in grown.values()
-        ]
+        found, quick = dict[int, Sum | Sums](), dict[int, tuple[TileEntry, Sequence[StoredBlock]]]()
+        for at, (tile, run) in grown.items():
+            if steps[at].quick:
+                quick[at] = await _with_known_sums(site, tile), blocks[run.start : run.stop]
+            else:
+                found[at] = await _summary(site, tile, blocks[run.start : run.stop], known)
+        if quick:
+            found |= await site.compute(lambda: {at: _grown_sums(*pair) for at, pair in quick.items()})
+        return found
 
     save = _save_together(site, steps[0], blocks, [run for _, run in grown.values() if run])
     work: list[Any] = [save, summarize(), write(), write()]  # One computes while the other stores.
-    refs, sums, *_ = await all_of(work)
-    for (at, (tile, run)), total in zip(grown.items(), sums, strict=True):
-        additions = (*tile.additions, refs[run]) if run else tile.additions
-        known.put(tile := replace(tile, cells=total.summary.stored_cells, additions=additions), total)
-        results[at] = Result((tile,), total.summary)
+    refs, totals, *_ = await all_of(work)
+    for at, (tile, run) in grown.items():
+        tile = replace(tile, additions=(*tile.additions, refs[run]) if run else tile.additions)
+        if isinstance(total := totals[at], Sum):
+            known.put(tile := replace(tile, cells=total.summary.stored_cells, sums=None), total)
+            results[at] = Result((tile,), total.summary)
+        else:
+            results[at] = Result((_with_sums(tile, total),), Summary())
     return [results[at] for at in range(len(steps))]
+
+
+async def _merged(
+    site: Site, tile: TileEntry, additions: Sequence[Ref], new: Sequence[StoredBlock]
+) -> tuple[TileEntry, list[StoredBlock]]:
+    """Return the sum of some additions and the new blocks, and the tile with sums that leave those out."""
+    layers = await _fetch(site, additions, tile.lo, tile.hi)
+
+    def add() -> tuple[TileEntry, list[StoredBlock]]:
+        sums = tile.sums and add_sums([tile.sums], less=_each_sums(layers, tile))
+        return replace(tile, sums=sums), add_apart([*layers, assemble(new)], (tile.lo, tile.hi))
+
+    return await site.compute(add)
 
 
 def _within_limits(step: Order, new: Sequence[StoredBlock]) -> Order:
@@ -159,6 +191,26 @@ def _within_limits(step: Order, new: Sequence[StoredBlock]) -> Order:
 async def _summary(site: Site, tile: TileEntry, new: Sequence[StoredBlock], known: Summaries) -> Sum:
     fetch = partial(_fetch, site, tile.refs, tile.lo, tile.hi)
     return await known.of(site, tile, assemble(new) if new else b"", fetch)
+
+
+def _each_sums(layers: Iterable[bytes], tile: TileEntry) -> list[Sums]:
+    return [sums_of(summarize_sum([layer], tile.lo, tile.hi)) for layer in layers]
+
+
+async def _with_known_sums(site: Site, tile: TileEntry) -> TileEntry:
+    """Only the first of some quick rounds reads the tile."""
+    if tile.sums is not None:
+        return tile
+    layers = await _fetch(site, tile.refs, tile.lo, tile.hi)
+    return replace(tile, sums=add_sums(await site.compute(partial(_each_sums, layers, tile))))
+
+
+def _grown_sums(tile: TileEntry, new: Sequence[StoredBlock]) -> Sums:
+    return add_sums([tile.sums or (), *_each_sums([assemble(new)], tile)])
+
+
+def _with_sums(tile: TileEntry, sums: Sums) -> TileEntry:
+    return replace(tile, cells=sum(cells for _, cells, _, _ in sums), sums=sums)
 
 
 async def _save_together(

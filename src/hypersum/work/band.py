@@ -33,7 +33,8 @@ class Finished:
             del self._bands[next(iter(self._bands))]
 
         async def remembered(worker: str, order: Order) -> Result:
-            key = order.lo, order.hi, order.final, order.old, order.kept, *(one.ref for one in order.inputs)
+            inputs = (one.ref for one in order.inputs)
+            key = order.lo, order.hi, order.final, order.quick, order.old, order.kept, *inputs
             # Each is used once, so a partial that has since been lost is made again.
             result = earlier.pop(key, None) or await dispatch(worker, order)
             if not result.lost:

@@ -39,6 +39,10 @@ class Contents:
     overlaps: tuple[Overlap, ...] = ()
     left_out: tuple[int, ...] = ()
 
+    @property
+    def is_bare(self) -> bool:
+        return any(page.is_bare for page in self.pages.values())
+
     def refs(self) -> list[Ref]:
         parts = [*self.parts.values(), *(run.part for run in self.lists)]
         tiles = (tile for page in self.pages.values() for tile in page.tiles)
@@ -129,11 +133,13 @@ class Round:
         *,
         homes: Mapping[str, str] = NO_HOMES,
         merge: bool = False,
+        quick: bool = False,
         compactions: Sequence[Compaction] = (),
     ) -> Contents:
         """Return `base`, whose receipts are the `earlier`, plus the `new` ones.
 
         With `merge` it also merges some old additions, which only a round that nobody awaits should do.
+        A `quick` one leaves the pages that gain cells bare. Any other bare page gets its summary.
         """
         numbered = dict(zip(chain(base.left_out, count(base.cutoff + 1)), new.receipts, strict=False))
         self.listed, kept = new.receipts, base.lists
@@ -145,7 +151,7 @@ class Round:
             write_lists(self.site, self.prefix, kept, earlier if kept else (), self.listed, compactions)
         )
         try:
-            changed = await self._add_leaves(base, new, workers, lead, homes, merge)
+            changed = await self._add_leaves(base, new, workers, lead, homes, merge, quick)
             lists = await listing
         finally:
             listing.cancel()
@@ -175,6 +181,7 @@ class Round:
         lead: Callable[[Band], Awaitable[BandResult]],
         homes: Mapping[str, str],
         merge: bool,
+        quick: bool,
     ) -> dict[int, Page]:
         """Return the pages that change."""
 
@@ -193,6 +200,7 @@ class Round:
                 shape=self.shape,
                 homes=homes,
                 merge=merge,
+                quick=quick,
                 resumes=self.resumes,
                 starts=self.starts,
             )
@@ -207,6 +215,7 @@ class Round:
                 self._timeline[f"level {number}"] = max(self._timeline.get(f"level {number}", 0), ended_s)
         self.note("added")
         pages = snapshot.join_pages(part for band in self.bands for part in band.pages.items())
+        pages |= {n: snapshot.with_sums(page) for n, page in pages.items() if page.is_bare}
         return snapshot.with_bands(pages, self.starts)
 
     async def write(
@@ -231,7 +240,10 @@ class Round:
             created_s=now_s or time.time(),
             periods={
                 period: Period(
-                    page.summary.packets, page.summary.cells, page.summary.unaddressed, parts[period]
+                    page.summary.packets,
+                    None if page.is_bare else page.summary.cells,
+                    page.summary.unaddressed,
+                    parts[period],
                 )
                 for period, page in sorted(contents.pages.items())
             },

@@ -117,11 +117,12 @@ def _hunt_day(view: View, past: View, narrowed: Sequence[str], on_note: Note) ->
     yield from quiet_taps(manifest, [past.manifests[old] for old in comparable], options, arrived)
     if not full_hours:
         return
+    fewest_cells = min(manifest.periods[hour].cells or 10**8 for hour in full_hours)
     rules = Rules(
         full_hours,
         min_packets=max(MIN_PACKETS, int(MIN_SHARE * usual_hour)),
         # About one false alarm a day if every cell of an hour were a candidate. Few are.
-        beacon_chance=1 / min(max(min(manifest.periods[hour].cells for hour in full_hours), 10**5), 10**8),
+        beacon_chance=1 / min(max(fewest_cells, 10**5), 10**8),
         growth=tuple(volume / volumes[old] for old in comparable),
         arrived=arrived,
     )

@@ -1,8 +1,9 @@
-"""A manifest as people and scripts read it. It needs nothing but the manifest itself."""
+"""A manifest as people and scripts read it. It reads tiles only to count a bare page's cells."""
 
 from datetime import UTC, datetime
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from hypersum.analysis.view import View
 from hypersum.periods import HOURS, WHOLE_DAY
@@ -37,7 +38,10 @@ class Overview(Struct, frozen=True):
 
 def overview(view: View, day: str) -> Overview:
     manifest = view.manifests[day]
-    totals = {n: (period.packets, period.cells, period.unaddressed) for n, period in manifest.periods.items()}
+    views = {
+        n: view.where(days=(day,), hours=tuple(HOURS) if n == WHOLE_DAY else (n,)) for n in manifest.periods
+    }
+    totals = {n: astuple(one.totals()) for n, one in views.items()}
     return Overview(
         day,
         manifest.version,

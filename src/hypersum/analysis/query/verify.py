@@ -88,9 +88,10 @@ def _check_tiles(source: Source, manifest: Manifest, pages: dict[int, Page]) -> 
                 found[n] = merge([found[n], outcome])
     for n, summary in found.items():
         stated = manifest.periods[n]
-        if summary != pages[n].summary:
+        totals = all(summary.total(way) == pages[n].summary.total(way) for way in (False, True))
+        if not (totals if pages[n].is_bare else summary == pages[n].summary):
             problems.append(f"{names[n]}: its tiles don't add up to its page's summary")
-        if (summary.packets, summary.cells, summary.unaddressed) != (
+        if (summary.packets, None if pages[n].is_bare else summary.cells, summary.unaddressed) != (
             stated.packets,
             stated.cells,
             stated.unaddressed,
