@@ -11,6 +11,7 @@ from hypersum.protocol.messages import Compact
 from hypersum.store.blobs import Payload
 
 SENT_SHARE = 1.5  # Of a file's bytes, with parity.
+OPENING_PACE = 6  # Checking the appends, and fetching those that lie elsewhere, costs that much less a byte.
 CLOSE_RESTS = 4  # So a close leaves it a fifth of its pace.
 
 
@@ -20,7 +21,7 @@ class Pace:
     def __init__(self, bytes_per_s: float) -> None:
         self._bytes_per_s, self._free_s = bytes_per_s, 0.0
 
-    async def wait_for(self, size: float, *, closing: bool) -> None:
+    async def wait_for(self, size: float, *, closing: bool = False) -> None:
         now_s = asyncio.get_running_loop().time()
         self._free_s = max(self._free_s + size / self._bytes_per_s * (1 + closing * CLOSE_RESTS), now_s)
         await asyncio.sleep(self._free_s - now_s)
@@ -48,5 +49,8 @@ class Joined:
 async def joined(captures: Captures, call: Compact) -> AsyncIterator[Joined]:
     shards = [(stripe, index) for stripe in call.stripes for index in range(len(stripe.sizes))]
     async with AsyncExitStack() as stack:
-        payloads = [await stack.enter_async_context(captures.open_shard(*shard)) for shard in shards]
+        payloads, pace = [], Pace(OPENING_PACE * call.bytes_per_s)
+        for shard in shards:
+            payloads.append(await stack.enter_async_context(captures.open_shard(*shard)))
+            await pace.wait_for(payloads[-1].size)
         yield Joined(payloads, call.bytes_per_s)

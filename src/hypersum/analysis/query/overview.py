@@ -3,7 +3,6 @@
 from datetime import UTC, datetime
 
 from msgspec import Struct
-from msgspec.structs import astuple
 
 from hypersum.analysis.view import View
 from hypersum.periods import HOURS, WHOLE_DAY
@@ -41,7 +40,8 @@ def overview(view: View, day: str) -> Overview:
     views = {
         n: view.where(days=(day,), hours=tuple(HOURS) if n == WHOLE_DAY else (n,)) for n in manifest.periods
     }
-    totals = {n: astuple(one.totals()) for n, one in views.items()}
+    found = {n: one.totals() for n, one in views.items()}
+    totals = {n: (one.packets, one.cells, one.unaddressed) for n, one in found.items()}
     return Overview(
         day,
         manifest.version,
