@@ -25,7 +25,12 @@ def uncounted(view, day):
 
 
 def test_a_bare_snapshot_answers_exactly_and_is_never_published(start_cluster, tmp_path, day):
-    cluster = start_cluster(1, tile_cells=max(2, 1000 // len(os.sched_getaffinity(0))))
+    cores = os.sched_getaffinity(0)
+    try:
+        os.sched_setaffinity(0, [min(cores)])  # Whether rounds are quick depends on the cells for each core.
+        cluster = start_cluster(1, tile_cells=1000)
+    finally:
+        os.sched_setaffinity(0, cores)
     tap = Tap(tmp_path / "east", cluster, day)
     capture = Capture(tap.noon_s + 3000, 9000)  # Packet 6,000 is the next hour's first.
 
