@@ -8,6 +8,7 @@ import subprocess
 from collections import Counter
 from ipaddress import ip_address, ip_network
 
+import numpy as np
 import pytest
 
 import hypersum
@@ -295,7 +296,9 @@ def test_a_file_that_changed_is_named_and_matters_only_if_selected(tmp_path):
 
 def test_a_packet_that_is_dropped_is_noticed(folder, monkeypatch):
     select = jobs.ReadPieces._select
-    monkeypatch.setattr(jobs.ReadPieces, "_select", lambda *a: (all := select(*a)).where(all.indexes != 77))
+    monkeypatch.setattr(
+        jobs.ReadPieces, "_select", lambda *a: (all := select(*a)).where(np.arange(len(all)) != 77)
+    )
     with pytest.raises(InvariantError, match=f"and the matrix {len(TODAY):,}"):
         run(folder, f"drill {DAY} --by proto")
 

@@ -3,6 +3,7 @@
 import pickle
 from collections.abc import Iterator
 from dataclasses import dataclass
+from enum import IntEnum, auto
 from itertools import chain
 from tempfile import SpooledTemporaryFile
 
@@ -13,16 +14,26 @@ from hypersum.capture.carry import open_carry
 from hypersum.capture.census import WINDOW_PACKETS
 from hypersum.capture.compression import Buffers, Chunk, Content, Stream
 from hypersum.capture.records import DETAIL, NO_DETAILS, Records
+from hypersum.capture.streams import CHUNK_BYTES
 from hypersum.capture.window import UNTIMED, Window
 from hypersum.matrix.cells import Words
 from hypersum.matrix.keys import Section
 from hypersum.native import _loops
 
 _SPOOL_BYTES = 32 << 20
-_CHUNK_BYTES = 4 << 20  # Callers make dozens of NumPy calls for each, so they are larger than for counting.
 # Where each field starts in a word from `describe`. It holds one more than its value, or 0 for none.
 TRANSPORT_SHIFTS = {"proto": 34, "sport": 17, "dport": 0}
 TRANSPORT_MASK = 2**17 - 1
+
+
+class Column(IntEnum):
+    """What `describe` tells of each packet."""
+
+    TRANSPORT = 0
+    NANOSECOND = auto()  # Past its second.
+    TIME_US = auto()
+    WIRE = auto()
+    SECTION = auto()
 
 
 class Cursor:
@@ -60,10 +71,10 @@ class Packets:
 
 
 def read_packets(
-    stream: Stream, carry: bytes | None, *, last: bool, skip: int, end: int
+    stream: Stream, carry: bytes | None, *, last: bool, skip: int, end: int, chunk_bytes: int = CHUNK_BYTES
 ) -> Iterator[Packets]:
     """A piece's packets with indexes from `skip` up to `end`. Each has the second by which it was counted."""
-    buffers = Buffers(np.empty(_CHUNK_BYTES, np.uint8).data)
+    buffers = Buffers(np.empty(chunk_bytes, np.uint8).data)
     cursor, room = Cursor(stream, carry, last=last, buffers=buffers), np.empty(WINDOW_PACKETS, DETAIL)
     window = cursor.window
     # Packets before a capture's first timestamp take its second, so they wait for it. There may be gigabytes.
@@ -92,11 +103,12 @@ def read_packets(
                 yield Packets(first, cursor.records.data, details, window.keys(), identity)
 
 
-def describe(data: Chunk, details: npt.NDArray[np.void]) -> tuple[Words, Words]:
-    """Return a word with each packet's protocol and ports, and the nanoseconds past its second.
+def describe(data: Chunk, details: npt.NDArray[np.void], columns: Words | None = None, at: int = 0) -> Words:
+    """Fill in each `Column` from `at` on. A transport word has the packet's protocol and ports.
 
     The protocol is what follows any extension or authentication headers, as far as they were captured.
     Only TCP, UDP, UDP-Lite, SCTP and DCCP have ports, and of a fragmented packet only the first fragment.
     """
-    _loops.describe(data, details, out := np.empty((2, len(details)), np.uint64))
-    return out[0], out[1]
+    columns = np.empty((len(Column), len(details)), np.uint64) if columns is None else columns
+    _loops.describe(at, data, details, columns)
+    return columns

@@ -9,7 +9,7 @@ import numpy.typing as npt
 from msgspec import Struct
 
 from hypersum.capture.compression import Chunk
-from hypersum.capture.cursor import describe
+from hypersum.capture.cursor import Column, describe
 from hypersum.capture.records import USUAL_SNAP_LENGTH
 from hypersum.native import _loops
 
@@ -29,7 +29,7 @@ class Copies(Struct, frozen=True):
     def of(cls, data: Chunk, details: npt.NDArray[np.void], capture: int, indexes: Numbers) -> "Copies":
         """`capture` is any number that tells captures apart, and `indexes` are the packets' places in it."""
         size, wire = details["captured"], details["wire"]
-        nanoseconds = describe(data, details)[1].view(np.int64)
+        nanoseconds = describe(data, details)[Column.NANOSECOND].view(np.int64)
         columns = (details["second"], nanoseconds, capture, indexes, details["link"], np.maximum(wire, size))
         # Wireshark won't open a file with a longer frame.
         frames = np.minimum(size, USUAL_SNAP_LENGTH), details["frame"]
@@ -104,7 +104,7 @@ class PcapngWriter:
 
 
 def _copy_frames(frames: Chunk, table: Numbers, places: Numbers, out: bytearray) -> None:
-    _loops.gather(frames, np.column_stack([table[:, OFFSET], places, table[:, SIZE]]), out)
+    _loops.gather(len(table), frames, np.column_stack([table[:, OFFSET], places, table[:, SIZE]]), out)
 
 
 def _option(code: int, value: bytes) -> bytes:

@@ -110,14 +110,17 @@ def add_scaled(out: bytearray | memoryview, data: _Bytes, factor: int, /) -> Non
 def scatter(buckets: bytearray, blocks: _Bytes, seed: int, first: int, /) -> None:
     """Add each block of 64 bytes to one bucket of each table, chosen by the seed and the block's number."""
 
-def describe(data: _Bytes | bytearray, details: _Records, out: _Words, /) -> int:
-    """Write each packet's protocol and ports in one word, and after all of those, each one's nanoseconds."""
+def describe(at: int, data: _Bytes | bytearray, details: _Records, columns: _Words, /) -> int:
+    """Write each of `capture.cursor.Column` for each packet, from `at` on."""
 
-def group(rows: _Words, table: _Words, slots: npt.NDArray[np.uint32], words: int, /) -> int:
+def tabulate(section: int, *columns: _Words) -> int:
+    """Make a row for `group` of each packet of a section, and return how many. packets.c lists the columns."""
+
+def group(words: int, rows: _Words, table: _Words, slots: npt.NDArray[np.uint32], /) -> int:
     """Add rows of a key, two sums, a least and a greatest value to a hash table, and return its size.
 
     The table's first row holds its size and a seed. `slots` starts as zeros, and outnumbers the table's rows.
     """
 
-def gather(data: _Bytes | bytearray, copies: npt.NDArray[np.int64], out: bytearray, /) -> int:
+def gather(count: int, data: _Bytes | bytearray, copies: npt.NDArray[np.int64], out: bytearray, /) -> int:
     """Make each copy, which is an offset in `data`, an offset in `out` and a size."""

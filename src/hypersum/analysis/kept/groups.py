@@ -14,6 +14,7 @@ from typing import Annotated, Literal, get_args
 import numpy as np
 from msgspec import Meta, Struct
 
+from hypersum.analysis.kept.batches import Batch
 from hypersum.analysis.kept.jobs import (
     Chosen,
     Collector,
@@ -46,6 +47,7 @@ TAP_SHIFT = 40  # Minutes since 1970 take the bits below.
 # A ranked row: the complement of what it is sorted by, the section, four words of addresses, the word of
 # the tap and the time, that of the transport, and the four values. So rows sort as lists do.
 RANKED_WORDS = 12
+_NONE = np.empty(0, np.uint64)
 _HEADER = struct.Struct("<4Q")  # A bucket's rows in each section, and their packed size.
 
 
@@ -59,47 +61,40 @@ class Group(Collector, frozen=True):
         addresses, labels, transport = (int(bool(kind & set(self.by))) for kind in kinds)
         return addresses * section.words, labels, transport
 
-    def collect(self, batches: Iterator[Chosen], output: Output) -> None:
+    def collect(self, batches: Chosen, output: Output) -> None:
         table = _Table(self, [TABLE_ROWS] * len(SECTIONS))
-        for batch in batches:
-            for section, rows in self._rows(batch):
+        for stretch, batch in batches:
+            for section, rows in self._rows(batch, stretch.tap):
                 table.add(section, rows)
             if max(table.sizes) > TABLE_ROWS - WINDOW_PACKETS:
                 table.empty_into(output, depth=0)
         table.empty_into(output, depth=0)
 
-    def _rows(self, batch: Chosen) -> Iterator[tuple[Section, Words]]:
-        by, (addresses, labels, has_transport) = self.by, self.words(Section.SRC4)
-        transport, times_us = batch.described()
-        rows = np.empty((len(times_us), addresses + labels + has_transport + 4), np.uint64)
-        rows[:, -4], rows[:, -3], rows[:, -2], rows[:, -1] = 1, batch.details["wire"], times_us, times_us
-        if labels:
+    def _rows(self, batch: Batch, tap: int) -> Iterator[tuple[Section, Words]]:
+        by, (has_addresses, has_labels, has_transport) = self.by, self.words(Section.SRC4)
+        transport, _, times_us, wire, sections = batch.columns
+        labels = ports = _NONE
+        if has_labels:
             step = 1 if "minute" in by else 60
-            minutes = times_us // (step * 60 * 10**6) * step if {"hour", "minute"} & set(by) else 0
-            rows[:, addresses] = minutes | batch.stretch.tap * ("tap" in by) << TAP_SHIFT
+            minutes = times_us // (step * 60 * 10**6) * step if {"hour", "minute"} & set(by) else times_us & 0
+            labels = minutes | tap * ("tap" in by) << TAP_SHIFT
         if has_transport:
-            rows[:, -5] = transport & sum(
-                TRANSPORT_MASK << at for f, at in TRANSPORT_SHIFTS.items() if f in by
-            )
-        if not addresses:
-            yield Section.UNADDRESSED, rows
-            return
+            ports = transport & sum(TRANSPORT_MASK << at for f, at in TRANSPORT_SHIFTS.items() if f in by)
         # An end that isn't wanted is rolled up into one prefix.
         rollup = Rollup(
             *(getattr(self.rollup, end) if end in by else Lengths(0, 0) for end in ("src", "dst"))
         )
-        for section in batch.keys:
-            own = (
-                rows.compress(batch.details["section"] == int(section), axis=0)
-                if len(batch.keys) > 1
-                else rows
+        for section in batch.keys if has_addresses else [Section.UNADDRESSED]:
+            keys = batch.rolled_up(section, rollup) if has_addresses else _NONE
+            if not section and "dst" not in by:  # An unaddressed packet's reason stands for its destination.
+                keys &= 0
+            rows = np.empty(
+                (len(keys) if has_addresses else len(batch), sum(self.words(section)) + 4), np.uint64
             )
-            keys = batch.rolled_up(section, rollup)
-            if section.words > 1:
-                own = np.hstack([keys, own[:, 1:]])
-            else:  # An unaddressed packet's reason stands for its destination.
-                own[:, :1] = keys if section or "dst" in by else 0
-            yield section, own
+            _loops.tabulate(
+                section if has_addresses else -1, sections, wire, times_us, keys, labels, ports, rows
+            )
+            yield section, rows
 
 
 class _Table:
@@ -118,7 +113,7 @@ class _Table:
 
     def add(self, section: Section, rows: Words) -> None:
         self.sizes[section] = _loops.group(
-            rows, self._rows[section], self._slots[section], self._words[section]
+            self._words[section], rows, self._rows[section], self._slots[section]
         )
 
     def rows(self) -> list[Words]:

@@ -2,8 +2,6 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import nullcontext, suppress
-from dataclasses import dataclass
-from functools import lru_cache
 from itertools import product
 from typing import Annotated, ClassVar, Generic, TypeVar
 
@@ -11,18 +9,18 @@ import numpy as np
 import zstandard
 from msgspec import Meta, Struct
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
+from hypersum.analysis.kept.batches import Batch, with_frames, without_frames
 from hypersum.analysis.kept.conditions import Conditions
-from hypersum.analysis.rows import filtered, join, mask_of, passing
+from hypersum.analysis.rows import filtered, passing
 from hypersum.analysis.scan import Span
-from hypersum.analysis.selection import Count, Filter, Rollup
+from hypersum.analysis.selection import Count, Filter
 from hypersum.analysis.sweep import MAX_SPANS, spans_of
 from hypersum.analysis.threads import each
 from hypersum.capture.compression import Chunk
-from hypersum.capture.cursor import Packets, describe, read_packets
+from hypersum.capture.cursor import Column, Packets, read_packets
+from hypersum.capture.streams import CHUNK_BYTES
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
-from hypersum.matrix.cells import Words
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.tile import decode
 from hypersum.plan.receipt import Ref
@@ -34,6 +32,8 @@ C = TypeVar("C", bound="Collector")
 
 MAX_PIECES = 512  # In one job. Looking in their leaves takes about a millisecond each.
 FETCHED_BYTES = 256 << 20  # The most that a job holds of its inputs. A reader's own plans need half of that.
+FRAMES_CHUNK_BYTES = 2 << 20
+HOUR_US = 3600 * 10**6
 PACK_LEVEL = -1
 INLINE_BYTES = 1 << 16  # Of one job's results, so much comes back in its reply. The rest is scratch.
 
@@ -144,44 +144,15 @@ class Stretch(Struct, frozen=True, array_like=True, gc=False):
         return replace(self, selected=None)
 
 
-@dataclass(frozen=True, slots=True)
-class Chosen:
-    """Some of a `Packets`, which last only until the next are asked for."""
-
-    stretch: Stretch
-    data: Chunk
-    details: NDArray[np.void]
-    indexes: NDArray[np.int64]
-    keys: dict[Section, Words]
-
-    def where(self, keep: NDArray[np.bool_]) -> "Chosen":
-        if keep.all():
-            return self
-        at, sections = np.flatnonzero(keep), self.details["section"]
-        keys = {s: own[keep[sections == int(s)]] for s, own in self.keys.items()} if len(at) else {}
-        return Chosen(self.stretch, self.data, self.details.take(at), self.indexes[at], keys)
-
-    def described(self) -> tuple[Words, Words]:
-        """Return each packet's transport word, and its time in microseconds."""
-        transport, nanoseconds = describe(self.data, self.details)
-        return transport, self.details["second"].view(np.uint64) * 10**6 + nanoseconds // 1000
-
-    def rolled_up(self, section: Section, rollup: Rollup) -> Words:
-        return self.keys[section] & _key_mask(section, rollup)
-
-
-@lru_cache(maxsize=16)
-def _key_mask(section: Section, rollup: Rollup) -> Words:
-    if section is Section.UNADDRESSED:
-        return ~np.zeros(1, np.uint64)
-    rows, columns = (mask_of(min(section.words, 2), bits)[None] for bits in rollup.bits(section))
-    return join(rows, columns)
+Chosen = Iterator[tuple[Stretch, Batch]]
 
 
 class Collector(Struct, frozen=True, tag=True):
     """What is made of the chosen packets."""
 
-    def collect(self, batches: Iterator[Chosen], output: Output) -> None:
+    needs_frames: ClassVar[bool] = False
+
+    def collect(self, batches: Chosen, output: Output) -> None:
         raise NotImplementedError
 
 
@@ -212,18 +183,21 @@ class ReadPieces(Job[Outcome], Generic[C], frozen=True):
     def run(self, site: JobSite) -> Outcome:
         selected = chosen = 0
 
-        def batches() -> Iterator[Chosen]:
+        def batches() -> Chosen:
             nonlocal selected, chosen
             for stretch in self.stretches:
                 site.pause()
                 found = 0
-                for packets in _packets(site, stretch):
-                    found += len((batch := self._select(stretch, packets)).details)
-                    if len(batch.details) and self.conditions != Conditions():
-                        batch = batch.where(self.conditions.hold(*batch.described()))
-                    if len(batch.details):
-                        chosen += len(batch.details)
-                        yield batch
+                for batch in _batches(site, stretch, needs_frames=self.collector.needs_frames):
+                    found += len(batch := self._select(stretch, batch))
+                    if batch and self.conditions != Conditions():
+                        batch = batch.where(
+                            self.conditions.hold(*batch.columns[[Column.TRANSPORT, Column.TIME_US]])
+                        )
+                    if batch:
+                        chosen += len(batch)
+                        yield stretch, batch
+                    site.pause()
                 if stretch.selected not in (None, found):
                     raise Corrupt(f"a piece has {found:,} selected packets, and had {stretch.selected:,}")
                 selected += found
@@ -231,16 +205,17 @@ class ReadPieces(Job[Outcome], Generic[C], frozen=True):
         self.collector.collect(batches(), output := Output(site))
         return Outcome(selected, chosen, {stretch.share.capture for stretch in self.stretches}, output.runs)
 
-    def _select(self, stretch: Stretch, packets: Packets) -> Chosen:
-        details, keep = packets.details, np.ones(len(packets.details), bool)
-        seconds = details["second"]
-        first, last = int(seconds.min()) // 3600, int(seconds.max()) // 3600
+    def _select(self, stretch: Stretch, batch: Batch) -> Batch:
+        times_us, keep = batch.columns[Column.TIME_US], np.ones(len(batch), bool)
+        first, last = int(times_us.min()) // HOUR_US, int(times_us.max()) // HOUR_US
         if first != last or first not in stretch.hours:
-            keep = np.isin(seconds // 3600, stretch.hours)
-        for section, keys in packets.keys.items() if self.filter != Filter() else ():
-            keep[details["section"] == int(section)] &= passing(section, keys, self.filter)
-        indexes = np.arange(packets.first, packets.first + len(details))
-        return Chosen(stretch, packets.data, details, indexes, packets.keys).where(keep)
+            keep = np.isin(times_us.view(np.int64) // HOUR_US, stretch.hours)
+        for section, keys in batch.keys.items() if self.filter != Filter() else ():
+            if not (passed := passing(section, keys, self.filter)).any():
+                keep &= ~batch.is_in(section)
+            elif not passed.all():
+                keep[batch.is_in(section)] &= passed
+        return batch.where(keep)
 
 
 class Probe(Job[list[int | None]], frozen=True):
@@ -254,14 +229,21 @@ class Probe(Job[list[int | None]], frozen=True):
         return [_in_leaves(site, leaves, places) for leaves in self.leaves]
 
 
-def _packets(site: JobSite, stretch: Stretch) -> Iterator[Packets]:
+def _batches(site: JobSite, stretch: Stretch, *, needs_frames: bool) -> Iterator[Batch]:
+    if needs_frames:
+        return with_frames(_packets(site, stretch, FRAMES_CHUNK_BYTES))
+    return without_frames(_packets(site, stretch, CHUNK_BYTES))
+
+
+def _packets(site: JobSite, stretch: Stretch, chunk_bytes: int) -> Iterator[Packets]:
     """Raises NotFound, at the latest after the last, unless they are the packets that were counted."""
     last, share, identity = isinstance(stretch.source, bytes) or stretch.source.last, stretch.share, b""
     with site.open(stretch.source) as (stream, carry), suppress(Refused):
-        for packets in read_packets(stream, carry, last=last, skip=share.skip, end=share.end):
+        for packets in read_packets(
+            stream, carry, last=last, skip=share.skip, end=share.end, chunk_bytes=chunk_bytes
+        ):
             identity = packets.identity
             yield packets
-            site.pause()
     if stretch.identity not in (b"", identity):
         raise NotFound("it has changed since it was counted")
 

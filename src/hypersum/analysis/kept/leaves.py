@@ -1,15 +1,16 @@
 """The jobs behind `--tap`, which add some leaves into tiles of scratch."""
 
-from collections.abc import Iterator
 from contextlib import suppress
 from itertools import groupby
 
 import numpy as np
 from msgspec import Struct
 
-from hypersum.analysis.kept.jobs import Chosen, Collector, Job, Output, require_room
+from hypersum.analysis.kept.batches import Batch
+from hypersum.analysis.kept.jobs import HOUR_US, Chosen, Collector, Job, Output, require_room
 from hypersum.analysis.threads import each
 from hypersum.capture.census import LEAF_WINDOWS, WINDOW_PACKETS
+from hypersum.capture.cursor import Column
 from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.matrix.add import add_tiles
 from hypersum.matrix.cells import count_packets, transpose
@@ -30,14 +31,16 @@ class Recount(Collector, frozen=True):
 
     epoch_hour: int
 
-    def collect(self, batches: Iterator[Chosen], output: Output) -> None:
+    def collect(self, batches: Chosen, output: Output) -> None:
         packets = 0
 
-        def leaf_number(batch: Chosen) -> int:
+        def leaf_number(batch: Batch) -> int:
             nonlocal packets
-            return (packets := packets + len(batch.details)) // LEAF_PACKETS
+            return (packets := packets + len(batch)) // LEAF_PACKETS
 
-        wanted = (batch.where(batch.details["second"] // 3600 == self.epoch_hour) for batch in batches)
+        wanted = (
+            batch.where(batch.columns[Column.TIME_US] // HOUR_US == self.epoch_hour) for _, batch in batches
+        )
         for _, own in groupby(wanted, leaf_number):
             parts = [(section, keys.copy()) for batch in own for section, keys in batch.keys.items()]
             chunks = [

@@ -4,10 +4,9 @@ The result is checked against the matrix, so a capture that is gone is never pas
 """
 
 from bisect import bisect_left
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import groupby, pairwise
-from typing import BinaryIO
+from typing import BinaryIO, ClassVar
 
 import numpy as np
 from msgspec.structs import astuple
@@ -28,11 +27,13 @@ RUN_BYTES = 1 << 20  # and cuts it into runs. The reader holds one of each captu
 class Copy(Collector, frozen=True):
     """A run's marks are the columns that order its first packet."""
 
-    def collect(self, batches: Iterator[Chosen], output: Output) -> None:
-        for stretch, own in groupby(batches, lambda batch: batch.stretch):
+    needs_frames: ClassVar[bool] = True
+
+    def collect(self, batches: Chosen, output: Output) -> None:
+        for capture, own in groupby(batches, lambda chosen: chosen[0].share.capture):
             held, size = list[Copies](), 0
-            for batch in own:
-                held.append(Copies.of(batch.data, batch.details, stretch.share.capture, batch.indexes))
+            for frames in (batch.frames for _, batch in own if batch.frames):
+                held.append(Copies.of(frames.data, frames.details, capture, frames.indexes))
                 if (size := size + len(held[-1].frames) + held[-1].table.nbytes) > SORTED_BYTES:
                     _put(held, output)
                     held, size = [], 0

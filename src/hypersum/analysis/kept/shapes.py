@@ -30,6 +30,7 @@ from hypersum.analysis.query.stats import Stats
 from hypersum.analysis.reductions import Histogram
 from hypersum.analysis.rows import column_of, join, joined, row_of, rows_of, run_starts
 from hypersum.analysis.selection import Count, Rollup
+from hypersum.capture.cursor import Column
 from hypersum.errors import HypersumError
 from hypersum.matrix.add import sum_tiles
 from hypersum.matrix.cells import Cells, Words, add, count_packets, sample_keys
@@ -62,21 +63,20 @@ class _Keys(Struct, frozen=True, array_like=True):
 
 
 class KeepKeys(Collector, frozen=True):
-    """A run's marks are its capture, the index of its first packet, and how many it has."""
+    """A run's marks are its capture, an index that orders it there, and how many it has."""
 
     rollup: Rollup
 
-    def collect(self, batches: Iterator[Chosen], output: Output) -> None:
-        for stretch, own in groupby(batches, lambda batch: batch.stretch):
+    def collect(self, batches: Chosen, output: Output) -> None:
+        for stretch, own in groupby(batches, lambda chosen: chosen[0]):
             held, first, count = list[list[np.ndarray]](), 0, 0
-            for batch in own:
-                first = first if held else int(batch.indexes[0])
-                sections, seconds = batch.details["section"], batch.details["second"]
-                addressed = sections != int(Section.UNADDRESSED)
+            for _, batch in own:
+                first, addressed = first if held else batch.first, ~batch.is_in(Section.UNADDRESSED)
                 keys = (
                     batch.rolled_up(s, self.rollup).ravel() if s in batch.keys else _NONE for s in _SOURCES
                 )
-                held.append([(sections == int(Section.SRC6))[addressed], *keys, seconds[addressed]])
+                seconds = batch.columns[Column.TIME_US][addressed] // 10**6
+                held.append([batch.is_in(Section.SRC6)[addressed], *keys, seconds])
                 if (count := count + len(held[-1][0])) >= RUN_PACKETS:
                     output.put(_encoded(held), stretch.share.capture, first, count)
                     held, count = [], 0
