@@ -242,14 +242,17 @@ class Fleet:
                     self._verified[node].add(want.blob)
         return None
 
-    async def _lead(self, me: api.Member, call: messages.Lead) -> snapshot.BandResult:
+    async def _lead(self, me: api.Member, call: messages.Lead) -> bytes:
+        return records.pack(await self._drive(me, records.unpack(call.band, Band)))
+
+    async def _drive(self, me: api.Member, band: Band) -> snapshot.BandResult:
         async def dispatch(worker, order):
             encoded, node = records.encode(order), self.members[worker]
             reply = await self._free.spawn(self._add(node, order))
             self.network.note(me.address, node.address, "add", len(encoded) + len(reply))
             return records.decode(reply, Result)
 
-        if (band := call.band).lo != FIRST and len(band.origins) > MANY_LEAVES:
+        if band.lo != FIRST and len(band.origins) > MANY_LEAVES:
             band = await self._free.spawn(_with_joined_leaves(band))
         result = await drive(band, dispatch, frozenset)
         if band.lo != FIRST:

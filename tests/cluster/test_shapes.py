@@ -28,7 +28,7 @@ def test_a_deep_tree_adds_a_row_that_spans_several_tiles(start_cluster):
         assert "level 4" in manifest.timeline
         found = {}
         for period, entry in manifest.periods.items():
-            tiles = records.decode(client.part(entry.page), Page).tiles
+            tiles = records.unpack(client.part(entry.page), Page).tiles
             found[period] = [
                 summed(client.slice(ref, tile.lo, tile.hi) for ref in tile.refs) for tile in tiles
             ]

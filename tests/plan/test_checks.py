@@ -11,8 +11,9 @@ from hypersum.errors import InvariantError
 from hypersum.matrix.cells import fingerprint
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summarize import summarize
+from hypersum.matrix.summary import Summary
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan import snapshot
+from hypersum.plan import records, snapshot
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.receipt import VOID, Receipt, Ref
 from hypersum.plan.task import OLD, Input, refuse_overlap
@@ -76,3 +77,11 @@ def test_pieces_that_share_a_contribution_and_a_key_are_refused(covers):
     refuse_overlap([*pieces, Input(A, C, REF, (4, 6))])
     with pytest.raises(InvariantError, match="twice"):
         refuse_overlap([Input(A, C, REF, covers), *pieces])
+
+
+@pytest.mark.parametrize("tiles", [1, 2000])
+def test_a_page_reads_back_and_a_long_one_is_compressed(tiles):
+    refs = (Ref(f"2027-01-04/round.tile-{at // 4}", ("@1.0", "@1.1", "@1.2"), 0, 9) for at in range(tiles))
+    page = Page(Summary(), tuple(TileEntry(b"", b"\xff", ref, 1) for ref in refs))
+    assert records.unpack(packed := records.pack(page), Page) == page
+    assert (len(packed) < len(records.encode(page)) / 5) == (tiles > 1)

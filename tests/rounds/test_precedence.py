@@ -67,3 +67,18 @@ def test_wide_scans_go_on_however_long_the_work_lasts():
         return [turn async for turn in scenario()]
 
     assert asyncio.run(turns()) == [0, 1, 2]
+
+
+def test_no_wide_scan_starts_during_a_close_unless_that_lasts(monkeypatch):
+    async def starts(own):
+        scan = asyncio.ensure_future(own.giving_way().__aenter__())
+        await asyncio.wait([scan], timeout=0.2)
+        return scan.done()
+
+    async def scenario(hold_s):
+        monkeypatch.setattr(precedence, "HOLD_S", hold_s)
+        with (own := precedence.Precedence()).working():
+            own.hold_for("round")
+            return await starts(own)
+
+    assert [asyncio.run(scenario(hold_s)) for hold_s in (1e9, 0)] == [False, True]

@@ -158,7 +158,7 @@ class Judge:
 
         found, refs = {}, [snapshot.manifest.ref, *lists]
         for period, entry in manifest.periods.items():
-            tiles = records.decode(self._read(entry.page.ref), Page).tiles
+            tiles = records.unpack(self._read(entry.page.ref), Page).tiles
             refs += [entry.page.ref, *(ref for tile in tiles for ref in tile.refs)]
             whole = [FIRST, *(tile.hi for tile in tiles)] == [*(tile.lo for tile in tiles), LAST]
             self.require(whole, "P5", f"{name} period {period} has a gap or an overlap")

@@ -25,7 +25,7 @@ class _Summary(Struct, array_like=True):
 
 class Outline:
     def __init__(self, page: bytes) -> None:
-        decoded = records.decode(page, _Page)
+        decoded = records.unpack(page, _Page)
         self.tiles, self._summary = decoded.tiles, bytes(decoded.summary)
         sections = records.decode(self._summary, _Summary).sections
         self.cells = {section: part.cells for section, part in sections.items()}  # Only those that have any.

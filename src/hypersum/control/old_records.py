@@ -87,7 +87,7 @@ async def recovered_day(
             versions.append((manifest := records.decode(data, OldManifest)).version)
             coverage = await disks.part(manifest.coverage)
             digests = [coverage[at : at + DIGEST_BYTES] for at in range(0, len(coverage), DIGEST_BYTES)]
-            pages = [records.decode(await disks.part(p.page), Page) for p in manifest.periods.values()]
+            pages = [records.unpack(await disks.part(p.page), Page) for p in manifest.periods.values()]
             tiles = {tile.ref.blob for page in pages for tile in page.tiles}
             whole = tiles <= (await disks.folder(name)).keys() and set(digests) <= receipts.keys()
             if manifest.version and whole and not snapshots:

@@ -35,7 +35,7 @@ class _Pages:
 
     async def _read(self, page: Part) -> list[Ref]:
         if page not in self._refs:
-            tiles = records.decode(await self._site.part(page), Page).tiles
+            tiles = records.unpack(await self._site.part(page), Page).tiles
             self._refs[page] = [ref for tile in tiles for ref in tile.refs]
         return self._refs[page]
 

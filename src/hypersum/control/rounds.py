@@ -23,6 +23,7 @@ from hypersum.errors import Corrupt, InvariantError, NotFound, Unavailable
 from hypersum.node.own_sums import OwnSums
 from hypersum.node.transport import as_error, first_answer
 from hypersum.periods import WHOLE_DAY
+from hypersum.plan import records
 from hypersum.plan.bands import Band, Worker
 from hypersum.plan.compaction import Compaction
 from hypersum.plan.day import Day
@@ -379,5 +380,6 @@ class Rounds:
             if worker.id not in state.down
         )
         # A lead that is alive gives slow tasks second attempts itself, so only its silence replaces it.
-        attempts = (partial(self._term.follower.peers.call, endpoint, Lead(band)) for endpoint in leads)
-        return await first_answer(attempts, patience_s=None)
+        call = Lead(records.pack(band))
+        attempts = (partial(self._term.follower.peers.call, endpoint, call) for endpoint in leads)
+        return records.unpack(await first_answer(attempts, patience_s=None), BandResult)

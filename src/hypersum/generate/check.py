@@ -95,7 +95,7 @@ class Sums(Struct, frozen=True, array_like=True):
 
 def _tiles(source: Source, manifest: Manifest, period: int) -> Sequence[TileEntry]:
     held = manifest.periods.get(period)
-    return records.decode(source.part(held.page), Page).tiles if held else ()
+    return records.unpack(source.part(held.page), Page).tiles if held else ()
 
 
 def _read(source: Source, tiles: Iterable[TileEntry]) -> Iterator[Cells]:

@@ -10,6 +10,8 @@ PAUSE_S = 0.3  # A shorter gap is only a wait for the next level, or for other n
 POLL_S = 0.02
 REST_FACTOR = 9  # So scans keep a tenth of the time, however long the work goes on.
 MAX_REST_S = 1.0
+REQUEST_S = 0.005  # What a scan costs beside its computing, which is nothing if its answer is remembered.
+HOLD_S = 2.0  # Longer than a close's round.
 
 
 class Precedence:
@@ -18,6 +20,7 @@ class Precedence:
     def __init__(self) -> None:
         self._jobs = 0
         self._worked_s = self._rest_until_s = -inf
+        self._held_for = ""
 
     @property
     def is_working(self) -> bool:
@@ -25,6 +28,11 @@ class Precedence:
 
     def note_work(self) -> None:
         self._worked_s = monotonic()
+
+    def hold_for(self, round_id: str) -> None:
+        """Start no scan during the first moments of a round that somebody waits for."""
+        if round_id != self._held_for:
+            self._held_for, self._rest_until_s = round_id, monotonic() + HOLD_S
 
     @contextmanager
     def working(self) -> Iterator[None]:
@@ -44,4 +52,5 @@ class Precedence:
         try:
             yield
         finally:
-            self._rest_until_s = monotonic() + min(MAX_REST_S, REST_FACTOR * (monotonic() - started_s))
+            rest_s = min(MAX_REST_S, REST_FACTOR * (monotonic() - started_s + REQUEST_S))
+            self._rest_until_s = max(self._rest_until_s, monotonic() + rest_s)

@@ -6,6 +6,7 @@ from typing import TypeVar
 
 import msgspec
 import xxhash
+import zstandard
 
 from hypersum.errors import Corrupt, HypersumError
 from hypersum.plan.manifest import FORMAT_VERSION, Manifest, Part
@@ -15,11 +16,22 @@ T = TypeVar("T")
 
 encode = msgspec.msgpack.encode
 _decode_item = msgspec.msgpack.Decoder(Receipt | int).decode
+PLAIN_BYTES = 2**15
 _INT_BYTES = 9  # The most that a number takes, and far less than any receipt.
 
 
 def decode(data: bytes, kind: type[T]) -> T:
     return msgspec.msgpack.decode(data, type=kind)
+
+
+def pack(record: object) -> bytes:
+    """Encode a record that may list thousands of tiles, whose names mostly repeat."""
+    data = encode(record)
+    return zstandard.compress(data, 1) if len(data) > PLAIN_BYTES else data
+
+
+def unpack(data: bytes, kind: type[T]) -> T:
+    return decode(zstandard.decompress(data) if data[:4] == zstandard.FRAME_HEADER else data, kind)
 
 
 class Versioned(msgspec.Struct):

@@ -3,9 +3,7 @@
 from msgspec import Struct
 
 from hypersum.plan.admission import Offer, Verdict
-from hypersum.plan.bands import Band
 from hypersum.plan.receipt import Parent, Piece, Ref, Segment, Stored, Stripe
-from hypersum.plan.snapshot import BandResult
 from hypersum.plan.task import Order, Result
 from hypersum.protocol.api import Call, Member, NodeReport
 from hypersum.protocol.uploads import Lease, OpenUpload
@@ -118,14 +116,17 @@ class Admit(Call[Admitted], frozen=True):
     offer: Offer
 
 
-class Lead(Call[BandResult], frozen=True):
-    band: Band
+class Lead(Call[bytes], frozen=True):
+    """A `Band` for its `BandResult`, both by `records.pack`."""
+
+    band: bytes
 
 
 class Add(Call[list[Result]], frozen=True):
-    """Several orders add the same new cells, over ranges that overlap."""
+    """Several orders add the same new cells, over one run of keys."""
 
     orders: tuple[Order, ...]
+    urgent: bool = False  # Somebody may be waiting for their round.
 
 
 class AddOwn(Call[list[Result]], frozen=True):

@@ -40,7 +40,8 @@ from hypersum.node.repair import Repairer
 from hypersum.node.storage import Storage
 from hypersum.node.transport import BUFFER_BYTES, Peers
 from hypersum.node.usage import Usage
-from hypersum.plan.snapshot import BandResult
+from hypersum.plan import records
+from hypersum.plan.bands import Band
 from hypersum.plan.task import Order, Result
 from hypersum.protocol import api, messages, repairs, uploads
 from hypersum.protocol.config import ClusterConfig, host_of
@@ -196,24 +197,28 @@ class Node:
         return self.ingest.acknowledged_packets
 
     async def _on_add(self, call: messages.Add) -> list[Result]:
+        if call.urgent:
+            self.storage.precedence.hold_for(call.orders[0].round_id)
         with self.storage.precedence.working():
             return await perform_together(self.pushing, call.orders, self._summaries)
 
-    async def _on_lead(self, call: messages.Lead) -> BandResult:
+    async def _on_lead(self, call: messages.Lead) -> bytes:
+        band = records.unpack(call.band, Band)
+
         async def send(worker: str, orders: Sequence[Order]) -> list[Result]:
             if not (member := self.follower.layout.members.get(worker)):
                 raise Unavailable(f"node {self.me.id} hasn't heard of node {worker} yet")
-            return await self.peers.call(member.endpoint, messages.Add(tuple(orders)))
+            return await self.peers.call(member.endpoint, messages.Add(tuple(orders), urgent=not band.merge))
 
-        remembering = self._finished.remembering(call.band, Batching(send))
-        return await drive(call.band, remembering, lambda: self.follower.down | self.follower.quiet)
+        remembering = self._finished.remembering(band, Batching(send))
+        return records.pack(await drive(band, remembering, lambda: self.follower.down | self.follower.quiet))
 
     async def _routine(self) -> None:
         while True:
             await asyncio.sleep(ROUTINE_S)
             self.pushing.forget_old()
             self._usage.sample()
-            if not self.report().uploads:
+            if not self.report().uploads and not self.storage.precedence.is_working:
                 self._probes_s.append(await self.storage.compute(_time_a_probe))
             failing = not await asyncio.to_thread(self.blobs.is_writable)
             if failing and not self._failing:

@@ -74,7 +74,7 @@ class _Snapshots:
         with suppress(NotFound, Corrupt):
             manifest = records.decode(await self._store.part(before.manifest), OldManifest)
             parts = {number: period.page for number, period in manifest.periods.items()}
-            return manifest, {n: records.decode(await self._store.part(p), Page) for n, p in parts.items()}
+            return manifest, {n: records.unpack(await self._store.part(p), Page) for n, p in parts.items()}
         return None
 
     def lost(self, part: str) -> Part:

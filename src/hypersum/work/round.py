@@ -53,7 +53,7 @@ async def read_contents(site: Site, root: Part) -> Contents:
     found = records.decode_manifest(await site.part(root))
     parts = {number: period.page for number, period in found.periods.items()}
     encoded = await all_of(map(site.part, parts.values()))
-    pages = {number: records.decode(data, Page) for number, data in zip(parts, encoded, strict=True)}
+    pages = {number: records.unpack(data, Page) for number, data in zip(parts, encoded, strict=True)}
     return Contents(
         found.cutoff, pages, parts, found.lists, found.taps, found.rules, found.overlaps, found.left_out
     )
@@ -229,7 +229,7 @@ class Round:
     ) -> tuple[Snapshot, Contents]:
         """Store the pages and the manifest, and return what the day's pointer should become."""
         new = [period for period in contents.pages if period not in contents.parts]
-        encoded = [records.encode(contents.pages[period]) for period in new]
+        encoded = [records.pack(contents.pages[period]) for period in new]
         saved = await save_parts(self.site, f"{self.prefix}.pages", encoded)
         parts = {**contents.parts, **dict(zip(new, saved, strict=True))}
         self.note("written")

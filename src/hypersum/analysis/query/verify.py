@@ -40,7 +40,7 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
     try:
         listed = Receipts(source, manifest)
         receipts = listed.included
-        pages = {n: records.decode(source.part(period.page), Page) for n, period in manifest.periods.items()}
+        pages = {n: records.unpack(source.part(period.page), Page) for n, period in manifest.periods.items()}
         report.receipts, report.tiles = len(receipts), sum(len(page.tiles) for page in pages.values())
         report.problems += _check_tiles(source, manifest, pages)
         # The hours' receipts add up to the day's, so this also proves that the hours add up to the day.
