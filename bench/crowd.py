@@ -57,8 +57,7 @@ async def send(args: argparse.Namespace, number: int, nodes: list[Node]) -> None
 
     def lease(call: OpenUpload):
         upload = Upload(cluster._transport, cluster.call, {}, PATIENCE_S, PATIENCE_S, print, print)
-        upload._spreading = argparse.Namespace(setbacks=0)
-        return loop.run_in_executor(threads, upload._lease, call)
+        return loop.run_in_executor(threads, upload.lease, call)
 
     async def one(hour: int) -> None:
         first = await lease(OpenUpload(tap, runs_of(FILE_PACKETS), nonce=os.urandom(16)))

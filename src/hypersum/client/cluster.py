@@ -20,6 +20,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hypersum.client.bodies import Body, FileSource
+from hypersum.client.bundles import send_bundle
 from hypersum.client.download import Download
 from hypersum.client.link import MAX_STRETCH
 from hypersum.client.race import HANDSHAKE_SILENCE_S, Ask, Race, Sign, Suspects
@@ -266,6 +267,14 @@ class Cluster:
         if isinstance(body, bytes):
             body = Body([body].copy, len(body), memory_bytes=len(body))
         return upload.run(tap, name, Body(body) if callable(body) else body, parent)
+
+    def upload_tiny(
+        self, tap: str, files: Sequence[tuple[str, bytes]], timeout_s: float = UPLOAD_PATIENCE_S
+    ) -> list[Ack | None]:
+        """Try once to send named files of up to `TINY_BYTES` together. `upload` those that get None."""
+        quiet = (lambda _: None,) * 2
+        upload = Upload(self._transport, self.call, self._usual, self._patience_s, timeout_s, *quiet)
+        return send_bundle(upload, tap, files)
 
     def publish(self, day: str, timeout_s: float = PUBLISH_PATIENCE_S) -> api.DayStatus:
         """Return once a publication that covers every capture acknowledged so far is readable."""

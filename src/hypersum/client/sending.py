@@ -23,6 +23,7 @@ from hypersum.capture import names
 from hypersum.capture.files import find_captures
 from hypersum.client import tapfiles
 from hypersum.client.bodies import file_body, stream_body
+from hypersum.client.bundles import bundled, is_tiny
 from hypersum.client.cluster import UPLOAD_PATIENCE_S, Cluster
 from hypersum.client.progress import is_small
 from hypersum.client.tapfiles import Stamp
@@ -33,6 +34,7 @@ from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 
 T = TypeVar("T")
+P = TypeVar("P", Path, list[Path])
 JOBS = 8
 # Large files whose pieces are on their way. Later ones wait, so that their places are chosen when they are
 # needed. With eight at once, some nodes had queues of 40 shards while others idled (journal/backlog.md).
@@ -81,32 +83,64 @@ class Sender:
         denials: dict[str, Denied] = {}
         large = threading.Semaphore(LARGE_AT_ONCE)
 
-        def attempt(path: Path) -> Outcome | None:
+        def unless_given_up(tap: str, work: Callable[[], T]) -> T | None:
+            try:
+                return None if outages or tap in denials else work()
+            except (Unavailable, Untrusted) as error:
+                outages.append(error)
+            except Denied as error:
+                denials[tap] = error
+            return None
+
+        def alone(path: Path) -> list[Outcome]:
             tap = self.tap_of(path)
             with ExitStack() as turn:
                 with suppress(OSError):  # Opening it will say why.
                     if not is_small(path.stat().st_size):
                         turn.enter_context(large)
-                try:
-                    return None if outages or tap in denials else self._upload(path, tap, turn.close)
-                except (Unavailable, Untrusted) as error:
-                    outages.append(error)
-                except Denied as error:
-                    denials[tap] = error
-            return None
+                return unless_given_up(tap, lambda: [self._upload(path, tap, turn.close)]) or []
 
-        unsent = 0
-        for outcome in _each(attempt, paths, self.jobs):
-            if outcome:
-                yield outcome
-            else:
-                unsent += 1
+        def together(bundle: list[Path]) -> list[Outcome]:
+            if len(bundle) == 1:
+                return alone(bundle[0])
+            tap = self.tap_of(bundle[0])
+            done = unless_given_up(tap, lambda: self._upload_tiny(bundle, tap)) or {}
+            left.extend(path for path in bundle if path not in done)
+            return list(done.values())
+
+        unsent, left = len(paths), list[Path]()
+        for outcomes in _each(together, bundled(paths, self.tap_of), self.jobs):
+            unsent -= len(outcomes)
+            yield from outcomes
+        for outcomes in _each(alone, left, self.jobs):
+            unsent -= len(outcomes)
+            yield from outcomes
         for error in (*denials.values(), *outages):
             raise type(error)(f"{unsent:,} of {len(paths):,} files not acknowledged: {error}")
 
     def sign_off(self, tap: str, day: str) -> None:
         self.cluster.call(api.SignOff(tap, day), busy_s=self.timeout_s)
         self.on_note(f"{tap} has signed off {day}")
+
+    def _upload_tiny(self, paths: Sequence[Path], tap: str) -> dict[Path, Outcome]:
+        """Return the outcomes of those that are acknowledged."""
+        read, done = dict[Path, tuple[Stamp, bytes]](), {}
+        for path in paths:
+            with suppress(OSError), path.open("rb") as file:
+                if is_tiny(status := os.fstat(file.fileno())):
+                    read[path] = Stamp.of(status), file.read(status.st_size)
+        files = [(names.name_of(path), data) for path, (_, data) in read.items()]
+        try:
+            acks = self.cluster.upload_tiny(tap, files, self.timeout_s)
+        except (Unavailable, Untrusted, Denied):
+            raise
+        except HypersumError:
+            return {}
+        for (path, (stamp, data)), ack in zip(read.items(), acks, strict=True):
+            if ack:
+                self.on_bytes(len(data))
+                done[path] = Outcome(path, tap, stamp, msgspec.structs.replace(ack, file=names.text_of(path)))
+        return done
 
     def _upload(self, path: Path, tap: str, on_all_sent: Callable[[], None]) -> Outcome:
         counted, stamp, say_once = 0, None, cache(self.on_note)
@@ -146,7 +180,7 @@ class Sender:
             return Outcome(path, tap, stamp, kind(f"{path}: {error.strerror}"))
 
 
-def _each(attempt: Callable[[Path], T], paths: Sequence[Path], jobs: int) -> Iterator[T]:
+def _each(attempt: Callable[[P], T], paths: Sequence[P], jobs: int) -> Iterator[T]:
     if len(paths) < 2:  # A tap's last file needn't wait for the import.
         yield from map(attempt, paths)
         return

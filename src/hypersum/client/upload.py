@@ -208,7 +208,8 @@ class Upload:
         if isinstance(job, Reach):
             return self._reach(job.end)
         if isinstance(job, OpenUpload):
-            return self._lease(job)
+            time.sleep(pause_s(self._spreading.setbacks) if self._spreading.setbacks else 0)
+            return self.lease(job)
         assert exchange
         if isinstance(job, Put):
             reply = exchange.run("PUT", job.head.path("/v1"), job.head.size, self._shard(job))
@@ -217,8 +218,7 @@ class Upload:
         reply = exchange.run("POST", job.call.route(), len(request), [request])
         return msgspec.msgpack.decode(reply, type=job.call.reply())
 
-    def _lease(self, call: OpenUpload) -> Lease:
-        time.sleep(pause_s(self._spreading.setbacks) if self._spreading.setbacks else 0)
+    def lease(self, call: OpenUpload) -> Lease:
         with ExitStack() as stack:
             # One file asks at a time, so that a sender needs one connection, and a control node only once.
             if self.transport.leasing.acquire(timeout=self._left_s()):

@@ -73,12 +73,13 @@ class Funnel:
 
     async def on_forward(self, call: Forward) -> bytes:
         follower, heartbeat = self._follower, self._heartbeat()
-        if call.hops > 1 or follower.me.control or heartbeat.via == heartbeat.coordinator:
+        if call.relayed or follower.me.control or heartbeat.via in (heartbeat.coordinator, call.slow_relay):
             return await self._enqueue(call)
-        ways = [partial(follower.peers.call, heartbeat.via, replace(call, hops=2))]
-        if not call.hops:
-            others = follower.some_workers(1)
-            ways += (partial(follower.peers.call, other.endpoint, replace(call, hops=1)) for other in others)
+        ways = [partial(follower.peers.call, heartbeat.via, replace(call, relayed=True))]
+        if not call.slow_relay:
+            others = [other for other in follower.some_workers(2) if other.address != heartbeat.via]
+            again = replace(call, slow_relay=heartbeat.via)
+            ways += (partial(follower.peers.call, other.endpoint, again) for other in others[:1])
         return await first_answer(ways, None if heartbeat.pause_s else SLOW_RELAY_S)
 
     async def _enqueue(self, call: Forward) -> bytes:

@@ -50,7 +50,7 @@ def carry_digest(carry: bytes | None) -> bytes:
 
 class Seals:
     def __init__(self, secret: str) -> None:
-        self._secret, self._cipher = secret.encode(), lru_cache(256)(self._make_cipher)
+        self._secret, self._cipher = secret.encode(), lru_cache(512)(self._make_cipher)
 
     def _key(self, purpose: str) -> bytes:
         return hmac.digest(self._secret, purpose.encode(), "sha256")

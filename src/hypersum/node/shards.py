@@ -55,7 +55,9 @@ class Shards:
         try:
             yield ticket
         finally:
-            self._calls -= Counter([ticket])
+            self._calls[ticket] -= 1
+            if not self._calls[ticket]:
+                del self._calls[ticket]
 
     def _member(self, node: str) -> api.Member:
         if member := self._follower.layout.members.get(node):

@@ -10,6 +10,7 @@ rule's. So nothing is ever subtracted, and a round may choose the order that nee
 from bisect import insort
 from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Mapping, Sequence
+from itertools import takewhile
 from typing import NamedTuple
 
 from hypersum.capture.pieces import SHARED_START
@@ -180,4 +181,7 @@ class Ledger:
             if min(span.last_s, hour.last_s) - max(span.first_s, hour.first_s) > ROTATION_S
             if span.head != receipt.segment.head
         )
-        return tuple(dict.fromkeys(names))[:MAX_OVERLAPS]
+        found: dict[str, None] = {}
+        for name in takewhile(lambda _: len(found) < MAX_OVERLAPS, names):
+            found[name] = None
+        return tuple(found)

@@ -58,7 +58,8 @@ class Forward(Call[bytes], frozen=True):
 
     kind: str
     body: bytes
-    hops: int = 0  # With 1 it goes only to the node's own relay, and with 2 no further.
+    relayed: bool = False  # It has been sent to a relay, and goes to no other node.
+    slow_relay: str = ""  # The address of one that has had it for too long.
 
     @property
     def hasty(self) -> bool:
@@ -100,6 +101,16 @@ class PassCarry(Call[None], frozen=True):
     upload: str
     index: int  # Of the piece that starts from it.
     carry: bytes
+
+    @property
+    def hasty(self) -> bool:
+        return True
+
+
+class KeepCopies(Call[list[bytes]], frozen=True):
+    """Keep one copy of each of a bundle's files, and reply as to `PutShard`."""
+
+    files: dict[str, bytes]  # By upload.
 
     @property
     def hasty(self) -> bool:

@@ -16,6 +16,7 @@ from hypersum.protocol.stripes import DATA_SHARDS
 
 MAX_SHARD_BYTES = 2**26
 COMPACTION = "(compaction)"  # Stands for the tap, when a node stores appends again as one.
+TINY_BYTES, BUNDLE_FILES = 2**16, 48  # The most of a file in a bundle, and the most files.
 MAX_PLACED = 16  # Stripes in one call.
 # An upload that isn't heard of for this long is given up. Until then its blobs stay, and a drain waits.
 LEASE_S, RESUMABLE_LEASE_S = 30.0, 120.0
@@ -190,3 +191,14 @@ class EndUpload(Call[Ending], frozen=True):
     stripes: tuple[tuple[tuple[str, bytes], ...], ...]  # Each shard's slot, and what its node replied.
     counts: tuple[bytes, ...]
     parent: Parent | None = None
+
+
+class SendBundle(Call[list[Ack | None]], frozen=True):
+    """Store, count and record tiny files under one lease, and end that. Send again those that get None."""
+
+    role = "tap"
+    ticket: bytes
+    targets: Annotated[tuple[Target, ...], Meta(min_length=1, max_length=3)]
+    files: Annotated[
+        tuple[tuple[Name, Annotated[bytes, Meta(max_length=TINY_BYTES)]], ...], Meta(max_length=BUNDLE_FILES)
+    ]

@@ -41,6 +41,8 @@ LOCAL = (
     uploads.CountPiece,
     uploads.Protect,
     uploads.EndUpload,
+    uploads.SendBundle,
+    messages.KeepCopies,
 )
 PR_SET_PDEATHSIG = 1
 

@@ -27,6 +27,7 @@ from hypersum.control.state import shape_of
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.etcd.member import EtcdMember, open_catalog
 from hypersum.node import relay
+from hypersum.node.bundles import Bundles
 from hypersum.node.captures import Captures
 from hypersum.node.counting import Counting
 from hypersum.node.follower import Follower
@@ -121,6 +122,7 @@ class Node:
         self.ingest = Ingest(self.storage, self.captures, self.counting, self.pieces, config.secret)
         self._usage = Usage()
         self.repairer = Repairer(self.storage, self.captures.rebuild_shard)
+        bundles = Bundles(self.ingest, self.counting, shape_of(config.settings).sample_stride)
         importer = Importer(self.ingest)
         self.etcd = EtcdMember(config, config_dir, folder, me.id, self.identity)
         self.election: Election | None = None
@@ -146,6 +148,8 @@ class Node:
                 uploads.CountPiece: self.ingest.shards.on_count_piece,
                 uploads.Protect: self.ingest.shards.on_protect,
                 uploads.EndUpload: self.ingest.on_end_upload,
+                uploads.SendBundle: bundles.on_send_bundle,
+                messages.KeepCopies: bundles.on_keep_copies,
                 messages.Compact: self.ingest.on_compact,
                 messages.CountStored: self.pieces.on_count_stored,
                 messages.RemakeCarry: self.pieces.on_remake_carry,

@@ -39,7 +39,10 @@ from hypersum.store.source import Scanner
 from hypersum.work.gathering import recounts_of, require_same
 
 SEND_BYTES = 2**20
-MAX_ENDING_BYTES = 2**26  # Three times what the largest file needs.
+MAX_CALL_BYTES = {
+    uploads.EndUpload.route(): 2**26,  # Three times what the largest file needs.
+    uploads.SendBundle.route(): 2 * uploads.BUNDLE_FILES * uploads.TINY_BYTES,
+}
 MAX_BODY_BYTES = {"tap": 2**16, "read": 2**26, "admin": 2**30, "node": 2**30}
 JSON = "application/json"
 _TOKEN = web.RequestKey("token", api.Token)
@@ -83,7 +86,7 @@ class Routes:
         for kind in coordinator.CALLS:
             if kind.__module__ == api.__name__:
                 add("POST", kind.route(), kind.role, partial(self._forward, kind))
-        for kind in uploads.AwaitReady, uploads.CountPiece, uploads.Protect, uploads.EndUpload:
+        for kind in (uploads.AwaitReady, uploads.CountPiece, uploads.Protect, uploads.EndUpload, uploads.SendBundle):
             add("POST", kind.route(), "tap", partial(self._peer_call, kind, node.handlers[kind]))
         add("PUT", "/peer/shards/{head}", "node", self._put_shard)
         add("PUT", "/v1/shards/{head}", "tap", self._put_shard)
@@ -144,8 +147,7 @@ class Routes:
         return token
 
     async def _body(self, request: web.Request) -> bytes:
-        ending = request.path == uploads.EndUpload.route()
-        chunks, most = [], MAX_ENDING_BYTES if ending else MAX_BODY_BYTES[request[_TOKEN].role]
+        chunks, most = [], MAX_CALL_BYTES.get(request.path) or MAX_BODY_BYTES[request[_TOKEN].role]
         async for chunk in request.content.iter_any():
             if request.content.total_bytes > most:
                 raise HypersumError(f"the request is over {most} bytes")

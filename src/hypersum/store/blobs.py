@@ -10,7 +10,7 @@ import io
 import os
 import re
 import threading
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
@@ -122,13 +122,13 @@ class Draft:
         self._file.flush()
         return Payload(self.path.open("rb", buffering=0), trailer_bytes=0)
 
-    def commit(self, name: str, *, synced: bool = True) -> None:
+    def commit(self, name: str, *, synced: bool = True, alone: bool = True) -> None:
         path = self._blobs.path(name)
         replaced_bytes = path.stat().st_size if path.exists() else 0  # A repair may race with a retry.
         self._file.write(trailer(self.checksum))
         self._blobs.make_folder(path.parent)
         if synced:
-            durable.settle(self._file, self.path, path)
+            durable.settle(self._file, self.path, path, alone=alone)
         else:
             self._file.flush()
             self.path.replace(path)
@@ -241,6 +241,15 @@ class Blobs:
         with self.draft() as draft:
             draft.write(data)
             draft.commit(name, synced=synced)
+
+    def put_all(self, blobs: Mapping[str, bytes]) -> None:
+        """Put them all durably, and sync each folder once."""
+        for name, data in blobs.items():
+            with self.draft() as draft:
+                draft.write(data)
+                draft.commit(name, alone=False)
+        for folder in set(map(folder_of, blobs)):
+            durable.sync_folder(self.root / "blobs" / folder)
 
     def open(self, name: str) -> Payload:
         try:

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 
-def _sync_folder(folder: Path) -> None:
+def sync_folder(folder: Path) -> None:
     descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
     try:
         os.fsync(descriptor)
@@ -21,15 +21,19 @@ def make_folder(folder: Path) -> None:
         make_folder(folder.parent)
     folder.mkdir(exist_ok=True)
     # Even if it was there: another thread may have made it and not yet synced.
-    _sync_folder(folder.parent)
+    sync_folder(folder.parent)
 
 
-def settle(file: BinaryIO, temporary: Path, path: Path) -> None:
-    """Give a finished file its name. It is on disk when this returns."""
+def settle(file: BinaryIO, temporary: Path, path: Path, *, alone: bool = True) -> None:
+    """Give a finished file its name. It is on disk when this returns, unless it isn't `alone`.
+
+    Several files of one folder can share a `sync_folder`, which is then the caller's to do.
+    """
     file.flush()
     os.fsync(file.fileno())
     temporary.replace(path)
-    _sync_folder(path.parent)
+    if alone:
+        sync_folder(path.parent)
 
 
 @contextmanager

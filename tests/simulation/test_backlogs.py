@@ -1,0 +1,123 @@
+"""Three teams of whole nodes. Their calls reach the coordinator through relays, and a crowd upsets nobody."""
+
+import asyncio
+import os
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.control.leases import BACKLOG_LEASES
+from hypersum.errors import Busy
+from hypersum.plan.admission import Offer
+from hypersum.plan.receipt import VOID
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+from hypersum.protocol.messages import Admit, Heartbeat
+from hypersum.protocol.uploads import OpenUpload
+from tests.simulation.loop import simulate
+from tests.simulation.whole_nodes import Cluster
+
+TEAMS = 3
+
+
+class Site:
+    async def start(self):
+        self.cluster = cluster = Cluster([], "abc" * 24, Settings())
+        await cluster.start_all()
+        await asyncio.sleep(12)
+        self.leader = cluster.host(await cluster.coordinator())
+        self.workers = [cluster.host(member) for member in cluster.members if not member.control]
+        self.relays = {host.node.follower.heartbeat.via for host in self.workers} - {
+            self.leader.node.me.address
+        }
+        self.others = [host for host in self.workers if host.node.me.address not in self.relays]
+        return self
+
+    def lease(self, host):
+        return host.process.spawn(
+            host.node.ingest.open_or_refer(OpenUpload("tap", (4,), nonce=os.urandom(16)))
+        )
+
+    async def crowd(self):
+        hosts = self.workers * (1 + BACKLOG_LEASES // len(self.workers))
+        leases = await asyncio.gather(*map(self.lease, hosts))
+        assert len({lease.upload for lease in leases}) == len(hosts)
+        await asyncio.sleep(2)
+
+
+def test_only_relays_call_the_coordinator_and_a_crowd_shares_its_calls():
+    async def scenario():
+        site, batches = await Site().start(), Counter()
+        coordinator = site.leader.node.me.address
+
+        def note(sender, receiver, route, _):
+            if receiver == coordinator and route in ("/peer/ask-all", "/peer/place"):
+                batches[sender] += 1
+
+        site.cluster.network.note = note
+        await site.crowd()
+        assert len(site.relays) == TEAMS and batches.keys() == site.relays
+        assert batches.total() < BACKLOG_LEASES / 3
+
+    simulate(scenario(), 0)
+
+
+def test_a_refusal_in_a_batch_reaches_only_its_own_caller():
+    async def scenario():
+        site = await Site().start()
+        host, lease = site.others[0], await site.lease(site.others[0])
+        offers = (
+            Offer(replace(VOID.segment, upload=one, tap="tap")) for one in ("0-" + "0" * 16, lease.upload)
+        )
+        aborted, leased = (
+            host.process.spawn(host.node.ingest.funnel.ask(Admit("", one), 0)) for one in offers
+        )
+        assert (await leased).verdict.ack.packets == 0
+        with pytest.raises(Busy, match="given up on"):
+            await aborted
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize(("backlog", "most_s"), [(False, 1.5), (True, 7)])
+def test_a_paused_relay_is_passed_over(backlog, most_s):
+    async def scenario():
+        site = await Site().start()
+        if backlog:
+            await site.crowd()
+        host = site.others[0]
+        site.cluster.network.hosts[host.node.follower.heartbeat.via].process.paused = True
+        async with asyncio.timeout(most_s):
+            ask = host.node.ingest.open(OpenUpload("tap", (4,), nonce=b"once"), patience_s=most_s)
+            assert (await host.process.spawn(ask)).upload
+
+    simulate(scenario(), 0)
+
+
+def test_in_a_backlog_control_nodes_send_senders_on_and_only_a_silent_node_is_called_down():
+    async def scenario():
+        site = await Site().start()
+        assert (await site.lease(site.leader)).upload
+        await site.crowd()
+        referral = await site.lease(site.leader)
+        assert not referral.upload and referral.ask.items() <= {
+            (h.node.me.id, h.node.me.address) for h in site.workers
+        }
+        assert referral.ask
+
+        busy, silent = site.others[:2]
+        echo, state = busy.handlers[Heartbeat], site.leader.node.election.coordinator.term.state
+
+        async def echo_late(heartbeat):
+            await asyncio.sleep(3)
+            return await echo(heartbeat)
+
+        busy.handlers[Heartbeat], silent.process.paused = echo_late, True
+        for _ in range(20):
+            assert (await site.lease(site.others[2])).upload
+            await asyncio.sleep(1)
+            assert busy.node.me.id not in state.down
+        assert (await site.cluster.ask(api.GetStatus())).roster.down == {silent.node.me.id}
+
+    simulate(scenario(), 0)
