@@ -10,6 +10,7 @@ from collections import Counter, defaultdict
 from functools import partial
 from itertools import groupby
 from pathlib import Path
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 
@@ -19,6 +20,7 @@ from hypersum.control.election import Election
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summary import TOP, Row, Rows, SectionSummary, Summary
 from hypersum.node.follower import ECHO_S, Follower
+from hypersum.node.funnel import Funnel
 from hypersum.node.storage import Storage
 from hypersum.node.transport import peer_route
 from hypersum.periods import WHOLE_DAY, start_s
@@ -101,6 +103,7 @@ class Fleet:
         self.workers, self.members, self.blobs, self.dead = [], {}, {}, set()
         self._disks, self._used, self._verified = defaultdict(dict), Counter(), defaultdict(set)
         self._known, self._news_sizes, self._sent = {}, {}, 0
+        self._relays, self._funnels = {}, {}
         self._free = Process("stand-ins")  # What this one does is charged to nobody.
         # It is told each heartbeat, to show what keeping up with the cluster view costs a real worker.
         self.onlooker = Process("onlooker")
@@ -145,6 +148,18 @@ class Fleet:
         peers = MemoryPeers(self.network, worker.address, {})
         return self._free.spawn(peers.call(self.leader.me.address, call))
 
+    def _funnel(self, call: api.Call) -> asyncio.Task:
+        """Have the relay of some team put a call in a batch."""
+        relay = random.choice([relay for relay in self._relays.values() if relay.id not in self.dead])
+        if relay not in self._funnels:
+            peers = MemoryPeers(self.network, relay.address, handlers := {})
+            follower = SimpleNamespace(me=relay, peers=peers)
+            self._funnels[relay] = follower, Funnel(follower)
+            handlers[messages.Forward] = self._funnels[relay][1].on_forward
+        follower, funnel = self._funnels[relay]
+        follower.heartbeat = replace(self.leader.follower.heartbeat, via=self.leader.me.address)
+        return self._free.spawn(funnel.ask(call, patience_s=0))
+
     def keep(self, blob: str, size: int, holders) -> Ref:
         for member in map(self.leader.follower.layout.member, holders):
             self._store(member.id, blob, size)
@@ -154,10 +169,11 @@ class Fleet:
         self._used[node] += size - self._disks[node].get(blob, 0)
         self._disks[node][blob] = size
 
-    async def upload(self, packets: int, hour: int) -> None:
-        """Have the coordinator place a file's stripes, and then record it."""
+    async def upload(self, packets: int, hour: int, hold_s: float = 0) -> None:
+        """Have the coordinator place a file's stripes, and record it `hold_s` later."""
         node, tap, self._sent = self._anyone(), f"tap{self._sent % 40:02}", self._sent + 1
-        lease = await self.ask(node, messages.Place("", OpenUpload(tap, runs_of(packets))))
+        lease = await self._funnel(messages.Place("", OpenUpload(tap, runs_of(packets))))
+        await asyncio.sleep(hold_s)
         segment = segment_of(lease, tap, packets, start_s(DAY) // 3600 + hour)
         placements = (placement for some in lease.placements for placement in some)
         for stripe, placement in zip(segment.stored.stripes, placements, strict=True):
@@ -165,14 +181,16 @@ class Fleet:
                 self._store(target.node, stripe.shard(index), max(stripe.sizes))
         for ref in (ref for piece in segment.pieces for ref in (piece.leaves[0].ref, piece.carry)):
             self._store(ref.holders[0], ref.blob, ref.size)
-        assert (await self.ask(self._anyone(), messages.Admit(node.id, Offer(segment)))).verdict.ack
+        assert (await self._funnel(messages.Admit(node.id, Offer(segment)))).verdict.ack
 
     def _anyone(self) -> api.Member:
         return next(w for w in iter(partial(random.choice, self.workers), None) if w.id not in self.dead)
 
     async def _beat(self, me: api.Member, call: messages.HeartbeatTeam) -> dict[str, messages.Echo]:
         """Only the relay really fetches a new view. What its team would fetch is counted."""
-        beat = call.heartbeat
+        beat, self._relays[me.id] = call.heartbeat, me
+        for node in self._relays.keys() & call.team.keys() - {me.id}:
+            del self._relays[node]
         if (known := self._known.get(me.id, ("", 0))) != (beat.witness.term_id, beat.view):
             peers = MemoryPeers(self.network, me.address, {})
             await peers.post(

@@ -26,11 +26,16 @@ class NotingCluster:
     def upload(self, tap, name, body, parent=None, **_):
         if not self.up:
             raise Unavailable("down")
-        data = body if isinstance(body, bytes) else body.read(0, body.size)
+        data = body if isinstance(body, bytes) else bytearray(body.size)
+        if data is not body:
+            body.read_into(0, memoryview(data))
         census = count_piece(io.BytesIO(data), first_carry(parent), last=True, on_leaf=id, sample_stride=1)
         self.sent.append((name, census.end))
         days = tuple({day_of(hour.epoch_hour) for hour in census.hours})
         return Ack(name, census.identity.hex(), census.end, census.end, 1, False, census.cut_short, {}, days)
+
+    def upload_tiny(self, tap, files, _):
+        return [None] * len(files)
 
     def call(self, sign_off, **_):
         self.signed.append((sign_off.tap, sign_off.day))

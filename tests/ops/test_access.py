@@ -21,7 +21,7 @@ from tests.ops.days import connect
 TAP = {
     *("PUT /v1/captures/x/x", "PUT /v1/shards/x", "PUT /v1/files/x"),
     *(f"POST /v1/{name}" for name in ("reserve", "sign-off", "get-roster", "open-upload", "drop-upload")),
-    *(f"POST /v1/{name}" for name in ("await-ready", "count-piece", "protect", "end-upload")),
+    *(f"POST /v1/{name}" for name in ("await-ready", "count-piece", "protect", "end-upload", "send-bundle")),
 }
 READ = {
     *("GET /v1/blobs/x/x", "GET /v1/metrics"),
