@@ -20,6 +20,7 @@ GAP_FACTOR, FORGET_GAP_S = 2.0, 20.0
 class Link:
     """Any thread may use it. A lost update costs only a worse estimate."""
 
+    cores: int = 1
     round_trip_s: float = 0  # The least that any connection has had.
     sending: set[object] = field(default_factory=set)  # The uploads that have shards to send.
     via: dict[str, str] = field(default_factory=dict)  # The addresses of the nodes to ask for leases, by id.
@@ -30,7 +31,7 @@ class Link:
 
     def streams(self) -> int:
         """Return one upload's share. More than the link needs would only make every node's queue longer."""
-        total = min(MAX_STREAMS, STREAMS + int(self.round_trip_s / ROUND_TRIP_A_STREAM_S))
+        total = min(MAX_STREAMS, STREAMS + self.cores - 1 + int(self.round_trip_s / ROUND_TRIP_A_STREAM_S))
         return max(1, total // max(1, len(self.sending)))
 
     def note_lease(self, lease: Lease, doubted: Collection[str], took_s: float) -> None:

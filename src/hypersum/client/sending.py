@@ -81,7 +81,7 @@ class Sender:
         """
         outages: list[Unavailable | Untrusted] = []
         denials: dict[str, Denied] = {}
-        large = threading.Semaphore(LARGE_AT_ONCE)
+        large = threading.Semaphore(max(LARGE_AT_ONCE, len(os.sched_getaffinity(0)) // 2))
 
         def unless_given_up(tap: str, work: Callable[[], T]) -> T | None:
             try:

@@ -1,5 +1,6 @@
 """Pooled TLS connections to nodes. Every failure comes out as one of the classes in `errors`."""
 
+import os
 import re
 import socket
 import ssl
@@ -92,7 +93,7 @@ class Transport:
         per_process(self, Transport._start_pool)
 
     def _start_pool(self) -> None:
-        self.link, self.leasing = Link(), threading.Lock()
+        self.link, self.leasing = Link(len(os.sched_getaffinity(0))), threading.Lock()
         self._idle: defaultdict[str, deque[HTTPSConnection]] = defaultdict(deque)
 
     def connect(self, address: str, timeout_s: float) -> HTTPSConnection:

@@ -1,4 +1,4 @@
-"""Gives a sender's core to its earliest shard that the network will take.
+"""Gives a sender's cores to its earliest shards that the network will take.
 
 Pieces are counted in order, so the first should arrive first. The later ones keep the link full meanwhile.
 """
@@ -11,6 +11,7 @@ PATIENCE_S = 1.0  # So that a node still hears from a shard whose turn is far of
 
 @dataclass
 class Queue:
+    cores: int = 1
     lock: threading.Lock = field(default_factory=threading.Lock)
     ready: set["Turn"] = field(default_factory=set)
 
@@ -36,4 +37,4 @@ class Turn:
         with self.queue.lock:
             self.queue.ready.add(self) if ready else self.queue.ready.discard(self)
             for place, turn in enumerate(sorted(self.queue.ready, key=lambda turn: turn.rank)):
-                turn._first.clear() if place else turn._first.set()
+                turn._first.set() if place < self.queue.cores else turn._first.clear()

@@ -57,7 +57,7 @@ class Upload:
 
     def __post_init__(self) -> None:
         self._events: SimpleQueue[tuple[_Attempt, Any]] = SimpleQueue()
-        self._queue = Queue()
+        self._queue = Queue(self.transport.link.cores)
         self._running: dict[Job, _Attempt] = {}
         self._sent: dict[tuple[int, int], int] = {}  # Of each shard, at the furthest.
         self._file_bytes: dict[int, int] = {}  # The same of each piece.
