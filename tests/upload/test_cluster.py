@@ -13,9 +13,9 @@ import pytest
 import zstandard
 from msgspec.structs import replace
 
-from hypersum.client import resuming, spreading, upload
+from hypersum.client import delegation, progress, resuming, spreading, upload
 from hypersum.client.cluster import Cluster
-from hypersum.client.link import Link
+from hypersum.client.delegation import Delegation
 from hypersum.client.spreading import Spreading
 from hypersum.errors import Busy, Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import start_s
@@ -189,14 +189,14 @@ def test_a_node_spreads_a_whole_file_that_it_is_given(nine, client, day):
 @pytest.fixture
 def own_parity(monkeypatch):
     """The sender makes every shard itself."""
-    monkeypatch.setattr(Link, "nodes_have_time", lambda _: False)
+    monkeypatch.setattr(Delegation, "consider", lambda *_: None)
 
 
 @pytest.mark.parametrize(
     ("packets", "index", "cause"), [(PACKETS, 4, "parity"), (PACKETS, 5, "parity"), (50, 2, "copies")]
 )
 def test_false_redundancy_is_never_acknowledged(client, day, monkeypatch, own_parity, packets, index, cause):
-    def falsified(source, offset, sizes, at, honest=upload.shard_chunks):
+    def falsified(source, offset, sizes, at, chunk_bytes=2**18, honest=upload.shard_chunks):
         data = bytearray().join(map(bytes, honest(source, offset, sizes, at)))
         data[-1] ^= at == index and not offset
         return [data]
@@ -327,3 +327,17 @@ def test_the_timeout_ends_an_upload_that_cannot_be_made_safe(start_cluster, day)
     os.kill(next(n.pid for n in cluster.nodes if n.id != cluster.status.coordinator), signal.SIGKILL)
     with Cluster(cluster.client_file, patience_s=2) as client, pytest.raises(Unavailable):
         client.upload("tap", "name", capture(day, 50)[0], timeout_s=3)
+
+
+def test_parity_that_a_node_has_made_gives_lost_pieces_back(nine, client, day, tmp_path, monkeypatch):
+    monkeypatch.setattr(progress, "PIECE_BYTES", 2**18)
+    monkeypatch.setattr(delegation, "NODE_DELAY_S", -1)
+    monkeypatch.setattr(delegation, "FIRST_IDLE_SHARE", -1)
+    data, own, honest = capture(day)[0], set(), upload.shard_chunks
+    monkeypatch.setattr(upload, "shard_chunks", lambda *given: own.add(given[1::2]) or honest(*given))
+    client.upload("tap", "name", saved(tmp_path, data))
+    assert {index for offset, index in own if not offset} == {0, 1, 2, 3}
+    (receipt,) = client.receipts(day)
+    stripe = receipt.stored.stripes[0]
+    with hidden(files(nine, stripe.shard(0)) + files(nine, stripe.shard(3))):
+        assert client.capture(receipt).read() == data

@@ -213,7 +213,7 @@ def test_a_file_that_is_too_large_is_refused_before_anything_is_sent():
 
 @pytest.mark.parametrize(
     ("mib", "put_s", "idle", "least", "most"),
-    [(960, 0.4, False, 0, 0), (960, 0.4, True, 4, 7), (232, 0.2, True, 0, 0), (232, 4, True, 1, 2)],
+    [(960, 0.4, False, 0, 1), (960, 0.4, True, 4, 7), (232, 0.2, True, 0, 0), (232, 4, True, 1, 2)],
 )
 def test_idle_nodes_make_the_parity_that_they_can_have_before_the_sender(
     monkeypatch, mib, put_s, idle, least, most

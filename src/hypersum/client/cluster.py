@@ -276,6 +276,11 @@ class Cluster:
         upload = Upload(self._transport, self.call, self._usual, self._patience_s, timeout_s, *quiet)
         return send_bundle(upload, tap, files)
 
+    def sign_off(self, tap: str, day: str, timeout_s: float) -> None:
+        """The node that has just acknowledged a file is connected, and knows who coordinates."""
+        via = filter(None, [self._transport.link.ended_at])
+        self.call(api.SignOff(tap, day), busy_s=timeout_s, via=list(via))
+
     def publish(self, day: str, timeout_s: float = PUBLISH_PATIENCE_S) -> api.DayStatus:
         """Return once a publication that covers every capture acknowledged so far is readable."""
         return self._reach(api.Publish(day), timeout_s)

@@ -12,7 +12,7 @@ ROUND_TRIP_A_STREAM_S, MAX_STREAMS = 0.01, 20
 SILENCE_S, MAX_SILENCE_S = 1.25, 15.0  # A node that is at work says so twice a second.
 PROMPT_LEASE_S, MAX_STRETCH, FORGET_STRETCH = 0.25, 4.0, 0.9
 IDLE_WEIGHT = 0.2
-IDLE_SHARE = 0.5
+MAX_CHUNKS_IN_ONE, CHUNK_S = 8, 0.1
 GAP_FACTOR, FORGET_GAP_S = 2.0, 20.0
 
 
@@ -25,6 +25,8 @@ class Link:
     sending: set[object] = field(default_factory=set)  # The uploads that have shards to send.
     via: dict[str, str] = field(default_factory=dict)  # The addresses of the nodes to ask for leases, by id.
     idle_share: float = 0.5  # Of the nodes that were lately asked.
+    shard_bytes_per_s: float = 0  # Of the last shard.
+    ended_at: str = ""  # The address of the node that last gave an acknowledgement.
     heard_s: float = 0  # When any node last sent anything.
     lease_stretch: float = 1  # Of the waits for those. If they are busy, asking others too makes all busier.
     _gap: tuple[float, float] = 0, 0  # The longest recent silence, and when it was.
@@ -33,6 +35,12 @@ class Link:
         """Return one upload's share. More than the link needs would only make every node's queue longer."""
         total = min(MAX_STREAMS, STREAMS + self.cores - 1 + int(self.round_trip_s / ROUND_TRIP_A_STREAM_S))
         return max(1, total // max(1, len(self.sending)))
+
+    def chunk_bytes(self, usual: int) -> int:
+        """Threads on several cores queue for the interpreter at each chunk, so a fast link gets larger."""
+        return usual * max(
+            1, min(self.cores, MAX_CHUNKS_IN_ONE, int(self.shard_bytes_per_s * CHUNK_S / usual))
+        )
 
     def note_lease(self, lease: Lease, doubted: Collection[str], took_s: float) -> None:
         """Keep two of its nodes, in different zones. A thousand senders would swamp the control nodes."""
@@ -47,10 +55,6 @@ class Link:
 
     def note_node(self, *, idle: bool) -> None:
         self.idle_share += IDLE_WEIGHT * (idle - self.idle_share)
-
-    def nodes_have_time(self) -> bool:
-        """A node's parity takes 2.5 times the sender's transfers. On busy nodes that lost a second."""
-        return self.idle_share > IDLE_SHARE
 
     def _gap_s(self, now_s: float) -> float:
         gap_s, at_s = self._gap

@@ -119,7 +119,7 @@ class Sender:
             raise type(error)(f"{unsent:,} of {len(paths):,} files not acknowledged: {error}")
 
     def sign_off(self, tap: str, day: str) -> None:
-        self.cluster.call(api.SignOff(tap, day), busy_s=self.timeout_s)
+        self.cluster.sign_off(tap, day, self.timeout_s)
         self.on_note(f"{tap} has signed off {day}")
 
     def _upload_tiny(self, paths: Sequence[Path], tap: str) -> dict[Path, Outcome]:

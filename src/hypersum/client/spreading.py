@@ -14,6 +14,7 @@ from typing import Any
 from msgspec import Struct
 
 from hypersum.client.binding import Binding
+from hypersum.client.delegation import Delegation
 from hypersum.client.link import MAX_SILENCE_S, Link
 from hypersum.client.progress import Progress, Run, Shard
 from hypersum.client.stragglers import Stragglers
@@ -21,13 +22,11 @@ from hypersum.client.zones import Zones
 from hypersum.errors import Busy, Corrupt, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol import uploads
-from hypersum.protocol.stripes import SHARDS, shard_size
+from hypersum.protocol.stripes import DATA_SHARDS, SHARDS, shard_size
 from hypersum.protocol.uploads import AwaitReady, CountPiece, EndUpload, OpenUpload, Protect, PutShard, Target
 
 COUNTS_AHEAD = 4  # Calls that wait for a carry.
 OVERTAKE_EVERY = 16  # Shards. In a crowded cluster many nodes look slow, and more would make it worse.
-PARITY_BYTES_PER_S, PARITY_DELAY_S = 50e6, 0.3  # How long a node takes over a stripe's.
-FIRST_STREAMS = 3
 OPEN_RUNS = 8  # How far sending may run ahead of counting.
 RUNS_AT_ONCE = 4  # In one call for places. A tap's usual file then needs no coordinator until its end.
 IDLE_RENEW_S = 1.5  # While no node is at work on an upload, only this shows that it is under way.
@@ -92,8 +91,7 @@ class Spreading:
         self._renewed_s = self._wary_until_s = -inf
         self._sending: list[Put] = []
         self._stragglers = Stragglers[Put | Ask]()
-        self._zones, self._binding = Zones(), Binding()
-        self._began_s, self._stored_bytes = inf, 0
+        self._zones, self._binding, self._delegation = Zones(), Binding(), Delegation()
         self._failures: Counter[str] = Counter()
         # When each of these failed. It may be our own link that is down, until something else answers.
         self._doubted: dict[str, float] = {}
@@ -133,12 +131,9 @@ class Spreading:
 
     def _send_more(self, runs: list[Run], now_s: float) -> list[Ask]:
         """Start the next shards that have a node, and return the calls that will find nodes for others."""
+        moving_bytes = sum(put.head.size for put in self._sending)
         for run in runs:
-            if self._is_worth_delegating(run, now_s):
-                run.delegated, run.may_delegate = (
-                    True,
-                    False,
-                )  # If that fails, the sender takes over.
+            self._delegation.consider(run, self.progress, self.link, moving_bytes, now_s)
         puts = {put: (run, shard) for run in runs for shard, put in self._puts(run)}
         self.link.sending.add(self) if puts else self.link.sending.discard(self)
         self._sending = [put for put in self._sending if put in puts]
@@ -147,35 +142,22 @@ class Spreading:
         waiting.sort(key=lambda put: put.rank[not alone :])
         del waiting[max(0, self._streams() - len(self._sending)) :]
         self._sending += [put for put in waiting if puts[put][1].bound]
-        self._began_s = min(self._began_s, now_s if waiting else inf)
+        if waiting:
+            self._delegation.note_sending(now_s)
         seeking = [puts[put] for put in waiting]
         seeking += [(run, run.shards[len(run.sizes)]) for run in runs if self._is_for_a_node(run)]
         seeking = [(run, shard) for run, shard in seeking if not shard.bound]
         asked = self._binding.asks(seeking, lambda target: not self._mistrust(target), now_s)
         return [Ask(target.endpoint, target.node, call) for target, call in asked]
 
-    def _is_worth_delegating(self, run: Run, now_s: float) -> bool:
-        """Whether nodes have time for its parity, and would have made it before the sender could."""
-        if not run.may_delegate or not self._stored_bytes or not self.link.nodes_have_time():
-            return False
-        if not all(piece.kept for piece in run.pieces) or any(s.bound for s in run.shards[len(run.sizes) :]):
-            return False
-        begun = sum(put.head.size for put in self._sending) / 2
-        rate = (self._stored_bytes + begun) / max(now_s - self._began_s, 1e-3)
-        left_s = (self.progress.bytes_to_send() - begun) / rate
-        return not self.progress.all_cut or left_s > PARITY_DELAY_S + sum(run.sizes) / PARITY_BYTES_PER_S
-
     def _is_for_a_node(self, run: Run) -> bool:
         return run.delegated and all(piece.kept for piece in run.pieces)
 
     def _streams(self) -> int:
-        """Few at first, since the counting can't begin until the first piece has arrived."""
+        """One stripe's at first, since the counting waits for its first piece and a node for its last."""
         share = self.link.streams()
-        return (
-            share
-            if self.progress.counted_whole
-            else min(share, max(FIRST_STREAMS, share // 4) + 2 * self._stored)
-        )
+        most = max(DATA_SHARDS, share // 2) + self._stored // 2
+        return share if self.progress.counted_whole else min(share, most)
 
     def _open_if_due(self, now_s: float) -> OpenUpload | None:
         progress = self.progress
@@ -302,7 +284,8 @@ class Spreading:
                 if (shard.index, shard.target.node) == (job.head.index, job.node):
                     shard.kept = reply
             self._failures[job.node] = self.setbacks = 0
-            self._stored, self._stored_bytes = self._stored + 1, self._stored_bytes + job.head.size
+            self._stored += 1
+            self._delegation.note_stored(job.head.size)
             self._may_overtake = min(2, self._may_overtake + 1 / OVERTAKE_EVERY)
         elif isinstance(job.call, AwaitReady):
             self._binding.on_reply(job.node, ready=reply)
@@ -315,7 +298,7 @@ class Spreading:
             for shard, kept in zip(run.shards[len(run.sizes) : SHARDS], reply, strict=True):
                 shard.kept, shard.bound, run.delegated = kept, True, False
         else:
-            self.ack = reply.ack
+            self.ack, self.link.ended_at = reply.ack, job.endpoint.rpartition("@")[2]
             for node in reply.lost:
                 self._give_up_on(node)  # It may well answer, but its slot has moved.
             for node in reply.lost:

@@ -12,7 +12,7 @@ from typing import Any, Protocol, TypeVar
 
 import msgspec
 
-from hypersum.client.bodies import Body, FileSource, Source, Spool, shard_chunks
+from hypersum.client.bodies import CHUNK_BYTES, Body, FileSource, Source, Spool, shard_chunks
 from hypersum.client.exchange import Exchange
 from hypersum.client.race import pause_s
 from hypersum.client.resuming import Bookmark
@@ -212,7 +212,9 @@ class Upload:
             return self.lease(job)
         assert exchange
         if isinstance(job, Put):
+            began_s = monotonic()
             reply = exchange.run("PUT", job.head.path("/v1"), job.head.size, self._shard(job))
+            self.transport.link.shard_bytes_per_s = job.head.size / (monotonic() - began_s)
             return msgspec.msgpack.decode(reply, type=bytes)
         request = msgspec.msgpack.encode(job.call)
         reply = exchange.run("POST", job.call.route(), len(request), [request])
@@ -238,8 +240,8 @@ class Upload:
                 time.sleep(pause_s(referrals := referrals + 1) if via else 0)
 
     def _shard(self, put: Put) -> Iterator[Bytes]:
-        head, sent = put.head, 0
-        for chunk in shard_chunks(self._source, put.offset, put.sizes, head.index):
+        head, sent, chunk_bytes = put.head, 0, self.transport.link.chunk_bytes(CHUNK_BYTES)
+        for chunk in shard_chunks(self._source, put.offset, put.sizes, head.index, chunk_bytes):
             yield chunk
             if (sent := sent + len(chunk)) > self._sent.get(key := (head.first_piece, head.index), 0):
                 self._sent[key], self._advanced_s = sent, monotonic()
