@@ -10,7 +10,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from hypersum.client import link, progress
+from hypersum.client import delegation, link, progress
 from hypersum.client.progress import PIECE_BYTES, Progress, cut
 from hypersum.client.spreading import Ask, Put, Reach, Spreading
 from hypersum.errors import Busy, Corrupt, Refused, Unavailable
@@ -199,7 +199,8 @@ def test_a_file_is_cut_into_whole_stripes_of_bounded_shards(size):
 @pytest.mark.parametrize(
     ("size", "times"), [(0, 3), (MIB, 3), (8 * MIB, 1.5), (80 * MIB, 1.5), (999 * MIB, 1.5)]
 )
-def test_each_shard_is_sent_once(size, times, stream):
+def test_each_shard_is_sent_once(size, times, stream, monkeypatch):
+    monkeypatch.setattr(delegation, "FIRST_IDLE_SHARE", 1)
     world = World(size, stream=stream)
     assert world.run() == ACK
     assert world.sent == pytest.approx(times * size, rel=0.01)

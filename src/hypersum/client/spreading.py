@@ -191,7 +191,9 @@ class Spreading:
         )
 
     def _puts(self, run: Run) -> Iterator[tuple[Shard, Put]]:
-        for shard in run.pieces + run.shards[SHARDS:] if run.delegated else run.shards:
+        # Which second copies it needs is known only once the six have their nodes.
+        copies = run.shards[SHARDS:] if all(shard.bound for shard in run.shards) else []
+        for shard in (run.pieces if run.delegated else run.shards[:SHARDS]) + copies:
             if not shard.kept:
                 size, target, pieces = shard_size(run.sizes, shard.index), shard.target, len(run.sizes)
                 head = PutShard(self.progress.ticket, target.node, run.first_piece, pieces, shard.index, size)
