@@ -47,14 +47,16 @@ def test_a_scanner_in_a_close_rewrites_only_the_tile_that_it_lands_in():
     day.check()
 
 
-def test_a_close_takes_as_many_tasks_however_large_the_day():
-    tasks = []
+def test_a_close_takes_as_many_calls_and_no_larger_tasks_however_large_the_day():
+    calls = []
     for packets in 40_000, 200_000:
         (day := Day()).add(packets, merge=False)
         day.orders.clear()
+        calls.append(-day.calls)
         day.add(2000, merge=False)
-        tasks.append(len(day.orders))
-    assert tasks[1] <= 2 * tasks[0] and len(day.tiles) > 2 * tasks[1]
+        calls[-1] += day.calls
+        assert max(sum(tile.cells for tile in order.old) for order in day.orders) <= SHAPE.tile_cells
+    assert calls[1] <= 2 * calls[0] and len(day.tiles) > 2 * calls[1]
 
 
 @pytest.mark.parametrize("tasks", [1, 3, 6])

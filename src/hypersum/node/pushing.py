@@ -5,7 +5,6 @@ and one that is missing is fetched. journal/pushing-slices.md says what it gains
 """
 
 import asyncio
-from collections import defaultdict
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
 from math import inf
@@ -14,6 +13,7 @@ from typing import TypeVar
 
 from hypersum.errors import Corrupt, HypersumError
 from hypersum.matrix.tile import slice_tile
+from hypersum.node.slices import Slices
 from hypersum.node.storage import Storage
 from hypersum.periods import day_of
 from hypersum.plan.bands import Shape, origin_of, seat_of, shares_of
@@ -31,9 +31,6 @@ MAX_PUSHING = 4  # Leaves. A node with more under way is too busy to gain by it.
 PUSH_S = 3.0
 HELD_BYTES = 2**25  # Eight times a close's share for each of 120 nodes.
 HELD_S = 60.0
-READS_EACH = (
-    2  # At once from one node. Each more needs a connection, whose handshake costs more than a slice.
-)
 GREET_S = 120.0  # Idle connections last for 300.
 
 
@@ -44,7 +41,7 @@ class Pushing:
         self._storage, self._follower, self._shape = storage, storage.follower, shape
         self._pushing: set[asyncio.Task[None]] = set()
         self._held: dict[Ref, tuple[float, PushSlice]] = {}  # The oldest first.
-        self._reads = defaultdict[tuple[str, ...], asyncio.Semaphore](lambda: asyncio.Semaphore(READS_EACH))
+        self.slices = Slices(storage)
         self._held_bytes, self._greeted_s = 0, -inf
 
     def push(self, leaves: Sequence[LeafEntry]) -> None:
@@ -124,10 +121,7 @@ class Pushing:
         # A call to itself, since only one of the node's processes holds them.
         me, peers = self._follower.me, self._follower.peers
         pushed = await peers.call(me.address, ReadPushed(ref, lo, hi)) if _is_pushed(ref) else None
-        if pushed:
-            return pushed
-        async with self._reads[ref.holders]:
-            return await self._storage.slice(ref, lo, hi)
+        return pushed or await self.slices.read(ref, lo, hi)
 
     async def part(self, part: Part) -> bytes:
         return await self._storage.part(part)

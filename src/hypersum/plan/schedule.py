@@ -17,12 +17,13 @@ from hypersum.plan.task import Result
 from hypersum.plan.tree import Task
 
 TASKS_PER_CORE = 4  # Some compute while others wait, and those that start together share their inputs.
-PINNED_SHARE = 0.5  # Of those places. A worker's pinned tasks are neighbours, and should all start together.
+# Of those places. A worker's pinned tasks are neighbours, and should all start together.
+PINNED_SHARE, KEPT_SHARE = 1 / 2, 1 / 32
 SLOW_S = 0.7  # No attempt is slow before this,
 SLOW_FACTOR = 3  # nor before this many times the median of its level,
 SLOW_S_EACH = 6e-7  # nor before this for each unit of its weight, unless its worker is down.
-# Times as long, for a pinned task. Another worker starts with none of its tiles decoded, and may have to fetch
-# them. What it makes also lies in the wrong place for later rounds, which counts most if nobody waits.
+# Times as long, for a pinned task. Another worker has none of its tiles decoded, and may have to fetch them.
+# What it makes also lies in the wrong place for later rounds, which counts most if nobody waits.
 PATIENCE, BACKGROUND_PATIENCE = 2, 6
 MAX_ATTEMPTS_AT_ONCE = 3
 MAX_FAILURES = 8
@@ -45,6 +46,10 @@ class Attempt:
     task: Task
     worker: str
     started_s: float
+
+
+def _places(task: Task) -> float:
+    return KEPT_SHARE if task.kept else PINNED_SHARE if task.pinned else 1
 
 
 class Schedule:
@@ -214,13 +219,13 @@ class Schedule:
         ]
 
     def _begin(self, task: Task, worker: str, now_s: float) -> Attempt:
-        self._free[worker] -= PINNED_SHARE if task.pinned else 1
+        self._free[worker] -= _places(task)
         self._progressed_s[worker] = now_s
         self._running[task.id].append(attempt := Attempt(task, worker, now_s))
         return attempt
 
     def _end(self, attempt: Attempt) -> None:
-        self._free[attempt.worker] += PINNED_SHARE if attempt.task.pinned else 1
+        self._free[attempt.worker] += _places(attempt.task)
         self._running[attempt.task.id].remove(attempt)
         if not self._running[attempt.task.id]:
             del self._running[attempt.task.id]

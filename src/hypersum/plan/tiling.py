@@ -1,7 +1,7 @@
 """What a round does with one period's tiles in a band: which it keeps and adds to, and which it writes.
 
-A worker is given neighbouring tiles to write. So in later rounds one task adds to all of them, however
-many they are, and fetches and stores once. The hour that is growing is cut where the day changes hands.
+A worker is given neighbouring tiles to write. So in later rounds its tasks are neighbours too, and
+fetch and store together. The hour that is growing is cut where the day changes hands.
 """
 
 from bisect import bisect_right
@@ -31,7 +31,6 @@ from hypersum.plan.merging import HARD, paced_merges
 
 FULL_SHARE = 0.8  # Of a tile's cells. A background round splits a fuller tile, so that a close needn't.
 TILES_EACH = 3  # Of the day, for each worker. Whole tiles are shared out, so one may get a tile too many.
-LONG_TASK = 1.5  # Of a core's share. A worker with more to add to gets several tasks.
 
 
 class Cut(NamedTuple):
@@ -68,7 +67,6 @@ class Tiling:
 
     def cuts(self) -> list[Cut]:
         old, layers = self._old, self._layers_kept()
-        longest = max(self._band.task_weight, LONG_TASK * sum(map(self._cost, old, layers)) / self._cores)
         cuts = [] if old else list(self._written(self._band.lo, self._band.hi))
         for near, group in groupby(
             zip(old, layers, strict=True), lambda pair: self._holders(pair[0])[:1] if pair[1] else None
@@ -77,7 +75,7 @@ class Tiling:
             if near is None:
                 cuts += self._written(max(self._band.lo, tiles[0].lo), min(self._band.hi, tiles[-1].hi))
             else:
-                cuts += self._appended(tiles, kept, longest)
+                cuts += self._appended(tiles, kept)
         return cuts if self._owners else self._placed(cuts)
 
     def _parts(self, cut: Cut) -> list[tuple[bytes, int]]:
@@ -146,15 +144,19 @@ class Tiling:
             for holder, place in zip(holders, places, strict=True)
         ]
 
-    def _appended(self, tiles: tuple[TileEntry, ...], kept: tuple[int, ...], longest: float) -> Iterator[Cut]:
+    def _appended(self, tiles: tuple[TileEntry, ...], kept: tuple[int, ...]) -> Iterator[Cut]:
         """Fetching these tiles would cost several times the task, so it is pinned."""
-        start = cost = new = 0
-        for end, tile in enumerate(tiles, 1):
-            cost, new = cost + self._cost(tile, kept[end - 1]), new + self._new(tile)
-            if end == len(tiles) or cost >= longest or new >= self._band.shape.tile_cells:
-                stretch = Stretch(tiles[start].lo, tile.hi, cost)
-                yield Cut(stretch, self._holders(tile), tiles[start:end], kept[start:end], pinned=True)
-                start, cost, new = end, 0, 0
+        start = read = 0
+        for end, tile in enumerate((*tiles[1:], None), 1):
+            read += self._input(tiles[end - 1])
+            if not tile or read + self._input(tile) > (1 + SLACK) * self._band.task_weight:
+                own, layers = tiles[start:end], kept[start:end]
+                stretch = Stretch(own[0].lo, own[-1].hi, sum(map(self._cost, own, layers)))
+                yield Cut(stretch, self._holders(own[-1]), own, layers, pinned=True)
+                start, read = end, 0
+
+    def _input(self, tile: TileEntry) -> int:
+        return tile_weight(tile) + self._new(tile)
 
     def _written(self, lo: bytes, hi: bytes) -> Iterator[Cut]:
         owners = self._owners or [(lo, ())]
@@ -182,7 +184,7 @@ class Tiling:
 
     def _split_evenly(self, tile: TileEntry) -> Cut:
         """The old cells aren't sampled, so only the task can find the cuts."""
-        stretch = Stretch(tile.lo, tile.hi, tile_weight(tile) + self._new(tile))
+        stretch = Stretch(tile.lo, tile.hi, self._input(tile))
         cells = (1 + SLACK / 2) * tile.cells * stretch.weight / tile_weight(tile)
         share = int(cells / -(-stretch.weight // self._target)) + 1
         return Cut(stretch, self._holders(tile), (tile,), (), min(share, self._band.shape.tile_cells))

@@ -17,7 +17,7 @@ from hypersum.plan.task import OLD, Coverage, Input, Order, Result
 from hypersum.plan.tiling import Cut, Tiling
 
 MIN_LEAVES_EACH = 2  # With fewer for each worker, the first level would hardly shrink anything.
-# With more reads than this for each core, a level that adds the runs up first pays for its wait and its bytes.
+# With more reads than this for each core, a level that adds the runs up first is worth its wait and bytes.
 MAX_LAST_READS = 128
 
 
@@ -153,6 +153,7 @@ class _Tree:
         # Where a node's tasks would only queue for its one core, they are cut no smaller than they must be.
         alone = worker and all(member.cores == 1 for member in band.team)
         target = band.shape.most_task_weight if alone else band.task_weight
+        target //= 2 if band.helpers else 1  # A burst's tasks stay near the size of the other bands'.
         for index in range(groups):
             own = runs[len(runs) * index // groups : len(runs) * (index + 1) // groups]
             near = tuple(team[len(team) * index // groups : -(-len(team) * (index + 1) // groups)])

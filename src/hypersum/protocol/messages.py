@@ -174,6 +174,17 @@ class Read(Call[bytes], frozen=True):
         return len(self.ref.holders) <= 1
 
 
+class ReadSlices(Call[list[bytes]], frozen=True):
+    """Return the same slice of several local tiles, which have the same holders."""
+
+    refs: tuple[Ref, ...]
+    keys: tuple[bytes, bytes]
+
+    @property
+    def hasty(self) -> bool:
+        return Read(self.refs[0]).hasty
+
+
 class PieceSource(Struct, frozen=True, array_like=True):
     """Enough to read one piece of a stored capture."""
 

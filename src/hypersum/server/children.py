@@ -35,6 +35,7 @@ JOBS = messages.Add, messages.CountStored, messages.FindIdentities
 # These stay in the child that has their connection.
 LOCAL = (
     messages.Read,
+    messages.ReadSlices,
     messages.HasBlobs,
     messages.PassCarry,
     uploads.AwaitReady,

@@ -143,6 +143,7 @@ class Node:
                 messages.PushSlice: self.pushing.on_push_slice,
                 messages.ReadPushed: self.pushing.on_read_pushed,
                 messages.Read: self.storage.on_read,
+                messages.ReadSlices: self.pushing.slices.on_read_slices,
                 messages.PassCarry: self.ingest.shards.carries.on_pass_carry,
                 uploads.AwaitReady: Readiness(self.counting.load).on_await_ready,
                 uploads.CountPiece: self.ingest.shards.on_count_piece,

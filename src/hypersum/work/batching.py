@@ -18,7 +18,7 @@ class _Batch:
 
 def _go_together(one: Order, other: Order) -> bool:
     """Neighbours do if each would otherwise ask every input's holder for a sliver."""
-    if one.final and len(one.inputs) > 1:
+    if one.final and (len(one.inputs) > 1 or (one.kept and other.kept)):
         return one.lo <= other.hi and other.lo <= one.hi
     return one.lo < other.hi and other.lo < one.hi
 
@@ -34,8 +34,7 @@ class Batching:
         # Equal coverage means the same sums, in whichever tiles.
         key = worker, order.final, frozenset(one.covers for one in order.inputs)
         batches = self._open.setdefault(key, [])
-        sharing = (b for b in batches if any(_go_together(order, other) for other in b.orders))
-        if not (batch := next(sharing, None)):
+        if not (batch := next((b for b in batches if any(_go_together(order, o) for o in b.orders)), None)):
             batches.append(batch := _Batch())
             batch.reply = asyncio.ensure_future(self._send_soon(key, worker, batch))
         at = len(batch.orders)
