@@ -25,7 +25,7 @@ from hypersum.store.waiting import wait_at_most
 log = logging.getLogger(__name__)
 
 TICK_S = 2.0
-CATCH_UP_S = 240.0  # A node goes at the pace that would clear its queue in this time,
+CATCH_UP_S = 200.0  # A node goes at the pace that would clear its queue in this time,
 LEAST_BYTES_PER_S = 4e6  # and at least this fast for each core.
 ROUND_WAIT_S = 60.0
 RETRY_S = 15.0

@@ -16,6 +16,7 @@ from hypersum.protocol.api import Member
 from hypersum.protocol.uploads import Placement
 
 COPY_SHARE = 0.02  # Of a core, that one copy of a usual tap's appends takes.
+FULL_DISK = 0.5  # Counts as so much more busy, or the fastest machines' disks would fill first.
 SHOWN_S = 10.0  # New work shows in a node's reports in about this time.
 LAPSE_S = 30.0
 MOVE_EVERY_S = 1.0
@@ -32,7 +33,9 @@ class Lasting:
         self._taps.clear()
 
     def load(self, member: Member) -> float:
-        return self._state.reports[member.id].busy + self._unshown(member.id) / member.cores
+        report = self._state.reports[member.id]
+        fullness = report.used_bytes / max(1, report.used_bytes + max(0, report.spare_bytes))
+        return report.busy + self._unshown(member.id) / member.cores + FULL_DISK * fullness**3
 
     def _unshown(self, node: str) -> float:
         work, given_s = self._given[node]

@@ -78,6 +78,7 @@ class _Running:
     salvage: bool
     started_s: float
     compactions: list[Compaction] = field(default_factory=list)
+    is_quick: bool = False  # It can't be published, and has little to lose.
     is_step: bool = False  # It stops short of the day's receipts.
 
 
@@ -92,7 +93,8 @@ def _may_merge(running: _Running, new: Gathered, tile_cells: int) -> bool:
 
 def _is_quick(running: _Running, base: Contents, new: Gathered, most_cells: int) -> bool:
     """Reading every tile for its summary would make open files' packets wait longer as the day grows."""
-    if running.day.publication or running.salvage or not any(r.segment.parent for r in new.receipts):
+    waited_for = running.awaited or running.day.awaited or running.day.publication or running.salvage
+    if waited_for or running.is_step or not any(receipt.segment.parent for receipt in new.receipts):
         return False
     periods = {WHOLE_DAY, *(leaf.epoch_hour % 24 for leaf in new.leaves)} & base.pages.keys()
     return sum(tile.cells for period in periods for tile in base.pages[period].tiles) > most_cells
@@ -177,8 +179,8 @@ class Rounds:
         if running := self._running.get(name):
             if running.salvage or running.awaited or running.is_step or not day.awaited:
                 return None
-            running.awaited = running.day.receipts >= day.requested
-            if running.awaited or now_s - running.started_s > KEEP_AFTER_S:
+            running.awaited = running.day.receipts >= day.requested and not running.is_quick
+            if running.awaited or (now_s - running.started_s > KEEP_AFTER_S and not running.is_quick):
                 return None
             self._running.pop(name).task.cancel()
         if now_s < failure.retry_s:
@@ -274,6 +276,7 @@ class Rounds:
                 round_.note("summed")
             earlier, homes = ledger.receipts[: base.cutoff], state.layout.homes
             merge = _may_merge(running, new, shape.tile_cells)
+            running.is_quick = _is_quick(running, base, new, QUICK_TILES * shape.tile_cells * cores)
             if not (running.awaited or day.awaited or running.salvage or base.left_out):
                 running.compactions = self.compactor.ready(day.day, ledger, base.cutoff)
             try:
@@ -285,7 +288,7 @@ class Rounds:
                     self._lead,
                     homes=homes,
                     merge=merge,
-                    quick=merge and _is_quick(running, base, new, QUICK_TILES * shape.tile_cells * cores),
+                    quick=running.is_quick,
                     compactions=running.compactions,
                 )
                 return round_, new, await added

@@ -7,24 +7,32 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from itertools import accumulate
 
 from hypersum.node.captures import Captures
+from hypersum.node.storage import Storage
 from hypersum.protocol.messages import Compact
 from hypersum.store.blobs import Payload
 
 SENT_SHARE = 1.5  # Of a file's bytes, with parity.
 OPENING_PACE = 6  # Checking the appends, and fetching those that lie elsewhere, costs that much less a byte.
+CREDIT_S = 3.0  # It makes up for so much of the time that it has left to a round.
 CLOSE_RESTS = 4  # So a close leaves it a fifth of its pace.
 
 
 class Pace:
     """Nobody waits for a compaction, and at full speed it would hold up its nodes' rounds and appends."""
 
-    def __init__(self, bytes_per_s: float) -> None:
-        self._bytes_per_s, self._free_s = bytes_per_s, 0.0
+    def __init__(self, storage: Storage, bytes_per_s: float) -> None:
+        self._storage, self._bytes_per_s = storage, bytes_per_s
+        self._free_s = asyncio.get_running_loop().time()
 
-    async def wait_for(self, size: float, *, closing: bool = False) -> None:
+    async def wait_for(self, size: float) -> None:
+        heartbeat = self._storage.follower.heartbeat
+        closing = bool(heartbeat and heartbeat.closing)
         now_s = asyncio.get_running_loop().time()
-        self._free_s = max(self._free_s + size / self._bytes_per_s * (1 + closing * CLOSE_RESTS), now_s)
+        self._free_s = max(
+            self._free_s + size / self._bytes_per_s * (1 + closing * CLOSE_RESTS), now_s - CREDIT_S
+        )
         await asyncio.sleep(self._free_s - now_s)
+        await self._storage.precedence.after_round()
 
 
 class Joined:
@@ -32,8 +40,8 @@ class Joined:
 
     in_memory = False
 
-    def __init__(self, payloads: Sequence[Payload], bytes_per_s: float) -> None:
-        self._payloads, self.pace = payloads, Pace(SENT_SHARE * bytes_per_s)
+    def __init__(self, payloads: Sequence[Payload], pace: Pace) -> None:
+        self._payloads, self.pace = payloads, pace
         self._starts = list(accumulate((payload.size for payload in payloads), initial=0))
         self.size = self._starts[-1]
 
@@ -46,11 +54,11 @@ class Joined:
 
 
 @asynccontextmanager
-async def joined(captures: Captures, call: Compact) -> AsyncIterator[Joined]:
+async def joined(storage: Storage, captures: Captures, call: Compact) -> AsyncIterator[Joined]:
     shards = [(stripe, index) for stripe in call.stripes for index in range(len(stripe.sizes))]
     async with AsyncExitStack() as stack:
-        payloads, pace = [], Pace(OPENING_PACE * call.bytes_per_s)
+        payloads, pace = [], Pace(storage, OPENING_PACE * call.bytes_per_s)
         for shard in shards:
             payloads.append(await stack.enter_async_context(captures.open_shard(*shard)))
             await pace.wait_for(payloads[-1].size)
-        yield Joined(payloads, call.bytes_per_s)
+        yield Joined(payloads, Pace(storage, SENT_SHARE * call.bytes_per_s))

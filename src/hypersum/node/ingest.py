@@ -159,7 +159,7 @@ class Ingest:
             return Ack.of(segment, 0)
 
         self.storage.require_room()
-        async with joined(self._captures, call) as run:
+        async with joined(self.storage, self._captures, call) as run:
             spreading = Spreading(
                 uploads.COMPACTION, call.name, run.size, arrived=run.size, parent=call.parent
             )
@@ -245,8 +245,7 @@ class _Relay:
         ):
             yield chunk
             if isinstance(self._spool, Joined):
-                heartbeat = self._ingest.follower.heartbeat
-                await self._spool.pace.wait_for(len(chunk), closing=bool(heartbeat and heartbeat.closing))
+                await self._spool.pace.wait_for(len(chunk))
 
 
 async def _fill(spool: Spool, read: ReadBody, end: int, storage: Storage) -> int:

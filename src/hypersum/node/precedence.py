@@ -12,13 +12,15 @@ REST_FACTOR = 9  # So scans keep a tenth of the time, however long the work goes
 MAX_REST_S = 1.0
 REQUEST_S = 0.005  # What a scan costs beside its computing, which is nothing if its answer is remembered.
 HOLD_S = 2.0  # Longer than a close's round.
+BETWEEN_LEVELS_S = 0.15
 
 
 class Precedence:
     """One for each process. Use it only on the event loop."""
 
     def __init__(self) -> None:
-        self._jobs = 0
+        self._jobs = self._tasks = 0
+        self._added_s = -inf
         self._worked_s = self._rest_until_s = -inf
         self._held_for = ""
 
@@ -42,6 +44,22 @@ class Precedence:
         finally:
             self._jobs -= 1
             self.note_work()
+
+    @contextmanager
+    def adding(self) -> Iterator[None]:
+        """Work on a round's tasks."""
+        self._tasks += 1
+        try:
+            with self.working():
+                yield
+        finally:
+            self._tasks, self._added_s = self._tasks - 1, monotonic()
+
+    async def after_round(self) -> None:
+        """Wait until this process has done its part of a round, but not for long."""
+        until_s = monotonic() + MAX_REST_S
+        while (self._tasks or monotonic() < self._added_s + BETWEEN_LEVELS_S) and monotonic() < until_s:
+            await asyncio.sleep(2 * POLL_S)
 
     @asynccontextmanager
     async def giving_way(self) -> AsyncIterator[None]:

@@ -9,7 +9,7 @@ import logging
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator
-from contextlib import aclosing, contextmanager
+from contextlib import aclosing, asynccontextmanager, contextmanager
 from threading import Event
 from typing import Any, BinaryIO
 
@@ -74,7 +74,13 @@ class Shards:
         with self.working_on(head.ticket) as ticket, self._blobs.draft() as draft:
             sketch = Sketch(self._seals.sketch_seed(ticket.upload)) if head.pieces > 1 else None
             blob, size = head.blob(ticket.upload), head.size
-            rest = await write_shard(draft, sketch, chunks, size, self._counting.moving)
+            rest = await write_shard(
+                draft,
+                sketch,
+                chunks,
+                size,
+                self._moving_last if ticket.tap == COMPACTION else self._counting.moving,
+            )
 
             def commit() -> bytes:
                 draft.write(rest)
@@ -94,6 +100,11 @@ class Shards:
             return self._seals.seal(
                 Kept(blob, me.id, me.disk, size, draft.checksum, sums, times[0]), ticket.upload
             )
+
+    @asynccontextmanager
+    async def _moving_last(self) -> AsyncIterator[None]:
+        await self._storage.precedence.after_round()
+        yield
 
     async def send(self, endpoint: str, head: PutShard, chunks: AsyncIterator[Bytes]) -> bytes:
         """Have any node keep a shard."""

@@ -19,6 +19,7 @@ class Limits(NamedTuple):
 
 
 SOFT = Limits(additions=4, share=0.25)
+ROOMY = Limits(additions=7, share=0.4)  # For quick rounds, which are many and small, and read no layers.
 HARD = Limits(additions=16, share=32.0)
 # A round may merge this many bytes for each new one. Keeping within SOFT takes about half of it.
 PACE = 12
@@ -36,7 +37,9 @@ def layers_kept(tile: TileEntry, new_bytes: int, limits: Limits) -> int:
     return min(range(1, len(tile.refs)), key=lambda at: sizes[at] / max(1, sum(sizes[at + 1 :])))
 
 
-def paced_merges(tiles: Sequence[TileEntry], new_bytes: Sequence[int], due: Sequence[bool]) -> list[int]:
+def paced_merges(
+    tiles: Sequence[TileEntry], new_bytes: Sequence[int], due: Sequence[bool], limits: Limits = SOFT
+) -> list[int]:
     """Return `layers_kept` for each tile of a background round. Some are `due` to be split or moved.
 
     Tiles grow alike, so they fall due together. Those nearest a hard limit go first, and at least one.
@@ -49,7 +52,7 @@ def paced_merges(tiles: Sequence[TileEntry], new_bytes: Sequence[int], due: Sequ
         return max(len(tile.additions) / HARD.additions, share / HARD.share, due[at])
 
     for at in sorted(range(len(tiles)), key=urgency, reverse=True):
-        kept[at] = 0 if due[at] else layers_kept(tiles[at], new_bytes[at], SOFT)
+        kept[at] = 0 if due[at] else layers_kept(tiles[at], new_bytes[at], limits)
         if (budget := budget - sum(ref.size for ref in tiles[at].refs[kept[at] :])) < 0:
             break
     return kept

@@ -27,7 +27,7 @@ from hypersum.plan.cuts import (
     weight,
 )
 from hypersum.plan.manifest import TileEntry
-from hypersum.plan.merging import HARD, paced_merges
+from hypersum.plan.merging import HARD, ROOMY, SOFT, paced_merges
 
 FULL_SHARE = 0.8  # Of a tile's cells. A background round splits a fuller tile, so that a close needn't.
 TILES_EACH = 3  # Of the day, for each worker. Whole tiles are shared out, so one may get a tile too many.
@@ -121,7 +121,10 @@ class Tiling:
             # A tile that never gains cells costs nothing where it is.
             due = (far and bool(tile.additions) for tile, far in zip(old, self._displaced(), strict=True))
             kept = paced_merges(
-                old, new_bytes, [far or tile_weight(t) > most for t, far in zip(old, due, strict=True)]
+                old,
+                new_bytes,
+                [far or tile_weight(t) > most for t, far in zip(old, due, strict=True)],
+                ROOMY if band.quick else SOFT,
             )
         return [0 if self._must_be_cut(tile) else layers for tile, layers in zip(old, kept, strict=True)]
 

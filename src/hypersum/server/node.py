@@ -204,7 +204,7 @@ class Node:
     async def _on_add(self, call: messages.Add) -> list[Result]:
         if call.urgent:
             self.storage.precedence.hold_for(call.orders[0].round_id)
-        with self.storage.precedence.working():
+        with self.storage.precedence.adding():
             return await perform_together(self.pushing, call.orders, self._summaries)
 
     async def _on_lead(self, call: messages.Lead) -> bytes:
