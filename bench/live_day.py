@@ -74,7 +74,7 @@ def send_appends(args: argparse.Namespace, store: Path, tap: int) -> None:
 
     def step() -> None:
         nonlocal now_s
-        now_s += APPEND_S
+        now_s += args.every
         if failure := watcher.step():
             print(f"{folder.name}: {failure}", file=sys.stderr)
 
@@ -85,7 +85,7 @@ def send_appends(args: argparse.Namespace, store: Path, tap: int) -> None:
         for file in files:
             with (folder / f"{file.stem}.pcap").open("wb", buffering=0) as out:
                 written = 0.0
-                for data, packets in slices(network, file, file.packets * APPEND_S / args.rotate):
+                for data, packets in slices(network, file, file.packets * args.every / args.rotate):
                     out.write(data)
                     # A tap of the real rate has that many before its watcher first looks.
                     if (written := written + packets) > 1.2 * SHARED_START:
@@ -164,6 +164,7 @@ def main() -> None:
     parser.add_argument("--packets", type=parse_count, default=4 * 10**7)
     parser.add_argument("--hours", type=int, default=24)
     parser.add_argument("--rotate", type=int, default=300, help="seconds in a file: a divisor of 3600")
+    parser.add_argument("--every", type=float, default=APPEND_S, help="seconds of packets in an append")
     parser.add_argument("--ways", nargs="+", choices=["whole", "appends"], default=["whole", "appends"])
     args = parser.parse_args()
     for way in args.ways:
