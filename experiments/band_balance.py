@@ -30,7 +30,7 @@ PACKETS_EACH = 60_000_000
 
 
 def figures(calls: list[Call]) -> list[object]:
-    """Return the bands, the busiest one's CPU and bytes over the mean, and the share of tiles outside theirs."""
+    """Return the bands, the busiest's CPU and bytes over the mean, and the share of tiles outside theirs."""
     planned = {call.band.lo: call.band for call in calls}.values()
     ratios = [unevenness(calls, what, lambda call: call.band.lo) for what in ("cpu_s", "stored")]
     home = [tile.ref.holders[0] in band.seats for band in planned for tile in band.old[WHOLE_DAY]]

@@ -250,7 +250,10 @@ class Rounds:
         lost, recounted = failure.lost_leaves, dict[tuple[str, int, int], Piece]()
 
         def distrusts(leaf: Ref) -> bool:
-            absent = all(not m or m.id in state.down for m in map(state.layout.member, leaf.holders))
+            # In a close, a piece is sooner counted again than its quiet node is given up on.
+            missed = state.quiet if running.awaited else ()
+            holders = map(state.layout.member, leaf.holders)
+            absent = all(not m or m.id in state.down or m.id in missed for m in holders)
             return rebuild or absent or leaf.holders in lost or len(lost) > LOST_HOLDERS
 
         sums = OwnSums(self._term.follower, day.day, shape)
