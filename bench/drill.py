@@ -13,6 +13,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from functools import cache
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -27,6 +28,7 @@ from hypersum.analysis.view import View
 from hypersum.protocol import api
 
 HEARTBEATS_S = 2.0
+PORT, ROWS = 33333, 1_600_000
 
 
 def hosts(view):
@@ -50,13 +52,23 @@ def cases(store, day, out):
             [r["packets"] for r in json.loads(text) if r["src"] != "unaddressed"][:5] == expected
         )
 
+    def writes(count):
+        packets = cache(count)
+        return lambda _, notes: notes.splitlines()[-1].startswith(f"{packets():,} packet")
+
     for name, host in ("host", median), ("active", active), ("scanner", scanner.address):
         count = whole.either(host).sum()
         print(f"{name}: {host}, in {count:,} packets", file=sys.stderr)
         yield f"drill-{name}", f"drill {day} --either {host} --by proto,dport --json", sums_to(count)
-        line = f"packets {day} --either {host} --out {out}/{name}.pcapng"
-        yield f"packets-{name}", line, lambda _, note, count=count: f"\n{count:,} packets" in f"\n{note}"
+        if name != "scanner":
+            line = f"packets {day} --either {host} --out {out}/{name}.pcapng"
+            yield f"packets-{name}", line, writes(lambda count=count: count)
     yield "drill-ports", f"drill {day} --by proto,dport --json", sums_to(total)
+    # No matrix has ports, so this reads every piece, and is checked against a drill.
+    line = f"packets {day} --port {PORT} --out {out}/port.pcapng"
+    yield "packets-port", line, writes(lambda: sum(row["packets"] for row in whole.drill("proto", port=PORT)))
+    line = f"drill {day} --src {scanner.address} --by dst -n {ROWS}"
+    yield "print-rows", line, lambda text, _: text.count("Z\n") == min(ROWS, scanner.value)
     for name, by, measure in ("sources", "src", "src-packets"), ("links", "src,dst", "links"):
         expected = [each.value for each in whole.top(measure, 5)]
         yield f"drill-{name}", f"drill {day} --by {by} -n 20 --json", tops(expected)
@@ -112,9 +124,9 @@ def main():
                 continue
             before_s = nodes_cpu_s(source)
             runs = [run(args.store, line, Path(out)) for _ in range(args.runs)]
+            each_ns = (nodes_cpu_s(source) - before_s) / args.runs / total * 1e9
             if not all(is_right(*printed) for *_, printed in runs):
                 sys.exit(f"{line}: the answer is wrong")
-            each_ns = (nodes_cpu_s(source) - before_s) / args.runs / total * 1e9
             (best_s, *_), (worst_s, usage, _) = (end(runs, key=lambda one: one[0]) for end in (min, max))
             cpu_s, megabytes = usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1024
             print(

@@ -10,6 +10,7 @@ from ipaddress import ip_address, ip_network
 
 import numpy as np
 import pytest
+from pyarrow import parquet
 
 import hypersum
 from hypersum.analysis.kept import drill, groups, jobs, packets, reading, shapes, sites, spans, tap, windows
@@ -235,6 +236,8 @@ def test_every_reader_takes_a_tap(store, tmp_path, monkeypatch):
     exported = run(store, f"export {DAY} --tap west --format csv --out {tmp_path}/west.csv")
     assert exported.exit_code == 0
     assert sum(int(row.split(",")[2]) for row in (tmp_path / "west.csv").read_text().split()[1:]) == len(own)
+    run(store, f"export {DAY} --tap west --out {tmp_path}/west.parquet")
+    assert b'"tap":["west"]' in parquet.read_schema(tmp_path / "west.parquet").metadata[b"hypersum.selection"]
     day = hypersum.open(store).day(DAY)
     assert (day.tap("west") + day.tap("east")).stats() == day.stats()
     assert (

@@ -26,6 +26,7 @@ def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
         "rollup_dst": str(chosen.rollup.dst),
         "min_packets": chosen.min_packets,
         "so_far": chosen.so_far,
+        **({"tap": list(chosen.taps)} if chosen.taps else {}),
     }
     return {
         "hypersum.day": days_text(chosen.days),

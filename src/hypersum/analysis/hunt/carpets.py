@@ -1,6 +1,6 @@
 """A flood that is spread over a prefix is one finding, and not one for each host, subnet and source."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -28,15 +28,28 @@ class Carpet:
     prefix: Addresses
     finding: Finding
 
-    def explains(self, history: History, section: Section, rows: Rows, lengths: Lengths) -> Marks:
-        """Say which rows peak during this flood, and are its targets or send it most of what they send."""
-        hours = self.finding.hours
-        during = np.isin(rows.packets[:, :WHOLE_DAY].argmax(axis=1), hours)
+
+def explained(
+    history: History, carpets: Sequence[Carpet], section: Section, rows: Rows, lengths: Lengths
+) -> Marks:
+    """Say which rows peak during a flood, and are its targets or send it most of what they send.
+
+    Floods of the same hours are looked up as one, since a rise of the whole network makes hundreds.
+    """
+    targets: dict[tuple[int, ...], Addresses] = {}
+    for carpet in carpets:
+        hours = tuple(carpet.finding.hours)
+        targets[hours] = targets.get(hours, Addresses()) | carpet.prefix
+    marks, peaks = np.zeros(len(rows), bool), rows.packets[:, :WHOLE_DAY].argmax(axis=1)
+    for hours, prefixes in targets.items():
+        during = rows[at := np.flatnonzero(np.isin(peaks, hours) & ~marks)]
         if section.by_destination:
-            return during & self.prefix.holds(rows.addresses)
-        layer = history.view.where(hours=tuple(hours))
-        sent = history.look_up(section, rows.addresses, lengths, [layer], dst=self.prefix).packets[:, 0]
-        return np.asarray(during & (2 * sent > rows.packets[:, hours].sum(axis=1)))
+            marks[at] = prefixes.holds(during.addresses)
+        else:
+            layers = [history.view.where(hours=hours)]
+            sent = history.look_up(section, during.addresses, lengths, layers, dst=prefixes).packets[:, 0]
+            marks[at] = 2 * sent > during.packets[:, hours].sum(axis=1)
+    return marks
 
 
 def find_carpets(
@@ -59,8 +72,8 @@ def find_carpets(
                     )
             found.append((prefix, hours))
 
-    carpets = []
-    for (first, last), hours in found:
+    def carpet(flood: tuple[Range, set[int]]) -> Carpet:
+        (first, last), hours = flood
         bits = min(
             8 * width - (int.from_bytes(first) ^ int.from_bytes(last)).bit_length(), SUBNET.bits(width)
         )
@@ -68,10 +81,9 @@ def find_carpets(
         row = history.look_up(
             section, words_of(prefix[0], width), lengths, [*history.today, *history.earlier]
         )
-        carpets.append(
-            Carpet(Addresses.of([prefix]), judge.carpet(lengths.text(first), row.packets, sorted(hours)))
-        )
-    return carpets
+        return Carpet(Addresses.of([prefix]), judge.carpet(lengths.text(first), row.packets, sorted(hours)))
+
+    return each(carpet, found)
 
 
 def _bombed(

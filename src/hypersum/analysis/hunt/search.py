@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.hunt.carpets import Carpet, find_carpets
+from hypersum.analysis.hunt.carpets import Carpet, explained, find_carpets
 from hypersum.analysis.hunt.findings import Finding, Judge, quiet_taps
 from hypersum.analysis.hunt.history import History
 from hypersum.analysis.hunt.signals import (
@@ -167,8 +167,7 @@ class _Search:
         self, section: Section, seen: Sequence[Sightings], carpets: Sequence[Carpet]
     ) -> list[Finding]:
         def candidates(rows: Rows, lengths: Lengths) -> Rows:
-            for carpet in carpets:
-                rows = rows[~carpet.explains(self._history, section, rows, lengths)]
+            rows = rows[~explained(self._history, carpets, section, rows, lengths)]
             return self._with_history(rows, section, lengths)
 
         hosts, subnets = _whole(part.hosts for part in seen), _whole(part.subnets for part in seen)
