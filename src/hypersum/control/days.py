@@ -32,7 +32,7 @@ class Days:
 
     def sign_off(self, call: api.SignOff) -> None:
         self._index.put(self._index.day(call.day).signed(call.tap, self._term.now_s()))
-        self._rounds.wake.set()
+        self._rounds.on_sign_off(call.day)
 
     async def withdraw_sign_off(self, call: api.WithdrawSignOff) -> None:
         if call.tap not in self._state.taps:

@@ -46,6 +46,10 @@ TICK_S = 0.25
 GATHER_S = 2.0  # From a day's first new file, or from the start of its last round, to a background round.
 # A publication waits for one that has run this long, since adding the rest takes less than starting again.
 KEEP_AFTER_S = 2.0
+# While taps are signing off, a background round would most likely be cancelled. So unless there is much more
+# than a close to add, it waits for such a gap between them, but for no longer than twice that.
+SIGNING_S = 3.0
+CLOSING_S = 60.0  # No tile is merged for this long after a sign-off.
 RETRY_S = 1.0
 QUICK_TILES = 3  # With more tiles' worth of cells for each core to read, appends get quick rounds.
 SETTLE_S = 10.0  # Once a day has had no receipt for this long, its bare pages get their summaries.
@@ -111,6 +115,7 @@ class Rounds:
         self._running: dict[str, _Running] = {}
         self._asked: set[str] = set()
         self._due_s: dict[str, float] = {}  # When each day's next background round may start.
+        self._signed_s: dict[str, float] = {}  # Of each day's latest sign-off, while that counts.
         self._turn = asyncio.Lock()
         self._contents: dict[str, tuple[Part, Contents]] = {}
 
@@ -130,6 +135,11 @@ class Rounds:
         self._asked.add(day.day)
         if self.failure(day.day).alarm:
             del self._failures[day.day]
+        self.wake.set()
+
+    def on_sign_off(self, day: str) -> None:
+        recent = {name: at_s for name, at_s in self._signed_s.items() if at_s > monotonic() - CLOSING_S}
+        self._signed_s = recent | {day: monotonic()}
         self.wake.set()
 
     def forget(self, day: str) -> None:
@@ -185,6 +195,7 @@ class Rounds:
             self._running.pop(name).task.cancel()
         if now_s < failure.retry_s:
             return None
+        behind = day.packets - (day.newest.packets if day.newest else 0)
         if not day.awaited and failure.salvage is None:
             cached, idle_s = self._contents.get(name), self._term.now_s() - day.last_received_s
             unsettled = cached and cached[1].is_bare and idle_s > SETTLE_S
@@ -195,8 +206,12 @@ class Rounds:
                 state.crowded and not day.publication
             ):
                 return None
+            if now_s < min(self._signed_s.get(name, -inf), self._due_s[name] + SIGNING_S) + SIGNING_S:
+                cores = sum(member.cores for member in state.layout.ring)
+                if behind < 2 * state.settings.tile_cells * cores:
+                    return None
         asked = day.awaited and (name in self._asked or bool(day.signed_off))
-        return Need(asked, day.packets - (day.newest.packets if day.newest else 0), name)
+        return Need(asked, behind, name)
 
     async def _attempt(self, name: str) -> None:
         running = self._running[name]
@@ -278,7 +293,8 @@ class Rounds:
                 new = Gathered(new.receipts, fewer, new.left_out)
                 round_.note("summed")
             earlier, homes = ledger.receipts[: base.cutoff], state.layout.homes
-            merge = _may_merge(running, new, shape.tile_cells)
+            closing = monotonic() < self._signed_s.get(day.day, -inf) + CLOSING_S
+            merge = not closing and _may_merge(running, new, shape.tile_cells)
             running.is_quick = _is_quick(running, base, new, QUICK_TILES * shape.tile_cells * cores)
             if not (running.awaited or day.awaited or running.salvage or base.left_out):
                 running.compactions = self.compactor.ready(day.day, ledger, base.cutoff)
