@@ -2,6 +2,8 @@
 
 import io
 import random
+import struct
+import weakref
 from collections import Counter
 from itertools import cycle
 
@@ -179,3 +181,14 @@ def test_packets_before_the_first_timestamp_are_read_with_its_second(skip, end):
         for n, row in enumerate(packets.details)
     ]
     assert found == [(n, NOON, frame[14:]) for n, frame in enumerate(frames)][skip:end]
+
+
+@pytest.mark.parametrize("form", ["zstd", "gzip"])
+def test_a_piece_that_is_left_unread_is_freed_at_once(form):
+    """A drill stops at each piece's last packet, and once kept every piece in memory for good."""
+    records = (struct.pack("<4I", 1_800_000_000, n, 60, 60) + n.to_bytes(60) for n in range(30_000))
+    data = COMPRESSORS[form](struct.pack("<IHH8xII", 0xA1B2C3D4, 2, 4, 96, 1) + b"".join(records))
+    freed = weakref.ref(stream := io.BytesIO(data[:-9]))
+    assert [len(p.details) for p in read_packets(stream, None, last=False, skip=0, end=5)] == [5]
+    del stream
+    assert freed() is None

@@ -218,12 +218,15 @@ class _SpanningFrame:
         if not state.ended:
             self._restore()
             self._decoder.feed(chain(self._input(), self._blocks.rest()))
-            for chunk in self._buffers.fill(self._decoder.readinto):
-                state.size += len(chunk)
-                if state.checksum:
-                    state.checksum.update(chunk)
-                if (new := state.size - state.given) > 0:
-                    yield chunk[-new:]
+            try:
+                for chunk in self._buffers.fill(self._decoder.readinto):
+                    state.size += len(chunk)
+                    if state.checksum:
+                        state.checksum.update(chunk)
+                    if (new := state.size - state.given) > 0:
+                        yield chunk[-new:]
+            finally:  # Input that is left refers back to this, in a cycle that the library hides from `gc`.
+                self._decoder.feed(())
             state.ended = self._blocks.ended
         missing = 0 if state.stated_size is None else state.stated_size - state.size
         if missing < 0 or (missing and state.ended):
