@@ -6,7 +6,7 @@ committed, and none about data before that is on the nodes too.
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from functools import partial
 from time import monotonic
 from typing import Any, TypeVar, cast
@@ -44,6 +44,7 @@ T = TypeVar("T")
 Handler = Callable[[Any], Awaitable[Any]]
 
 RESTORE_WAIT_S = 3.0
+FILLING_S = 3600  # Since a day's last file.
 OFFERS_AT_ONCE = 200  # Two commits' worth. Each heartbeat waits for all that has been staged before it.
 CALLS_A_TURN = 16  # The loop accepts only one connection in each turn, so turns must be short.
 
@@ -128,6 +129,7 @@ class Coordinator:
         """Raises Restored to have the next term start from another catalog."""
         async with asyncio.TaskGroup() as group:
             group.create_task(self.heartbeats.run())
+            group.create_task(self._load_filling_day())
             await self.heartbeats.reach(1)
             if unproven := await self.term.commits.catalog.read(UNPROVEN):
                 await self._prove(new=records.decode(unproven[UNPROVEN], bool))
@@ -145,6 +147,13 @@ class Coordinator:
             finally:
                 if self._restoring:
                     self._restoring.cancel()
+
+    async def _load_filling_day(self) -> None:
+        """The first offer will need its receipts. They are read while the first heartbeat is out."""
+        day = max(self.index.days.values(), key=lambda day: day.last_received_s, default=None)
+        if day and not self.state.halted and self.term.now_s() - day.last_received_s < FILLING_S:
+            with suppress(HypersumError):
+                await self.index.ledger(day.day)
 
     async def _finish_restore(self) -> None:
         self._days.doubt = await finish_restore(self.term, self.index, self._pieces, self._days.doubt)

@@ -28,6 +28,7 @@ from hypersum.store.waiting import wait_at_most
 log = logging.getLogger(__name__)
 
 HEARTBEAT_S = 0.5
+ECHOES_A_SECOND = 8000  # A sixth of a core. A cluster that would send more has its heartbeats less often.
 TEAM_PATIENCE_S = 4.0
 SETTLE_S = 5.0
 # In a backlog the coordinator takes only so many batches of each kind of call, and makes so many commits.
@@ -91,7 +92,8 @@ class Heartbeats:
             async with self._ended:
                 self.beats += 1
                 self._ended.notify_all()
-            await wait_at_most(self._hurry, max(0.05, started_s + HEARTBEAT_S - monotonic()))
+            every_s = max(HEARTBEAT_S, len(self._state.members) / ECHOES_A_SECOND)
+            await wait_at_most(self._hurry, max(0.05, started_s + every_s - monotonic()))
 
     async def _beat(self) -> None:
         state, me = self._state, self._term.follower.me

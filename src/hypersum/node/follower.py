@@ -65,6 +65,7 @@ class Follower:
         self.heartbeat: Heartbeat | None = None
         self._grants: dict[bytes, api.Token] = {}
         self._fetched: View | None = None
+        self._served: tuple[View, int, bytes] | None = None
         self.heard_s = self._saved_s = -TRUST_VIEW_S
         self._saving, self._save_now = asyncio.Lock(), asyncio.Event()
         self._joined_s: float | None = None
@@ -115,8 +116,8 @@ class Follower:
     async def _fetch_view(self, heartbeat: Heartbeat) -> View:
         view, wanted = self._fetched, (heartbeat.witness.term_id, heartbeat.view)
         if view and (view.term_id, view.number) != wanted:
-            view = (await self.peers.call(heartbeat.via, GetView(view.number))).completed(view)
-        self._fetched = view = view or await self.peers.call(heartbeat.via, GetView())
+            view = View.decode(await self.peers.call(heartbeat.via, GetView(view.number))).completed(view)
+        self._fetched = view = view or View.decode(await self.peers.call(heartbeat.via, GetView()))
         if (view.term_id, view.number) != wanted:
             raise Unavailable(f"{heartbeat.via} has had a later heartbeat, or follows another coordinator")
         return view
@@ -201,10 +202,13 @@ class Follower:
         """Take the view of the coordinator on this node, for others to fetch."""
         self._fetched = view
 
-    async def on_get_view(self, call: GetView) -> View:
+    async def on_get_view(self, call: GetView) -> bytes:
         if self._fetched is None:
             raise Unavailable(f"node {self.me.id} has no view yet")
-        return self._fetched.since(call.known)
+        # A whole team asks for the same.
+        if not self._served or self._served[0] is not self._fetched or self._served[1] != call.known:
+            self._served = self._fetched, call.known, self._fetched.since(call.known).encode()
+        return self._served[2]
 
     async def remember(self, witness: Witness) -> None:
         """Make a commit that is about to be acknowledged part of this disk's memory."""

@@ -7,7 +7,6 @@ from hypersum.plan.receipt import Parent, Piece, Ref, Segment, Stored, Stripe
 from hypersum.plan.task import Order, Result
 from hypersum.protocol.api import Call, Member, NodeReport
 from hypersum.protocol.uploads import Lease, OpenUpload
-from hypersum.protocol.view import View
 from hypersum.protocol.witness import Witness
 
 PROTOCOL = 2
@@ -43,7 +42,9 @@ class HeartbeatTeam(Call[dict[str, Echo | None]], frozen=True):
     team: dict[str, str]  # Endpoints by id.
 
 
-class GetView(Call[View], frozen=True):
+class GetView(Call[bytes], frozen=True):
+    """Return `View.encode` of what the asker lacks."""
+
     known: int = 0  # The number of the one that the asker has.
 
 

@@ -11,6 +11,7 @@ from operator import attrgetter
 from typing import TypeVar
 
 import msgspec
+import zstandard
 from msgspec import Struct
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
@@ -38,6 +39,13 @@ class View(Struct, frozen=True):
     def sealed(self) -> "View":
         view = replace(self, members=_by_id(self.members), groups=_by_id(self.groups))
         return replace(view, checksum=xxh3_64_intdigest(msgspec.msgpack.encode((view.members, view.groups))))
+
+    def encode(self) -> bytes:
+        return zstandard.compress(msgspec.msgpack.encode(self), 3)
+
+    @classmethod
+    def decode(cls, data: bytes) -> "View":
+        return msgspec.msgpack.decode(zstandard.decompress(data), type=cls)
 
     def since(self, known: int) -> "View":
         """Return what a node lacks that has the view with this number, or none if that is 0."""
