@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.control import events
 from hypersum.control.compactor import Compactor
-from hypersum.control.round_order import Need, choose, step_of
+from hypersum.control.round_order import MAX_REST_S, SATURATED_FOR_S, Need, choose, is_saturated, step_of
 from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.state import shape_of
 from hypersum.control.term import Term
@@ -50,6 +50,7 @@ KEEP_AFTER_S = 2.0
 # than a close to add, it waits for such a gap between them, but for no longer than twice that.
 SIGNING_S = 3.0
 CLOSING_S = 60.0  # No tile is merged for this long after a sign-off.
+AWAITED_STEPS = 4  # In one round, when someone waits, since each writes much of the day again.
 RETRY_S = 1.0
 QUICK_TILES = 3  # With more tiles' worth of cells for each core to read, appends get quick rounds.
 SETTLE_S = 10.0  # Once a day has had no receipt for this long, its bare pages get their summaries.
@@ -116,6 +117,7 @@ class Rounds:
         self._asked: set[str] = set()
         self._due_s: dict[str, float] = {}  # When each day's next background round may start.
         self._signed_s: dict[str, float] = {}  # Of each day's latest sign-off, while that counts.
+        self._saturated_s = -inf  # When senders last queued at most nodes.
         self._turn = asyncio.Lock()
         self._contents: dict[str, tuple[Part, Contents]] = {}
 
@@ -210,8 +212,19 @@ class Rounds:
                 cores = sum(member.cores for member in state.layout.ring)
                 if behind < 2 * state.settings.tile_cells * cores:
                     return None
+            if not failure.damaged and now_s < self._due_s[name] + MAX_REST_S and self._rests(behind):
+                return None
         asked = day.awaited and (name in self._asked or bool(day.signed_off))
         return Need(asked, behind, name)
+
+    def _rests(self, behind: int) -> bool:
+        """Whether a day that lacks so many packets is in a backlog that needs every core."""
+        state, ring = self._state, self._state.layout.ring
+        if 2 * behind < state.settings.tile_cells * sum(member.cores for member in ring):
+            return False
+        if is_saturated([report.waiting for member in ring if (report := state.reports.get(member.id))]):
+            self._saturated_s = monotonic()
+        return monotonic() < self._saturated_s + SATURATED_FOR_S
 
     async def _attempt(self, name: str) -> None:
         running = self._running[name]
@@ -258,7 +271,9 @@ class Rounds:
         # What stands in for a missing capture may come much later.
         if not (afresh or running.salvage or base.left_out or failure.missing):
             cutoff = base.cutoff + step_of(
-                ledger.receipts[base.cutoff : day.receipts], cores, shape.tile_cells
+                ledger.receipts[base.cutoff : day.receipts],
+                cores * (AWAITED_STEPS if day.awaited else 1),
+                shape.tile_cells,
             )
             if cutoff < day.receipts:
                 day, running.is_step, running.awaited = replace(day, receipts=cutoff), True, False

@@ -21,6 +21,7 @@ class Readiness:
         self._load = load
         self._waiting: dict[object, float] = {}  # With each one's place in the queue.
         self._claimed_until_s = 0.0
+        self._moved_up = asyncio.Event()  # Set and cleared at once, when the first in the queue leaves.
 
     async def on_await_ready(self, call: AwaitReady) -> bool:
         began_s = monotonic()
@@ -29,12 +30,21 @@ class Readiness:
             while not self._is_ready(me, MOST_LOAD if monotonic() > began_s + HEAD_START_S else 1):
                 if not call.wait:
                     return False
-                await asyncio.sleep(POLL_S)
+                await (asyncio.sleep(POLL_S) if self._is_first(me) else self._moved_up.wait())
         finally:
+            if self._is_first(me):
+                self._moved_up.set()
+                self._moved_up.clear()
             del self._waiting[me]
         self._claimed_until_s = monotonic() + CLAIM_S
         return True
 
+    @property
+    def waiting(self) -> int:
+        return len(self._waiting)
+
+    def _is_first(self, waiter: object) -> bool:
+        return min(self._waiting, key=self._waiting.__getitem__) is waiter
+
     def _is_ready(self, waiter: object, most_load: int) -> bool:
-        is_first = min(self._waiting, key=self._waiting.__getitem__) is waiter
-        return is_first and monotonic() >= self._claimed_until_s and self._load() < most_load
+        return self._is_first(waiter) and monotonic() >= self._claimed_until_s and self._load() < most_load

@@ -105,6 +105,7 @@ class NodeReport(Struct, frozen=True, gc=False):
     etcd_waiting: bool = False  # It has an etcd member, which isn't serving.
     etcd_members: int = 0  # How many its settings name, if it has one of them.
     shards: int = 0  # Those of stripes that it has stored since it started.
+    waiting: int = 0  # Senders that wait for it to take a shard.
     busy: float = 0  # The share of its machine's time that has lately not been idle.
 
 

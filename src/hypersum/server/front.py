@@ -87,6 +87,7 @@ class Front(Node):
             own,
             uploads=(*own.uploads, *(upload for child in self._children for upload in child.uploads)),
             shards=sum(report.shards for report in reports),
+            waiting=sum(report.waiting for report in reports),
             damaged=sum(report.damaged for report in reports),
             memory_bytes=sum(report.memory_bytes for report in reports),
             cpu_s=sum(report.cpu_s for report in reports),

@@ -115,6 +115,7 @@ class Node:
         self.storage = Storage(self.blobs, self.follower, config.settings)
         self.captures = Captures(self.storage)
         self.counting = Counting(self.storage, shape_of(config.settings).sample_stride)
+        self._readiness = Readiness(self.counting.load)
         self.pushing = Pushing(self.storage, shape_of(config.settings))
         self.counting.on_leaves = self.pushing.push
         self._finished, self._summaries = Finished(), Summaries(HELD_BYTES)
@@ -145,7 +146,7 @@ class Node:
                 messages.Read: self.storage.on_read,
                 messages.ReadSlices: self.pushing.slices.on_read_slices,
                 messages.PassCarry: self.ingest.shards.carries.on_pass_carry,
-                uploads.AwaitReady: Readiness(self.counting.load).on_await_ready,
+                uploads.AwaitReady: self._readiness.on_await_ready,
                 uploads.CountPiece: self.ingest.shards.on_count_piece,
                 uploads.Protect: self.ingest.shards.on_protect,
                 uploads.EndUpload: self.ingest.on_end_upload,
@@ -183,6 +184,7 @@ class Node:
             full=spare_bytes < 0,
             uploads=self.ingest.shards.under_way(),
             shards=self.ingest.shards.kept,
+            waiting=self._readiness.waiting,
             damaged=self.blobs.damaged,
             certificate_expires_s=self.identity.expires_s,
             memory_bytes=used.ru_maxrss * 1024,
