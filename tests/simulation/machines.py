@@ -3,11 +3,13 @@
 import asyncio
 import io
 from contextlib import ExitStack, asynccontextmanager, contextmanager
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import patch
 
 from hypersum.node import label
 from hypersum.node.captures import Captures
+from hypersum.node.receiving import read_blocks
 from hypersum.node.storage import receive
 from hypersum.plan import records
 from hypersum.protocol.uploads import PutShard
@@ -80,7 +82,9 @@ class Running(Host):
             yield body
 
         if kind == "shards":
-            return records.encode((200, await own.ingest.shards.keep(PutShard.parse(name), chunks())))
+            return records.encode(
+                (200, await own.ingest.shards.keep(PutShard.parse(name), partial(read_blocks, chunks())))
+            )
         with own.blobs.draft() as draft:
             await receive(draft, chunks())
             own.storage.require_room_for(name, draft.size)

@@ -1,44 +1,31 @@
-"""Get a shard's bytes from the network to the disk, with one copy."""
+"""Get bytes from the network to the disk in whole blocks, which bypass the page cache."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
-from contextlib import AbstractAsyncContextManager
+from collections.abc import AsyncIterator, Awaitable, Callable
 
-from hypersum.protocol.stripes import Bytes, Sketch
-from hypersum.store.blobs import Draft
-from hypersum.store.direct import aligned
+from hypersum.protocol.stripes import Bytes
+from hypersum.store.direct import ALIGNMENT, aligned
 
 SENDER_SILENCE_S = 60.0
 WRITE_BYTES = 2**20
 
+OnBlock = Callable[[memoryview], Awaitable[None]]
+# Passes on each whole block of a stream, in `aligned` memory that lasts for the call. Returns the rest.
+BlockReader = Callable[[OnBlock], Awaitable[memoryview]]
 
-async def write_shard(
-    draft: Draft,
-    sketch: Sketch | None,
-    chunks: AsyncIterator[Bytes],
-    size: int,
-    turn: Callable[[], AbstractAsyncContextManager[None]],
-) -> memoryview:
-    """Write and sketch whole blocks, and return the rest. It stops soon after more than `size` have come."""
-    block, filled = aligned(min(WRITE_BYTES, size + 1)), 0
 
-    def write() -> None:
-        if sketch:
-            sketch.update(block)
-        draft.write_direct(block)
-
+async def read_blocks(chunks: AsyncIterator[Bytes], on_block: OnBlock, *, held: int = 0) -> memoryview:
+    """A `BlockReader`, given its chunks. The stream's last `held` bytes are sure to be in the rest."""
+    assert held <= ALIGNMENT
+    room, filled = aligned(WRITE_BYTES + held)[: WRITE_BYTES + held], 0
     async with asyncio.timeout(SENDER_SILENCE_S) as silence:
         async for chunk in chunks:
             left = memoryview(chunk)
             while left:
-                part, left = left[: len(block) - filled], left[len(block) - filled :]
-                block[filled:][: len(part)] = part
-                filled += len(part)
-                if draft.size + filled > size:
-                    return block[:filled]
-                if filled == len(block):
-                    async with turn():
-                        await asyncio.to_thread(write)
-                    filled = 0
+                part, left = left[: len(room) - filled], left[len(room) - filled :]
+                room[filled:][: len(part)] = part
+                if (filled := filled + len(part)) == len(room):
+                    await on_block(room[:WRITE_BYTES])
+                    room[:held], filled = room[WRITE_BYTES:], held
             silence.reschedule(asyncio.get_running_loop().time() + SENDER_SILENCE_S)
-    return block[:filled]
+    return room[:filled]

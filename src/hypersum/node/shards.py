@@ -10,6 +10,7 @@ import time
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator
 from contextlib import aclosing, asynccontextmanager, contextmanager
+from functools import partial
 from threading import Event
 from typing import Any, BinaryIO
 
@@ -19,7 +20,7 @@ from hypersum.native import _loops
 from hypersum.node.captures import Captures
 from hypersum.node.carries import Carries, commit_once
 from hypersum.node.counting import Counting
-from hypersum.node.receiving import write_shard
+from hypersum.node.receiving import BlockReader, read_blocks
 from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
 from hypersum.node.storage import Storage
 from hypersum.periods import day_of
@@ -64,7 +65,7 @@ class Shards:
             return member
         raise Unavailable(f"node {self._follower.me.id} hasn't heard of node {node[:80]}")
 
-    async def keep(self, head: PutShard, chunks: AsyncIterator[Bytes]) -> bytes:
+    async def keep(self, head: PutShard, read: BlockReader) -> bytes:
         """Sync a shard, and return a sealed `Kept`."""
         me, times = self._follower.me, [time.time()]
         if head.node != me.id:
@@ -74,13 +75,20 @@ class Shards:
         with self.working_on(head.ticket) as ticket, self._blobs.draft() as draft:
             sketch = Sketch(self._seals.sketch_seed(ticket.upload)) if head.pieces > 1 else None
             blob, size = head.blob(ticket.upload), head.size
-            rest = await write_shard(
-                draft,
-                sketch,
-                chunks,
-                size,
-                self._moving_last if ticket.tap == COMPACTION else self._counting.moving,
-            )
+            wrong_size = HypersumError(f"{blob} doesn't have the {size:,} bytes that were announced")
+
+            def write(block: memoryview) -> None:
+                if sketch:
+                    sketch.update(block)
+                draft.write_direct(block)
+
+            async def on_block(block: memoryview) -> None:
+                if draft.size + len(block) > size:
+                    raise wrong_size
+                async with self._moving_last() if ticket.tap == COMPACTION else self._counting.moving():
+                    await asyncio.to_thread(write, block)
+
+            rest = await read(on_block)
 
             def commit() -> bytes:
                 draft.write(rest)
@@ -90,7 +98,7 @@ class Shards:
                 return sketch.finish() if sketch else b""
 
             if draft.size + len(rest) != size:
-                raise HypersumError(f"{blob} doesn't have the {size:,} bytes that were announced")
+                raise wrong_size
             times.append(time.time())
             sums = await asyncio.to_thread(commit)
             blob = shard_name(blob, draft.checksum)
@@ -109,7 +117,7 @@ class Shards:
     async def send(self, endpoint: str, head: PutShard, chunks: AsyncIterator[Bytes]) -> bytes:
         """Have any node keep a shard."""
         if head.node == self._follower.me.id:
-            return await self.keep(head, chunks)
+            return await self.keep(head, partial(read_blocks, chunks))
         async with self._follower.peers.line(endpoint, hasty=True) as line:
 
             async def body() -> AsyncIterator[Bytes]:

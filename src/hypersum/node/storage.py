@@ -17,6 +17,7 @@ from xxhash import xxh3_64_intdigest
 from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
 from hypersum.node.follower import Follower
 from hypersum.node.precedence import Precedence
+from hypersum.node.receiving import read_blocks
 from hypersum.node.sending import Copier
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
@@ -30,7 +31,6 @@ from hypersum.store.blobs import JOURNAL, TRAILER_BYTES, Blobs, Draft, folder_of
 
 T = TypeVar("T")
 SLOW_READ_S = 0.7
-WRITE_BYTES = 2**20
 MAX_READ_BYTES = 2**28
 MAX_OFFSET = 2**61
 GROUP_TRIES = 3
@@ -248,13 +248,6 @@ async def receive(draft: Draft, chunks: AsyncIterator[bytes]) -> None:
 
 
 async def _write(draft: Draft, chunks: AsyncIterator[bytes]) -> bool:
-    held, size = list[bytes](), 0
-    async for chunk in chunks:
-        held.append(chunk)
-        if (size := size + len(chunk)) > WRITE_BYTES:
-            data = b"".join(held)
-            held, size = [data[-TRAILER_BYTES:]], TRAILER_BYTES
-            await asyncio.to_thread(draft.write, memoryview(data)[:-TRAILER_BYTES])
-    data = b"".join(held)
-    await asyncio.to_thread(draft.write, memoryview(data)[:-TRAILER_BYTES])
-    return data[-TRAILER_BYTES:] == trailer(draft.checksum)
+    rest = await read_blocks(chunks, lambda b: asyncio.to_thread(draft.write_direct, b), held=TRAILER_BYTES)
+    await asyncio.to_thread(draft.write, rest[:-TRAILER_BYTES])
+    return rest[-TRAILER_BYTES:] == trailer(draft.checksum)

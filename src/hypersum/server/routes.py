@@ -30,6 +30,7 @@ from hypersum.plan.receipt import CAPTURES, Ref, Stored
 from hypersum.protocol import api, uploads
 from hypersum.protocol.messages import PROTOCOL, PassCarry, Read, ReserveFrom
 from hypersum.server import metrics
+from hypersum.server.bodies import read_body
 from hypersum.server.jobs import Jobs
 from hypersum.server.node import Node
 from hypersum.server.replies import ReadAt, Replies
@@ -232,7 +233,7 @@ class Routes:
         request[STAYS_POOLED] = head.index < head.pieces or head.pieces == 1
         keep_buffer_small(request.transport)
         return await respond(
-            request, partial(self._node.ingest.shards.keep, head, request.content.iter_any())
+            request, partial(self._node.ingest.shards.keep, head, partial(read_body, request))
         )
 
     async def _roster(self, request: web.Request) -> web.Response:
