@@ -48,11 +48,11 @@ class Slots:
         self._loads, self._step = Loads(), 0
         self._slowness, self._timed_s = dict[str, float](), -inf
         self._lasting = Lasting(term.state)
-        self._missed, self._absent_zones = (0, 0, 0), frozenset[str]()
+        self._missed, self._absent_zones = (0, 0, 0, 0, 0), frozenset[str]()
         self._layout: Layout | None = None
         self._turns: deque[dict[str, Member]] = deque()
         self._targets: dict[str, Target] = {}  # By slot.
-        self._standings: dict[str, tuple[float, float] | None] = {}  # In a backlog they last for a step.
+        self._standings: dict[str, tuple[float, float] | None] = {}  # They last for a step at most.
 
     def lease(self, call: Place) -> Lease:
         state, request, upload = self._state, call.request, call.upload
@@ -103,10 +103,9 @@ class Slots:
             self._layout, self._turns = layout, deque(map(layout.slots, groups))
             self._targets, self._standings = {}, {}
             self._lasting.forget()
-        missed = len(state.down), len(state.quiet), step
-        if self._missed != missed or not self._term.leases.backlog:
-            self._standings.clear()
+        missed = len(state.down), len(state.quiet), len(state.full), len(state.reports), step
         if self._missed != missed:
+            self._standings.clear()
             self._missed, self._absent_zones = missed, _absent_zones(layout, state.down | state.quiet)
         if monotonic() - self._timed_s > STEP_S:
             self._slowness, self._timed_s = slowness(state.reports), monotonic()
