@@ -46,18 +46,27 @@ class Plan:
     """Every machine works out the same files from the options."""
 
     def __init__(self, args: argparse.Namespace) -> None:
-        self.args, self.day, self.rate = args, args.day, args.rate / args.taps
+        self.args, self.day, self.seconds = args, args.day, args.seconds * len(args.rate)
+        # Where each rate begins, in seconds and in a tap's packets.
+        self.steps_s = np.arange(len(args.rate) + 1) * args.seconds
+        self.steps = np.cumsum([0, *args.rate]) * args.seconds // args.taps
+        self.tick_packets = max(1, int(min(args.rate) / args.taps * TICK_S))
         self.traffic = Traffic(args.day, 60 * 10**9)
         self.network = Network(self.traffic)
-        shapes = [Late(int(self.rate * args.seconds), min(60, -(-args.seconds // 60)))] * args.taps
+        shapes = [Late(int(self.steps[-1]), min(60, -(-self.seconds // 60)))] * args.taps
         self.stretches = [file.stretches[0] for file in late_files(self.traffic, shapes)]
 
     def name(self, tap: int) -> str:
         return f"live{tap:03}"
 
+    def due_s(self, packets: Any) -> Any:
+        """Return when a tap has written so many."""
+        return self.args.at + np.interp(packets, self.steps, self.steps_s)
+
     def files(self, tap: int) -> list[File]:
         whole = self.stretches[tap]
-        edges = [*range(0, whole.packets, int(self.rate * self.args.rotate)), whole.packets]
+        starts = np.interp(range(0, self.seconds, self.args.rotate), self.steps_s, self.steps)
+        edges = [*map(int, starts), whole.packets]
         return [File(self.name(tap), f"{a:012}", (whole.cut(a, b),)) for a, b in pairwise(edges)]
 
     def backlog(self, tap: int) -> list[File]:
@@ -103,8 +112,8 @@ def write(plan: Plan, tap: int, folder: Path) -> Iterator[float]:
     written = 0.0
     for file in plan.files(tap):
         with (folder / f"{file.stem}.pcap").open("wb", buffering=0) as out:
-            for data, packets in slices(plan.network, file, plan.rate * TICK_S):
-                yield plan.args.at + (written := written + packets) / plan.rate
+            for data, packets in slices(plan.network, file, plan.tick_packets):
+                yield plan.due_s(written := written + packets)
                 out.write(data)
     with (folder / "next-day.pcap").open("wb", buffering=0) as out:
         out.write(next_days_packet(plan.network, file))
@@ -148,11 +157,11 @@ def run_taps(args: argparse.Namespace) -> dict[str, Any]:
                 used = {watcher.pid: cpu_s(watcher.pid) for watcher in watchers}
             due[writer] = next(writer, 0)
             due = {writer: at_s for writer, at_s in due.items() if at_s}
-        shares = [(cpu_s(pid) - before) / (args.seconds - WARM_S) for pid, before in used.items()]
+        shares = [(cpu_s(pid) - before) / (plan.seconds - WARM_S) for pid, before in used.items()]
         with Cluster(args.store) as cluster:
             while (
                 not cluster.call(api.GetDay(args.day)).version
-                and time.time() < args.at + args.seconds + GIVE_UP_S
+                and time.time() < args.at + plan.seconds + GIVE_UP_S
             ):
                 time.sleep(1)
         peak = max(peak_mib(watcher.pid) for watcher in watchers)
@@ -160,10 +169,12 @@ def run_taps(args: argparse.Namespace) -> dict[str, Any]:
 
 
 def observe(args: argparse.Namespace) -> dict[str, Any]:
-    plan, ages, end_s = Plan(args), list[tuple[float, float]](), args.at + args.seconds
+    plan, ages = Plan(args), list[tuple[float, float]]()
+    end_s = args.at + plan.seconds
     seen, manifest = dict.fromkeys(map(plan.name, range(args.taps)), 0), None
     rounds, cutoff = list[float](), 0
-    with Cluster(args.store) as cluster:
+    with ProcessPoolExecutor(args.jobs, None, os.nice, (19,)) as pool, Cluster(args.store) as cluster:
+        truths = pool.map(plan.truth, range(args.taps))
         for name in seen:
             cluster.call(api.SetTap(name, listed=True))
         time.sleep(max(0, args.at - time.time()))
@@ -177,19 +188,19 @@ def observe(args: argparse.Namespace) -> dict[str, Any]:
                 if cutoff == (cutoff := manifest.cutoff):
                     continue
                 rounds.append(max(manifest.timeline.values()))
-                oldest_s = now_s - args.at - min(seen.values()) / plan.rate
+                oldest_s = now_s - plan.due_s(min(seen.values()))
                 print(
                     f"{now_s - args.at:.1f} s: oldest {oldest_s:.1f}, {[*manifest.timeline.values()][1:]}",
                     file=sys.stderr,
                 )
                 for name in seen.keys() & manifest.taps.keys():
                     before, seen[name] = seen[name], sum(manifest.taps[name].packets)
-                    step = max(1, int(plan.rate * TICK_S))
-                    written_s = args.at + np.arange(-(-before // step) * step, seen[name], step) / plan.rate
+                    step = plan.tick_packets
+                    written_s = plan.due_s(np.arange(-(-before // step) * step, seen[name], step))
                     ages += zip(written_s, now_s - written_s, strict=True)
         close_s = time.time() - end_s
-        with ProcessPoolExecutor(args.jobs) as pool:
-            truth, *others = pool.map(plan.truth, range(args.taps))
+        print(f"closed in {close_s:.2f} s; checking the answer", file=sys.stderr)
+        truth, *others = truths
         for other in others:
             truth.add(other)
         cells = compare_sums(truth, sum_tiles(cluster, manifest))
@@ -197,10 +208,12 @@ def observe(args: argparse.Namespace) -> dict[str, Any]:
     # The close hurries the last packets, which would flatter the rest.
     steady = np.array([age for written_s, age in sorted(ages) if written_s < end_s - WARM_S])
     percentiles = {f"age_{share}_s": round(np.percentile(steady, share), 2) for share in (50, 99, 100)}
+    of_steps = ([age for at_s, age in ages if a <= at_s - args.at < b] for a, b in pairwise(plan.steps_s))
     return percentiles | {
+        "age_99_of_each_rate_s": [round(np.percentile(step, 99), 2) for step in of_steps],
         "age_99_last_quarter_s": round(np.percentile(steady[-len(steady) // 4 :], 99), 2),
         "round_50_s": round(np.median(rounds), 2),
-        "round_100_s": max(rounds),
+        "round_100_s": max(rounds[1:]),
         "close_s": round(close_s, 2),
         "packets": sum(truth.packets),
         "cells_before": cells_before,
@@ -234,11 +247,8 @@ def run_local(args: argparse.Namespace) -> dict[str, Any]:
             observed = observer.submit(observe, args)
             time.sleep(args.at + WARM_S - time.time())
             before = [cpu_s(node.pid) for node in cluster.nodes]
-            time.sleep(args.seconds - WARM_S)
-            cores = [
-                (cpu_s(n.pid) - then) / (args.seconds - WARM_S)
-                for n, then in zip(cluster.nodes, before, strict=True)
-            ]
+            time.sleep(span_s := Plan(args).seconds - WARM_S)
+            cores = [(cpu_s(n.pid) - then) / span_s for n, then in zip(cluster.nodes, before, strict=True)]
             results, found = list(taps), observed.result()
         found["written_bytes_a_packet"] = round(
             sum(written_bytes(n.pid) for n in cluster.nodes) / found["packets"]
@@ -257,8 +267,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m bench.live", description=__doc__)
     parser.add_argument("command", choices=commands)
     parser.add_argument("--taps", type=int, default=40)
-    parser.add_argument("--rate", type=parse_count, default=700_000, help="packets a second, in all")
-    parser.add_argument("--seconds", type=int, default=60)
+    parser.add_argument(
+        "--rate",
+        type=parse_count,
+        nargs="+",
+        default=[700_000],
+        help="packets a second, in all; several follow each other",
+    )
+    parser.add_argument("--seconds", type=int, default=60, help="at each rate")
     parser.add_argument("--rotate", type=int, default=300, help="seconds in a file")
     parser.add_argument(
         "--cells", type=parse_count, default=0, help="that the day holds already: 2e6 a node is its share"

@@ -1,0 +1,58 @@
+"""A tap's appends stay on their nodes, unless one of those is clearly the busiest or can't be used."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from hypersum.control import lasting
+from hypersum.protocol.uploads import Placement, Target
+
+ZONES = {"a": "x", "b": "x", "c": "y", "d": "x", "e": "z"}
+
+
+class Nodes:
+    def __init__(self, monkeypatch):
+        self.now_s, self.away, self.placed = 0.0, set(), 0
+        monkeypatch.setattr(lasting, "monotonic", lambda: self.now_s)
+        self.reports = {node: SimpleNamespace(busy=0.3, used_bytes=0, spare_bytes=100) for node in ZONES}
+        members = {node: SimpleNamespace(id=node, cores=1) for node in ZONES}
+        self.lasting = lasting.Lasting(SimpleNamespace(members=members, reports=self.reports))
+
+    def anew(self):
+        self.placed += 1
+        targets = tuple(Target(f"slot-{node}", node, node, zone) for node, zone in ZONES.items())
+        return Placement(1, targets[:3], targets[3:], 2)
+
+    def place(self, after_s=3):
+        self.now_s += after_s
+        placement = self.lasting.place("tap", lambda member: member.id not in self.away, self.anew)
+        return "".join(target.node for target in placement.targets)
+
+
+@pytest.fixture
+def nodes(monkeypatch):
+    (nodes := Nodes(monkeypatch)).place()
+    return nodes
+
+
+def test_it_stays_for_as_long_as_it_sends_and_no_longer(nodes):
+    nodes.reports["c"].busy = 0.5
+    assert ({nodes.place() for _ in range(100)}, nodes.placed) == ({"abc"}, 1)
+    nodes.place(after_s=lasting.LAPSE_S + 1)
+    assert nodes.placed == 2
+
+
+def test_a_copy_leaves_a_busy_node_for_the_least_busy_that_keeps_the_zones_safe(nodes):
+    nodes.reports["c"].busy, nodes.reports["d"].busy = 0.9, 0.0
+    assert [nodes.place(), nodes.place()] == ["abe", "abe"]
+
+
+def test_a_copy_leaves_a_disk_that_is_nearly_full(nodes):
+    nodes.reports["a"].used_bytes, nodes.reports["e"].busy = 2000, 0.4
+    assert nodes.place() == "dbc"
+
+
+def test_it_is_placed_anew_when_one_of_its_nodes_is_away(nodes):
+    nodes.away.add("b")
+    nodes.place()
+    assert nodes.placed == 2
