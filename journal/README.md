@@ -46,6 +46,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [hunt](hunt.md) | `hunt` judges every row of every hour on the nodes, so it finds scans far too small for a top list |
 | [identity](identity.md) | A capture is identified by its packets, so a converted copy counts once and pieces can be counted apart. That costs 2 to 11 ns a packet |
 | [live-appends](live-appends.md) | An open file is sent every three seconds, and its appends are compacted later. A packet no longer waits up to an hour on its tap |
+| [live-on-eight-nodes](live-on-eight-nodes.md) | Appends cross the network less often, compaction yields to rounds, and rounds on a large live day read no kept tile. Eight nodes then keep `--so-far` fresh |
 | [lost-captures](lost-captures.md) | `salvage` adds up the rest of a day that has lost a capture, and never publishes it. One lost file no longer costs the whole day |
 | [merge-growth](merge-growth.md) | Every level of a round is cut into key ranges, so the largest task stays under 100 MB where one tree's reaches 4.4 GB |
 | [node-cores](node-cores.md) | A node forks a process for each core, which made uploads to an 8-core node 2.5 times as fast |
