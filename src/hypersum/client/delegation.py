@@ -9,7 +9,7 @@ from math import inf
 from hypersum.client.link import Link
 from hypersum.client.progress import Progress, Run
 
-IDLE_SHARE = 0.5  # Of the nodes that were asked. When all taps delegated to busier ones, each lost a second.
+IDLE_SHARE = 0.4  # Of the nodes that were asked. When all taps delegated to busier ones, each lost a second.
 FIRST_IDLE_SHARE = 0.1  # For a lone file's first stripe, which only a slow tap has the time to delegate.
 NODE_BYTES_PER_S, NODE_DELAY_S = 52e6, 0.3  # How long a node takes over a stripe.
 

@@ -137,7 +137,7 @@ class AwaitReady(Call[bool], frozen=True):
 
     role = "tap"
     wait: bool
-    for_parity: bool = False
+    work: Literal["piece", "parity", "protect"] = "piece"
 
     @property
     def hasty(self) -> bool:
