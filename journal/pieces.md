@@ -70,7 +70,7 @@ steps changed several things, so few gains can be told apart.
 
 So niceness went, and a usual file's pieces grew. 0.4.0 took 12.6 s for the equal files and 34.5 s for the large one, on other such machines.
 
-**The target of 1.3 times the floor and half a second is missed**: 4.0 s and 13.6 s here. Two lines of the roofline hold it.
+**The target of 1.3 times the floor and half a second was missed**: 4.0 s and 13.6 s here. [late-binding.md](late-binding.md) goes on from there. Two lines of the roofline held it.
 
 - **The walk is serial, and is mostly zstd.** An idle machine walks 17 MB in 0.09 s and passes the carry in 0.04 s. That is 130 MB/s, about what a tap sends.
   While forty files arrive, each node's tunnel takes half its core, and a piece takes 0.18 s and 0.09 s. Half a second goes to starting `send`.

@@ -26,12 +26,12 @@ The slowest acknowledgement in seconds, with one-core machines. [pieces.md](piec
 When every tap sends at once, the nodes are the limit. A node then needed 2 to 3 s for one stripe's parity, against 1.3 s when idle, and slowed its own walks. A large file goes on alone, and then its
 tap's core is the limit. With 120 nodes, leaving all but the last two stripes of the equal files to nodes gave 9.3 s, in one run soon after a backlog.
 
-**Chosen: both.** Nodes make the parity of a file of more than four stripes, if they report few uploads. The sender makes that of the last two, after
-all its pieces, while those are being counted. It makes all of a shorter file's, and all in a backlog.
+**Chosen: both.** The sender sends its pieces first. It leaves a stripe's parity to a node if at least 40% of the nodes that it has lately asked were idle, and if the node would be done
+before the sender is. So nodes make most of a large file's parity, and none in a backlog. [late-binding.md](late-binding.md) has the later runs.
 
-Two rules didn't work. At first a sender took the parity back whenever it was several pieces ahead of the counting. But one late piece gave it such a lead for a
+Before that the coordinator judged idleness when it placed a stripe, seconds too early. Two other rules didn't work. At first a sender took the parity back whenever it was several pieces ahead of the counting. But one late piece gave it such a lead for a
 moment, and a 1.6 GB file then paid for four stripes on its link. And a short file's sender always made its own, so that the slowest tap's parity left 1.6 s
-after its last piece was counted. Now that tap leaves its first stripe to a node, if the counting has kept up. We haven't measured that by itself.
+after its last piece was counted.
 
 ## The code
 
@@ -50,9 +50,18 @@ secret and the upload's id instead. A sketch would give the seed away, so it tra
 
 ## When a zone is away
 
-4+2 needs three zones. With two, each piece has three copies, in both. A node makes those from the first, so the tap still sends each byte once.
-If a zone goes during an upload, the stripes that had shards there are sent again as copies: an acknowledgement counts no shard on a node that is down.
+4+2 needs three zones, and an acknowledgement counts no shard on a node that is down. At first each piece then got three copies, and stripes that had shards in the lost zone were sent again.
 
-That is dear. With a zone of 120 nodes paused during a close, the slowest upload took 32.8 s. Six went on finding out, and thirteen on moving three copies over 78 nodes.
-The rest went on sending some pieces twice more, probably because their slots had been moved meanwhile. Such shards now count, and a sender hears of a zone at its
-first missed heartbeat. On one machine that took an upload from 8.7 to 5.6 s. The pieces that survive in the other zones are still sent again, which they needn't be.
+That was dear. With a zone of 120 nodes paused during a close, the slowest upload took 32.8 s. Six went on finding out, and thirteen on moving three copies over 78 nodes.
+The rest went on sending some pieces twice more.
+
+| Way, with two zones left | Stored | What was sent before | Outlasts |
+| --- | --- | --- | --- |
+| Three copies | 3 | Is sent again | Two machines or a zone |
+| 4+2, with three shards in each zone | 1.5 | Stays | Two machines, but not a zone |
+| A code of 2+2 | 2 | Is sent again, and the format changes | Two machines or a zone |
+| **4+2, and each zone has a second copy of one of the other's shards** | 2 | Stays | Two machines or a zone |
+
+We chose the last. The receipt is that of an ordinary stripe, so the audit moves two shards and deletes the copies when the zone returns, with no new code.
+The coordinator is often in the lost zone, so a sender also leaves a zone by itself, once two of its nodes have failed and none has answered while others did.
+With 9 of 27 separate nodes paused, the slowest of nine taps took 8.1, 8.2 and 7.6 s, where the target is 8.5.

@@ -341,3 +341,26 @@ def test_parity_that_a_node_has_made_gives_lost_pieces_back(nine, client, day, t
     stripe = receipt.stored.stripes[0]
     with hidden(files(nine, stripe.shard(0)) + files(nine, stripe.shard(3))):
         assert client.capture(receipt).read() == data
+
+
+def test_a_zone_that_returns_gets_its_shards_and_the_second_copies_go(start_cluster, day):
+    cluster, (plain, cells) = start_cluster(9), capture(day, 40_000)
+    zones = {member.id: member.zone for member in cluster.status.roster.members}
+    away = {node.id: node.pid for node in cluster.nodes if zones[node.id] == "c"}
+
+    def zones_of(stripe):
+        blobs = list(map(stripe.shard, range(6)))
+        return sorted(zones[n.id] for n in cluster.nodes for b in blobs if Path(n.dir, "blobs", b).exists())
+
+    with Cluster(cluster.client_file) as client:
+        for pid in away.values():
+            os.kill(pid, signal.SIGSTOP)
+        wait_for(lambda: client.call(api.GetRoster()).down == away.keys(), "the zone's being missed")
+        client.upload("tap", "name", plain)
+        (receipt,) = client.receipts(day)
+        assert all(zones_of(stripe) == list("aaaabbbb") for stripe in receipt.stored.stripes)
+        for pid in away.values():
+            os.kill(pid, signal.SIGCONT)
+        wait_for(lambda: all(zones_of(s) == list("aabbcc") for s in receipt.stored.stripes), "the move")
+        assert client.capture(receipt).read() == plain
+        assert published(cluster, client, day) == cells and client.rebuild(day, 120).version == 2

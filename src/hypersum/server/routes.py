@@ -87,7 +87,13 @@ class Routes:
         for kind in coordinator.CALLS:
             if kind.__module__ == api.__name__:
                 add("POST", kind.route(), kind.role, partial(self._forward, kind))
-        for kind in (uploads.AwaitReady, uploads.CountPiece, uploads.Protect, uploads.EndUpload, uploads.SendBundle):
+        for kind in (
+            uploads.AwaitReady,
+            uploads.CountPiece,
+            uploads.Protect,
+            uploads.EndUpload,
+            uploads.SendBundle,
+        ):
             add("POST", kind.route(), "tap", partial(self._peer_call, kind, node.handlers[kind]))
         add("PUT", "/peer/shards/{head}", "node", self._put_shard)
         add("PUT", "/v1/shards/{head}", "tap", self._put_shard)

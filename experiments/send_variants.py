@@ -1,0 +1,41 @@
+"""`hypersum`, with one of a sender's choices changed.
+
+    python -m experiments.send_variants own-parity|nodes-parity|as-planned send ...
+
+With `own-parity` the sender makes all parity, and with `nodes-parity` none, unless a node fails. With
+`as-planned` each shard goes to the node that the coordinator named, however busy, and no node makes parity.
+"""
+
+import sys
+from math import inf
+
+from hypersum.cli.main import main
+from hypersum.client import delegation, progress, spreading
+
+
+def own_parity() -> None:
+    delegation.IDLE_SHARE = delegation.FIRST_IDLE_SHARE = inf
+
+
+def nodes_parity() -> None:
+    def at_once(_: object, run: progress.Run, *__: object) -> None:
+        run.delegated, run.may_delegate = run.delegated or run.may_delegate, False
+
+    delegation.Delegation.consider = at_once
+
+
+def as_planned() -> None:
+    jobs = spreading.Spreading.jobs
+
+    def all_bound(self: spreading.Spreading, now_s: float) -> list[spreading.Job]:
+        for run in self.progress.runs:
+            for shard in run.shards:
+                shard.bound = True
+        return jobs(self, now_s)
+
+    spreading.Spreading.jobs = all_bound
+
+
+if __name__ == "__main__":
+    {"own-parity": own_parity, "nodes-parity": nodes_parity, "as-planned": as_planned}[sys.argv.pop(1)]()
+    main()
