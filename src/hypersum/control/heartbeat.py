@@ -47,13 +47,15 @@ class Teams:
     def __init__(self) -> None:
         self._teams: list[list[str]] = []
         self._layout: Layout | None = None
+        self._arranged: Layout | None = None
         self._changed_s = 0.0
 
     def arrange(self, layout: Layout, nodes: Container[str], now_s: float) -> list[list[str]]:
         if layout is not self._layout:
             self._layout, self._changed_s = layout, now_s
         if len(self._teams) <= 1 or now_s - self._changed_s > SETTLE_S:
-            self._teams = layout.teams(layout.members)
+            if self._arranged is not layout:
+                self._teams, self._arranged = layout.teams(layout.members), layout
         else:
             placed = set(chain(*self._teams))
             for node in (node for node in layout.members if node not in placed):

@@ -6,8 +6,9 @@ writer has spares. Where the slots of a blob have become unsafe together, others
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Container, Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from functools import cached_property
+from itertools import groupby
 
 from hypersum.plan.bands import teams_of
 from hypersum.plan.receipt import Ref, Stripe
@@ -201,6 +202,12 @@ class Layout:
             teams[turn % len(teams)].append(node)
         return teams
 
-    def teams(self, nodes: Container[str]) -> list[list[str]]:
+    @cached_property
+    def _seats(self) -> dict[str, tuple[int, int]]:
+        return {node: (number, at) for number, team in enumerate(self._teams) for at, node in enumerate(team)}
+
+    def teams(self, nodes: Iterable[str]) -> list[list[str]]:
         """Arrange nodes for relaying. Rounds have the same teams, and so find their connections open."""
-        return [some for team in self._teams if (some := [node for node in team if node in nodes])]
+        seats = self._seats
+        seated = sorted(filter(seats.__contains__, nodes), key=seats.__getitem__)
+        return [list(team) for _, team in groupby(seated, lambda node: seats[node][0])]
