@@ -70,6 +70,7 @@ class Band(Struct, frozen=True, dict=True):
     team: tuple[Worker, ...]
     shape: Shape
     task_weight: int = field(name="task_cells")
+    gather_weight: int  # A core's share of the new cells, within the bounds of a task.
     alone: bool  # No other band reads these leaves.
     seats: tuple[str, ...]  # The whole team, with those who take no work.
     origins: bytes  # For each leaf, how far round the cluster it lies, in 256ths.
@@ -176,8 +177,11 @@ def plan_bands(
         [()] * len(starts) if merge else choose_helpers(starts, teams, new, least_weight)
     )
     # Tasks are small enough to keep every core busy.
-    fair_share = total // (2 * sum(worker.cores for worker in workers))
-    task_weight = max(shape.least_task_weight, min(fair_share, shape.most_task_weight))
+    cores = sum(worker.cores for worker in workers)
+    task_weight, gather_weight = (
+        max(shape.least_task_weight, min(share, shape.most_task_weight))
+        for share in (total // (2 * cores), stride * len(keys) // cores)
+    )
 
     position = {worker.id: index for index, worker in enumerate(workers)}
 
@@ -207,6 +211,7 @@ def plan_bands(
             team=tuple(team),
             shape=shape,
             task_weight=task_weight,
+            gather_weight=gather_weight,
             alone=len(starts) == 1,
             seats=tuple(worker.id for worker in seats),
             origins=origins,

@@ -150,10 +150,9 @@ class _Tree:
         # One worker's leaves lie on few nodes, and a second group of them would often cost a whole level.
         size, team = (2 * band.shape.fan_in, [worker]) if worker else (band.shape.fan_in, self.team)
         groups = -(-len(runs) // size)
-        # Where a node's tasks would only queue for its one core, they are cut no smaller than they must be.
+        # Where a node's tasks would only queue for its one core, only more than a usual share is cut.
         alone = worker and all(member.cores == 1 for member in band.team)
-        target = band.shape.most_task_weight if alone else band.task_weight
-        target //= 2 if band.helpers else 1  # A burst's tasks stay near the size of the other bands'.
+        target = band.gather_weight if alone else band.task_weight
         for index in range(groups):
             own = runs[len(runs) * index // groups : len(runs) * (index + 1) // groups]
             near = tuple(team[len(team) * index // groups : -(-len(team) * (index + 1) // groups)])
