@@ -30,7 +30,7 @@ def _snapshot(client, found):
     blobs = {found.ref.blob, *(run.part.ref.blob for run in manifest.lists)}
     for period in manifest.periods.values():
         blobs.add(period.page.ref.blob)
-        for _, _, base, _, additions in msgspec.msgpack.decode(client.part(period.page))["tiles"]:
+        for _, _, base, _, additions, _ in msgspec.msgpack.decode(client.part(period.page))["tiles"]:
             blobs.update(ref[0] for ref in (base, *additions))
     return set(map(_whole, blobs))
 
