@@ -21,6 +21,7 @@ DEFAULT_STEPS = "start floor:equal backlog close:equal wait:5 close:equal rebuil
 # The options that describe a run, which `run` and `local` share.
 OPTIONS: dict[str, dict[str, Any]] = {
     "steps": {"default": DEFAULT_STEPS, "help": "separated by spaces"},
+    "later": {"default": "", "help": "a later run's steps, whose files taps generate when they have time"},
     "nodes": {"type": int, "default": 6},
     "taps": {"type": int, "default": 2},
     "analysts": {"type": int, "default": 0, "help": "machines for readers, who otherwise share the nodes'"},
@@ -62,7 +63,7 @@ def _run(args: argparse.Namespace) -> None:
     node = OwnNode(machine, args.module, args.out / "node.log")
     if args.index > machine.job.client:
         return node.kill()  # This run needs fewer machines than there are.
-    steps.Run(machine, node, args.out / REPORTS, args.timeout).run(args.steps.split())
+    steps.Run(machine, node, args.out / REPORTS, args.timeout).run(args.steps.split(), args.later.split())
 
 
 def _judge(args: argparse.Namespace) -> None:

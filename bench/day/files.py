@@ -63,10 +63,11 @@ def _generate(machine: Machine, capture: Capture, may_run: threading.Event) -> N
 class Maker:
     """Generates captures in their order, in a thread that can be paused while this machine is timed."""
 
-    def __init__(self, machine: Machine, captures: Sequence[Capture]) -> None:
-        self._machine, self._may_run = machine, threading.Event()
+    def __init__(self, machine: Machine, captures: Sequence[Capture], spare: Sequence[Capture]) -> None:
+        """Nothing waits for the `spare` ones, which are a later run's."""
+        self._machine, self._captures, self._may_run = machine, captures, threading.Event()
         self._may_run.set()
-        self._thread = threading.Thread(target=self._make, args=[captures], daemon=True)
+        self._thread = threading.Thread(target=self._make, args=[[*captures, *spare]], daemon=True)
         self._thread.start()
 
     def _make(self, captures: Sequence[Capture]) -> None:
@@ -74,9 +75,8 @@ class Maker:
             if not _is_made(self._machine, capture):
                 _generate(self._machine, capture, self._may_run)
 
-    def wait(self, captures: Sequence[Capture] | None = None) -> None:
-        """Return when these are made, or else all."""
-        while self._thread.is_alive() and not (captures is not None and self._has(captures)):
+    def wait(self, captures: Sequence[Capture]) -> None:
+        while self._thread.is_alive() and not self._has(captures):
             self._thread.join(0.5)
         os.sync()  # Otherwise the nodes' first fsyncs would wait for these files.
 
@@ -87,7 +87,7 @@ class Maker:
     def paused(self, captures: Sequence[Capture]) -> Iterator[None]:
         """Make nothing while these are sent. If they aren't ready, make all, so that no later step waits."""
         if not self._has(captures):
-            self.wait()
+            self.wait(self._captures)
         if captures:
             self._may_run.clear()
         yield

@@ -251,4 +251,9 @@ class Judge:
         self._expect(step, "cells in the manifest", {share.manifest_cells for share in shares}, {cells})
         stored = sum((Counter(share.stored_bytes) for share in shares), Counter())
         disk = {name: size / max(1, self._sent_bytes) for name, size in stored.items()}
-        return {"verified": {"packets": sum(truth.packets), "cells": cells}, "disk_over_sent": disk}
+        held = sorted(filter(None, (share.stored_bytes.get("captures", 0) >> 20 for share in shares))) or [0]
+        return {
+            "verified": {"packets": sum(truth.packets), "cells": cells},
+            "disk_over_sent": disk,
+            "captures_MiB": {"least": held[0], "median": held[len(held) // 2], "most": held[-1]},
+        }

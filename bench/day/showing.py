@@ -30,6 +30,7 @@ DETAILS = (
     "commands",
     "verified",
     "disk_over_sent",
+    "captures_MiB",
     "called_down",
     "new_terms",
     "coordinator",

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
-from itertools import pairwise
+from itertools import chain, pairwise
 from pathlib import Path
 
 from bench.day import analysts, faults, files, floor, reports, senders
@@ -59,17 +59,19 @@ class Run:
             json.loads(self._counts_file.read_text()) if self._counts_file.exists() else {}
         )
 
-    def run(self, steps: Sequence[str]) -> None:
+    def _wanted(self, steps: Sequence[str]) -> list[list[Capture]]:
         counts, wanted = self._counts.copy(), []
         for step in steps:
             wanted.append(self._captures_of(step, counts))
             advance(counts, step)
-        maker = files.Maker(self._machine, [capture for captures in wanted for capture in captures])
+        return wanted
+
+    def run(self, steps: Sequence[str], later_steps: list[str]) -> None:
+        wanted, is_tap = self._wanted(steps), self._machine.is_tap
+        maker = files.Maker(self._machine, [*chain(*wanted)], [*chain(*self._wanted(later_steps * is_tap))])
         # A tap that sends no backlog has time during it, for the files of all closes but the first.
-        if "backlog" in steps and self._job.backlog_from == "nodes" and self._machine.is_tap:
-            maker.wait([capture for captures in wanted[: steps.index("backlog") + 2] for capture in captures])
-        else:
-            maker.wait()
+        has_time = "backlog" in steps and self._job.backlog_from == "nodes" and is_tap
+        maker.wait([*chain(*wanted[: steps.index("backlog") + 2 if has_time else None])])
         self._meeting = Meeting(self._machine, self._report_file)
         for self._step, self._captures in zip(steps, wanted, strict=True):
             name, *arguments = parse(self._step)
