@@ -5,7 +5,6 @@ So a sender asks the planned node first, and if that is not idle, every node tha
 """
 
 from collections.abc import Callable, Sequence
-from typing import Any
 
 from hypersum.client.progress import Run, Shard
 from hypersum.protocol.uploads import AwaitReady, Target
@@ -28,13 +27,13 @@ class Binding:
         self._since_s = {shard: self._since_s.get(shard, now_s) for _, shard in seeking}
         self._refused.intersection_update(self._since_s)
         for run, shard in seeking:
-            work: Any = "piece" if shard in run.pieces else "protect" if run.delegated else "parity"
+            for_parity = shard not in run.pieces
             if shard not in self._refused and now_s < self._since_s[shard] + PLANNED_S:
-                first = shard.target, AwaitReady(wait=False, work=work)
+                first = shard.target, AwaitReady(wait=False, for_parity=for_parity)
                 if not self._asked.setdefault(shard.target.node, first)[1].wait:
                     continue
             for target in (shard.target, *filter(is_trusted, run.choices(shard))):
-                self._asked.setdefault(target.node, (target, AwaitReady(wait=True, work=work)))
+                self._asked.setdefault(target.node, (target, AwaitReady(wait=True, for_parity=for_parity)))
         return list(self._asked.values())
 
     def on_reply(self, node: str, *, ready: bool) -> None:

@@ -8,7 +8,7 @@ from hypersum.protocol.uploads import Lease
 
 STREAMS = 6  # Shards on their way at once, from all files together. A busy node takes 40 MB/s of one.
 # A shard takes about ten round trips to connect and to reach full speed, so a far sender needs more.
-ROUND_TRIP_A_STREAM_S, MAX_STREAMS = 0.01, 20
+ROUND_TRIP_A_STREAM_S, MAX_STREAMS = 0.01, 32
 SILENCE_S, MAX_SILENCE_S = 1.25, 15.0  # A node that is at work says so twice a second.
 PROMPT_LEASE_S, MAX_STRETCH, FORGET_STRETCH = 0.25, 4.0, 0.9
 IDLE_WEIGHT = 0.2

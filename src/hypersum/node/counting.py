@@ -44,7 +44,6 @@ class Counting:
         self._walks: set[asyncio.Future[None]] = set()  # And carries on their way.
         self._moving = asyncio.Semaphore(MOVERS)
         self._moving_until_s: dict[asyncio.Task[Any] | None, float] = {}  # By each shard's task.
-        self._held: list[int] = []
         self.use_cores(storage.follower.me.cores)
 
     def use_cores(self, cores: int) -> None:
@@ -78,22 +77,12 @@ class Counting:
         self._moving_until_s[task] = monotonic() + for_s
 
     def load(self) -> int:
-        """Return the shards that are moving, and one more for any counting or adding, and what is held."""
+        """Return the shards that are moving, and one more for any counting or adding."""
         now_s = monotonic()
         return (
             sum(now_s < until_s for until_s in self._moving_until_s.values())
             + self._storage.precedence.is_working
-            + max(self._held, default=0)
         )
-
-    @contextmanager
-    def holding(self, load: int) -> Iterator[None]:
-        """Have senders prefer other nodes, for the sake of work that would otherwise be slowed."""
-        self._held.append(load)
-        try:
-            yield
-        finally:
-            self._held.remove(load)
 
     @contextmanager
     def first(self) -> Iterator[None]:

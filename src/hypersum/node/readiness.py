@@ -11,7 +11,6 @@ from hypersum.protocol.uploads import AwaitReady
 
 MOST_LOAD = 3  # With 2, cores idled between round trips, and a close took 0.3 s longer.
 HEAD_START_S = 0.04  # For the idle nodes that a sender has asked too.
-PROTECT_HEAD_START_S = 0.3  # Four fetches would leave little of a core to a piece that is arriving.
 CLAIM_S = 0.04  # A sender that was told to go ahead counts as load until its shard should have begun.
 PARITY_BEHIND_S = 1.0  # A file's counting waits for each piece, but for no parity.
 POLL_S = 0.01
@@ -25,10 +24,10 @@ class Readiness:
         self._moved_up = asyncio.Event()  # Set and cleared at once, when the first in the queue leaves.
 
     async def on_await_ready(self, call: AwaitReady) -> bool:
-        began_s, head_start_s = monotonic(), PROTECT_HEAD_START_S if call.work == "protect" else HEAD_START_S
-        self._waiting[me := object()] = began_s + PARITY_BEHIND_S * (call.work != "piece")
+        began_s = monotonic()
+        self._waiting[me := object()] = began_s + PARITY_BEHIND_S * call.for_parity
         try:
-            while not self._is_ready(me, MOST_LOAD if monotonic() > began_s + head_start_s else 1):
+            while not self._is_ready(me, MOST_LOAD if monotonic() > began_s + HEAD_START_S else 1):
                 if not call.wait:
                     return False
                 await (asyncio.sleep(POLL_S) if self._is_first(me) else self._moved_up.wait())

@@ -35,7 +35,6 @@ from hypersum.work.site import all_of
 
 log = logging.getLogger(__name__)
 
-CARRY_LOAD = 1
 PARITY_JOBS = 3  # Each holds two shards in memory.
 
 
@@ -160,10 +159,7 @@ class Shards:
             return await self.carries.wait_for(upload, call.index) if call.index else first_carry(call.parent)
 
         async def count() -> tuple[bytes | None, Piece]:
-            with self._counting.holding(CARRY_LOAD):
-                stream, carry = await self._captures.piece_after(
-                    earlier(), kept.blob, kept.checksum, kept.size
-                )
+            stream, carry = await self._captures.piece_after(earlier(), kept.blob, kept.checksum, kept.size)
             times.append(time.time())
             work: list[Any] = [walk(stream, carry)]
             if call.index and carry:

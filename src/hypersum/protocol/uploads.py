@@ -137,7 +137,7 @@ class AwaitReady(Call[bool], frozen=True):
 
     role = "tap"
     wait: bool
-    work: Literal["piece", "parity", "protect"] = "piece"
+    for_parity: bool = False
 
     @property
     def hasty(self) -> bool:
