@@ -22,7 +22,7 @@ from hypersum.errors import HypersumError, NotFound, Refused, Unavailable
 from hypersum.matrix.cells import reuse_memory
 from hypersum.plan.bands import Shape, Worker
 from hypersum.plan.day import Day
-from hypersum.plan.manifest import DayInfo
+from hypersum.plan.manifest import DayInfo, Part
 from hypersum.plan.receipt import CAPTURES, Ack
 from hypersum.store import durable
 from hypersum.store.blobs import DRAFT_SUFFIX, Blobs, new_owner
@@ -119,6 +119,7 @@ class _Builder:
 
     def __init__(self, crew: Crew, jobs: int, shape: Shape, result: BuildResult) -> None:
         self.crew, self.out, self.jobs, self.shape, self.result = crew, crew.blobs.root, jobs, shape, result
+        self._written: dict[Part, set[str]] = {}  # The blobs that each new manifest names.
 
     async def run(
         self,
@@ -213,7 +214,8 @@ class _Builder:
             lambda band: drive(band, lambda _, order: self.crew.perform(order), down=tuple),
             merge=True,  # A folder has no other rounds.
         )
-        pointer, _ = await round_.write(contents, version=day.last_version + 1)
+        pointer, contents = await round_.write(contents, version=day.last_version + 1)
+        self._written[pointer.manifest] = {ref.blob for ref in contents.refs()}
         self.index.point(day.day, pointer, new.receipts)
         day = self.index.day(day.day)
         self.index.put(day.pruned(time.time(), keep_versions_s=KEEP_VERSIONS_S, keep_snapshots_s=0))
@@ -226,8 +228,9 @@ class _Builder:
                 pieces = (*receipt.segment.pieces, *receipt.segment.trimmed)
                 live.update(leaf.ref.blob for piece in pieces for leaf in piece.leaves)
             for snapshot in day.snapshots if name in days else ():
-                contents = await read_contents(self.crew, snapshot.manifest)
-                live.update(ref.blob for ref in (snapshot.manifest.ref, *contents.refs()))
+                named = self._written.get(root := snapshot.manifest)
+                live |= named or {ref.blob for ref in (await read_contents(self.crew, root)).refs()}
+                live.add(root.ref.blob)
         for folder in CAPTURES, *days:
             for blob in blobs.inventory(folder).keys() - live:
                 blobs.delete(blob)

@@ -80,16 +80,17 @@ static int is_suspect(Bytes p, int big, int header) {
 /* A pcap record's time, in ticks. */
 INLINE uint64_t ticks_of(Bytes p, int big, uint64_t ticks_per_s) { return load32(p, big) * ticks_per_s + load32(p + 4, big); }
 
-/* Return how far from a record's start, up to 4 KiB, there is surely no little-endian pcap file's magic.
+/* Return a place 2 KiB after a record's start, if no little-endian pcap file's header starts before it, or else `p`.
  * On a quiet tap nearly every record would otherwise be searched, which costs more than the rest of the walk. */
 CLONED static Bytes without_magic(Bytes p, Bytes end) {
-    enum { STEP = 256, STEPS = 16 };
-    int64_t at = 0;
-    for (uint8_t found = 0; at < STEP * STEPS && end - p - at >= STEP + 3; at += STEP) {
-        for (int64_t i = at; i < at + STEP; i++) found |= (p[i + 3] == 0xa1) & (p[i + 2] == 0xb2);
-        if (found) break;
+    enum { AHEAD = 2048 };
+    uint8_t unlike = 0xff;
+    if (end - p < AHEAD + 4) return p;
+    for (int i = 0; i < AHEAD; i++) {
+        uint8_t bits = (p[i + 2] ^ 0xb2) | (p[i + 3] ^ 0xa1) | (p[i + 4] ^ 2);
+        unlike = bits < unlike ? bits : unlike;
     }
-    return p + at;
+    return unlike ? p + AHEAD : p;
 }
 
 /* If a whole pcap record ends with a file header and records that came a restart later, the last one's time, or else 0.
