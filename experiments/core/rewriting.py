@@ -23,10 +23,11 @@ from hypersum.native import _loops
 
 REPEATS = 31
 WAYS = {  # The widest vectors, and the frames' compressor. A negative level has no Huffman coding.
-    "as it is": (256, block._zstd._packer),
+    "as it is": (512, block._zstd._packer),
+    "AVX2": (256, block._zstd._packer),
     "plain loops": (0, block._zstd._packer),
-    "raw frames": (256, zstandard.ZstdCompressor(level=-1000)),
-    "layers": (256, block._zstd._packer),
+    "raw frames": (512, zstandard.ZstdCompressor(level=-1000)),
+    "layers": (512, block._zstd._packer),
 }
 
 

@@ -3,7 +3,7 @@
     python -m tests.matrix.fuzz CPU_SECONDS SEED     # under AddressSanitizer and UBSan
 
 A tile must be refused, or else give rising keys and positive counts that survive being added.
-The seed also picks the loops: plain or AVX2, in turn.
+The seed also picks the loops: plain, AVX2 or AVX-512, in turn.
 """
 
 import os
@@ -127,7 +127,7 @@ def fuzz(seed, keep_going):
 if __name__ == "__main__":
     if "SANITIZED" in os.environ:
         assert _loops.__file__.startswith(os.environ["SANITIZED"])
-        _loops.use_vectors(int(sys.argv[2]) % 2 * 256)
+        _loops.use_vectors(int(sys.argv[2]) % 3 * 256)
         print(dict(fuzz(int(sys.argv[2]), lambda _: time.process_time() < float(sys.argv[1]))))
     else:
         run_sanitized("-m", "tests.matrix.fuzz", *sys.argv[1:])

@@ -103,21 +103,21 @@ def test_vector_and_plain_loops_give_the_same_tiles(section, seed):
         counts = np.minimum(rng.zipf(1.5, size), 2**20) << (rng.random(size) < 0.001) * 30
         parts.append(count_keys(section, halves.astype(np.uint32).view(np.uint64), counts))
     results = []
-    for wanted in 0, 256:
+    for wanted in 0, 256, 512:
         _loops.use_vectors(wanted)
         inputs = [encode([part]) for part in parts]
         results.append((inputs, list(add_tiles(inputs, FIRST, LAST, max_cells=20_000, summarize=True))))
-    assert results[0] == results[1]
+    assert results[0] == results[1] == results[2]
     expected = sum((Counter(dict(items([part]))) for part in parts), Counter())
     assert items(cells for tile in results[1][1] for cells in decode(tile.data)) == sorted(expected.items())
 
 
 def test_vector_and_plain_loops_refuse_the_same_tiles():
     outcomes = []
-    for wanted in 0, 256:
+    for wanted in 0, 256, 512:
         _loops.use_vectors(wanted)
         outcomes.append(fuzz(2, lambda number: number < 1500))
-    assert outcomes[0] == outcomes[1]
+    assert outcomes[0] == outcomes[1] == outcomes[2]
 
 
 @pytest.mark.parametrize("section", [Section.SRC4, Section.SRC6])
@@ -143,7 +143,7 @@ def test_values_of_every_length_give_the_same_bytes_on_every_processor(section, 
         keys = [[edge(64) for _ in range(section.words)] for _ in range(200)]
         cells = count_keys(section, np.array(keys, np.uint64))
         cells.counts[:] = [edge(count_bits) for _ in range(len(cells))]
-        for wanted in 0, 256:
+        for wanted in 0, 256, 512:
             _loops.use_vectors(wanted)
             tiles[wanted] = encode([cells])
             assert items(decode(tiles[wanted])) == items([cells])

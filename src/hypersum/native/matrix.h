@@ -25,6 +25,12 @@ typedef struct {
     size_t size;
 } Run;
 
+/* Two runs being added: the first `i` cells of `a` and `j` of `b` have become the first `n` of `out`. */
+typedef struct {
+    Run a, b, out;
+    size_t i, j, n;
+} Merge;
+
 /* The three streams of a block. `bits` must be followed by 8 bytes that belong to its buffer. */
 typedef struct {
     uint8_t *tags, *widths, *bits;
@@ -103,7 +109,9 @@ int64_t pack_planned(int words, Run *cells, bool last, Packing *out, Outline *su
 int64_t sum_blocks(int words, const Summing *job, Input *inputs, size_t count, Packing *out);
 
 /* A vector loop takes what it can off the front of a plain loop's work, and that loop does the rest. */
-extern int vector_bits; /* 0, 256 or 512. Only the packets' hash has a loop of 512. */
+extern int vector_bits; /* 0, 256 or 512. */
+bool add_512(Merge *merge);
+size_t fold_512(Run cells, u64 *ends, u64 *totals, size_t *rows, u64 *total);
 #pragma GCC visibility pop
 #ifdef __x86_64__
 #define HAS(feature) __builtin_cpu_supports(#feature)
@@ -111,10 +119,12 @@ extern int vector_bits; /* 0, 256 or 512. Only the packets' hash has a loop of 5
     (!(HAS(avx2) && HAS(bmi) && HAS(bmi2))                              ? 0   \
      : HAS(avx512bw) && HAS(avx512cd) && HAS(avx512dq) && HAS(avx512vl) ? 512 \
                                                                         : 256)
-#define VECTORS(call) (vector_bits ? (call) : 0)
+#define VECTORS(call) (vector_bits == 512 ? (call) : 0)
+#define EITHER_VECTORS(loop, ...) (vector_bits == 256 ? loop##_256(__VA_ARGS__) : VECTORS(loop##_512(__VA_ARGS__)))
 #else
 #define WIDEST_VECTORS 0
 #define VECTORS(call) 0
+#define EITHER_VECTORS(loop, ...) 0
 #endif
 
 GENERIC size_t least(size_t a, size_t b) { return a < b ? a : b; }

@@ -1,7 +1,4 @@
-/* AVX2 twins of three hot loops, which no compiler vectorizes, since each cell depends on the one before.
- *
- * Each stops wherever it likes, and leaves the state that its plain twin would have reached. So results are the
- * same on every processor, and ends, rare cases and malformed blocks are handled once, by the plain loop. */
+/* AVX2 twins of the three loops that gain most from it. They keep the same rules as those of matrix_avx512.c. */
 #ifdef __x86_64__
 #pragma GCC target("avx2,bmi,bmi2")
 #include <immintrin.h>

@@ -49,6 +49,12 @@ GENERIC int64_t add_in_halves(int words, Run a, Run b, Run out) {
 
 static int64_t add_two(int words, Run a, Run b, Run out) {
     if (a.size > b.size) return add_two(words, b, a, out);
+    if (words == 1 && vector_bits == 512) {
+        Merge m = {a, b, out};
+        if (VECTORS(add_512(&m))) return OVERFLOWED;
+        int64_t rest = add_in_order(1, slice(1, a, m.i, a.size), slice(1, b, m.j, b.size), slice(1, out, m.n, m.n));
+        return rest == OVERFLOWED ? OVERFLOWED : (int64_t)m.n + rest;
+    }
     if (words > 1 || !a.size || b.size > LOPSIDED * a.size) return FOR_WIDTH(add_in_order, words, a, b, out);
     return add_in_halves(1, a, b, out);
 }

@@ -26,7 +26,7 @@ GENERIC void pack_keys(int words, Run cells, uint8_t *restrict tags, Writer *wri
             seen_at[slot] = (start + i) / words, back.cells[i] = seen;
             back.words[i] = cells.keys[seen * words + i % words];
         }
-        size_t done = VECTORS(pack_keys_256(words, cells.keys, start, size, &back, tags, writer));
+        size_t done = EITHER_VECTORS(pack_keys, words, cells.keys, start, size, &back, tags, writer);
         Writer w = *writer;
         for (size_t at = done; at < size; at += words) {
             u64 differs = 0;
@@ -62,7 +62,7 @@ CLONED size_t pack_block(int words, Run cells, Streams out) {
     Writer writer = {(uint8_t *)memcpy(out.bits, cells.keys, 8 * words) + 8 * words, 0, 0};
     FOR_WIDTH(pack_keys, words, cells, out.tags, &writer);
     for (size_t i = 0, pairs = cells.size / 2; i < pairs;) {
-        i += VECTORS(pack_counts_256(cells.counts + 2 * i, pairs - i, out.widths + i, &writer));
+        i += EITHER_VECTORS(pack_counts, cells.counts + 2 * i, pairs - i, out.widths + i, &writer);
         Writer w = writer;
         for (size_t end = least(i + PLAIN_PAIRS, pairs); i < end; i++)
             out.widths[i] = pack_pair(cells.counts[2 * i], cells.counts[2 * i + 1], &w);
@@ -112,10 +112,10 @@ __attribute__((constructor)) static void work_out_meanings(void) {
     }
 }
 
-GENERIC bool unpack_keys(int words, const uint8_t *tags, Reader *r, Run out) {
+GENERIC bool unpack_keys(int words, const uint8_t *tags, Reader *r, Run out, size_t cell) {
     u64 key[4];
-    memcpy(key, out.keys, 8 * words);
-    for (size_t cell = 1; cell < out.size; cell++) {
+    memcpy(key, out.keys + (cell - 1) * words, 8 * words);
+    for (tags += (cell - 1) * words; cell < out.size; cell++) {
         u64 differs = 0;
         bool falls = false;
 #pragma GCC unroll 4
@@ -152,11 +152,13 @@ GENERIC void unpack_pair(u64 widths, Reader *r, u64 *out) {
 CLONED bool unpack_block(int words, Streams in, size_t bit_bytes, Run out) {
     if (bit_bytes < 8 * (size_t)words) return false;
     memcpy(out.keys, in.bits, 8 * words);
-    Reader r = {in.bits, 64 * words, bit_bytes};
-    if (!FOR_WIDTH(unpack_keys, words, in.tags, &r, out)) return false;
+    Reader reader = {in.bits, 64 * words, bit_bytes};
+    size_t cell = 1 + VECTORS(unpack_keys_512(words, in.tags, &reader, out));
+    Reader r = reader; /* A copy whose address stays here can stay in registers. */
+    if (!FOR_WIDTH(unpack_keys, words, in.tags, &r, out, cell)) return false;
     for (size_t i = 0, pairs = out.size / 2; i < pairs;) {
-        Reader reader = r; /* Only a copy's address leaves here, so `r` can stay in registers. */
-        i += VECTORS(unpack_counts_256(in.widths + i, pairs - i, &reader, out.counts + 2 * i));
+        reader = r;
+        i += EITHER_VECTORS(unpack_counts, in.widths + i, pairs - i, &reader, out.counts + 2 * i);
         r = reader;
         for (size_t end = least(i + PLAIN_PAIRS, pairs); i < end; i++)
             unpack_pair(in.widths[i], &r, out.counts + 2 * i);

@@ -49,8 +49,14 @@ GENERIC void put(int words, Writer *w, u64 value, u64 width) {
     put_short(w, value, width);
 }
 
+typedef size_t PackKeys(int words, const u64 *keys, size_t start, size_t size, const Lookback *, uint8_t *tags,
+                        Writer *);
+typedef size_t PackCounts(const u64 *counts, size_t pairs, uint8_t *symbols, Writer *w);
+typedef size_t UnpackCounts(const uint8_t *symbols, size_t pairs, Reader *r, u64 *counts);
+
 #pragma GCC visibility push(hidden)
-size_t pack_keys_256(int words, const u64 *keys, size_t start, size_t size, const Lookback *, uint8_t *tags, Writer *);
-size_t pack_counts_256(const u64 *counts, size_t pairs, uint8_t *symbols, Writer *w);
-size_t unpack_counts_256(const uint8_t *symbols, size_t pairs, Reader *r, u64 *counts);
+PackKeys pack_keys_256, pack_keys_512;
+PackCounts pack_counts_256, pack_counts_512;
+UnpackCounts unpack_counts_256, unpack_counts_512;
+size_t unpack_keys_512(int words, const uint8_t *tags, Reader *r, Run out);
 #pragma GCC visibility pop

@@ -37,7 +37,7 @@ GENERIC int64_t fold(int words, Run cells, u64 *ends, u64 *totals) {
     size_t row = 0;
     u64 total = 0;
     bool overflowed = false;
-    for (size_t i = 0; i < cells.size; i++) {
+    for (size_t i = words == 1 ? VECTORS(fold_512(cells, ends, totals, &row, &total)) : 0; i < cells.size; i++) {
         const u64 *key = cells.keys + i * words, *next = i + 1 < cells.size ? key + words : key;
         overflowed |= __builtin_add_overflow(total, cells.counts[i], &total);
         ends[row] = i + 1, totals[row] = total;
