@@ -20,15 +20,15 @@ from tempfile import TemporaryDirectory
 import numpy as np
 
 import hypersum
-from hypersum.analysis.addresses import packed
+from hypersum.analysis.addresses import Addresses, packed
 from hypersum.analysis.notation import address_text
-from hypersum.analysis.selection import Selection
+from hypersum.analysis.selection import Filter, Selection
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.protocol import api
 
 HEARTBEATS_S = 2.0
-PORT, ROWS = 33333, 1_600_000
+PORT, ROWS, LISTED = 33333, 1_600_000, 5000
 
 
 def hosts(view):
@@ -36,6 +36,19 @@ def hosts(view):
     rows = next(rows for rows in view.rows() if len(rows) > 2)
     order = np.argsort(rows.packets, kind="stable")
     return [address_text(packed(rows.addresses[order[int(share * len(order))]])) for share in (0.5, 0.99)]
+
+
+def sample(view):
+    """Return LISTED sources from all over the IPv4 addresses."""
+    found = []
+    for first in range(1, 190, 2):
+        rows = next(view.where(filter=Filter(Addresses.parse([f"{first}.0.0.0/13"]))).rows(), [])
+        found += (
+            [address_text(packed(address)) for address in rows.addresses[:: len(rows) // 60 + 1]]
+            if len(rows)
+            else []
+        )
+    return found[:LISTED]
 
 
 def cases(store, day, out):
@@ -73,6 +86,18 @@ def cases(store, day, out):
         expected = [each.value for each in whole.top(measure, 5)]
         yield f"drill-{name}", f"drill {day} --by {by} -n 20 --json", tops(expected)
 
+    listed = sample(View.open(open_source(store), Selection.parse(day)))
+    print(f"{len(listed):,} addresses are listed", file=sys.stderr)
+    Path(out, "list").write_text("\n".join(listed))
+    yield (
+        "seen",
+        f"seen {day} --either @{out}/list --json",
+        lambda text, _: all(
+            row["first"] and row["packets"] == whole.either(row["address"]).sum()
+            for row in json.loads(text)[::250]
+        ),
+    )
+
     taps = {tap: sum(seen.packets) for tap, seen in whole.manifest.taps.items()}
 
     def are_whole(text, _):
@@ -91,11 +116,13 @@ def cases(store, day, out):
     )
 
 
-def nodes_cpu_s(source):
+def nodes_use(source):
+    """Return the nodes' CPU seconds so far, and the most memory that any has taken."""
     if not hasattr(source, "call"):
-        return 0
+        return 0, 0
     time.sleep(HEARTBEATS_S)
-    return sum(report.cpu_s for report in source.call(api.GetStatus()).reports.values())
+    reports = source.call(api.GetStatus()).reports.values()
+    return sum(report.cpu_s for report in reports), max(report.memory_bytes for report in reports)
 
 
 def run(store, line, out):
@@ -117,20 +144,23 @@ def main():
     parser.add_argument("--only", nargs="*", help="such as drill-host, drill-ports or windows")
     args = parser.parse_args()
     source, total = open_source(args.store), hypersum.open(args.store).day(args.day).sum()
-    print(f"{total:,} packets\ncase             best s  worst s  client CPU s  client MB  nodes' ns a packet")
+    print(f"{total:,} packets")
+    print("case             best s  worst s  client CPU s  client MB  nodes' ns a packet  node MiB")
     with TemporaryDirectory() as out:
         for name, line, is_right in cases(args.store, args.day, out):
             if args.only and name not in args.only:
                 continue
-            before_s = nodes_cpu_s(source)
+            before_s, _ = nodes_use(source)
             runs = [run(args.store, line, Path(out)) for _ in range(args.runs)]
-            each_ns = (nodes_cpu_s(source) - before_s) / args.runs / total * 1e9
+            after_s, node_bytes = nodes_use(source)
+            each_ns = (after_s - before_s) / args.runs / total * 1e9
             if not all(is_right(*printed) for *_, printed in runs):
                 sys.exit(f"{line}: the answer is wrong")
             (best_s, *_), (worst_s, usage, _) = (end(runs, key=lambda one: one[0]) for end in (min, max))
             cpu_s, megabytes = usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1024
             print(
-                f"{name:16}{best_s:7.2f}{worst_s:9.2f}{cpu_s:14.2f}{megabytes:11.0f}{each_ns:20.0f}",
+                f"{name:16}{best_s:7.2f}{worst_s:9.2f}{cpu_s:14.2f}{megabytes:11.0f}{each_ns:20.0f}"
+                f"{node_bytes >> 20:10}",
                 flush=True,
             )
 

@@ -15,7 +15,7 @@ from hypersum.analysis.query.stats import stats
 from hypersum.analysis.query.top import top
 from hypersum.analysis.reductions import Compare, Histogram, Summarize, Tabulate, Take, Tally
 from hypersum.analysis.rows import look_up
-from hypersum.analysis.scan import Scan, Together, answer, pack
+from hypersum.analysis.scan import MAX_TOGETHER, Scan, Together, answer, pack
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
@@ -178,7 +178,7 @@ def test_a_long_list_of_sources(hours):
         pack(Scan(Section.SRC4, WHOLE * 2, REFS, Take())),
         pack(Scan(Section.SRC4, WHOLE, (REFS[0] * (scan.MAX_SLICES * scan.MAX_LAYERS + 1),), Take())),
         pack(Scan(Section.SRC4, WHOLE, REFS, Take(10**9))),
-        pack(Together((Scan(Section.SRC4, WHOLE, REFS, Take()),) * 5)),
+        pack(Together((Scan(Section.SRC4, WHOLE, REFS, Take()),) * (MAX_TOGETHER + 1))),
         pack(Together((Scan(Section.SRC4, WHOLE * 2, REFS, Take()),))),
         pack(Scan(Section.SRC4, WHOLE, REFS, Survey(Rules((99,), 1, 0.1)))),
     ],

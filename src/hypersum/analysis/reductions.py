@@ -13,7 +13,7 @@ from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Words
-from hypersum.analysis.rows import Rows, distinct, find, largest, prefixes_of, rows_of, table
+from hypersum.analysis.rows import Rows, largest, prefixes_of, rows_of, table
 from hypersum.analysis.selection import Count, Lengths
 from hypersum.matrix.add import sum_tiles
 from hypersum.matrix.cells import Cells, add
@@ -107,25 +107,6 @@ class Tabulate(Reduction[Rows], frozen=True):
     def apply(self, layers: Sequence[Cells]) -> Rows:
         bits = self.prefixes.bits(layers[0].section.address_size)
         return table([prefixes_of(np.concatenate([layer.keys for layer in layers]), bits)], bits, layers)
-
-
-class Spans(Struct, frozen=True, array_like=True):
-    addresses: Words
-    first: Words
-    last: Words
-
-
-class Locate(Reduction[Spans], frozen=True):
-    """Every row, with the first and the last layer that has it."""
-
-    def apply(self, layers: Sequence[Cells]) -> Spans:
-        rows = [prefixes_of(layer.keys, 8 * layer.section.address_size) for layer in layers]
-        found = distinct(rows)
-        first, last = np.full(len(found), len(layers), np.uint64), np.zeros(len(found), np.uint64)
-        for number, present in enumerate(rows):
-            at = find(present, found)[1]
-            first[at], last[at] = np.minimum(first[at], number), number
-        return Spans(found, first, last)
 
 
 class Histogram(Struct, frozen=True, array_like=True):

@@ -9,6 +9,7 @@ import threading
 import time
 from collections import OrderedDict
 from collections.abc import Sequence
+from contextlib import nullcontext
 from hashlib import sha256
 from itertools import chain, product
 from typing import Annotated, Any, Generic, TypeVar
@@ -22,7 +23,6 @@ from hypersum.analysis.hunt.signals import Survey
 from hypersum.analysis.reductions import (
     Bin,
     Compare,
-    Locate,
     Piece,
     Reduction,
     Summarize,
@@ -50,7 +50,9 @@ Span = tuple[bytes, bytes]
 SCAN_CELLS = 4_000_000  # Two tiles: 64 MB of IPv4, or 160 MB of IPv6.
 MAX_SLICES = 1024  # Each may add a block to SCAN_CELLS.
 MAX_LAYERS = 1 + HARD.additions  # Of one tile, whose additions don't count towards MAX_SLICES.
-MAX_TOGETHER = 4
+MAX_TOGETHER = 32
+FEW_TOGETHER = 4
+TOGETHER_ANSWER_BYTES = 1 << 20  # With more, the scans that are left get no answer.
 REMEMBER_BYTES = 16 << 20
 REMEMBER_CPU_S = 0.01
 _ENTRY_BYTES = 250
@@ -70,7 +72,7 @@ class Scan(Struct, frozen=True, tag=True):
     section: Section
     spans: Annotated[tuple[Span, ...], Meta(min_length=1, max_length=MAX_SLICES)]
     layers: Annotated[tuple[tuple[Ref, ...], ...], Meta(min_length=1, max_length=MAX_SLICES)]
-    reduction: Take | Summarize | Tally | Tabulate | Locate | Bin | Compare | Survey
+    reduction: Take | Summarize | Tally | Tabulate | Bin | Compare | Survey
     filter: Filter = Filter()
     rollup: Rollup = Rollup()
     min_packets: Count = 1
@@ -158,8 +160,7 @@ def _respond(asked: Request, slicer: Slicer) -> bytes:
     if isinstance(asked, Check):
         return pack(_check(asked.tile, slicer))
     if isinstance(asked, Together):
-        with _computing:  # Readers send it to the node that holds its tiles, so there is no wait to overlap.
-            return pack([_respond(scan, slicer) for scan in asked.scans])
+        return pack(_in_turn(asked.scans, slicer))
     if len(asked.spans) * sum(map(len, asked.layers)) > MAX_SLICES * MAX_LAYERS:
         raise HypersumError(f"a scan may read {MAX_SLICES} slices at most: select fewer periods")
     bounds = [
@@ -170,6 +171,16 @@ def _respond(asked: Request, slicer: Slicer) -> bytes:
     if bounds != sorted(bounds):
         raise HypersumError("a scan's spans must be in order, and inside its section")
     return pack(evaluate(asked, slicer))
+
+
+def _in_turn(scans: Sequence[Scan], slicer: Slicer) -> list[bytes]:
+    # Readers send them to the node that holds their tiles, so there is no wait to overlap.
+    # But many would keep other readers' narrow scans waiting.
+    with _computing if len(scans) <= FEW_TOGETHER else nullcontext():
+        answers = list[bytes]()
+        while len(answers) < len(scans) and sum(map(len, answers)) <= TOGETHER_ANSWER_BYTES:
+            answers.append(_respond(scans[len(answers)], slicer))
+        return answers
 
 
 def evaluate(scan: Scan, slicer: Slicer) -> Answer[Any]:

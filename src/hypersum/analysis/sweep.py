@@ -8,6 +8,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import lru_cache
 from itertools import accumulate, chain, count, pairwise
 from operator import attrgetter, itemgetter
 from random import Random
@@ -91,10 +92,10 @@ def sweep_together(source: Source, node: str, jobs: Sequence[Job]) -> list[list[
     def is_local(scan: Scan) -> bool:
         return all(node in map(node_of, ref.holders) or not ref.holders for ref in chain(*scan.layers))
 
-    plans = (_plan(job.layers, job.model) for job in jobs)
+    plans = (plan_scans(job.layers, job.model) for job in jobs)
     scans = {n: plan[0] for n, plan in enumerate(plans) if len(plan) == 1 and is_local(plan[0])}
     done = {}
-    replies = _send_together(source, node, tuple(scans.values())) if scans else []
+    replies = send_together(source, node, tuple(scans.values())) if scans else []
     for (n, scan), reply in zip(scans.items(), replies, strict=False):
         if not (answer := unpack(reply, jobs[n].reduction)).cuts:
             done[n] = _results(scan, iter([answer]))
@@ -140,6 +141,9 @@ def spans_of(section: Section, by: Filter) -> list[Span]:
         columns = columns.coarse(MAX_RANGES)
         ranges = [(ranges[0][0] + first, ranges[0][0] + last) for first, last in columns.ranges(width)]
     return [(section.prefix + first, after(section.prefix + last)) for first, last in ranges]
+
+
+_recent_spans = lru_cache(maxsize=2)(spans_of)  # Each hour of a day is planned with the same list.
 
 
 def _overlapping(page: Outline, lo: bytes, hi: bytes) -> Sequence[TileEntry]:
@@ -232,11 +236,11 @@ def _cuts(pages: Sequence[Outline], lo: bytes, hi: bytes, most_cells: int) -> li
     return [*cuts, hi]
 
 
-def _plan(layers: Layers, model: Scan) -> list[Scan]:
+def plan_scans(layers: Layers, model: Scan) -> list[Scan]:
     section = model.section
     layers = [[page for page in layer if section in page.cells] for layer in layers]
     pages = [page for layer in layers for page in layer]
-    spans = spans_of(section, model.filter)
+    spans = _recent_spans(section, model.filter)
     if not spans or not pages:
         return []
     end_name = "dst" if section.by_destination else "src"
@@ -262,7 +266,10 @@ def _plan(layers: Layers, model: Scan) -> list[Scan]:
 
 
 def _ask(source: Source, layers: Layers, model: Scan) -> Iterator[Answer[Any]]:
-    scans = _plan(layers, model)
+    return send_scans(source, plan_scans(layers, model), model)
+
+
+def send_scans(source: Source, scans: list[Scan], model: Scan) -> Iterator[Answer[Any]]:
     node_of = nodes_of(source)
     sites = choose_sites(scans, node_of)
     size = max(model.reduction.answer_bytes, TILE_BYTES if model.rollup != Rollup() else 1)
@@ -284,8 +291,8 @@ def _send(source: Source, near: Ref, scan: Scan) -> Answer[Any]:
     return unpack(source.scan(near, pack(scan)), reduction)
 
 
-def _send_together(source: Source, node: str, scans: tuple[Scan, ...]) -> list[bytes]:
-    """Return the replies, or none if the scans must go one by one."""
+def send_together(source: Source, node: str, scans: tuple[Scan, ...]) -> list[bytes]:
+    """Return the first replies, or all. The other scans must go one by one."""
     near = tried_first(next(chain(*scans[0].layers)), node, nodes_of(source))
     try:
         return msgspec.msgpack.decode(source.scan(near, pack(Together(scans))), type=list[bytes])

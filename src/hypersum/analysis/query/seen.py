@@ -4,25 +4,26 @@ Each day's own matrix says who was there, so only an entry's first and last days
 """
 
 import heapq
-import threading
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain, product, starmap
-from typing import Literal
+from itertools import product
+from typing import Any, Literal
 
 import numpy as np
 from msgspec import Struct
-from numpy.typing import ArrayLike, NDArray
+from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Addresses, Ends, Words, comparable, packed
 from hypersum.analysis.notation import V4, V6, range_text
-from hypersum.analysis.reductions import Locate, Take
+from hypersum.analysis.reductions import Piece, Reduction, Take, Tally
 from hypersum.analysis.rows import Indexes, column_of, join, row_of, rows_of, run_starts
 from hypersum.analysis.selection import hour_text
 from hypersum.analysis.spill import summed
-from hypersum.analysis.threads import each
+from hypersum.analysis.sweep import Job
+from hypersum.analysis.unordered import sweep_unordered
 from hypersum.analysis.view import View, pages_of
 from hypersum.matrix.cells import Cells, count_keys
-from hypersum.matrix.keys import Section, addressed_sections
+from hypersum.matrix.keys import addressed_sections
 from hypersum.periods import HOURS
 
 End = Literal["src", "dst"]
@@ -64,17 +65,14 @@ class _Search:
         self._layers = [(layer, self._bounds[0][layer]) for layer in _disjoint_layers(*self._bounds)]
         self._packets, self._peers = np.zeros((2, len(order)), np.uint64)
         self._first, self._last = np.full(len(order), _NEVER, np.int16), np.full(len(order), -1, np.int16)
-        self._lock = threading.Lock()
 
     def read_days(self) -> None:
         """Count packets and peers, and leave the number of a day in place of each time."""
         everyone, days = Addresses.covering([(self._firsts, self._lasts)]), self._view.split("day").values()
-        jobs = [
-            (number, *self._narrowed(day, end, everyone))
-            for number, day in enumerate(days)
-            for end in self._ends
-        ]
-        for cells in summed(*starmap(self._by_entry, jobs)):
+        wanted = [(number, day, end) for number, day in enumerate(days) for end in self._ends]
+        jobs = [self._job(day, end, everyone, Take()) for _, day, end in wanted]
+        pieces = sweep_unordered(self._view.source, jobs)
+        for cells in summed(own for n, piece in pieces for own in self._by_entry(wanted[n][0], piece)):
             rows = rows_of(cells)
             at = rows.addresses[:, -1]
             self._packets[at] += rows.packets
@@ -83,22 +81,21 @@ class _Search:
     def read_hours(self) -> None:
         first_day, last_day = self._first.copy(), self._last.copy()
         self._first[:], self._last[:] = _NEVER, -1
-        times = np.array(self._view.selection.hours)
-
-        def locate(job: tuple[tuple[int, View], End]) -> None:
-            (number, day), end = job
-            if not (due := (first_day == number) | (last_day == number)).any():
-                return
-            view, section = self._narrowed(
-                day, end, Addresses.covering([(self._firsts[due], self._lasts[due])])
-            )
-            for spans in view.reduce(section, Locate(), list(day.split("hour").values())):
-                for found, at in self._holders(spans.addresses):
-                    self._note(
-                        at, *(number * len(HOURS) + times[end[found]] for end in (spans.first, spans.last))
-                    )
-
-        each(locate, list(product(enumerate(self._view.split("day").values()), self._ends)))
+        days = list(self._view.split("day").values())
+        due = [(first_day == number) | (last_day == number) for number in range(len(days))]
+        hours = {
+            number: list(day.split("hour").values()) for number, day in enumerate(days) if due[number].any()
+        }
+        pages_of([hour for own in hours.values() for hour in own])
+        jobs, times = list[Job](), list[int]()
+        for number, own in hours.items():
+            entries = Addresses.covering([(self._firsts[due[number]], self._lasts[due[number]])])
+            for end, hour in product(self._ends, own):
+                jobs.append(self._job(hour, end, entries, Tally()))
+                times.append(number * len(HOURS) + hour.selection.hours[0])
+        for n, rows in sweep_unordered(self._view.source, jobs):
+            for _, at in self._holders(rows.addresses):
+                self._note(at, times[n])
 
     def sightings(self, unseen: bool) -> Iterator[list[Sighting]]:
         names: list[str | None] = [
@@ -121,28 +118,26 @@ class _Search:
                 for n, a, b, packets, peers in zip(range(0, len(firsts), size), *columns, strict=True)
             ]
 
-    def _by_entry(self, day_number: int, view: View, section: Section) -> Iterator[Cells]:
+    def _by_entry(self, day_number: int, piece: Piece) -> Iterator[Cells]:
         """Yield every cell with its entry's number as the row."""
-        for cells in chain.from_iterable(piece.cells() for piece in view.reduce(section, Take())):
+        for cells in piece.cells():
             for found, at in self._holders(row_of(cells.keys)):
-                self._note(at, day_number, day_number)
+                self._note(at, day_number)
                 peers, counts = column_of(cells.keys[found]), cells.counts[found]
-                if section.by_destination and "src" in self._ends:
+                if cells.section.by_destination and "src" in self._ends:
                     inside = self._holds(at, comparable(peers))
-                    with self._lock:  # A packet within an entry is counted at its source too.
-                        np.subtract.at(self._packets, at[inside], counts[inside])
+                    # A packet within an entry is counted at its source too.
+                    np.subtract.at(self._packets, at[inside], counts[inside])
                 rows = np.zeros_like(peers)
                 rows[:, -1] = at
                 yield count_keys(addressed_sections(False)[self._is_ipv6], join(rows, peers), counts)
 
-    def _note(self, at: Indexes, first: ArrayLike, last: ArrayLike) -> None:
-        with self._lock:
-            np.minimum.at(self._first, at, np.asarray(first, np.int16))
-            np.maximum.at(self._last, at, np.asarray(last, np.int16))
+    def _note(self, at: Indexes, time: int) -> None:
+        self._first[at], self._last[at] = np.minimum(self._first[at], time), np.maximum(self._last[at], time)
 
-    def _narrowed(self, view: View, end: End, wanted: Addresses) -> tuple[View, Section]:
-        narrowed = view.where(filter=view.selection.filter.within(**{end: wanted}))
-        return narrowed, addressed_sections(end == "dst")[self._is_ipv6]
+    def _job(self, period: View, end: End, wanted: Addresses, reduction: Reduction[Any]) -> Job:
+        chosen = replace(period.selection, filter=period.selection.filter.within(**{end: wanted}))
+        return Job([period.pages()], addressed_sections(end == "dst")[self._is_ipv6], chosen, reduction)
 
     def _holders(self, addresses: Words) -> Iterator[tuple[Indexes, Indexes]]:
         """For each layer: which of these addresses it holds, and in which entries."""
