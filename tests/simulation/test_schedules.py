@@ -80,7 +80,7 @@ def test_a_seed_replays_exactly_whatever_ran_before_it(tier, seed):
         ("nodes", "false-parity", "P1 .* don't give what was sent"),
         ("sets", "shared-start-counted-again", "P2"),
         ("sets", "answer-before-journal", "(P[13] |deletion |P5 .* is published without)"),
-        ("sets", "restore-takes-the-old-catalog", "(P[13] |deletion |P5 .* is published without)"),
+        ("sets", "restore-takes-the-old-catalog", "(P[13]|deletion) "),
         ("nodes", "false-progress", "P5"),
         ("losses", "give-up-unchecked", "P1 .* was given up"),
         ("losses", "salvage-drops-receipts", "(P1|invariant) "),
