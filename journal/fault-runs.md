@@ -380,6 +380,8 @@ After da86b75, `etcd/member.py` got a fix for members that join together, which 
 | 94ef633 | `mixed`, seed 6 | 23 | 1,519, 717, 80 | 9.1 s, 34.0 s | Passed. The failure depends on timing, so its direct test is the better evidence |
 | 5baf634 | `lagging`, seed 2 | | | | **Failed** in the same way, and was cut off after seven minutes |
 | cf0a208 | `lagging`, seed 2 | 8 | 432, 390, 29 | 10.0 s, 11.5 s | Passed |
+| e0fd334 | `lagging`, seeds 2 and 3 | 16 | | 6.6 s, 7.6 s | Passed |
+| e0fd334 | `catalog`, seed 2; `emptied`, seed 1 | 10 | | 4.9 s, 6.6 s | Passed |
 
 No run gave a wrong cell.
 
