@@ -2,8 +2,7 @@
 
 from types import SimpleNamespace
 
-from hypersum.control.loads import LAPSE_STEPS, Loads
-from hypersum.control.round_order import is_saturated
+from hypersum.control.loads import LAPSE_STEPS, Loads, Saturation
 
 
 def report(shards, *, busy=True):
@@ -24,4 +23,8 @@ def test_a_node_owes_its_shards_until_it_reports_them_or_they_lapse():
 
 
 def test_a_cluster_is_saturated_only_if_senders_queue_at_most_nodes():
-    assert is_saturated([3, 1, 0, 9]) and not is_saturated([90, 0, 0, 9]) and not is_saturated([])
+    saturation, lasted = Saturation(), []
+    for now_s, waiting in enumerate([[], [90, 0, 0, 9], *[[3, 1, 0, 9]] * 3, *[[0] * 4] * 3, [1] * 4]):
+        saturation.note(waiting, now_s)
+        lasted.append(sum(saturation.has_lasted(least_s, now_s) for least_s in (0, 2)))
+    assert lasted == [0, 0, 1, 1, 2, 2, 2, 0, 1]

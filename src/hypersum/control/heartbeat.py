@@ -35,6 +35,7 @@ SETTLE_S = 5.0
 BATCHES_A_SECOND, COMMITS_A_SECOND = 60, 5
 MAX_PAUSE_S = 0.5  # A sender soon asks another node too.
 BACKLOG_STRETCH = 3  # Of the waits for busy nodes. To try others instead would only make all busier.
+LONGER_THAN_A_CLOSE_S = 10.0  # Nodes that have been saturated for so long are in a backlog, however few.
 
 
 class Teams:
@@ -103,6 +104,8 @@ class Heartbeats:
         view, layout, halted = state.view(), state.layout, state.halted
         backlog = self._term.leases.backlog
         self._term.leases.save()
+        reports = (state.reports.get(member.id) for member in layout.ring)
+        self._term.saturation.note([report.waiting for report in reports if report], monotonic())
         self._term.commits.pause_s = backlog / COMMITS_A_SECOND
         await self._term.commits.flush()
         self._term.follower.offer_view(view)
@@ -147,6 +150,8 @@ class Heartbeats:
             echoes, missed = {}, relays
         for node, echo in echoes.items():
             self._term.handle(events.Echoed(node, echo) if echo else events.Late(node))
+        if self._term.saturation.has_lasted(LONGER_THAN_A_CLOSE_S, monotonic()):
+            stretch = BACKLOG_STRETCH
         for node in missed:
             if node not in echoes:
                 self._term.handle(events.Missed(node, DOWN_S * stretch))

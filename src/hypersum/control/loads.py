@@ -1,12 +1,15 @@
 """How much work each node has been given and hasn't yet done. Time goes in steps, and work in shards."""
 
 from collections import defaultdict, deque
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
+from math import inf
 
 from hypersum.protocol.api import NodeReport
 
 LAPSE_STEPS = 50  # A shard that is this late has probably gone elsewhere.
+SATURATED_SHARE = 0.7  # Of the nodes.
+SATURATED_FOR_S = 2.0  # After it was last seen.
 
 
 @dataclass
@@ -57,3 +60,20 @@ class Loads:
             coming = sum(work.get(node, 0) for due, work in self._coming.items() if due >= step)
             queue.overdue = max(0, queue.total - coming)
         return queue.overdue
+
+
+class Saturation:
+    """Whether senders queue at most nodes, so that no core has time to spare."""
+
+    def __init__(self) -> None:
+        self._began_s = self._seen_s = -inf
+
+    def note(self, waiting: Collection[int], now_s: float) -> None:
+        """Given how many senders wait at each node."""
+        if sum(map(bool, waiting)) > SATURATED_SHARE * len(waiting):
+            if now_s > self._seen_s + SATURATED_FOR_S:
+                self._began_s = now_s
+            self._seen_s = now_s
+
+    def has_lasted(self, least_s: float, now_s: float) -> bool:
+        return now_s <= self._seen_s + SATURATED_FOR_S and self._seen_s >= self._began_s + least_s

@@ -13,9 +13,6 @@ MAX_ROUNDS = 4
 # A backlog is added in steps, each a round of its own, so that a failure or a new coordinator loses only one.
 STEP_TILES = 8  # For each core, a step has as many packets as these have cells: about 4 s of its work.
 STEP_RECEIPTS = 1500  # Or about 20,000 leaves, which bounds the coordinator's planning.
-# While senders queue at this share of the nodes, every core that a round takes makes them wait longer. Rounds
-# all through a backlog cost twice as much as one after it, so they rest, and the answers come sooner.
-SATURATED_SHARE, SATURATED_FOR_S, MAX_REST_S = 0.7, 2.0, 120.0
 
 
 class Need(NamedTuple):
@@ -24,11 +21,6 @@ class Need(NamedTuple):
     asked: bool  # By an operator or by the taps' sign-offs, and not merely by the time.
     packets: int  # That its newest snapshot lacks.
     day: str
-
-
-def is_saturated(waiting: Collection[int]) -> bool:
-    """Given how many senders wait at each node."""
-    return sum(map(bool, waiting)) > SATURATED_SHARE * len(waiting)
 
 
 def choose(ready: Iterable[Need], running: Collection[Need]) -> list[str]:

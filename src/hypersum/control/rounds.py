@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.control import events
 from hypersum.control.compactor import Compactor
-from hypersum.control.round_order import MAX_REST_S, SATURATED_FOR_S, Need, choose, is_saturated, step_of
+from hypersum.control.round_order import Need, choose, step_of
 from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.state import shape_of
 from hypersum.control.term import Term
@@ -51,6 +51,9 @@ KEEP_AFTER_S = 2.0
 SIGNING_S = 3.0
 CLOSING_S = 60.0  # No tile is merged for this long after a sign-off.
 AWAITED_STEPS = 4  # In one round, when someone waits, since each writes much of the day again.
+# While the nodes are saturated, background rounds rest for up to so long. Rounds all through a backlog cost
+# twice as much as one after it, so the answers then come sooner (journal/backlog.md).
+MAX_REST_S = 120.0
 RETRY_S = 1.0
 QUICK_TILES = 3  # With more tiles' worth of cells for each core to read, appends get quick rounds.
 SETTLE_S = 10.0  # Once a day has had no receipt for this long, its bare pages get their summaries.
@@ -117,7 +120,6 @@ class Rounds:
         self._asked: set[str] = set()
         self._due_s: dict[str, float] = {}  # When each day's next background round may start.
         self._signed_s: dict[str, float] = {}  # Of each day's latest sign-off, while that counts.
-        self._saturated_s = -inf  # When senders last queued at most nodes.
         self._turn = asyncio.Lock()
         self._contents: dict[str, tuple[Part, Contents]] = {}
 
@@ -219,12 +221,9 @@ class Rounds:
 
     def _rests(self, behind: int) -> bool:
         """Whether a day that lacks so many packets is in a backlog that needs every core."""
-        state, ring = self._state, self._state.layout.ring
-        if 2 * behind < state.settings.tile_cells * sum(member.cores for member in ring):
-            return False
-        if is_saturated([report.waiting for member in ring if (report := state.reports.get(member.id))]):
-            self._saturated_s = monotonic()
-        return monotonic() < self._saturated_s + SATURATED_FOR_S
+        cores = sum(member.cores for member in self._state.layout.ring)
+        is_large = 2 * behind >= self._state.settings.tile_cells * cores  # A day of live taps isn't.
+        return is_large and self._term.saturation.has_lasted(0, monotonic())
 
     async def _attempt(self, name: str) -> None:
         running = self._running[name]

@@ -8,6 +8,7 @@ from time import monotonic
 
 from hypersum.control.events import Event, Log, Recheck, Stage
 from hypersum.control.leases import Leases
+from hypersum.control.loads import Saturation
 from hypersum.control.state import SETTINGS, State
 from hypersum.control.tables import GROUPS, MEMBERS, TAPS, TOKENS
 from hypersum.node.storage import Storage
@@ -30,6 +31,7 @@ class Term:
             entries, self.witness, settings, wall_s=time.time(), steady_s=monotonic(), absent=absent
         )
         self.leases = Leases(commits, entries)
+        self.saturation = Saturation()
         self._running: set[str] = set()  # Ids of this coordinator's own rounds and writes.
         self._nodes, self._groups = set(self.state.down), set[str]()  # To be checked again.
 
