@@ -2,7 +2,7 @@
 
     python -m experiments.band_balance [PACKETS [MACHINES [JOBS]]]
 
-The real planner, scheduler and tasks add a day, and then the files of three closes. Files and tiles shrink
+The real planner, scheduler and tasks add a day in four rounds, and then three closes. Files and tiles shrink
 with the day, so that each machine has about as many tasks as in a full one.
 journal/band-weights.md has the result.
 """
@@ -25,7 +25,7 @@ from hypersum.plan import bands, cuts, edges, tiling
 from hypersum.plan.bands import Shape
 from hypersum.work import adding
 
-CLOSES, LAST_FILES = 3, 40
+STEPS, CLOSES, LAST_FILES = 4, 3, 40
 PACKETS_EACH = 60_000_000
 
 
@@ -65,9 +65,12 @@ def main(packets: int, machines: int, jobs: int) -> None:
         with ExitStack() as stack:
             receipts = by_cells(stack, counted) if way == "cells" else counted
             cluster = MemoryCluster(site, machines, shape)
-            for close in range(CLOSES + 1):
+            for step in range(1, STEPS + 1):
+                calls = cluster.add(receipts[: len(files) * step // STEPS], merge=True)
+            rows.append([way, "the day's last", *figures(calls)])
+            for close in range(1, CLOSES + 1):
                 calls = cluster.add(receipts[: len(files) + close * LAST_FILES])
-                rows.append([way, f"close {close}" if close else "the day", *figures(calls)])
+                rows.append([way, f"close {close}", *figures(calls)])
     print_table(["weighed in", "round", "bands", "most CPU / mean", "most bytes / mean", "tiles away"], rows)
 
 
