@@ -108,8 +108,7 @@ class Tiling:
     def _must_be_cut(self, tile: TileEntry) -> bool:
         """Whether it lies across the band's edge, or gains too much for one addition or one task."""
         band = self._band
-        usual = min(2 * self._gain // self._cores, band.shape.tile_cells)
-        most = min(HARD.share * tile_weight(tile), max(usual, (1 + SLACK) * band.task_weight))
+        most = min(HARD.share * tile_weight(tile), (1 + SLACK) * band.task_weight)
         return tile.lo < band.lo or band.hi < tile.hi or self._new(tile) > most
 
     def _layers_kept(self) -> list[int]:
