@@ -17,7 +17,7 @@ from hypersum.client.binding import Binding
 from hypersum.client.delegation import Delegation
 from hypersum.client.link import MAX_SILENCE_S, Link
 from hypersum.client.progress import Progress, Run, Shard
-from hypersum.client.stragglers import Stragglers
+from hypersum.client.stragglers import Kind, Stragglers
 from hypersum.client.zones import Zones
 from hypersum.errors import Busy, Corrupt, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.plan.receipt import Ack, Parent
@@ -27,7 +27,8 @@ from hypersum.protocol.uploads import AwaitReady, CountPiece, EndUpload, OpenUpl
 
 COUNTS_AHEAD = 4  # Calls that wait for a carry.
 OVERTAKE_EVERY = 16  # Shards. In a crowded cluster many nodes look slow, and more would make it worse.
-OPEN_RUNS = 8  # How far sending may run ahead of counting.
+PROTECT_PUTS = 2.0  # A node's parity takes about as long as this many shards.
+OPEN_RUNS = 12  # How far sending may run ahead of counting, and of parity.
 RUNS_AT_ONCE = 4  # In one call for places. A tap's usual file then needs no coordinator until its end.
 IDLE_RENEW_S = 1.5  # While no node is at work on an upload, only this shows that it is under way.
 WARY_S, WARY_RENEW_S, WARY_GROWTH = 6.0, 0.4, 1.3  # After a failure, to learn soon of any others.
@@ -138,6 +139,10 @@ class Spreading:
         self.link.sending.add(self) if puts else self.link.sending.discard(self)
         self._sending = [put for put in self._sending if put in puts]
         waiting = [put for put in puts if put not in self._sending and put.node not in self._doubted]
+        if (
+            runs and runs[-1] is not self.progress.runs[-1]
+        ):  # The oldest parity will make room for more pieces.
+            waiting = [put for put in waiting if not put.deferred or put.offset < runs[len(runs) // 2].offset]
         alone = self.link.sending <= {self}  # In a backlog, parity that waited would leave its nodes idle.
         waiting.sort(key=lambda put: put.rank[not alone :])
         del waiting[max(0, self._streams() - len(self._sending)) :]
@@ -231,10 +236,10 @@ class Spreading:
     def _mistrust(self, target: Target) -> int:
         return self._failures[target.node]
 
-    def _kind_if_ready(self, job: Put | Ask) -> type | None:
+    def _kind_if_ready(self, job: Put | Ask) -> Kind | None:
         """Return which jobs its time compares with, unless it is waiting for another."""
         if isinstance(job, Put) or isinstance(job.call, Protect):
-            return Put
+            return Put, 1 if isinstance(job, Put) else PROTECT_PUTS
         if isinstance(job.call, AwaitReady | EndUpload):
             return None
         before = self.progress.piece(job.call.index - 1)
@@ -242,7 +247,7 @@ class Spreading:
         waits = (job.call.index and not (before and before.passed_to == job.node)) or (
             after and not after.kept
         )
-        return None if waits else CountPiece
+        return None if waits else (CountPiece, 1)
 
     def _overtake(self, job: Put | Ask, now_s: float) -> None:
         """Give a slow node's job to a spare, if there is one."""

@@ -9,27 +9,31 @@ J = TypeVar("J", bound=Hashable)
 
 FACTOR = 2.5
 SAMPLES = 8
+Kind = tuple[type, float]  # The jobs that it compares with, and how many of those it is worth.
 
 
 class Stragglers(Generic[J]):
     def __init__(self) -> None:
-        self._watched: dict[J, tuple[type, float]] = {}  # Each one's kind, and when it began.
+        self._watched: dict[J, tuple[Kind, float]] = {}  # With when each began.
         self._took_s: dict[type, deque[float]] = defaultdict(lambda: deque(maxlen=SAMPLES))
 
-    def watch(self, kinds: Mapping[J, type], now_s: float) -> None:
+    def watch(self, kinds: Mapping[J, Kind], now_s: float) -> None:
         """These are the jobs that now wait for nothing but their node."""
         self._watched = {job: self._watched.get(job, (kind, now_s)) for job, kind in kinds.items()}
 
     def late(self, now_s: float, slack_s: float) -> list[J]:
-        limits_s = {
-            kind: slack_s + FACTOR * sorted(t)[len(t) // 2] for kind, t in self._took_s.items() if len(t) > 1
-        }
-        return [job for job, (kind, at_s) in self._watched.items() if now_s - at_s > limits_s.get(kind, inf)]
+        usual_s = {like: sorted(took)[len(took) // 2] for like, took in self._took_s.items() if len(took) > 1}
+        return [
+            job
+            for job, ((like, worth), at_s) in self._watched.items()
+            if now_s - at_s > slack_s + FACTOR * worth * usual_s.get(like, inf)
+        ]
 
     def end(self, job: J, now_s: float) -> None:
         """One that is overtaken counts too, so that the limit rises when everything slows down."""
         if watched := self.drop(job):
-            self._took_s[watched[0]].append(now_s - watched[1])
+            (like, worth), at_s = watched
+            self._took_s[like].append((now_s - at_s) / worth)
 
-    def drop(self, job: J) -> tuple[type, float] | None:
+    def drop(self, job: J) -> tuple[Kind, float] | None:
         return self._watched.pop(job, None)
