@@ -9,7 +9,7 @@ from functools import lru_cache
 import msgspec
 import xxhash
 
-from hypersum.plan.records import decode_manifest
+from hypersum.plan.records import decode_manifest, unpack
 from hypersum.protocol.api import FindManifest
 from tests.faults.history import Failed
 from tests.faults.wire import as_failure
@@ -30,7 +30,7 @@ def _snapshot(client, found):
     blobs = {found.ref.blob, *(run.part.ref.blob for run in manifest.lists)}
     for period in manifest.periods.values():
         blobs.add(period.page.ref.blob)
-        for _, _, base, _, additions, _ in msgspec.msgpack.decode(client.part(period.page))["tiles"]:
+        for _, _, base, _, additions, _ in unpack(client.part(period.page), dict)["tiles"]:
             blobs.update(ref[0] for ref in (base, *additions))
     return set(map(_whole, blobs))
 
