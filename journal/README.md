@@ -7,7 +7,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | --- | --- |
 | [addition](addition.md) | Sorted cells are added by a tree of two-way merges in C, which is 3.3 to 4.6 times as fast as NumPy |
 | [additions](additions.md) | A round stores its new cells beside the tiles, so a late file of 2,000 packets writes 88 kB and not 119 MB |
-| [address-lists](address-lists.md) | A list's columns are decided from its first rows, and a line with two meanings is refused. Masks are no longer misread, and a million entries take a tenth of the time |
+| [address-lists](address-lists.md) | A list's columns are decided from its first rows, and a line with two meanings is refused. Masks are no longer misread, and a million entries take a tenth of the time and memory |
 | [associative-array](associative-array.md) | Python's arrays are lazy, and stream in key order, so algebra works on a day that doesn't fit in memory |
 | [band-weights](band-weights.md) | An IPv6 cell weighs four when a round is shared out. The busiest team went from about twice the mean CPU to 1.4 times |
 | [baseline](baseline.md) | Commit `fd20fd8`, the first that published a checked day, is what later figures are compared with |
@@ -25,7 +25,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [console](console.md) | The console uses bearer tokens and pins each page to a version, so revocation needs no code of its own and a page never mixes versions |
 | [control-majority](control-majority.md) | A majority of control nodes restarts the catalog after 15 s, so an outage that used to wait for an operator ends in 17 to 19 s |
 | [control-plane](control-plane.md) | The coordinator works in short turns and sends only changes, so at 2,000 simulated nodes it no longer stalls for long enough to be replaced |
-| [drill](drill.md) | `drill`, `packets` and windows run as jobs beside the pieces, and pass large results through scratch on the nodes. The reader adds up `--tap` |
+| [drill](drill.md) | `drill`, `packets` and windows run as jobs beside the pieces, and pass large results through scratch on the nodes. Nodes plan and lead them, and add up `--tap`. No node takes over another's pieces |
 | [earlier-figures](earlier-figures.md) | The benchmarks of releases up to 0.4.0, with the runs that failed |
 | [etcd-gate](etcd-gate.md) | A supervisor doubts etcd's disk at every start, since plain etcd lost a write in 4 of 5 trials with an old disk. [control-majority](control-majority.md) has replaced its rule for starting |
 | [etcd-growth](etcd-growth.md) | etcd's files level off by themselves over a year's receipts, so they get no routine defragmenting |

@@ -9,6 +9,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import asdict, astuple, replace
 
+from hypersum.analysis import scan, unordered
 from hypersum.analysis.addresses import ends_of, packed
 from hypersum.analysis.kept.packets import write_packets
 from hypersum.analysis.lists import entries
@@ -111,7 +112,11 @@ def test_five_distributions(source):
 
 
 @pytest.mark.parametrize("ends", [("src", "dst"), ("src",), ("dst",)])
-def test_seen(source, ends):
+def test_seen(source, ends, monkeypatch):
+    if ends == ("dst",):  # Answers that overfill a reply, scans that must be cut, and a plan in parts.
+        monkeypatch.setattr(scan, "TOGETHER_ANSWER_BYTES", 0)
+        monkeypatch.setattr(scan, "SCAN_CELLS", 30)
+        monkeypatch.setattr(unordered, "PLANNED_RANGES", 20)
     places = [*oracle.PLACES, "10.0.0.5-10.0.1.7", "10.0.1.0-10.1.0.7", "172.16.1.0/30", SCANNER]
     for options in {"days": "..".join(DAYS)}, {"days": DAYS[1], "hour": "1-10", "exclude": ["10.0.0.0/24"]}:
         batches = seen(
