@@ -6,9 +6,11 @@ import io
 import pytest
 
 from hypersum.analysis.hunt.signals import MIN_PEERS
+from hypersum.build import build
 from tests.analysis.stores import publish
 from tests.client.commands import wait_for as eventually
 from tests.console.browsing import click, clipboard, console, enter, link, sign_in, texts, wait_for
+from tests.kept import conftest as kept
 
 MONDAY, TUESDAY = "2020-02-03", "2020-02-04"
 SERVER, OTHER = "198.51.100.7", "203.0.113.5"
@@ -228,3 +230,16 @@ def test_an_address_leads_to_its_ports_and_bytes(browser, running):
     enter(browser, "port", "99999")
     wait_for(browser, ".drill-by .mistake", "0 to 65535")
     assert link(browser).items() >= {"src": "10.0.0.3", "fields": "hour,tap"}.items()
+
+
+def test_a_tap_narrows_every_panel(browser, tmp_path):
+    build([kept.write(tmp_path / "in")], tmp_path / "store", jobs=1)
+    west = [p for (tap, _), own in kept.FILES.items() if tap == "west" for p in own if p.hour < kept.NEXT_DAY]
+    with console(tmp_path / "store") as running:
+        sign_in(browser, running, f"day={kept.DAY}")
+        enter(browser, "tap", "north")
+        wait_for(browser, ".filters .mistake", "the taps are east, west")
+        enter(browser, "tap", "west")
+        wait_for(browser, "main", f"{len(west):,}")
+        sign_in(browser, running, f"view=drill&day={kept.DAY}&tap=west&fields=tap")
+        assert [(row[0], row[-1]) for row in rows(browser, ".drill")] == [("west", f"{len(west):,}")]

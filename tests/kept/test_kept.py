@@ -233,6 +233,9 @@ def test_every_reader_takes_a_tap(store, tmp_path, monkeypatch):
     assert [each["why"] for each in found] == [each["why"] for each in alone]
     assert [(r["tap"], r["packets"]) for r in read(store, f"taps {DAY} --tap west")] == [("west", len(own))]
     assert read(store, f"manifest {DAY} --tap west")["packets"] == len(own)
+    checked, whole = (read(store, f"verify {DAY} --deep {option}") for option in ("--tap west", ""))
+    assert (checked["ok"], checked["packets"]) == (True, len(own))
+    assert 0 < checked["recounted"] == checked["receipts"] < whole["receipts"]
     exported = run(store, f"export {DAY} --tap west --format csv --out {tmp_path}/west.csv")
     assert exported.exit_code == 0
     assert sum(int(row.split(",")[2]) for row in (tmp_path / "west.csv").read_text().split()[1:]) == len(own)

@@ -84,7 +84,7 @@ def manifest(view: "View", as_json: Json = False) -> None:
             note(f"{overlap.tap}: {overlap_text(overlap.file, overlap.other)}")
 
 
-@selects(without=("hour", "tap", *CELL_OPTIONS))
+@selects(without=("hour", *CELL_OPTIONS))
 def verify(
     view: "View",
     deep: Annotated[bool, typer.Option("--deep", help="Also count each kept capture again.")] = False,

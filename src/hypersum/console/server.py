@@ -18,6 +18,7 @@ from typing import Generic, TypeVar
 
 import msgspec
 from aiohttp import web
+from msgspec import structs
 
 from hypersum.analysis.labels import Labels
 from hypersum.analysis.store import open_source
@@ -25,7 +26,7 @@ from hypersum.analysis.view import View
 from hypersum.console.access import OWN_REFUSED, Access
 from hypersum.console.filling import FollowedCluster, days, filling
 from hypersum.console.panels import PANELS, changes, labelled
-from hypersum.console.query import FieldError, Query, selection_of
+from hypersum.console.query import FieldError, Query, read, selection_of
 from hypersum.errors import Denied, HypersumError, NotFound
 from hypersum.periods import parse_day
 from hypersum.plan.manifest import Manifest
@@ -37,6 +38,7 @@ STATIC = Path(__file__).with_name("static")
 KEPT_ANSWERS = 512
 KEPT_ANSWER_BYTES = 2**19  # So at most 256 MiB in all.
 MAX_QUERY_BYTES = 2**20  # About 60,000 pasted addresses. A browser's link holds twice that.
+KEPT_TAP_SUMS = 4  # Each is scratch on the nodes, which all of a page's panels read.
 KEPT_SNAPSHOTS = 16  # With their pages, a few megabytes each.
 KEPT_LOOKS = 16
 LOOK_AGE_S = 1
@@ -82,6 +84,7 @@ class Console:
         self._looks: Recent[bytes] = Recent(KEPT_LOOKS)
         self._answers: Recent[bytes] = Recent(KEPT_ANSWERS, lambda answer: len(answer) <= KEPT_ANSWER_BYTES)
         self._snapshots: Recent[View] = Recent(KEPT_SNAPSHOTS)
+        self._of_taps: Recent[View] = Recent(KEPT_TAP_SUMS)
 
     def answer(self, token: str, name: str, query: Query) -> bytes:
         source, published = self.access.admit(token)
@@ -131,7 +134,14 @@ class Console:
                 raise NotFound(f"{day}: this page's snapshot has been replaced: reload the page")
             return newest
 
-        return replace(self._snapshots.get((day, wanted), first_seen), source=source, selection=selection)
+        view = replace(self._snapshots.get((day, wanted), first_seen), source=source, selection=selection)
+
+        def of_taps(text: str) -> View:
+            taps = tuple(sorted(set(text.replace(",", " ").split())))
+            summed = self._of_taps.get((id(source), wanted, taps), lambda: view.of_taps(taps))
+            return replace(summed, selection=structs.replace(selection, taps=taps))
+
+        return read(query, "tap", of_taps) or view
 
 
 def make_app(console: Console) -> web.Application:

@@ -35,11 +35,12 @@ class Report(Struct):
 
 
 def verify(view: View, day: str, *, deep: bool = False) -> Report:
-    source, manifest = view.source, view.manifests[day]
+    """With taps, the tiles are the sum of their leaves, and the receipts and captures are theirs."""
+    source, manifest, taps = view.source, view.manifests[day], view.selection.taps
     report = Report(day, manifest.version, sum(sum(tap.packets) for tap in manifest.taps.values()))
     try:
         listed = Receipts(source, manifest)
-        receipts = listed.included
+        receipts = [receipt for receipt in listed.included if not taps or receipt.tap in taps]
         pages = {n: records.unpack(source.part(period.page), Page) for n, period in manifest.periods.items()}
         report.receipts, report.tiles = len(receipts), sum(len(page.tiles) for page in pages.values())
         report.problems += _check_tiles(source, manifest, pages)
@@ -48,7 +49,7 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
         if snapshot.tap_hours(receipts) != manifest.taps:
             report.problems.append(f"{day}: the manifest's packets by tap differ from the receipts'")
         if deep:
-            _recount_all(source, listed, report)
+            _recount_all(getattr(source, "all_taps", source), listed, receipts, report)
     except _FAULTS as error:
         report.problems.append(str(error))
     if report.problems:
@@ -100,7 +101,7 @@ def _check_tiles(source: Source, manifest: Manifest, pages: dict[int, Page]) -> 
     return problems
 
 
-def _recount_all(source: Source, listed: Receipts, report: Report) -> None:
+def _recount_all(source: Source, listed: Receipts, receipts: list[Receipt], report: Report) -> None:
     def attempt(receipt: Receipt) -> None:
         try:
             listed.use(receipt, partial(_recount, source))
@@ -111,7 +112,6 @@ def _recount_all(source: Source, listed: Receipts, report: Report) -> None:
         except _FAULTS as error:
             failed.append(f"{receipt.tap}/{receipt.name}: {error}")
 
-    receipts = listed.included
     expired: list[Receipt] = []
     failed: list[str] = []
     each(

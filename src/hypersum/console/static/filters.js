@@ -3,6 +3,8 @@
 import { h } from "./dom.js";
 import { FILTERS, filtersOf, go, href } from "./link.js";
 
+const PLACEHOLDERS = { hour: "0-23", tap: "all" };
+
 export const field = (name, value, error, attributes = {}) =>
   h("input", { name, value, spellcheck: "false", "aria-invalid": error?.field === name && "true", ...attributes });
 
@@ -23,7 +25,7 @@ export function filterForm(state, error) {
   };
   return h("form", { class: "filters", onsubmit: apply },
     Object.entries(FILTERS).map(([name, label]) => h("label", {}, label,
-      field(name, state[name], error, { placeholder: name === "hour" ? "0-23" : "addresses, prefixes" }),
+      field(name, state[name], error, { placeholder: PLACEHOLDERS[name] ?? "addresses, prefixes" }),
       error?.field === name && mistake(error))),
     h("button", { class: "primary" }, "Apply"),
     h("a", { class: "button", href: href({ view, day, version, address, against, against_version }) }, "Clear"));

@@ -1,6 +1,6 @@
 // All of a view's state is in the URL's fragment, so every view can be shared. The token never is.
 
-export const FILTERS = { hour: "Hours", src: "Sources", dst: "Destinations", either: "Either end", exclude: "Exclude" };
+export const FILTERS = { hour: "Hours", src: "Sources", dst: "Destinations", either: "Either end", exclude: "Exclude", tap: "Taps" };
 
 export const current = () => ({ view: "hunt", ...Object.fromEntries(new URLSearchParams(location.hash.slice(1))) });
 
