@@ -138,21 +138,24 @@ async def _extend(
             at, step, own = written.popleft()
             results[at] = await _write(site, step, [assemble(own)], known)
 
-    async def summarize() -> dict[int, Sum | Sums]:
-        """Only one tile is held at a time."""
-        found, quick = dict[int, Sum | Sums](), dict[int, tuple[TileEntry, Sequence[StoredBlock]]]()
-        for at, (tile, run) in grown.items():
+    totals, quick = dict[int, Sum | Sums](), dict[int, tuple[TileEntry, Sequence[StoredBlock]]]()
+    unread = iter(grown.items())
+
+    async def read() -> None:
+        for at, (tile, run) in unread:
             if steps[at].quick:
                 quick[at] = await _with_known_sums(site, tile), blocks[run.start : run.stop]
             else:
-                found[at] = await _summary(site, tile, blocks[run.start : run.stop], known)
+                totals[at] = await _summary(site, tile, blocks[run.start : run.stop], known)
+
+    async def summarize() -> None:
+        await all_of([read(), read()])  # Two tiles are held at a time: one computes while the other is read.
         if quick:
-            found |= await site.compute(lambda: {at: _grown_sums(*pair) for at, pair in quick.items()})
-        return found
+            totals.update(await site.compute(lambda: {at: _grown_sums(*pair) for at, pair in quick.items()}))
 
     save = _save_together(site, steps[0], blocks, [run for _, run in grown.values() if run])
     work: list[Any] = [save, summarize(), write(), write()]  # One computes while the other stores.
-    refs, totals, *_ = await all_of(work)
+    refs, *_ = await all_of(work)
     for at, (tile, run) in grown.items():
         tile = replace(tile, additions=(*tile.additions, refs[run]) if run else tile.additions)
         if isinstance(total := totals[at], Sum):

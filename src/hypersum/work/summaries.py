@@ -56,7 +56,8 @@ class Summaries:
         if old and known == tile and old.cells:
             return self._keep(tile, None, await site.compute(partial(_grown, old.cells, new, tile)))
         layers = [*await fetch(), *filter(None, [new])]
-        if new and self._make_room(16 * tile_weight(tile), tile):
+        # After quick rounds, a close has far more to read than could be held, and mustn't wait for that.
+        if new and tile.sums is None and self._make_room(16 * tile_weight(tile), tile):
             return self._keep(tile, None, await site.compute(partial(_decoded, layers, tile)))
         return Sum(await site.compute(partial(summarize_sum, layers, tile.lo, tile.hi)))
 
