@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from hypersum.control.round_order import STEP_RECEIPTS, STEP_TILES, step_of
+from hypersum.control.rounds import AWAITED_STEPS
 from hypersum.periods import WHOLE_DAY
 from hypersum.protocol import api
 from tests.ops.days import connect
@@ -31,7 +32,7 @@ def test_how_many_receipts_a_round_takes(packets, step):
 def test_each_step_is_a_snapshot_that_calls_no_tap_complete_too_soon(start_cluster, monkeypatch):
     monkeypatch.setattr("os.sched_getaffinity", lambda _: {0})  # So that the node is given one core.
     files = [file_of(stream, start_s=0, packets=200) for stream in range(9)]
-    with connect(start_cluster(1, tile_cells=400 // STEP_TILES)) as client:
+    with connect(start_cluster(1, tile_cells=400 // (AWAITED_STEPS * STEP_TILES))) as client:
         client.upload("west", "0", files[0].data)
         client.publish(DAY)
         for number, file in enumerate(files[1:], 1):

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.control import events
 from hypersum.control.compactor import Compactor
-from hypersum.control.round_order import Need, choose, step_of
+from hypersum.control.round_order import STEP_TILES, Need, choose, step_of
 from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.state import shape_of
 from hypersum.control.term import Term
@@ -51,8 +51,8 @@ KEEP_AFTER_S = 2.0
 SIGNING_S = 3.0
 CLOSING_S = 60.0  # No tile is merged for this long after a sign-off.
 AWAITED_STEPS = 4  # In one round, when someone waits, since each writes much of the day again.
-# While the nodes are saturated, background rounds rest for up to so long. Rounds all through a backlog cost
-# twice as much as one after it, so the answers then come sooner (journal/backlog.md).
+# While the nodes are saturated, background rounds rest until a step is waiting, for up to so long. A few
+# large rounds cost less than many small ones (journal/backlog.md).
 MAX_REST_S = 120.0
 RETRY_S = 1.0
 QUICK_TILES = 3  # With more tiles' worth of cells for each core to read, appends get quick rounds.
@@ -221,9 +221,11 @@ class Rounds:
 
     def _rests(self, behind: int) -> bool:
         """Whether a day that lacks so many packets is in a backlog that needs every core."""
-        cores = sum(member.cores for member in self._state.layout.ring)
-        is_large = 2 * behind >= self._state.settings.tile_cells * cores  # A day of live taps isn't.
-        return is_large and self._term.saturation.has_lasted(0, monotonic())
+        tiles = (
+            behind / self._state.settings.tile_cells / max(1, sum(m.cores for m in self._state.layout.ring))
+        )
+        # A day of live taps lacks less. With more than a step waiting, a close would pay for the rest.
+        return 1 / 2 <= tiles < STEP_TILES and self._term.saturation.has_lasted(0, monotonic())
 
     async def _attempt(self, name: str) -> None:
         running = self._running[name]
