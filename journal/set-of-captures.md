@@ -70,7 +70,7 @@ The migration and the compaction of appends have modules of their own, which are
 | Restoring, with the journal and the proof | 279 | 429 | 401 |
 | All | 925 | 955 | 909 |
 
-So it is smaller by only 2%, and the method matters. By `wc -l` of the files that hold nothing else, it is still larger: 1,346 against 1,212. That count leaves out the parts of 0.4.0's `admin.py` and `intake.py` that did these jobs.
+So it is smaller by only 2%, and the method matters. By `wc -l` of the files that hold nothing else, it is still larger: 1,352 against 1,212. That count leaves out the parts of 0.4.0's `admin.py` and `intake.py` that did these jobs.
 What the rule saved went into the journal and live appends. About 25 of the last 46 lines were code for format 1, and moved to the migration's modules. The rest were deleted:
 
 - A catalog that went back and answered nobody is no longer merged, since the journal has all that it holds. Its compacted appends had been a special case.
