@@ -23,9 +23,11 @@ class Nodes:
         targets = tuple(Target(f"slot-{node}", node, node, zone) for node, zone in ZONES.items())
         return Placement(1, targets[:3], targets[3:], 2)
 
-    def place(self, after_s=3):
+    def place(self, after_s=3, appends=True):
         self.now_s += after_s
         placement = self.lasting.place("tap", lambda member: member.id not in self.away, self.anew)
+        if appends:
+            self.lasting.on_append("tap")
         return "".join(target.node for target in placement.targets)
 
 
@@ -35,10 +37,11 @@ def nodes(monkeypatch):
     return nodes
 
 
-def test_it_stays_for_as_long_as_it_sends_and_no_longer(nodes):
+def test_it_stays_for_as_long_as_it_appends_and_no_longer(nodes):
     nodes.reports["c"].busy = 0.5
     assert ({nodes.place() for _ in range(100)}, nodes.placed) == ({"abc"}, 1)
-    nodes.place(after_s=lasting.LAPSE_S + 1)
+    for _ in range(2):
+        nodes.place(after_s=0.6 * lasting.LAPSE_S, appends=False)
     assert nodes.placed == 2
 
 

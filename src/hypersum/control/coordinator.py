@@ -252,6 +252,8 @@ class Coordinator:
         if (verdict := await self.index.offer(call.offer, check, self.term.now_s())).ack:
             self.term.leases.end(segment.upload)
             self._admin.heard(segment.tap, segment)
+            if segment.parent:
+                self.slots.lasting.on_append(segment.tap)
             self.rounds.wake.set()
             await self.journal.secure()
         return Admitted(verdict, self.term.witness)

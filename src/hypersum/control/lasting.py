@@ -26,7 +26,7 @@ BUSY, UNEVEN = 0.6, 0.15  # A copy leaves a machine that is this busy, for one t
 class Lasting:
     def __init__(self, state: State) -> None:
         self._state, self._moved_s = state, -inf
-        self._taps: dict[str, tuple[float, Placement]] = {}  # The one that was used longest ago comes first.
+        self._taps: dict[str, tuple[float, Placement]] = {}  # In the order in which they lapse.
         self._given = defaultdict[str, tuple[float, float]](lambda: (0.0, 0.0))  # By node: work, and when.
 
     def forget(self) -> None:
@@ -56,13 +56,18 @@ class Lasting:
         members, now_s = self._state.members, monotonic()
         while self._taps and self._taps[oldest := next(iter(self._taps))][0] < now_s - LAPSE_S:
             del self._taps[oldest]
-        _, known = self._taps.pop(tap, (0, None))
+        since_s, known = self._taps.get(tap, (now_s, None))
         if not known or not all(is_usable(members[target.node]) for target in known.targets):
             self.note(known := anew())
         elif now_s > self._moved_s + MOVE_EVERY_S:
             known = self._evened(known, is_usable)
-        self._taps[tap] = now_s, known
+        self._taps[tap] = since_s, known
         return known
+
+    def on_append(self, tap: str) -> None:
+        """Only appends prolong the stay. Whole files are kept as they are, so they should move on."""
+        if tap in self._taps:
+            self._taps[tap] = monotonic(), self._taps.pop(tap)[1]
 
     def _evened(self, known: Placement, is_usable: Callable[[Member], bool]) -> Placement:
         members = self._state.members

@@ -47,7 +47,7 @@ class Slots:
         self._term, self._state = term, term.state
         self._loads, self._step = Loads(), 0
         self._slowness, self._timed_s = dict[str, float](), -inf
-        self._lasting = Lasting(term.state)
+        self.lasting = Lasting(term.state)
         self._missed, self._absent_zones = (0, 0, 0, 0, 0), frozenset[str]()
         self._layout: Layout | None = None
         self._turns: deque[dict[str, Member]] = deque()
@@ -73,7 +73,7 @@ class Slots:
         return Lease(upload, placements, frozenset(down), absent_zones=self._absent_zones)
 
     def _place_small(self, tap: str, step: int) -> Placement:
-        return self._lasting.place(
+        return self.lasting.place(
             tap,
             lambda member: self._is_usable(member) and member.id not in self._state.quiet,
             lambda: next(self._place(1, step, (), self._lasting_load)),
@@ -81,11 +81,11 @@ class Slots:
 
     def _place_compaction(self, pieces: int, step: int, avoid: Collection[str]) -> Iterator[Placement]:
         for placement in self._place(pieces, step, avoid, self._lasting_load):
-            self._lasting.note(placement)
+            self.lasting.note(placement)
             yield placement
 
     def _lasting_load(self, member: Member) -> float:
-        return self._lasting.load(member) + (member.id in self._state.quiet)
+        return self.lasting.load(member) + (member.id in self._state.quiet)
 
     def reserve(self, avoid: Collection[str]) -> str:
         """Return the address of a node that can act as a file's sender."""
@@ -102,7 +102,7 @@ class Slots:
             groups = random.sample(list(layout.groups), len(layout.groups))  # Neighbours share their nodes.
             self._layout, self._turns = layout, deque(map(layout.slots, groups))
             self._targets, self._standings = {}, {}
-            self._lasting.forget()
+            self.lasting.forget()
         missed = len(state.down), len(state.quiet), len(state.full), len(state.reports), step
         if self._missed != missed:
             self._standings.clear()
