@@ -126,7 +126,11 @@ async def run():
     compacting = patch.multiple(
         compaction, RUN_APPENDS=random.choice([2, 3, 128]), IDLE_S=random.choice([3, 30])
     )
-    with compacting, patch("hypersum.control.rounds.QUICK_TILES", 0), tempfile.TemporaryDirectory() as folder:
+    with (
+        compacting,
+        patch("hypersum.control.running.QUICK_TILES", 0),
+        tempfile.TemporaryDirectory() as folder,
+    ):
         zones, piece_bytes = random.choice(["abca", "abcabc"]), draw_piece_bytes(files)
         cluster = Followed(followed, folder, files + followed, zones, settings, piece_bytes=piece_bytes)
         try:

@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.control.rounds import Rounds
+from hypersum.control.running import Runner
 from hypersum.control.state import State
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.node.captures import Captures
@@ -26,7 +26,7 @@ async def started(**settings):
 
 
 def failing_rounds():
-    return patch.object(Rounds, "_lead", side_effect=Unavailable("no lead answers"))
+    return patch.object(Runner, "_lead", side_effect=Unavailable("no lead answers"))
 
 
 async def lose(cluster, part):
@@ -130,7 +130,7 @@ def test_a_day_that_can_be_added_up_again_is_not_given_up(lost):
         with failing_rounds():
             await lose(cluster, lost)
             await cluster.ask(api.Rebuild(DAY) if lost == CAPTURES else api.Publish(DAY))
-            with patch.object(Rounds, "_base", side_effect=Unavailable("no copy answers")):
+            with patch.object(Runner, "_base", side_effect=Unavailable("no copy answers")):
                 await asyncio.sleep(5)
                 for _ in range(10):
                     await asyncio.sleep(1)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from hypersum.control import recovery
 from hypersum.control.heartbeat import Heartbeats
-from hypersum.control.rounds import Rounds
+from hypersum.control.running import Runner
 from hypersum.errors import Busy, HypersumError, Unavailable
 from hypersum.node.ingest import Ingest
 from hypersum.node.transport import Peers
@@ -357,7 +357,7 @@ def test_a_restore_does_not_adopt_a_manifest_that_never_committed(seed):
             await asyncio.sleep(5)
             missed = dict((disk := cluster.disks[cluster.members[0]]).blobs)
             assert sum(".manifest" in blob for blob in cluster.judge.copies.data) > 1
-            with patch.object(Rounds, "_lead", side_effect=Unavailable("no lead answers")):
+            with patch.object(Runner, "_lead", side_effect=Unavailable("no lead answers")):
                 await asyncio.sleep(30)  # The other holders delete that round's blobs.
                 await cluster.lose_the_catalog({})
                 disk.blobs |= missed

@@ -65,7 +65,7 @@ class Janitor:
         self._journal, self._rounds, self._holdings = journal, rounds, (holdings := Holdings())
         self._reader = CatalogReader(self._term.storage, index, holdings, rounds.is_running)
         self.redundancy = Redundancy(term, index, holdings, self._reader)
-        rounds.is_lost = self.redundancy.is_lost
+        rounds.runner.is_lost = self.redundancy.is_lost
         self._auditor = Auditor(term, journal, holdings, self._reader, self.redundancy)
         self._balancer = Balancer(term, holdings, self.redundancy)
         self.drain = Draining(term, heartbeats, self.redundancy).drain

@@ -6,7 +6,7 @@ all of it count, or none, by swapping one pointer.
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import chain, count, pairwise
 
@@ -43,9 +43,11 @@ class Contents:
     def is_bare(self) -> bool:
         return any(page.is_bare for page in self.pages.values())
 
-    def refs(self) -> list[Ref]:
+    def refs(self, periods: Collection[int] | None = None) -> list[Ref]:
+        """Given `periods`, it leaves out the tiles of the others."""
+        pages = self.pages.values() if periods is None else [self.pages[period] for period in periods]
         parts = [*self.parts.values(), *(run.part for run in self.lists)]
-        tiles = (tile for page in self.pages.values() for tile in page.tiles)
+        tiles = (tile for page in pages for tile in page.tiles)
         return [part.ref for part in parts] + [ref for tile in tiles for ref in tile.refs]
 
 

@@ -1,0 +1,276 @@
+"""One round on the coordinator, from its receipts to the commit, and what it does when inputs are lost."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+from msgspec.structs import replace
+
+from hypersum.control import events
+from hypersum.control.compactor import Compactor
+from hypersum.control.round_order import Need, step_of
+from hypersum.control.speeds import STALLING, slower_than
+from hypersum.control.state import shape_of
+from hypersum.control.term import Term
+from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.node.own_sums import OwnSums
+from hypersum.node.transport import first_answer
+from hypersum.periods import WHOLE_DAY
+from hypersum.plan import records
+from hypersum.plan.bands import Band, Worker
+from hypersum.plan.compaction import Compaction
+from hypersum.plan.day import Day
+from hypersum.plan.manifest import Part
+from hypersum.plan.receipt import Piece, Receipt, Ref
+from hypersum.plan.schedule import InputLost
+from hypersum.plan.snapshot import BandResult
+from hypersum.protocol.messages import Lead
+from hypersum.protocol.placement import COPIES
+from hypersum.store.blobs import owner_of
+from hypersum.store.index import DayIndex
+from hypersum.work.gathering import Gathered, gather
+from hypersum.work.pieces import Pieces
+from hypersum.work.round import Contents, Round, read_contents
+
+log = logging.getLogger(__name__)
+
+AWAITED_STEPS = 4  # In one round, when someone waits, since each writes much of the day again.
+QUICK_TILES = 3  # With more tiles' worth of cells for each core to read, appends get quick rounds.
+TRIES_AT_ONCE = 4  # After a leaf is lost or a lead fails. Each keeps what the ones before it finished.
+LEAD_TRIES = 4
+LOST_HOLDERS = 4  # With leaves lost on more nodes than this, all are made again.
+CACHED_DAYS = 4
+
+
+@dataclass
+class Failure:
+    """What the next round of a day must work around."""
+
+    reason: str = ""
+    alarm: bool = False  # A count didn't add up. The same round would fail again, so an operator must ask.
+    missing: bool = False  # A capture that it needs can't be read.
+    afresh: bool = False  # A tile is lost, so start from the leaves.
+    damaged: bool = False  # An audit found the newest snapshot incomplete, so a round is owed.
+    salvage: frozenset[str] | None = None  # Leave out these captures, if they can't be read.
+    lost_leaves: set[tuple[str, ...]] = field(default_factory=set)  # By holder.
+    retry_s: float = 0
+
+
+@dataclass
+class Running:
+    task: asyncio.Task[None]
+    day: Day  # As it was at the start.
+    need: Need
+    awaited: bool
+    salvage: bool
+    started_s: float
+    is_closing: bool  # A tap has lately signed the day off.
+    compactions: list[Compaction] = field(default_factory=list)
+    is_quick: bool = False  # It can't be published, and has little to lose.
+    is_step: bool = False  # It stops short of the day's receipts.
+
+
+def _may_merge(running: Running, new: Gathered, tile_cells: int) -> bool:
+    """Not in a close, which a sign-off announces, nor for a small late file."""
+    if running.is_closing or (running.day.awaited and running.is_step):
+        return False
+    if running.day.publication:
+        return not running.awaited and sum(leaf.cells for leaf in new.leaves) >= tile_cells
+    return not running.awaited and not running.day.signed_off
+
+
+def _is_quick(running: Running, base: Contents, new: Gathered, most_cells: int) -> bool:
+    """Reading every tile for its summary would make open files' packets wait longer as the day grows."""
+    waited_for = running.awaited or running.day.awaited or running.day.publication or running.salvage
+    if waited_for or running.is_step or not any(receipt.segment.parent for receipt in new.receipts):
+        return False
+    periods = {WHOLE_DAY, *(leaf.epoch_hour % 24 for leaf in new.leaves)} & base.pages.keys()
+    return sum(tile.cells for period in periods for tile in base.pages[period].tiles) > most_cells
+
+
+class Runner:
+    def __init__(
+        self, term: Term, index: DayIndex, pieces: Pieces, failures: defaultdict[str, Failure]
+    ) -> None:
+        self._term, self._state, self._index, self._pieces = term, term.state, index, pieces
+        self._failures = failures
+        self.compactor = Compactor(term, index)
+        self.is_lost: Callable[[str, Receipt], bool] = lambda *_: False  # Of a day, by the audits.
+        self._turn = asyncio.Lock()
+        self._contents: dict[str, tuple[Part, Contents]] = {}
+
+    def is_bare(self, day: str) -> bool:
+        """Whether its last round left a summary out."""
+        return day in self._contents and self._contents[day][1].is_bare
+
+    def forget(self, day: str) -> None:
+        self._contents.pop(day, None)
+
+    async def run(self, running: Running, new_id: Callable[[], str]) -> None:
+        """Return once the day points at a new snapshot."""
+        state, index, name = self._state, self._index, running.day.day
+        round_, new, contents = await self._add(running, new_id)
+        ledger = await index.ledger(name)
+        sent_since = {receipt.tap for receipt in ledger.receipts[contents.cutoff :]}
+        day = index.day(name)
+        # Once a day is published, every later snapshot is a new version.
+        satisfies = 0 < day.requested <= contents.cutoff and not contents.left_out
+        publishes = (running.awaited or day.publication or satisfies) and not contents.is_bare
+        taps = {*state.listed_taps, *day.signed_off}
+        at_cutoff = replace(running.day, signed_off=()) if running.is_step else running.day
+        unsigned = day.unsigned(sorted(taps), at_cutoff=at_cutoff, sent_since=sent_since)
+        changed = contents.pages.keys() - contents.parts.keys()
+        pointer, contents = await round_.write(
+            contents,
+            version=day.last_version + 1 if publishes else 0,
+            unsigned_taps=[tap for tap in unsigned if tap in state.listed_taps],
+            signed_off=sorted(taps.difference(unsigned)),
+            now_s=self._term.now_s(),
+        )
+        await index.ledger(name)
+        if state.halted:
+            raise Unavailable(state.halted)
+        # Then this snapshot is the only place of something.
+        if index.day(name).archived or running.compactions or index.archives(name, pointer, round_.listed):
+            refs = (
+                ref for ref in (pointer.manifest.ref, *contents.refs(changed)) if len(ref.holders) < COPIES
+            )
+            state.require_all_copies(
+                ref for ref in refs if owner_of(ref.blob) in (round_.id, *round_.resumes)
+            )
+        self.compactor.take(name, running.compactions)
+        index.point(name, pointer, round_.listed, running.compactions)
+        self._contents.pop(name, None)
+        self._contents[name] = pointer.manifest, contents
+        if len(self._contents) > CACHED_DAYS:
+            del self._contents[min(self._contents, key=lambda other: index.day(other).packets)]
+        if WHOLE_DAY in contents.pages and len(starts := contents.pages[WHOLE_DAY].bands) > 1:
+            self._term.handle(events.BandsCut(name, starts))
+        tasks = [sum(level.tasks for level in band.levels) for band in round_.bands]
+        fields = {"day": name, "version": pointer.version, "cutoff": pointer.cutoff, "bands": len(tasks)}
+        fields |= {"tasks": sum(tasks), "attempts": sum(band.attempts for band in round_.bands)}
+        log.info(
+            "snapshot",
+            extra={"fields": fields | {"leaves": len(new.leaves), "seconds": round_.note("ended")}},
+        )
+
+    async def _add(self, running: Running, new_id: Callable[[], str]) -> tuple[Round, Gathered, Contents]:
+        """Add the day's new receipts to its newest snapshot."""
+        state, day, failure = self._state, running.day, self._failures.get(running.day.day) or Failure()
+        started_s = asyncio.get_running_loop().time()
+        started_s -= max(0, self._term.now_s() - day.requested_s) if running.awaited else 0
+        ledger, rebuild = await self._index.ledger(day.day), day.rebuild > day.last_version
+        # Trying each way in turn covers both a tile that is gone and nodes that come back.
+        afresh, failure.afresh = rebuild or failure.afresh, False
+        try:
+            base = Contents() if afresh else await self._base(day)
+        except (Unavailable, NotFound, Corrupt):
+            self._failures[day.day].afresh = True
+            raise
+        shape, cores = shape_of(state.settings), sum(member.cores for member in state.layout.ring)
+        # What stands in for a missing capture may come much later.
+        if not (afresh or running.salvage or base.left_out or failure.missing):
+            cutoff = base.cutoff + step_of(
+                ledger.receipts[base.cutoff : day.receipts],
+                cores * (AWAITED_STEPS if day.awaited else 1),
+                shape.tile_cells,
+            )
+            if cutoff < day.receipts:
+                day, running.is_step, running.awaited = replace(day, receipts=cutoff), True, False
+        lost, recounted = failure.lost_leaves, dict[tuple[str, int, int], Piece]()
+
+        def distrusts(leaf: Ref) -> bool:
+            # In a close, a piece is sooner counted again than its quiet node is given up on.
+            missed = state.quiet if running.awaited else ()
+            holders = map(state.layout.member, leaf.holders)
+            absent = all(not m or m.id in state.down or m.id in missed for m in holders)
+            return rebuild or absent or leaf.holders in lost or len(lost) > LOST_HOLDERS
+
+        sums = OwnSums(self._term.follower, day.day, shape)
+        round_: Round | None = None
+        while True:
+            round_ = Round(self._term.storage, day=day.day, round_id=new_id(), shape=shape, after=round_)
+            round_.started_s = started_s
+            new = await gather(
+                self._pieces,
+                day,
+                ledger,
+                start=base.cutoff,
+                owed=[number - 1 for number in base.left_out],
+                prefix=round_.prefix,
+                distrusts=distrusts,
+                is_lost=partial(self.is_lost, day.day),
+                may_leave_out=failure.salvage if running.salvage else None,
+                recounted=recounted,
+            )
+            round_.note("counted")
+            if len(fewer := await sums.fewer(new.leaves, round_.id)) < len(new.leaves):
+                new = Gathered(new.receipts, fewer, new.left_out)
+                round_.note("summed")
+            earlier, homes = ledger.receipts[: base.cutoff], state.layout.homes
+            merge = _may_merge(running, new, shape.tile_cells)
+            running.is_quick = _is_quick(running, base, new, QUICK_TILES * shape.tile_cells * cores)
+            if not (running.awaited or day.awaited or running.salvage or base.left_out):
+                running.compactions = self.compactor.ready(day.day, ledger, base.cutoff)
+            try:
+                added = round_.add(
+                    base,
+                    earlier,
+                    new,
+                    self._workers(),
+                    self._lead,
+                    homes=homes,
+                    merge=merge,
+                    quick=running.is_quick,
+                    compactions=running.compactions,
+                )
+                return round_, new, await added
+            except Unavailable as error:
+                if isinstance(error, InputLost):
+                    if not any(leaf.ref.blob == error.ref.blob for leaf in new.leaves):
+                        self._failures[day.day].afresh = not afresh
+                        raise
+                    lost.add(holders := error.ref.holders)
+                    self._failures[day.day].lost_leaves = lost
+                    recounted = {
+                        key: piece
+                        for key, piece in recounted.items()
+                        if all(leaf.ref.holders != holders for leaf in piece.leaves)
+                    }
+                if len(round_.resumes) + 1 == TRIES_AT_ONCE:
+                    raise
+                log.warning("a round of %s goes on after a failure: %s", day.day, error)
+
+    def _workers(self) -> list[Worker]:
+        state = self._state
+        if not (up := {member.id for member in state.layout.ring} - state.down):
+            raise Unavailable("no node is up to do the work")
+        able = up - slower_than(STALLING, state.reports) or up
+        return [Worker(member.id, member.cores * (member.id in able)) for member in state.layout.ring]
+
+    async def _base(self, day: Day) -> Contents:
+        if not day.newest:
+            return Contents()
+        root, contents = self._contents.get(day.day, (None, None))
+        if contents is not None and root == day.newest.manifest:
+            return contents
+        return await read_contents(self._term.storage, day.newest.manifest)
+
+    async def _lead(self, band: Band) -> BandResult:
+        state = self._state
+        # One band to a turn of the loop: encoding a full day's all at once would hold up the commits
+        # for so long that another coordinator would take over.
+        async with self._turn:
+            await asyncio.sleep(0)
+        leads = (
+            state.members[worker.id].endpoint
+            for worker in sorted(band.team[:LEAD_TRIES], key=lambda worker: worker.id in state.quiet)
+            if worker.id not in state.down
+        )
+        # A lead that is alive gives slow tasks second attempts itself, so only its silence replaces it.
+        call = Lead(records.pack(band))
+        attempts = (partial(self._term.follower.peers.call, endpoint, call) for endpoint in leads)
+        return records.unpack(await first_answer(attempts, patience_s=None), BandResult)
