@@ -8,6 +8,7 @@ before any stored record names them.
 """
 
 import asyncio
+import gc
 import multiprocessing
 import os
 import signal
@@ -175,6 +176,7 @@ def _start_process(root: Path, lifeline: Connection, parents_end: Connection) ->
         lifeline.poll(None)
         os._exit(1)
 
+    gc.freeze()  # A collection would walk, and so copy, every page that is shared with the parent.
     parents_end.close()
     threading.Thread(target=end_with_parent, daemon=True).start()
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the parent too, which reports it once.
