@@ -3,7 +3,8 @@
     pieces -> keys in order -> blocks of whole windows -> a tile for each block -> larger windows
 
 A piece's node keeps its keys, which tells the reader where every window starts. One job adds a block's
-smallest windows into each larger size in turn. A window that is larger than a block is a sum of their tiles.
+smallest windows into each larger size in turn. Larger windows are added in the same way from the blocks'
+tiles, with a job for each range of keys. So a cell crosses the network once, however many sizes there are.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -23,19 +24,20 @@ from hypersum.analysis.kept.jobs import (
     packed,
     read_all,
     read_slices,
+    require_room,
     unpacked,
 )
 from hypersum.analysis.query.distributions import NAMES, Distribution, fitted
 from hypersum.analysis.query.stats import Stats
 from hypersum.analysis.reductions import Histogram
-from hypersum.analysis.rows import column_of, join, joined, row_of, rows_of, run_starts
+from hypersum.analysis.rows import rows_of, run_starts
 from hypersum.analysis.selection import Count, Rollup
 from hypersum.capture.cursor import Column
 from hypersum.errors import HypersumError
 from hypersum.matrix.add import sum_tiles
-from hypersum.matrix.cells import Cells, Words, add, count_packets, sample_keys
+from hypersum.matrix.cells import Cells, Words, add, concatenate, count_packets, sample_keys, transpose
 from hypersum.matrix.keys import Section, addressed_sections
-from hypersum.matrix.tile import TileWriter
+from hypersum.matrix.tile import encode
 from hypersum.plan import records
 from hypersum.plan.receipt import Ref
 from hypersum.protocol.jobs import JobSite
@@ -43,7 +45,7 @@ from hypersum.protocol.jobs import JobSite
 BLOCK_PACKETS = 1 << 21  # Their IPv6 cells take 80 MB.
 BLOCK_WINDOWS = 1 << 12
 RUN_PACKETS = 1 << 18
-SAMPLE_WORDS = 1 << 16
+SAMPLE_WORDS = 1 << 14
 _SOURCES = addressed_sections(by_destination=False)
 Size = Annotated[int, Meta(ge=1, le=BLOCK_PACKETS)]
 Parts = list[tuple[Run, Count, Count]]  # Runs of keys, each with a half-open range of its packets.
@@ -118,48 +120,63 @@ class Shape(Struct, frozen=True, array_like=True):
 
 
 class Measured(Struct, frozen=True, array_like=True, gc=False):
-    """Of a window, or of one orientation of it."""
-
     stats: tuple[int, ...]  # As `Stats` lists them.
     laws: dict[str, Distribution]
 
-    def __add__(self, other: "Measured") -> "Measured":
-        """Join the two orientations, of which each has zeros where the other has values."""
-        return Measured(tuple(map(max, self.stats, other.stats)), self.laws | other.laws)
+
+class Strip(Struct, frozen=True, array_like=True):
+    """A window's cells in a range of keys. Its first and last rows may go on beyond that."""
+
+    inner: Shape  # Of all its cells, and of the rows between those.
+    ends: list[tuple[bytes, int, int]]  # The address, packets and degree of each.
 
 
 class Measure(Struct, frozen=True, array_like=True):
     degrees: bool
     min_packets: Count
 
-    def of(self, section: Section, chunks: Iterable[Cells]) -> Shape:
-        """The chunks come in key order."""
-        packets, (links, sums, fans) = 0, [Histogram()] * 3
+    def of(self, cells: Cells, *, cut: bool = False) -> Strip:
+        """Unless the cells are `cut` from a larger section, every row is an inner one."""
+        cells = cells[cells.counts >= self.min_packets] if self.min_packets > 1 else cells
+        rows, ends = rows_of(cells), []
+        if cut and len(rows):
+            edges = rows[np.unique([0, len(rows) - 1])]
+            ends = [
+                *zip(map(bytes, edges.addresses), edges.packets.tolist(), edges.degree.tolist(), strict=True)
+            ]
+            rows = rows[1:-1]
+        shape = self.of_rows(cells.section, rows.packets, rows.degree)
+        if not cells.section.by_destination:
+            shape = Shape(int(cells.counts.sum()), (self._binned(cells.counts), *shape.histograms[1:]))
+        return Strip(shape, ends)
 
-        def kept() -> Iterator[Cells]:
-            nonlocal packets, links
-            for cells in chunks:
-                cells = cells[cells.counts >= self.min_packets] if self.min_packets > 1 else cells
-                if not section.by_destination:
-                    packets, links = packets + int(cells.counts.sum()), links + self._binned(cells.counts)
-                yield cells
+    def of_rows(self, section: Section, packets: Words, degrees: Words) -> Shape:
+        own, none = (self._binned(packets), self._binned(degrees)), (Histogram(), Histogram())
+        return Shape(0, (Histogram(), *(none + own if section.by_destination else own + none)))
 
-        for rows in joined(map(rows_of, filter(len, kept()))):
-            sums, fans = sums + self._binned(rows.packets), fans + self._binned(rows.degree)
-        none = Histogram(), Histogram()
-        return Shape(
-            packets, (links, *none, sums, fans) if section.by_destination else (links, sums, fans, *none)
-        )
+    def joined(self, section: Section, strips: Sequence[Strip]) -> Shape:
+        """Put together all of a window's strips of one section."""
+        sums: dict[bytes, tuple[int, int]] = {}
+        for address, packets, degree in (end for strip in strips for end in strip.ends):
+            before = sums.get(address, (0, 0))
+            sums[address] = before[0] + packets, before[1] + degree
+        ends = np.array(list(sums.values()), np.uint64).reshape(-1, 2)
+        return sum((strip.inner for strip in strips), self.of_rows(section, *ends.T))
 
-    def finish(self, shape: Shape, names: Sequence[str] = NAMES) -> Measured:
+    def finish(self, site: JobSite, shape: Shape) -> Measured:
         """A fit takes milliseconds, so it is made here and not by the reader."""
+        site.pause()
         histograms = zip(NAMES, shape.histograms, strict=True) if self.degrees else ()
-        return Measured(
-            astuple(shape.stats), {name: fitted(own) for name, own in histograms if name in names}
-        )
+        return Measured(astuple(shape.stats), {name: fitted(own) for name, own in histograms})
 
     def _binned(self, values: Words) -> Histogram:
         return Histogram.of(values) if self.degrees else Histogram((len(values),), int(values.max(initial=0)))
+
+
+def _added_up(windows: list[Cells], ratios: Iterable[int]) -> Iterator[list[Cells]]:
+    """Yield the windows of each size, each a sum of so many of the size before. The last may be short."""
+    for ratio in ratios:
+        yield (windows := [add(windows[at : at + ratio]) for at in range(0, len(windows), ratio)])
 
 
 class Block(Struct, frozen=True, array_like=True):
@@ -187,31 +204,22 @@ class AddBlock(Job[Block], frozen=True):
         ends_v6 = np.cumsum(is_v6.reshape(-1, step).sum(axis=1))
         families = [(v4, np.arange(step, count + 1, step) - ends_v6), (v6, ends_v6)]
         shapes = [[Shape()] * (count // size) for size in self.sizes]
-        writer, samples = TileWriter(), list[bytes]()
-        for section in tuple(Section)[1:]:
-            keys, ends = families[section.words > 1]
-            if not len(keys):
-                continue
-            keys = join(column_of(keys), row_of(keys)) if section.by_destination else keys.copy()
-            windows = [count_packets(section, own) for own in np.split(keys, ends[:-1])]
-            for found, (before, size) in zip(shapes, pairwise([step, *self.sizes]), strict=True):
-                windows = [
-                    add(windows[at : at + size // before]) for at in range(0, len(windows), size // before)
-                ]
-                for at, cells in enumerate(windows[: len(found)]):
-                    site.pause()
-                    found[at] += self.measure.of(section, [cells])
-            if self.keep:
-                writer.write(total := add(windows))
-                samples += sample_keys([total], SAMPLE_WORDS, offset=int(total.keys[0, -1]) + len(total))
+        ratios = [size // before for before, size in pairwise([step, *self.sizes])]
+        tiled = list[Cells]()
+        for section, (keys, ends) in zip(_SOURCES, families, strict=True):
+            smallest = [count_packets(section, own) for own in np.split(keys, ends[:-1])] if len(keys) else []
+            for side in (smallest, list(map(transpose, smallest))) if smallest else ():
+                windows = side
+                for found, windows in zip(shapes, _added_up(side, ratios), strict=True):
+                    for at, cells in enumerate(windows[: len(found)]):
+                        site.pause()
+                        found[at] += self.measure.of(cells).inner
+                tiled += [add(windows)] if self.keep else []
+        tiled.sort(key=lambda cells: cells.section)
+        samples = sample_keys(tiled, SAMPLE_WORDS, offset=sum(map(len, tiled)))
         times = zip(seconds[::step].tolist(), seconds[step - 1 :: step].tolist(), strict=True)
-
-        def finish(shape: Shape) -> Measured:
-            site.pause()
-            return self.measure.finish(shape)
-
-        measured = [list(map(finish, own)) for own in shapes]
-        return Block(measured, list(times), site.keep(writer.finish()) if self.keep else None, tuple(samples))
+        measured = [[self.measure.finish(site, shape) for shape in own] for own in shapes]
+        return Block(measured, list(times), site.keep(encode(tiled)) if self.keep else None, samples)
 
 
 def _load(data: bytes, start: int, end: int) -> tuple[np.ndarray, ...]:
@@ -228,21 +236,30 @@ def _load(data: bytes, start: int, end: int) -> tuple[np.ndarray, ...]:
     return own if 2 * (end - start) > len(is_v6) else tuple(map(np.copy, own))
 
 
-class AddTiles(Job[Measured], frozen=True):
-    """Measure one orientation of a sum of blocks, reading one range of keys at a time."""
+class AddTiles(Job[list[list[Strip]]], frozen=True):
+    """Measure a range of one section, in the whole windows of each size that some blocks make up."""
 
-    tiles: tuple[Ref, ...]
-    by_destination: bool
-    cuts: tuple[bytes, ...]
+    tiles: list[list[Ref]]  # Of each smallest window's blocks.
+    ratios: Annotated[
+        list[Annotated[int, Meta(ge=1)]], Meta(max_length=32)
+    ]  # Of each size to the one before.
+    lo: Annotated[bytes, Meta(min_length=1)]
+    hi: bytes
     measure: Measure
 
-    def run(self, site: JobSite) -> Measured:
-        def chunks(section: Section) -> Iterator[Cells]:
-            inside = (cut for cut in self.cuts if cut.startswith(section.prefix))
-            for lo, hi in pairwise([section.prefix, *inside, bytes([section + 1])]):
-                for cells in sum_tiles(read_slices(site, self.tiles, lo, hi), lo, hi):
-                    site.pause()
-                    yield cells
-
-        shapes = (self.measure.of(s, chunks(s)) for s in addressed_sections(self.by_destination))
-        return self.measure.finish(sum(shapes, Shape()), NAMES[3:] if self.by_destination else NAMES[:3])
+    def run(self, site: JobSite) -> list[list[Strip]]:
+        slices = iter(read_slices(site, [tile for own in self.tiles for tile in own], self.lo, self.hi))
+        none, smallest, held_bytes = Cells.allocate(Section(self.lo[0]), 0), list[Cells](), 0
+        for own in self.tiles:
+            site.pause()
+            smallest.append(
+                concatenate([*sum_tiles([next(slices) for _ in own], self.lo, self.hi)] or [none])
+            )
+            require_room([held_bytes := held_bytes + smallest[-1].keys.nbytes])
+        found, whole, levels = [], len(smallest), _added_up(smallest, self.ratios)
+        del smallest
+        for ratio, windows in zip(self.ratios, levels, strict=True):
+            site.pause()
+            whole //= ratio
+            found.append([self.measure.of(cells, cut=True) for cells in windows[:whole]])
+        return found

@@ -3,19 +3,30 @@
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from itertools import accumulate, product
+from itertools import accumulate, groupby, pairwise
 from typing import Annotated, ClassVar
 
 from msgspec import Meta, Struct
 
 from hypersum.analysis.kept.jobs import Job, Output, Run
-from hypersum.analysis.kept.shapes import AddBlock, AddTiles, Block, Measure, Measured, Parts, Size
+from hypersum.analysis.kept.shapes import (
+    AddBlock,
+    AddTiles,
+    Block,
+    Measure,
+    Measured,
+    Parts,
+    Shape,
+    Size,
+    Strip,
+)
 from hypersum.analysis.kept.teams import Cores, Team
 from hypersum.errors import HypersumError
+from hypersum.matrix.keys import LAST, Section
 from hypersum.plan import records
 from hypersum.protocol.jobs import JobSite
 
-RANGE_SAMPLES = 128  # A job fetches 8 million words of keys at once, which take about 30 MB.
+RANGE_SAMPLES = 192  # A job adds 3 million words of keys, which take 50 MB with their counts.
 MAX_BLOCKS = 1 << 20
 
 
@@ -73,19 +84,33 @@ class MeasureSpan(Job[list[Run]], frozen=True):
             )
             output.put(records.encode(list(rows)))
 
-        sums = defaultdict[tuple[int, int], list[Block]](list)
-        for size, ((start, _), block) in product(reversed(large), zip(bounds, blocks, strict=True)):
-            if start // size < keys.packets // size:
-                sums[size, start // size].append(block)  # The longest jobs start first.
-        halves = iter(team.run_all([self._sum(own, by) for own in sums.values() for by in (False, True)]))
-        rows_of: dict[int, list[Row]] = {size: [] for size in large}
-        for (size, _), own in sums.items():
-            rows_of[size].append(
-                Row((own[0].seconds[0][0], own[-1].seconds[-1][1]), next(halves) + next(halves))
-            )
-        for rows_of_size in rows_of.values():
-            output.put(records.encode(rows_of_size))
+        if large:
+            groups = groupby(zip(bounds, blocks, strict=True), lambda block: block[0][0] // large[0])
+            smallest = [[block for _, block in own] for _, own in groups][: summed // large[0]]
+            for of_size in self._larger(site, team, smallest, large):
+                output.put(records.encode(of_size))
         return output.runs
+
+    def _larger(
+        self, site: JobSite, team: Team, smallest: list[list[Block]], sizes: Sequence[int]
+    ) -> Iterator[list[Row]]:
+        samples = sorted(key for own in smallest for block in own for key in block.samples)
+        cuts = {*samples[RANGE_SAMPLES::RANGE_SAMPLES], *(section.prefix for section in tuple(Section)[1:])}
+        tiles = [[block.tile for block in own if block.tile] for own in smallest]
+        ratios = [size // before for before, size in pairwise([sizes[0], *sizes])]
+        jobs = [AddTiles(tiles, ratios, lo, hi, self.measure) for lo, hi in pairwise([*sorted(cuts), LAST])]
+        by_section = defaultdict[Section, list[list[list[Strip]]]](list)
+        for job, strips in zip(jobs, team.run_all(jobs), strict=True):
+            by_section[Section(job.lo[0])].append(strips)
+        for at, size in enumerate(sizes):
+            step, rows = size // sizes[0], []
+            for n in range(len(smallest) // step):
+                parts = (
+                    self.measure.joined(s, [strips[at][n] for strips in own]) for s, own in by_section.items()
+                )
+                seconds = smallest[n * step][0].seconds[0][0], smallest[(n + 1) * step - 1][-1].seconds[-1][1]
+                rows.append(Row(seconds, self.measure.finish(site, sum(parts, Shape()))))
+            yield rows
 
     def _blocks(self, total: int, small: Sequence[int], large: Sequence[int]) -> Iterator[tuple[int, int]]:
         step, at = self.block_packets - self.block_packets % (small[-1] if small else 1), 0
@@ -94,8 +119,3 @@ class MeasureSpan(Job[list[Run]], frozen=True):
         while at < total:
             edge = at - at % large[0] + large[0] if large else total  # No block lies in two large windows.
             yield at, (at := min(at + step, edge, total))
-
-    def _sum(self, blocks: Sequence[Block], by_destination: bool) -> AddTiles:
-        cuts = sorted(key for block in blocks for key in block.samples)[RANGE_SAMPLES::RANGE_SAMPLES]
-        tiles = tuple(block.tile for block in blocks if block.tile)
-        return AddTiles(tiles, by_destination, tuple(cuts), self.measure)
