@@ -1,11 +1,15 @@
 """Fixtures that several areas share."""
 
 import itertools
+import signal
 
 import pytest
 
 from hypersum.deploy import local
 from hypersum.protocol.config import Settings
+
+# A shell starts a background job with Ctrl-C ignored, which the commands under test would inherit.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 def _clusters(folder):

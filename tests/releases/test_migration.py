@@ -6,7 +6,6 @@ import shutil
 import signal
 import sqlite3
 import subprocess
-import tarfile
 import time
 from collections import Counter
 from contextlib import closing
@@ -30,6 +29,7 @@ from tests.capture import forms
 from tests.client.commands import COMMAND, Traffic, cells_of, json_lines, run, wait_for, write
 from tests.faults.captures import as_pcapng
 from tests.releases import history
+from tests.releases.archives import unpack
 from tests.releases.history import DELETED, EXPIRED, MISCOUNTED, NEXT, UNPUBLISHED
 from tests.releases.stores import SETTINGS, make_blank_cluster
 
@@ -39,8 +39,7 @@ MIDNIGHT = forms.bulk_cells(history.SECONDS, history.SOURCES)
 @pytest.fixture(autouse=True)
 def unpacked(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    with tarfile.open(Path(__file__).with_name("0.4.0-history.tar.xz")) as archive:
-        archive.extractall(filter="data")
+    unpack("0.4.0-history")
     for name, data in history.captures().items():
         write(Path("captures", name), data)
 

@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import tarfile
 from collections import Counter
 from pathlib import Path
 
@@ -17,6 +16,7 @@ from hypersum.periods import HOURS, start_s
 from hypersum.protocol import api
 from tests.capture.counting import pairs
 from tests.client.commands import json_lines, run
+from tests.releases.archives import unpack
 from tests.releases.stores import DAY, NEXT_DAY, make_blank_cluster
 
 # Listed, not searched for, so that an archive can't go missing unnoticed.
@@ -29,9 +29,7 @@ UNPUBLISHED, GROWN = "south/fourth.pcap", "north/grown.pcap"
 @pytest.fixture(autouse=True, params=RELEASES)
 def unpacked(request, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as archive:
-        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Since Python 3.11.4.
-        archive.extractall()
+    unpack(request.param)
 
 
 @pytest.fixture
