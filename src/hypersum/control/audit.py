@@ -55,6 +55,9 @@ class Audit:
     def _is_safe(self, stripe: Stripe, places: Sequence[Sequence[str]]) -> bool:
         """Whether it is coded over enough machines and zones, or each data shard has enough copies."""
         layout = self._layout
+        plain = len(places) > 1 and not self._failing and set(map(len, places)) == {1}  # As nearly all are.
+        if plain and layout.is_safe([layout.members[node] for [node] in places], striped=True):
+            return True
         members = [[layout.members[n] for n in nodes if n not in self._failing] for nodes in places]
         if len(members) > 1 and all(members):
             # While shards are moving, it may be their new places that are apart, or their old ones.
@@ -70,7 +73,7 @@ class Audit:
             plan = self._plans[key] = (homes := homes_of(stripe, self._layout)), self._is_safe(stripe, homes)
         homes, sound = plan
         have = [self.unclaimed.pop(blob, []) for blob in blobs]
-        if not sound or any(set(nodes) != set(home) for nodes, home in zip(have, homes, strict=True)):
+        if not sound or (tuple(map(tuple, have)) != homes and list(map(set, have)) != list(map(set, homes))):
             for nodes, home in zip(have, homes, strict=True):
                 nodes.sort(key=home.__contains__, reverse=True)
             self._mend(kept, homes, have, sound=sound)

@@ -114,8 +114,8 @@ class Layout:
         """Whether copies, or a stripe's shards, on these nodes outlast any two machines or one zone."""
         if len({member.id for member in members}) < (len(members) if striped else max(1, self.copies)):
             return False
-        zones = Counter(member.zone for member in members)
-        return max(zones.values()) <= self.zone_limit(len(members), striped=striped)
+        zones = [member.zone for member in members]
+        return max(map(zones.count, set(zones))) <= self.zone_limit(len(members), striped=striped)
 
     def choose(
         self,
@@ -177,6 +177,9 @@ class Layout:
 
     def shard_homes(self, stripe: Stripe) -> Homes:
         """Where too few machines or zones are left for the code, each data shard has full copies too."""
+        own = [member for member in map(self.member, stripe.holders) if member]
+        if len(own) == len(stripe.holders) and self.is_safe(own, striped=True):  # As nearly all are.
+            return tuple([(member.id,) for member in own])
         places = self._settle(stripe.holders, len(stripe.holders), striped=True)
         if all(places):
             return tuple((member.id,) for member in places if member)
