@@ -118,8 +118,8 @@ async def measure(meter: Meter, nodes: int, files: int) -> None:
     def ask(call: api.Call) -> asyncio.Task:
         return fleet.ask(fleet.workers[0], call)
 
-    async def publish() -> None:
-        goal = await ask(api.Publish(DAY))
+    async def publish(kind: type[api.Call] = api.Publish) -> None:
+        goal = await ask(kind(DAY))
         while not goal.is_reached(status := await ask(api.GetDay(DAY, goal))):
             assert not status.waiting_for, status.waiting_for
 
@@ -165,6 +165,9 @@ async def measure(meter: Meter, nodes: int, files: int) -> None:
         await close()
     with step("Its audits"):
         await settle()
+    with step("A rebuild"):
+        await publish(api.Rebuild)
+    await settle()
     with step("A zone is down"):
         fleet.kill(worker for worker in fleet.workers if worker.zone == "b")
         await asyncio.sleep(10)

@@ -12,6 +12,7 @@ from itertools import groupby
 from pathlib import Path
 from types import SimpleNamespace
 
+import msgspec
 from msgspec.structs import replace
 
 from bench.made_up import SPACE, marks, runs_of, segment_of
@@ -21,6 +22,7 @@ from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summary import TOP, Row, Rows, SectionSummary, Summary
 from hypersum.node.follower import ECHO_S, Follower
 from hypersum.node.funnel import Funnel
+from hypersum.node.recounting import NodePieces
 from hypersum.node.storage import Storage
 from hypersum.node.transport import peer_route
 from hypersum.periods import WHOLE_DAY, start_s
@@ -75,7 +77,8 @@ class _ControlNode(Storage):
     def __init__(self, fleet: "Fleet", me: api.Member) -> None:
         self.fleet, self.me, self.process, handlers = fleet, me, Process(me.address), {}
         super().__init__(None, follower := _follower(fleet, me, handlers), fleet.config.settings)
-        self.election = Election(MemoryCatalog(fleet.network, me.address, fleet.records), self, None, "token")
+        catalog = MemoryCatalog(fleet.network, me.address, fleet.records)
+        self.election = Election(catalog, self, NodePieces(self, None, None), "token")
         handlers |= dict.fromkeys(coordinator.CALLS, self.election.answer)
         handlers |= {messages.GetView: follower.on_get_view, messages.Relay: partial(fleet.relay, me)}
         handlers[messages.HeartbeatTeam] = follower.on_heartbeat_team
@@ -103,7 +106,7 @@ class Fleet:
         self.workers, self.members, self.blobs, self.dead = [], {}, {}, set()
         self._disks, self._used, self._verified = defaultdict(dict), Counter(), defaultdict(set)
         self._known, self._news_sizes, self._sent = {}, {}, 0
-        self._relays, self._funnels = {}, {}
+        self._relays, self._funnels, self._pieces = {}, {}, {}
         self._free = Process("stand-ins")  # What this one does is charged to nobody.
         # It is told each heartbeat, to show what keeping up with the cluster view costs a real worker.
         self.onlooker = Process("onlooker")
@@ -179,6 +182,8 @@ class Fleet:
         for stripe, placement in zip(segment.stored.stripes, placements, strict=True):
             for index, target in enumerate(placement.targets):
                 self._store(target.node, stripe.shard(index), max(stripe.sizes))
+        places = ((stripe.blob, index) for stripe, index, *_ in segment.stored.spans(0, segment.stored.size))
+        self._pieces.update(zip(places, map(records.encode, segment.pieces), strict=True))
         for ref in (ref for piece in segment.pieces for ref in (piece.leaves[0].ref, piece.carry)):
             self._store(ref.holders[0], ref.blob, ref.size)
         assert (await self._funnel(messages.Admit(node.id, Offer(segment)))).verdict.ack
@@ -228,7 +233,8 @@ class Fleet:
         return await self._free.spawn(self._relay(me, call))
 
     async def _relay(self, me: api.Member, call: messages.Relay) -> list[bytes | None]:
-        kinds = repairs.ListSections, repairs.Survey, repairs.Remove, repairs.Repair, messages.AddOwn
+        kinds = repairs.ListSections, repairs.Survey, repairs.Remove, repairs.Repair
+        kinds += messages.AddOwn, messages.CountPieces
         kinds, replies = {peer_route(kind): kind for kind in kinds}, []
         for endpoint, route, body in call.calls:
             address = endpoint.rpartition("@")[2]
@@ -252,6 +258,9 @@ class Fleet:
                 sizes = [sum(one.ref.size for one in order.inputs) for order in call.orders]
                 refs = (Ref(f"{DAY}/{random.randbytes(8).hex()}.leaves", (node,), 0, size) for size in sizes)
                 return [Result((TileEntry(FIRST, LAST, ref, ref.size),)) for ref in refs]
+            case messages.CountPieces():
+                firsts = (next(job.source.stored.spans(*job.source.stretches[-1][:2])) for job in call.jobs)
+                return [msgspec.Raw(self._pieces[stripe.blob, index]) for stripe, index, *_ in firsts]
             case repairs.Remove():
                 self._used[node] -= sum(disk.pop(blob, 0) for blob in call.blobs)
             case repairs.Repair():
@@ -283,7 +292,9 @@ class Fleet:
 
     async def _totals(self, band) -> Counter[int]:
         index = self.coordinator.index
-        earlier = snapshot.expected_totals(index.loaded(DAY).receipts[: index.day(DAY).included], {})
+        day = index.day(DAY)
+        included = 0 if day.rebuild > day.last_version else day.included
+        earlier = snapshot.expected_totals(index.loaded(DAY).receipts[:included], {})
         totals = Counter({period: packets for period, (packets, _) in earlier.items()})
         for leaf in band.leaves:
             totals[leaf.epoch_hour % 24] += leaf.cells

@@ -213,25 +213,29 @@ class NodePieces:
         results: list[Piece | None] = [None] * len(jobs)
         left = [at for at, job in enumerate(jobs) if job.segment.stored]
         for attempt in range(TRIES + 1):
-            shares: dict[str, dict[int, CountStored]] = defaultdict(dict)
-            async for at in paced(left):
-                # Nearly all succeed at once, so the first calls leave out what a lost carry would need.
-                source = source_of(jobs[at].segment, jobs[at].index, with_earlier=False)
-                if attempt or not (node := self._holder(source)[1]):
-                    nodes = self.nodes_for(source := source_of(jobs[at].segment, jobs[at].index))
-                    node = nodes[max(0, attempt - 1) % len(nodes)]
-                shares[node.id][at] = CountStored(source, prefix, jobs[at].skip)
-            calls = {name: CountPieces(tuple(share.values())) for name, share in shares.items()}
-            for name, pieces in (await ask_each(self._follower, calls)).items():
-                for at, piece in zip(shares[name], pieces, strict=True):
-                    old = jobs[at].segment.pieces[jobs[at].index]
-                    if piece and _same_packets(piece, old):
-                        results[at] = replace(
-                            old, census=piece.census, leaves=piece.leaves, skip=jobs[at].skip
-                        )
+            found = await self._ask_to_count(jobs, left, prefix, attempt)
+            async for at in paced(left):  # In the jobs' order, so that each segment is unpacked once.
+                job, piece = jobs[at], found.pop(at, None)
+                if piece and _same_packets(piece, old := job.segment.pieces[job.index]):
+                    results[at] = replace(old, census=piece.census, leaves=piece.leaves, skip=job.skip)
             if not (left := [at for at in left if results[at] is None]):
                 break
         return results
+
+    async def _ask_to_count(
+        self, jobs: Sequence[Recount], indexes: Sequence[int], prefix: str | None, attempt: int
+    ) -> dict[int, Piece | None]:
+        shares: dict[str, dict[int, CountStored]] = defaultdict(dict)
+        async for at in paced(indexes):
+            # Nearly all succeed at once, so the first calls leave out what a lost carry would need.
+            source = source_of(jobs[at].segment, jobs[at].index, with_earlier=False)
+            if attempt or not (node := self._holder(source)[1]):
+                nodes = self.nodes_for(source := source_of(jobs[at].segment, jobs[at].index))
+                node = nodes[max(0, attempt - 1) % len(nodes)]
+            shares[node.id][at] = CountStored(source, prefix, jobs[at].skip)
+        calls = {name: CountPieces(tuple(share.values())) for name, share in shares.items()}
+        replies = await ask_each(self._follower, calls)
+        return {at: piece for name in replies for at, piece in zip(shares[name], replies[name], strict=True)}
 
     async def on_find_identities(self, call: FindIdentities) -> list[bytes]:
         async with self.open(call.source) as (stream, carry):

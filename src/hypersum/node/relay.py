@@ -15,6 +15,7 @@ from hypersum.store.pacing import paced
 
 T = TypeVar("T")
 RELAY_TRIES = 3
+DECODED_A_TURN = 8
 ENCODED_A_TURN = 50  # A call may list thousands of captures to repair.
 
 
@@ -44,7 +45,7 @@ async def ask_each(follower: Follower, calls: Mapping[str, Call[T]]) -> dict[str
             answers = await first_answer((partial(follower.peers.call, a, relay) for a in relays), None)
         except Unavailable:
             return
-        for node, answer in zip(team, answers, strict=True):
+        async for node, answer in paced(zip(team, answers, strict=True), stride=DECODED_A_TURN):
             if answer is not None:
                 replies[node] = records.decode(answer, calls[node].reply())
 

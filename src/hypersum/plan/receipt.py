@@ -92,6 +92,8 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
     skip: int = 0  # Its hours and leaves leave out the capture's packets before this one.
 
     def within(self, day: str) -> "Piece":
+        if all(day_of(hour.epoch_hour) == day for hour in self.census.hours):  # Only those have leaves.
+            return self
         hours = tuple(hour for hour in self.census.hours if day_of(hour.epoch_hour) == day)
         leaves = tuple(leaf for leaf in self.leaves if day_of(leaf.epoch_hour) == day)
         return replace(self, census=replace(self.census, hours=hours), leaves=leaves)

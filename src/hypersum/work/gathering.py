@@ -15,6 +15,7 @@ from hypersum.store.pacing import paced
 from hypersum.work.pieces import Pieces, Recount
 
 NAMED_CAPTURES = 20
+RECEIPTS_A_TURN = 40  # Each has about 16 pieces.
 
 
 class CapturesMissing(Unavailable):
@@ -65,7 +66,7 @@ async def gather(
         firsts = ledger.share_out(start, day.receipts, lost, adds_last=not salvages, owed=owed)
         left = ledger.with_appends(lost, day.receipts) if salvages else set()
         wanted, jobs = dict[int, list[tuple[int, int, int]]](), dict[tuple[int, int, int], Recount]()
-        async for at, receipt in paced(receipts.items()):
+        async for at, receipt in paced(receipts.items(), stride=RECEIPTS_A_TURN):
             wanted[at] = [(at, *pair) for pair in receipt.segment.added_from(firsts[at])]
             for key in (key for key in wanted[at] if key not in counted):
                 piece = receipt.segment.counted(*key[1:])
@@ -78,7 +79,7 @@ async def gather(
                 elif at not in left:
                     jobs[key] = Recount(receipt.segment, *key[1:])
         results = await pieces.count(list(jobs.values()), prefix) if jobs else []
-        for (key, job), piece in zip(jobs.items(), results, strict=True):
+        async for (key, job), piece in paced(zip(jobs.items(), results, strict=True)):
             counted[key] = piece and checked(job, piece.within(day.day))
             if again := counted[key]:
                 recounted[job.segment.upload, job.index, job.skip] = again
@@ -99,7 +100,7 @@ async def gather(
     if missing - ledger.with_appends(gone, day.receipts):  # Those may only be on silent nodes.
         raise CapturesMissing([receipts[at] for at in sorted(missing)])
     added, leaves = dict[int, Receipt](), list[LeafEntry]()
-    async for at, receipt in paced(receipts.items()):
+    async for at, receipt in paced(receipts.items(), stride=RECEIPTS_A_TURN):
         own = [] if at in missing else [piece for key in wanted[at] if (piece := counted[key])]
         added[at] = receipt if at in missing else receipt.adding(firsts[at], own)
         new = added[at]
