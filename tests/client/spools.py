@@ -37,8 +37,8 @@ class NotingCluster:
     def upload_tiny(self, tap, files, _):
         return [None] * len(files)
 
-    def call(self, sign_off, **_):
-        self.signed.append((sign_off.tap, sign_off.day))
+    def sign_off(self, tap, day, _):
+        self.signed.append((tap, day))
 
 
 def forbid(monkeypatch, folder):
