@@ -114,7 +114,7 @@ def describe(at: int, data: _Bytes | bytearray, details: _Records, columns: _Wor
     """Write each of `capture.cursor.Column` for each packet, from `at` on."""
 
 def tabulate(section: int, *columns: _Words) -> int:
-    """Make a row for `group` of each packet of a section, and return how many. packets.c lists the columns."""
+    """Make a row for `group` of each packet of a section, and return how many. See packets.c."""
 
 def group(words: int, rows: _Words, table: _Words, slots: npt.NDArray[np.uint32], /) -> int:
     """Add rows of a key, two sums, a least and a greatest value to a hash table, and return its size.
