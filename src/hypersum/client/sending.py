@@ -14,6 +14,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import cache
 from io import FileIO
+from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from typing import TypeVar
 
@@ -181,12 +182,8 @@ class Sender:
 
 
 def _each(attempt: Callable[[P], T], paths: Sequence[P], jobs: int) -> Iterator[T]:
-    if len(paths) < 2:  # A tap's last file needn't wait for the import.
-        yield from map(attempt, paths)
-        return
-    from multiprocessing.pool import ThreadPool
-
-    with ThreadPool(jobs) as pool:  # Its threads are daemons, so Ctrl-C acts at once.
+    # Its threads are daemons, so Ctrl-C acts at once, and interrupts none of them half way through a lock.
+    with ThreadPool(max(1, min(jobs, len(paths)))) as pool:
         yield from pool.imap_unordered(attempt, paths)
 
 
