@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Addresses, Ends, Words, comparable, packed
-from hypersum.analysis.notation import V4, V6, range_text
+from hypersum.analysis.export import text
+from hypersum.analysis.notation import range_text
 from hypersum.analysis.reductions import Piece, Reduction, Take, Tally
 from hypersum.analysis.rows import Indexes, column_of, join, row_of, rows_of, run_starts
 from hypersum.analysis.selection import hour_text
@@ -103,20 +104,16 @@ class _Search:
         ]
         names.append(None)  # For -1.
         self._first[self._last < 0] = -1
-        size = V6 if self._is_ipv6 else V4
         for start in range(0, len(self._firsts), _BATCH):
             at = np.arange(start, min(start + _BATCH, len(self._firsts)))
-            at = at if unseen else at[self._last[at] >= 0]
-            firsts, lasts = packed(self._firsts[at]), packed(self._lasts[at])
-            columns = (
-                column[at].tolist() for column in (self._first, self._last, self._packets, self._peers)
-            )
-            yield [
-                Sighting(
-                    range_text(firsts[n : n + size], lasts[n : n + size]), names[a], names[b], packets, peers
-                )
-                for n, a, b, packets, peers in zip(range(0, len(firsts), size), *columns, strict=True)
-            ]
+            if not len(at := at if unseen else at[self._last[at] >= 0]):
+                continue
+            firsts, lasts = self._firsts[at], self._lasts[at]
+            addresses = text.to_list(text.prefix_text(firsts.astype(np.uint64), 128))
+            for n in np.flatnonzero((firsts != lasts).any(axis=1)).tolist():
+                addresses[n] = range_text(packed(firsts[n]), packed(lasts[n]))
+            hours = (map(names.__getitem__, end[at].tolist()) for end in (self._first, self._last))
+            yield list(map(Sighting, addresses, *hours, self._packets[at].tolist(), self._peers[at].tolist()))
 
     def _by_entry(self, day_number: int, piece: Piece) -> Iterator[Cells]:
         """Yield every cell with its entry's number as the row."""
