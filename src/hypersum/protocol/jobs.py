@@ -76,14 +76,17 @@ def source_of(segment: Segment, index: int, *, with_earlier: bool = True) -> Pie
     """Return what a node needs to read one piece. With the earlier ones, it can make a lost carry again."""
     if segment.stored is None:
         raise NotFound(f"{segment.origin} is no longer kept")
-    piece, last = segment.pieces[index], index == len(segment.pieces) - 1
-    pieces = segment.pieces[: index + 1] if with_earlier else (piece,)
+    every, final = segment.pieces, segment.stored.stripes[-1:]
+    piece, last = every[index], index == len(every) - 1
+    pieces = every[: index + 1] if with_earlier else (piece,)
     stripes, start, offset = [], 0, 0
     for stripe in segment.stored.stripes:
-        if (end := offset + sum(stripe.sizes)) <= pieces[0].offset and end < segment.stored.size:
+        if (end := offset + sum(stripe.sizes)) <= pieces[0].offset and stripe is not final[0]:
             start = end
         elif offset <= piece.offset + piece.size:
             stripes.append(stripe)
+        else:
+            break
         offset = end
     stretches = tuple((p.offset - start, p.size, p.carry) for p in pieces)
     return PieceSource(Stored(tuple(stripes)), stretches, with_earlier or not index, last, segment.parent)
