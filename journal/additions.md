@@ -58,7 +58,7 @@ A fixed ratio can't suit both five-second and five-minute rounds. Starting at th
 On the steady day's real leaves, rewriting at a third, a half or the whole of the base wrote 0.75, 0.63 and 0.54 against 0.85. It left 13%, 20% and 41% in additions against 10%, which readers pay for.
 
 Tiles grow alike and fall due together, so a round merges at most about 12 bytes for each new one. A close merges only at 12 additions or three times the base.
-Those hard limits began as 8 and one. A close that is large beside its hour then rewrote that hour's tiles.
+Those hard limits began as 8 and one. A close that is large beside its hour then rewrote that hour's tiles. They are now 16 and 32, since several closes in a row did the same.
 
 A merge is an ordinary task whose result counts only when the round commits, so killing it loses nothing. In a short backlog the day grows by a quarter in almost every round,
 so merging there is a real part of the bytes sent. I left that, since a day that is published straight afterwards would keep its additions for good.

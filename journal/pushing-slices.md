@@ -39,7 +39,7 @@ A wrong guess only wastes the push. That happens after a change of coordinator, 
 - The first trace showed level 1 fetching from a neighbour. A position was rounded down twice, so each worker gathered the next one's leaves.
 - Cutting the hour by who really holds the day's tiles made its bytes depend on which attempt had won earlier. `test_retries.py` caught that. The cuts now go by weight alone.
 
-**Not built.** The hour's addition and the day's hold the same cells. One blob for both would halve the copies, but every reader would need bounds for each layer.
+[The last second](last-second.md) goes on from here.
 
 ## Failures
 
