@@ -25,9 +25,10 @@ from hypersum.store.waiting import wait_at_most
 log = logging.getLogger(__name__)
 
 TICK_S = 2.0
-CATCH_UP_S = 200.0  # A node goes at the pace that would clear its queue in this time,
+CATCH_UP_S = 100.0  # A node goes at the pace that would clear its queue in this time,
 LEAST_BYTES_PER_S = 4e6  # and at least this fast for each core.
 ROUND_WAIT_S = 60.0
+LIST_EVERY_S = 15.0  # A round that lists any writes all the receipts since its first append again.
 RETRY_S = 15.0
 FILLING_S = 10.0  # A published day has rounds only while it gets captures.
 
@@ -47,17 +48,18 @@ class Compactor:
     def __init__(self, term: Term, index: DayIndex) -> None:
         self._term, self._state, self._index = term, term.state, index
         self._ready: dict[str, dict[bytes, tuple[list[int], Segment]]] = defaultdict(dict)  # By day and head.
+        self._listed_s: dict[str, float] = {}
         self._busy: set[tuple[str, bytes]] = set()
         self._skipped: set[str] = set()  # Uploads whose bytes don't join up with their neighbours'.
         self._storing, self._stored = set[str](), asyncio.Event()  # By node, each with one run at a time.
 
     def has_ready(self, day: str) -> bool:
-        return bool(self._ready.get(day))
+        return bool(self._ready.get(day)) and monotonic() >= self._listed_s.get(day, -inf) + LIST_EVERY_S
 
     def ready(self, day: str, ledger: Ledger, cutoff: int) -> list[Compaction]:
         """Return those that a round may list, which adds to a snapshot with this cutoff."""
         found = []
-        for head, (run, segment) in list(self._ready[day].items()):
+        for head, (run, segment) in list(self._ready[day].items()) if self.has_ready(day) else ():
             one = compaction(ledger, self._index.day(day), run, segment)
             if not one or self._state.watermark.is_aborted(segment.upload):
                 del self._ready[day][head]
@@ -68,6 +70,7 @@ class Compactor:
     def take(self, day: str, listed: list[Compaction]) -> None:
         """Call this in the same step as the commit, so that their blobs are spared up to it."""
         for one in listed:
+            self._listed_s[day] = monotonic()
             self._ready[day].pop(one.receipt.segment.head, None)
         if any(self._state.watermark.is_aborted(one.receipt.segment.upload) for one in listed):
             raise Unavailable("the round took so long that its compacted appends were given up")

@@ -35,7 +35,7 @@ class Lasting:
     def load(self, member: Member) -> float:
         report = self._state.reports[member.id]
         fullness = report.used_bytes / max(1, report.used_bytes + max(0, report.spare_bytes))
-        return report.busy + self._unshown(member.id) / member.cores + FULL_DISK * fullness**3
+        return report.busy + self._unshown(member.id) / member.cores + FULL_DISK * fullness**6
 
     def _unshown(self, node: str) -> float:
         work, given_s = self._given[node]

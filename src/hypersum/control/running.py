@@ -249,7 +249,10 @@ class Runner:
         if not (up := {member.id for member in state.layout.ring} - state.down):
             raise Unavailable("no node is up to do the work")
         able = up - slower_than(STALLING, state.reports) or up
-        return [Worker(member.id, member.cores * (member.id in able)) for member in state.layout.ring]
+        return [
+            Worker(member.id, member.cores * (member.id in able), member.control)
+            for member in state.layout.ring
+        ]
 
     async def _base(self, day: Day) -> Contents:
         if not day.newest:

@@ -13,6 +13,7 @@ MAX_REST_S = 1.0
 REQUEST_S = 0.005  # What a scan costs beside its computing, which is nothing if its answer is remembered.
 HOLD_S = 2.0  # Longer than a close's round.
 BETWEEN_LEVELS_S = 0.15
+LONGEST_ROUND_S = 4.0  # That compaction waits for at a time.
 
 
 class Precedence:
@@ -57,7 +58,7 @@ class Precedence:
 
     async def after_round(self) -> None:
         """Wait until this process has done its part of a round, but not for long."""
-        until_s = monotonic() + MAX_REST_S
+        until_s = monotonic() + LONGEST_ROUND_S
         while (self._tasks or monotonic() < self._added_s + BETWEEN_LEVELS_S) and monotonic() < until_s:
             await asyncio.sleep(2 * POLL_S)
 

@@ -54,6 +54,7 @@ class Shape(Struct, frozen=True):
 class Worker(Struct, frozen=True, array_like=True):
     id: str
     cores: int  # 0 if it takes no work now. It keeps its place, so that the teams stay the same.
+    control: bool = False
 
 
 Team = Sequence[Worker]

@@ -26,10 +26,12 @@ class Compaction(Struct, frozen=True):
 
 def runs(ledger: Ledger, head: bytes, day: Day, skipped: Container[str]) -> Iterator[tuple[list[int], float]]:
     """Yield the runs of one capture, each with the time from which it is due. `skipped` names uploads."""
-    run, size = list[int](), 0
+    # Files that begin together would all fall due together, so each one's first run has a size of its own.
+    run, size, first_bytes = list[int](), 0, SMALL_BYTES + (RUN_BYTES - SMALL_BYTES) * sum(head[:1]) // 255
     for index in [*ledger.family(head), None]:
         receipt = VOID if index is None else ledger.receipts[index]
-        segment, is_full = receipt.segment, len(run) >= RUN_APPENDS or size >= RUN_BYTES
+        most = RUN_BYTES if run and ledger.receipts[run[0]].segment.parent else first_bytes
+        segment, is_full = receipt.segment, len(run) >= RUN_APPENDS or size >= most
         own_size = segment.stored.size if segment.stored else SMALL_BYTES
         fits = own_size < SMALL_BYTES and _adds_all(receipt) and segment.upload not in skipped
         if run and (is_full or not fits or not _continues(ledger.receipts[run[-1]], receipt)):

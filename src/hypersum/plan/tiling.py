@@ -30,6 +30,7 @@ from hypersum.plan.manifest import TileEntry
 from hypersum.plan.merging import HARD, ROOMY, SOFT, paced_merges
 
 FULL_SHARE = 0.8  # Of a tile's cells. A background round splits a fuller tile, so that a close needn't.
+CATALOG_CORES = 0.4  # What a control node spends on commits while appends come, as in quick rounds.
 TILES_EACH = 3  # Of the day, for each worker. Whole tiles are shared out, so one may get a tile too many.
 
 
@@ -207,9 +208,10 @@ class Tiling:
     def _places(self, sizes: Sequence[int], team: Team = ()) -> Iterator[str]:
         """Share neighbouring ranges out among the team, in order and by cores."""
         team, total = team or self._band.team, sum(sizes) + 1
-        ends = list(accumulate(worker.cores for worker in team))
+        spared = CATALOG_CORES * bool(self._band.quick)
+        ends = list(accumulate(worker.cores - spared * worker.control for worker in team))
         for size, passed in zip(sizes, accumulate(sizes), strict=True):
-            yield team[bisect_right(ends, (passed - size // 2) * ends[-1] // total)].id
+            yield team[bisect_right(ends, (passed - size // 2) * ends[-1] / total)].id
 
     def _holders(self, tile: TileEntry) -> tuple[str, ...]:
         """Return the workers that hold its base, its maker first."""

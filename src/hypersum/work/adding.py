@@ -2,7 +2,7 @@
 
 import os
 from bisect import bisect_left
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable, Sequence
 from functools import partial
 from itertools import chain, islice
@@ -173,7 +173,7 @@ async def _merged(
     layers = await _fetch(site, additions, tile.lo, tile.hi)
 
     def add() -> tuple[TileEntry, list[StoredBlock]]:
-        sums = tile.sums and add_sums([tile.sums], less=_each_sums(layers, tile))
+        sums = tile.sums and add_sums([tile.sums], less=[_sums(layers, tile)])
         return replace(tile, sums=sums), add_apart([*layers, assemble(new)], (tile.lo, tile.hi))
 
     return await site.compute(add)
@@ -196,8 +196,12 @@ async def _summary(site: Site, tile: TileEntry, new: Sequence[StoredBlock], know
     return await known.of(site, tile, assemble(new) if new else b"", fetch)
 
 
-def _each_sums(layers: Iterable[bytes], tile: TileEntry) -> list[Sums]:
-    return [sums_of(summarize_sum([layer], tile.lo, tile.hi)) for layer in layers]
+def _sums(layers: Sequence[bytes], tile: TileEntry) -> Sums:
+    cells = Counter[int]()
+    for block in chain.from_iterable(map(block_index, layers)):
+        cells[block.first[0]] += block.cells
+    totals = sums_of(summarize_sum(layers, tile.lo, tile.hi))
+    return tuple((section, cells[section], packets, mark) for section, _, packets, mark in totals)
 
 
 async def _with_known_sums(site: Site, tile: TileEntry) -> TileEntry:
@@ -205,11 +209,11 @@ async def _with_known_sums(site: Site, tile: TileEntry) -> TileEntry:
     if tile.sums is not None:
         return tile
     layers = await _fetch(site, tile.refs, tile.lo, tile.hi)
-    return replace(tile, sums=add_sums(await site.compute(partial(_each_sums, layers, tile))))
+    return replace(tile, sums=await site.compute(partial(_sums, layers, tile)))
 
 
 def _grown_sums(tile: TileEntry, new: Sequence[StoredBlock]) -> Sums:
-    return add_sums([tile.sums or (), *_each_sums([assemble(new)], tile)])
+    return add_sums([tile.sums or (), _sums([assemble(new)], tile)])
 
 
 def _with_sums(tile: TileEntry, sums: Sums) -> TileEntry:
