@@ -1,6 +1,6 @@
 """Time the commands that read kept captures, on a store that already has a published day.
 
-    python -m bench.drill STORE DAY [--runs 3] [--only NAME ...]
+    python -m bench.drill STORE DAY [--runs 3] [--seconds 600] [--only NAME ...]
 
 Each is the real command, with its start-up. Every answer is checked against the matrix. The nodes' CPU is
 what they report in their heartbeats, so it includes whatever else they do meanwhile.
@@ -141,25 +141,28 @@ def main():
     parser.add_argument("store", type=Path)
     parser.add_argument("day")
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--seconds", type=float, default=600, help="after which a case is not run again")
     parser.add_argument("--only", nargs="*", help="such as drill-host, drill-ports or windows")
     args = parser.parse_args()
     source, total = open_source(args.store), hypersum.open(args.store).day(args.day).sum()
     print(f"{total:,} packets")
-    print("case             best s  worst s  client CPU s  client MB  nodes' ns a packet  node MiB")
+    print("case            runs best s  worst s  client CPU s  client MB  nodes' ns a packet  node MiB")
     with TemporaryDirectory() as out:
         for name, line, is_right in cases(args.store, args.day, out):
             if args.only and name not in args.only:
                 continue
             before_s, _ = nodes_use(source)
-            runs = [run(args.store, line, Path(out)) for _ in range(args.runs)]
+            runs = []
+            while len(runs) < args.runs and sum(seconds for seconds, *_ in runs) < args.seconds:
+                runs.append(run(args.store, line, Path(out)))
             after_s, node_bytes = nodes_use(source)
-            each_ns = (after_s - before_s) / args.runs / total * 1e9
+            each_ns = (after_s - before_s) / len(runs) / total * 1e9
             if not all(is_right(*printed) for *_, printed in runs):
                 sys.exit(f"{line}: the answer is wrong")
             (best_s, *_), (worst_s, usage, _) = (end(runs, key=lambda one: one[0]) for end in (min, max))
             cpu_s, megabytes = usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1024
             print(
-                f"{name:16}{best_s:7.2f}{worst_s:9.2f}{cpu_s:14.2f}{megabytes:11.0f}{each_ns:20.0f}"
+                f"{name:16}{len(runs):4}{best_s:7.2f}{worst_s:9.2f}{cpu_s:14.2f}{megabytes:11.0f}{each_ns:20.0f}"
                 f"{node_bytes >> 20:10}",
                 flush=True,
             )
