@@ -29,8 +29,9 @@ These are single runs of `stats --either` with a million entries, on a folder wi
 | 0.4.0 | 47.2 s | Refused | 1,340 MB |
 | `inet_pton` for plain words; sets as arrays; long lists planned as 16,384 ranges, and cut to each scan's rows | 4.0 s | 16.9 s | 243 MB |
 | IPv4 bounds as 32 bits; a feed's row skips the checks if it is shaped like the last | 3.8 s | 5.4 s | 188 MB |
+| A long list is held and sent as packed differences; a feed is in memory once, and not three times | 4.1 s | 4.1 s | 110 MB |
 
-The aim was a tenth of both. The memory misses it: a list of columns can't be cut to a scan's range, so each scan under way holds a copy.
+The aim was a tenth of both. A list of columns can't be cut to a scan's range, so each scan under way holds a copy. That copy is now 1.6 MB and not 8, which a cluster's network gains too.
 
 ## `seen`
 
@@ -38,7 +39,8 @@ Exact peers over a week need the cells, so the entries' cells of each day go thr
 entry's first and last day, and only those days are read by the hour.
 
 For 5,000 addresses over seven such days, one scan for each hour and one day at a time took 6.3 s. One scan across a day's 24 hours, with four days
-streaming at once, took 2.5 s. We did not build the alternative that reads all 168 hours for every entry.
+streaming at once, took 2.5 s. But on a cluster such a scan fetches nearly all of the hours' tiles from other nodes, and one day of 480 million packets on 24 separate machines took 6.5 s.
+Now each hour's tiles are scanned where they lie, and up to 32 scans of one node share a request. The folder's week takes as long as before.
 
 ## The same temporary file bounds a roll-up
 

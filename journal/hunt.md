@@ -84,3 +84,9 @@ packet total finds the same prefixes, and brought it to 2.1 to 3.2 s against 1.9
 with about 2,000 sources an hour and just under two packets from each. That is the rule for a flood's shape, and that day's links have 1.6 packets before any recur.
 The benchmark's day was made for 200 million cells. Release 0.4.0 found only the scanner on the same day, so raising the limit from 1.5 to 2 was the cause.
 The limit is now 1.6. That day then gives only the scanner, and `bench.hunt` finds the same events as with 2.
+
+## A whole network that rises
+
+A day whose last hour had ten times the traffic gave 50 carpets, and each had its own pass over the sources that it might explain. `hunt` took over 30 s there on 24 separate machines.
+Carpets of the same hours are now looked up as one, so a source is also explained if it sends most of its packets to several of them together. On a folder with such a day of 44 million packets `hunt` then took 4.5 s, against 6.2 under a profiler before, and dropped 8 of 942 findings.
+Such a day still gives hundreds of findings, since hours are compared with hours and not with the network's own growth.
