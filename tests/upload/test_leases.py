@@ -58,3 +58,27 @@ def test_an_upload_is_under_way_while_its_sender_asks_or_a_node_works_on_it(cloc
     clock.now_s += leases.UNDER_WAY_S + 1
     assert not held.is_under_way("tap", "2027-01-04", [Upload("another", "tap")])
     assert held.is_under_way("tap", "2027-01-04", [Upload(upload, "tap")])
+
+
+def test_a_small_file_is_in_the_catalog_only_if_it_outlasts_a_heartbeat(clock):
+    held, requests = (
+        Leases(catalog := Catalog(), {}),
+        [OpenUpload("tap", (1,), nonce=n) for n in (b"a", b"b")],
+    )
+    quick, slow = uploads = list(map(held.begin, requests))
+    for upload, request in zip(uploads, requests, strict=True):
+        held.renew(upload, request)
+    held.end(quick)
+    assert catalog == {}
+    held.save()
+    assert Leases(catalog, catalog).open_ids() == [slow]
+
+
+def test_leases_that_nobody_renews_make_no_backlog(clock):
+    held = Leases(Catalog(), {})
+    for number in range(leases.BACKLOG_LEASES):
+        assert not held.backlog
+        opened(held, nonce=b"%d" % number, resumable=True)
+    assert held.backlog
+    clock.now_s += LEASE_S
+    assert len(held.open_ids()) == leases.BACKLOG_LEASES and not held.backlog
