@@ -112,6 +112,7 @@ class Judge:
         }
         seconds = max(row["seconds"] + steps.AHEAD_S.get(step.condition or step.name, 0), 0.1)
         row["busy"] = sum(used.cpu_s for used in nodes) / len(nodes) / seconds
+        row["stolen"] = sum(used.stolen_s for used in nodes) / len(nodes) / seconds
         row["nodes"] = _machines(step, seconds)
         row["called_down"] = sum(used.warnings.get(CALLED_DOWN, 0) for used in nodes)
         row["new_terms"] = sum(used.terms for used in nodes)

@@ -113,8 +113,8 @@ class Meter:
         self._pid, self._before = node.pid, self._counters()
         self._log_at = node.log.stat().st_size if node.log.exists() else 0
 
-    def _counters(self) -> tuple[int, int, int, int]:
-        ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:8]]
+    def _counters(self) -> tuple[int, int, int, int, int]:
+        ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
         sent = int(Path("/proc/net/dev").read_text().partition(f"{self._device}:")[2].split()[8])
         node_ticks = written = 0
         if pid := self._node.pid:
@@ -122,11 +122,11 @@ class Meter:
                 map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13])
             )
             written = _field(f"/proc/{pid}/io", "write_bytes")
-        return sum(ticks) - ticks[3] - ticks[4], sent, node_ticks, written
+        return sum(ticks[:7]) - ticks[3] - ticks[4], ticks[7], sent, node_ticks, written
 
     def read(self, *, with_log: bool) -> Used:
-        before = self._before if self._node.pid == self._pid else (*self._before[:2], 0, 0)
-        ticks, sent, node_ticks, written = (
+        before = self._before if self._node.pid == self._pid else (*self._before[:3], 0, 0)
+        ticks, stolen, sent, node_ticks, written = (
             now - then for now, then in zip(self._counters(), before, strict=True)
         )
         memory = _field(f"/proc/{pid}/status", "VmHWM") * 1024 if (pid := self._node.pid) else 0
@@ -139,4 +139,6 @@ class Meter:
         warnings = Counter(re.sub(r"\S*\d\S*", "N", event["message"])[:120] for event in events)
         used = ticks * TICK_S, sent, node_ticks * TICK_S, written, memory
         terms = sum("coordinating term" in line for line in lines)
-        return Used(self._machine.index, *used, dict(warnings), terms, lines if with_log else [])
+        return Used(
+            self._machine.index, *used, dict(warnings), terms, lines if with_log else [], stolen * TICK_S
+        )

@@ -96,6 +96,7 @@ class Used(Struct, tag=True):
     warnings: dict[str, int]
     terms: int  # How often it became the coordinator.
     log: list[str]  # Only in a close.
+    stolen_s: float = 0  # For which a virtual machine's host ran something else.
 
 
 class Verified(Struct, tag=True):

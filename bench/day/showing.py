@@ -18,6 +18,7 @@ TIMES = (
     "round_s",
     "read_s",
     "busy",
+    "stolen",
     "node_MiB",
 )
 DETAILS = (
