@@ -54,7 +54,7 @@ Scanning the leaves themselves would make one host quicker, but each scan would 
 
 ## A full share on 12 separate machines
 
-These had one core each and 720 million packets. Three were also control nodes, which take no data from 32 nodes up. They sent no files, so they were given up to 1.6 times a share, and they set the time of every run.
+These had one core each and 720 million packets. Three were also control nodes, which take no data from 32 nodes up. They sent no files, so they were given up to 1.9 times a share, and they set the time of every run.
 The day was loaded again for each row, since the stored format was changing, and so the shares differ between rows. Each figure is one run.
 
 | Change, in order | `--by proto,dport`, s | Nodes' CPU, ns a packet |
@@ -67,7 +67,7 @@ The day was loaded again for each row, since the stored format was changing, and
 In the last run the eight other nodes were done after 10 to 18 s.
 
 **Taking over pieces was harmful.** It had been added on a guess. On these machines a byte costs its sender about 8 ns and its receiver 11, most of it in the tunnel. So sending a piece costs its holder 400 ns a packet, and reading it 250.
-Making it from parity costs the others four times that. The holders spent a third of their time in the kernel, and the last finished later than it would have alone.
+Making it from parity costs the others four times that. While it went on, the nodes spent a third of their time in the kernel.
 
 The same cost decided how scratch is stored. The times are for packing and unpacking together, on the shared machine:
 

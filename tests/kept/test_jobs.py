@@ -1,16 +1,24 @@
 """A node's jobs give way to its uploads and rounds, end with their reader, and leave room on its disk."""
 
 import asyncio
+import io
 import threading
+from contextlib import contextmanager
 from itertools import count
 from types import SimpleNamespace
 
 import pytest
 
+from hypersum.analysis.kept import jobs as kept_jobs
+from hypersum.analysis.kept import packets
+from hypersum.analysis.kept.conditions import Conditions
+from hypersum.analysis.selection import Filter
 from hypersum.errors import DiskFull
 from hypersum.node import precedence
 from hypersum.server import jobs
 from hypersum.store.blobs import SCRATCH, Blobs
+from tests.kept.conftest import FILES
+from tests.kept.traffic import pcap
 
 QUERY = "0123456789abcdef"
 
@@ -72,3 +80,27 @@ def test_scratch_takes_half_of_the_room_and_goes_by_itself(tmp_path, monkeypatch
 
     asyncio.run(scenario())
     assert len(kept) == 6
+
+
+def test_a_job_that_fails_closes_its_piece_before_the_error_leaves_it(monkeypatch):
+    """Closing one waits for the event loop, so it must not be left to whoever drops the error."""
+    events, own = [], FILES["east", "b.pcap"]
+
+    @contextmanager
+    def open_piece(_):
+        try:
+            yield io.BytesIO(pcap(own)), None
+        finally:
+            events.append("closed")
+
+    def keep(_):
+        raise DiskFull("no room")
+
+    monkeypatch.setattr(kept_jobs, "INLINE_BYTES", 0)
+    monkeypatch.setattr(packets, "SORTED_BYTES", 0)
+    hours = tuple({packet.time_us // kept_jobs.HOUR_US for packet in own})
+    stretch = kept_jobs.Stretch(kept_jobs.Share(0, 0, len(own)), 0, b"", b"", hours)
+    with pytest.raises(DiskFull) as failure:
+        job = kept_jobs.ReadPieces((stretch,), Filter(), Conditions(), packets.Copy())
+        job.run(SimpleNamespace(open=open_piece, keep=keep, pause=lambda: None))
+    assert (events, str(failure.value)) == (["closed"], "no room")

@@ -1,7 +1,7 @@
 """What all jobs share, and the one that reads pieces. A job is a pure function of what it names."""
 
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import nullcontext, suppress
+from collections.abc import Generator, Iterable, Iterator, Sequence
+from contextlib import closing, nullcontext, suppress
 from itertools import product
 from typing import Annotated, ClassVar, Generic, TypeVar
 
@@ -183,11 +183,13 @@ class ReadPieces(Job[Outcome], Generic[C], frozen=True):
     def run(self, site: JobSite) -> Outcome:
         selected = chosen = 0
 
-        def batches() -> Chosen:
+        def batches() -> Generator[tuple[Stretch, Batch], None, None]:
             nonlocal selected, chosen
             for stretch in self.stretches:
                 site.pause()
-                found = 0
+                # A stored piece has been checked as a whole, but a folder's file only is by reading it all.
+                is_sound = isinstance(stretch.source, PieceSource) and self.filter != Filter()
+                found, enough = 0, stretch.selected if is_sound else None
                 for batch in _batches(site, stretch, needs_frames=self.collector.needs_frames):
                     found += len(batch := self._select(stretch, batch))
                     if batch and self.conditions != Conditions():
@@ -197,12 +199,17 @@ class ReadPieces(Job[Outcome], Generic[C], frozen=True):
                     if batch:
                         chosen += len(batch)
                         yield stretch, batch
+                    if found == enough:
+                        break
                     site.pause()
                 if stretch.selected not in (None, found):
                     raise Corrupt(f"a piece has {found:,} selected packets, and had {stretch.selected:,}")
                 selected += found
 
-        self.collector.collect(batches(), output := Output(site))
+        # An error keeps the collector's frame, and whoever dropped it would close the piece: on a node, the
+        # event loop, which would then wait for itself.
+        with closing(batches()) as wanted:
+            self.collector.collect(wanted, output := Output(site))
         return Outcome(selected, chosen, {stretch.share.capture for stretch in self.stretches}, output.runs)
 
     def _select(self, stretch: Stretch, batch: Batch) -> Batch:
