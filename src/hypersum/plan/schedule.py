@@ -25,6 +25,7 @@ SLOW_S_EACH = 6e-7  # nor before this for each unit of its weight, unless its wo
 # Times as long, for a pinned task. Another worker has none of its tiles decoded, and may have to fetch them.
 # What it makes also lies in the wrong place for later rounds, which counts most if nobody waits.
 PATIENCE, BACKGROUND_PATIENCE = 2, 6
+LOOK_S = 0.05  # Between looks at all attempts, since one for each result would cost tasks times tasks.
 MAX_ATTEMPTS_AT_ONCE = 3
 MAX_FAILURES = 8
 LONG_QUEUE = 6  # A task this far back is done sooner elsewhere, though its old tile must then travel.
@@ -66,7 +67,7 @@ class Schedule:
         self._free = {worker: float(TASKS_PER_CORE * cores) for worker, cores in self._cores.items()}
         self._queues: dict[str, deque[Task]] = {worker: deque() for worker in self._cores}
         self._down: Collection[str] = ()
-        self._started_s = inf
+        self._started_s, self._looked_s = inf, -inf
         self._blocked: list[Task] = []  # Waiting for a lost partial to be made again.
         self._running: dict[int, list[Attempt]] = defaultdict(list)
         self._took_s: dict[int, list[float]] = defaultdict(list)
@@ -211,6 +212,9 @@ class Schedule:
         return now_s - attempts[-1].started_s > (SLOW_S if absent else len(attempts) * limit_s)
 
     def _slow(self, now_s: float) -> list[Task]:
+        if now_s < self._looked_s + LOOK_S:
+            return []
+        self._looked_s = now_s
         return [
             task
             for attempts in self._running.values()

@@ -1,6 +1,7 @@
 """A lead's driving of one band. It keeps no state that matters: any node can start it again."""
 
 import asyncio
+from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Hashable
 
 from hypersum.errors import Unavailable
@@ -10,6 +11,7 @@ from hypersum.plan.schedule import Attempt, InputLost, Schedule
 from hypersum.plan.snapshot import BandResult, Level, join_pages
 from hypersum.plan.task import Order, Result
 from hypersum.plan.tree import levels
+from hypersum.store.waiting import wait_at_most
 
 TICK_S = 0.1  # How often to look for slow attempts when nothing ends.
 Dispatch = Callable[[str, Order], Awaitable[Result]]
@@ -50,22 +52,28 @@ async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[st
     schedule, started_s = Schedule(band.team, band.guests, patient=band.merge), clock()
     running: dict[asyncio.Future[Result], Attempt] = {}
     done_levels, attempts = [], 0
+    ended, wake = deque[asyncio.Future[Result]](), asyncio.Event()
+
+    def on_end(future: asyncio.Future[Result]) -> None:
+        """A large round has thousands of attempts under way, so they aren't all looked at when one ends."""
+        ended.append(future)
+        wake.set()
+
     try:
         for tasks in levels(band, schedule.results):
             schedule.add(tasks)
             while not schedule.finished:
                 for attempt in schedule.start(clock(), down()):
                     order = attempt.task.order(band, schedule.results)
-                    running[asyncio.ensure_future(dispatch(attempt.worker, order))] = attempt
+                    running[future := asyncio.ensure_future(dispatch(attempt.worker, order))] = attempt
+                    future.add_done_callback(on_end)
                     attempts += 1
-                if not running:
-                    await asyncio.sleep(TICK_S)
-                    continue
-                await asyncio.wait(running, timeout=TICK_S, return_when=asyncio.FIRST_COMPLETED)
-                for future in [future for future in running if future.done()]:
-                    attempt = running.pop(future)
+                await wait_at_most(wake, TICK_S)
+                wake.clear()
+                while ended:
+                    attempt = running.pop(done := ended.popleft())
                     try:
-                        result = future.result()
+                        result = done.result()
                     except Unavailable as error:
                         schedule.on_failure(attempt, error, clock())
                     else:
@@ -74,8 +82,8 @@ async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[st
     except InputLost as error:
         return BandResult(lost=error.ref)
     finally:
-        for future in running:
-            future.cancel()
+        for left in running:
+            left.cancel()
     pages = join_pages(
         (task.period, Page(result.summary, result.tiles))
         for task_id, task in sorted(schedule.tasks.items())
