@@ -7,7 +7,7 @@ from hypersum.protocol.stripes import Bytes
 from hypersum.store.direct import ALIGNMENT, aligned
 
 SENDER_SILENCE_S = 60.0
-WRITE_BYTES = 2**20
+WRITE_BYTES, SMALL_BYTES = 2**20, 2**16
 
 OnBlock = Callable[[memoryview], Awaitable[None]]
 # Passes on each whole block of a stream, in `aligned` memory that lasts for the call. Returns the rest.
@@ -17,10 +17,14 @@ BlockReader = Callable[[OnBlock], Awaitable[memoryview]]
 async def read_blocks(chunks: AsyncIterator[Bytes], on_block: OnBlock, *, held: int = 0) -> memoryview:
     """A `BlockReader`, given its chunks. The stream's last `held` bytes are sure to be in the rest."""
     assert held <= ALIGNMENT
-    room, filled = aligned(WRITE_BYTES + held)[: WRITE_BYTES + held], 0
+    room, filled = memoryview(b""), 0
     async with asyncio.timeout(SENDER_SILENCE_S) as silence:
         async for chunk in chunks:
             left = memoryview(chunk)
+            if len(room) < WRITE_BYTES:  # Most blobs are small, and come in one chunk.
+                size = len(left) + 1 if not room and len(left) < SMALL_BYTES else WRITE_BYTES + held
+                room, earlier = aligned(size)[:size], room[:filled]
+                room[:filled] = earlier
             while left:
                 part, left = left[: len(room) - filled], left[len(room) - filled :]
                 room[filled:][: len(part)] = part
