@@ -126,11 +126,7 @@ async def run():
     compacting = patch.multiple(
         compaction, RUN_APPENDS=random.choice([2, 3, 128]), IDLE_S=random.choice([3, 30])
     )
-    with (
-        compacting,
-        patch("hypersum.control.running.QUICK_TILES", 0),
-        tempfile.TemporaryDirectory() as folder,
-    ):
+    with compacting, tempfile.TemporaryDirectory() as folder:
         zones, piece_bytes = random.choice(["abca", "abcabc"]), draw_piece_bytes(files)
         cluster = Followed(followed, folder, files + followed, zones, settings, piece_bytes=piece_bytes)
         try:
@@ -138,3 +134,9 @@ async def run():
         finally:
             for tap in cluster.taps:
                 tap.chain.close()
+
+
+async def run_quick():
+    """The same, but as if the days were so large that appends get quick rounds."""
+    with patch("hypersum.control.running.QUICK_TILES", 0):
+        return await run()

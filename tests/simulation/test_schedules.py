@@ -38,7 +38,7 @@ def test_whole_nodes_keep_the_promises(first):
     assert met | {"stripes acknowledged", "files of several stripes"} <= summary["tally"].keys()
 
 
-@pytest.mark.parametrize(("tier", "first"), [("sets", 0), ("sets", NODES), ("live", 0)])
+@pytest.mark.parametrize(("tier", "first"), [("sets", 0), ("sets", NODES), ("live", 0), ("quick", 0)])
 def test_any_history_of_a_set_of_captures_gives_its_matrix(tier, first):
     broken, summary = run(tier, first, first + NODES)
     assert not broken
@@ -51,6 +51,7 @@ def test_any_history_of_a_set_of_captures_gives_its_matrix(tier, first):
     [
         ("losses", {"days given up", "salvages that leave out a capture", "crash", "pause"}),
         ("restores", {"restores", "days deleted", "publications", "crash", "spoil_disk"}),
+        ("steps", {"publications", "snapshots", "crash", "pause"}),
         ("drains", {"restores", "days deleted", "publications"}),
     ],
 )

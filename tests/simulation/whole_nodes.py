@@ -3,6 +3,7 @@
 import asyncio
 import random
 from contextlib import suppress
+from unittest.mock import patch
 
 from hypersum.errors import HypersumError, InvariantError, Refused, Unavailable
 from hypersum.protocol import api
@@ -258,6 +259,12 @@ async def run():
     )
     cluster = Cluster(files, zones, settings, piece_bytes=draw_piece_bytes(files))
     return await judged(cluster, cluster.storm(beyond=beyond))
+
+
+async def run_in_steps():
+    """The same, but as if every few files were a backlog."""
+    with patch("hypersum.control.round_order.STEP_RECEIPTS", random.choice([1, 1, 2])):
+        return await run()
 
 
 async def judged(cluster, schedule):
