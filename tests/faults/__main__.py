@@ -30,6 +30,7 @@ SCENARIOS = {
         runs.lagging,
         runs.five,
         runs.stripes,
+        runs.backlogs,
         runs.upkeep,
         runs.rounds,
     )
@@ -54,8 +55,11 @@ def parse():
         mode.add_argument("--scenario", choices=SCENARIOS, default="mixed")
         mode.add_argument("--count", type=int, default=100, help="faults or rounds, for each cluster")
     clients = modes.add_parser("clients", help="load a cluster while something else breaks and mends it")
-    clients.add_argument("--store", type=Path, required=True, help="a client file with an admin token")
-    clients.add_argument("--seconds", type=float, default=120, help="Ctrl-C ends the load sooner")
+    peak = modes.add_parser("peak", help="the same, as one tap that sends generated days flat out")
+    peak.add_argument("days", type=Path, nargs="+", help="folders of `hypersum generate`, for recent days")
+    for mode in (clients, peak):
+        mode.add_argument("--store", type=Path, required=True, help="a client file with an admin token")
+        mode.add_argument("--seconds", type=float, default=120, help="Ctrl-C ends `clients` sooner")
     clients.add_argument(
         "--max-gap-s",
         type=float,
@@ -63,7 +67,7 @@ def parse():
         help="fail after this long with no new capture, version or read",
     )
     clients.add_argument("--files-per-s", type=float, default=Shape.files_per_s)
-    for mode in (local, one, clients):
+    for mode in (local, one, clients, peak):
         mode.add_argument("--out", type=Path, required=True, help="a new folder")
         mode.add_argument("--seed", type=int, default=1)
     modes.add_parser("judge", help="judge histories again").add_argument("folders", type=Path, nargs="+")
@@ -114,6 +118,9 @@ def main():
     if options.mode == "clients":
         shape = Shape(files_per_s=options.files_per_s)
         runs.clients(options.store, options.out, options.seed, options.seconds, shape, options.max_gap_s)
+        return verdict([options.out])
+    if options.mode == "peak":
+        runs.peak(options.store, options.out, options.days, options.seconds)
         return verdict([options.out])
     return verdict(options.folders)
 

@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 from typing import NamedTuple
 
-from tests.faults import judge_live, judge_losses, model, service
+from tests.faults import judge_live, judge_losses, judge_peak, model, service
 
 WINDOW = 100_000
 READS = ("manifest", "cells", "top", "stats", "host", "diff", "verify", "windows")
@@ -24,6 +24,8 @@ class Violation(NamedTuple):
 
 
 def judge(history):
+    if history.of("peak"):
+        return [Violation(*violation) for violation in judge_peak.violations(history)]
     violations = set()
     for era, is_last in history.eras():
         checker = Judge(era)

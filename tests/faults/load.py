@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from datetime import UTC, date, datetime, timedelta
 
 from hypersum.client.cluster import Cluster
+from tests.faults.bundles import Bundler
 from tests.faults.history import Failed
 from tests.faults.live import Live
 from tests.faults.readers import Reader
@@ -35,6 +36,8 @@ class Shape:
     live: bool = True
     relay_s: float = 6  # Between the steps of each of three relays.
     bulk_s: float = 15  # Between files of whole stripes.
+    bundle_s: float = 10  # Between bundles of tiny files.
+    bundle_streams: int = 5  # The most in a bundle. Each is one file or two.
 
 
 class GaveUp(Exception):
@@ -105,6 +108,7 @@ class Load:
             self._repeat(tap.step, shape.taps / shape.files_per_s)
         for relay in self.relays:
             self._repeat(relay.step, shape.relay_s)
+        self._repeat(Bundler("relay1", self).step, shape.bundle_s)
         if shape.large_files:
             self._repeat(Bulk("relay0", self).step, shape.bulk_s)
         if shape.deletes and shape.live:

@@ -14,6 +14,7 @@ import shutil
 import signal
 import subprocess
 import tomllib
+from collections import Counter
 from pathlib import Path
 
 from tests.faults.images import Image
@@ -23,6 +24,7 @@ DISK_BYTES = 16 << 30
 FIRST_GROUP = 61000
 CORES = (1, 2, 4, 2)  # The nodes take turns, whatever the machine has.
 FIRST_ADDED_PORT = 2000  # Below those that `cluster up` picks.
+PATHS = {"steps": '"step":true', "quick rounds": '"quick":true'}  # As a node's log shows them.
 
 
 def run(*command, **options):
@@ -131,6 +133,10 @@ class Machine:
         """Return the end of the first that it has logged."""
         lines = self.log.read_text(errors="replace").splitlines()
         return next((line[-600:] for line in lines if "Traceback" in line), "")
+
+    def paths_taken(self):
+        text = self.log.read_text(errors="replace")
+        return Counter({name: text.count(sign) for name, sign in PATHS.items()})
 
     def wipe(self):
         run("find", self.disk, "-mindepth", "1", "-delete")

@@ -15,7 +15,7 @@ def listed(counts):
 def summary(histories):
     faults, answered, failed, recoveries = [], Counter(), Counter(), []
     versions = packets = blobs = dropped = joined = 0
-    timelines = []
+    timelines, paths = [], Counter()
     for history in histories:
         timelines += [timeline(history, load) for load in history.of("load")]
         faults += [event for event in history.of("fault") if "nodes" in event]
@@ -31,8 +31,15 @@ def summary(histories):
             "lost-read",
             "live-append",
             "live-read",
+            "peak-send",
+            "peak-publish",
+            "peak-read",
         ):
             (answered if "reply" in event else failed)[event["kind"]] += 1
+        for event in history.of("paths"):
+            paths.update(event["taken"])
+        paths["files in bundles"] += sum(event["way"] == "bundle" for event in history.answered("send"))
+        packets += sum(event["packets"] for event in history.answered("peak-read"))
         dropped += sum(event["files"] for event in history.of("dropped"))
         joined += sum(len(event["nodes"]) for event in history.of("joined"))
         calms = history.of("calm")
@@ -46,6 +53,7 @@ def summary(histories):
         f"{versions} versions published, of days with {packets} packets",
         f"answered: {listed(answered)}",
         f"failed, as faults and bad files allow: {listed(failed)}",
+        f"among them: {listed(paths)}",
     ]
     if faults:
         lines += [

@@ -4,8 +4,10 @@ import shutil
 import statistics
 import threading
 import time
+from collections import Counter
 from contextlib import contextmanager, suppress
 from dataclasses import replace
+from pathlib import Path
 
 from tests.faults.episodes import Episodes, Unrecovered
 from tests.faults.guards import Guards
@@ -13,7 +15,8 @@ from tests.faults.history import History, Recorder
 from tests.faults.judge import judge
 from tests.faults.load import GaveUp, Load, Shape, wait_until_clear
 from tests.faults.lost_days import LostDays
-from tests.faults.machines import Machines
+from tests.faults.machines import PATHS, Machines
+from tests.faults.peak import Peak
 from tests.faults.restores import Restores
 from tests.faults.scenarios import Blackouts, FiveControls, Flaky, Growth, Striping
 
@@ -62,7 +65,14 @@ def clients(client_file, folder, seed, seconds, shape, max_gap_s):
     return judge(History(folder))
 
 
-def local(folder, seed, script, *, shape, nodes=9, isolated=False, settings=None, kind=Episodes):
+def peak(client_file, folder, days, seconds):
+    """Send generated days flat out to a cluster that someone else breaks and mends."""
+    with recording(folder) as record:
+        record.note("peak")
+        Peak(client_file, record, days, seconds).run()
+
+
+def local(folder, seed, script, *, shape, nodes=9, isolated=False, settings=None, kind=Episodes, eager=False):
     """Start a cluster, play `script(episodes)` on it under load, then judge it."""
     settings = SETTINGS | (settings or {})
     folder.mkdir(parents=True, exist_ok=True)
@@ -72,6 +82,9 @@ def local(folder, seed, script, *, shape, nodes=9, isolated=False, settings=None
         with recording(folder) as record:
             record.note("fault", fault="start")
             for machine in machines.all:
+                if eager:
+                    at = machine.command.index("-m")
+                    machine.command[at : at + 2] = [Path(__file__).with_name("eager.py")]
                 machine.start()
             load = Load(machines.client_file, record, folder / "scratch", seed, shape)
             episodes = kind(machines, load, seed)
@@ -94,6 +107,9 @@ def local(folder, seed, script, *, shape, nodes=9, isolated=False, settings=None
             for machine in machines.all:
                 problem = machine.traceback()
                 load.expect("errors", not problem, f"node {machine.id} logged {problem}")
+            paths = sum((machine.paths_taken() for machine in machines.all), Counter())
+            record.note("paths", taken=paths)
+            load.expect("harness", not eager or paths.keys() == PATHS.keys(), f"it took only {paths}")
             record.note("catalog", keys=len(load.wire.call("backup")))
         violations = judge(History(folder))
     finally:
@@ -225,6 +241,12 @@ def stripes(folder, seed, count, isolated):
     """At least `count` faults, while large files are sent one after another."""
     shape = Shape(files_per_s=1, day_s=8, bulk_s=1)
     return mixed(folder, seed, count, isolated, kind=Striping, shape=shape)
+
+
+def backlogs(folder, seed, count, isolated):
+    """At least `count` faults, while full bundles are added in steps, and appends in quick rounds."""
+    shape = Shape(files_per_s=2, bundle_s=4, bundle_streams=22)
+    return mixed(folder, seed, count, isolated, shape=shape, eager=True)
 
 
 def upkeep(folder, seed, count, isolated):

@@ -152,6 +152,7 @@ class Runner:
         tasks = [sum(level.tasks for level in band.levels) for band in round_.bands]
         fields = {"day": name, "version": pointer.version, "cutoff": pointer.cutoff, "bands": len(tasks)}
         fields |= {"tasks": sum(tasks), "attempts": sum(band.attempts for band in round_.bands)}
+        fields |= {"step": running.is_step, "quick": running.is_quick}
         log.info(
             "snapshot",
             extra={"fields": fields | {"leaves": len(new.leaves), "seconds": round_.note("ended")}},

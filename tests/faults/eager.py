@@ -1,0 +1,17 @@
+"""The `hypersum` command, with nodes that treat small days as large ones.
+
+A few waiting files are added in steps, and any appends get quick rounds.
+"""
+
+import os
+from unittest.mock import patch
+
+from hypersum.cli.main import main
+
+if __name__ == "__main__":
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # As `main` would, but these patches import numpy first.
+    with (
+        patch("hypersum.control.round_order.STEP_RECEIPTS", 8),
+        patch("hypersum.control.running.QUICK_TILES", 0),
+    ):
+        main()
