@@ -121,3 +121,20 @@ def test_in_a_backlog_control_nodes_send_senders_on_and_only_a_silent_node_is_ca
         assert (await site.cluster.ask(api.GetStatus())).roster.down == {silent.node.me.id}
 
     simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize(
+    ("backlog", "stall_s", "stays"), [(False, 4, False), (True, 4, True), (True, 8, False)]
+)
+def test_a_coordinator_that_stands_still_keeps_its_place_for_longer_in_a_backlog(backlog, stall_s, stays):
+    async def scenario():
+        site = await Site().start()
+        if backlog:
+            await site.crowd()
+        site.leader.process.paused = True
+        await asyncio.sleep(stall_s)
+        site.leader.process.resume()
+        await asyncio.sleep(3)
+        assert (site.cluster.host(await site.cluster.coordinator()) is site.leader) == stays
+
+    simulate(scenario(), 0)

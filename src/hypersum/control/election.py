@@ -33,6 +33,7 @@ log = logging.getLogger(__name__)
 POLL_S = 0.25
 TOLD_S = 1.1  # Since a heartbeat.
 STALE_S = 2.0  # Four missed commits.
+STRAINED_STALE_S = 5.0
 
 
 class Election:
@@ -100,7 +101,8 @@ class Election:
                     seen, changed_s, told = head, told[1] + later * HEARTBEAT_S, None
                 if head != seen:
                     seen, changed_s = head, monotonic()
-                if (reads := reads + 1) > 2 and monotonic() - changed_s > STALE_S:
+                stale_s = STRAINED_STALE_S if beat and beat.strained else STALE_S
+                if (reads := reads + 1) > 2 and monotonic() - changed_s > stale_s:
                     return head
             await asyncio.sleep(POLL_S * random.uniform(0.5, 1))
 

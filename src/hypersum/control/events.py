@@ -93,6 +93,7 @@ class Resumed(Struct, frozen=True):
 
 class CloseAwaited(Struct, frozen=True):
     awaited: bool
+    rebuilding: bool = False  # A large day.
 
 
 class BandsCut(Struct, frozen=True):

@@ -40,6 +40,7 @@ log = logging.getLogger(__name__)
 TICK_S = 0.25
 ABORT_AFTER_S = 3.0  # An upload's id is leased, or in its nodes' reports, well within this.
 REST_FACTOR = 10  # Routine audits take at most a tenth of a large cluster's coordinator.
+LARGE_RECEIPTS = 2000  # Rebuilding so many takes the coordinator seconds of CPU.
 MAX_BACKOFF_S = 3.0
 YIELD_S = 30.0  # To a close or a backlog.
 CROWDED_S = 10.0  # Captures go early only if pruning and the deletion of garbage make no room in this time.
@@ -104,7 +105,9 @@ class Janitor:
 
     async def _watch_rounds(self) -> None:
         while True:
-            self._term.handle(events.CloseAwaited(self._rounds.closing))
+            rebuilt = (day for day in self._index.days.values() if day.rebuild > day.last_version)
+            large = any(day.receipts >= LARGE_RECEIPTS for day in rebuilt)
+            self._term.handle(events.CloseAwaited(self._rounds.closing, large))
             await asyncio.sleep(TICK_S)
 
     async def _raise_watermark(self) -> None:

@@ -18,7 +18,7 @@ from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Refused,
 from hypersum.node.captures import Captures
 from hypersum.node.carries import is_carry
 from hypersum.node.counting import Counting
-from hypersum.node.relay import ask_each
+from hypersum.node.relay import DECODED_A_TURN, ask_each
 from hypersum.node.storage import MAX_READ_BYTES, Storage
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
@@ -234,8 +234,11 @@ class NodePieces:
                 node = nodes[max(0, attempt - 1) % len(nodes)]
             shares[node.id][at] = CountStored(source, prefix, jobs[at].skip)
         calls = {name: CountPieces(tuple(share.values())) for name, share in shares.items()}
-        replies = await ask_each(self._follower, calls)
-        return {at: piece for name in replies for at, piece in zip(shares[name], replies[name], strict=True)}
+        replies, found = await ask_each(self._follower, calls), dict[int, Piece | None]()
+        async for name in paced(list(replies), stride=DECODED_A_TURN):  # Freeing a day's jobs takes long too.
+            del calls[name]
+            found.update(zip(shares.pop(name), replies.pop(name), strict=True))
+        return found
 
     async def on_find_identities(self, call: FindIdentities) -> list[bytes]:
         async with self.open(call.source) as (stream, carry):

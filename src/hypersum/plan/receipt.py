@@ -276,7 +276,7 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         )
 
 
-class Recount(Struct, frozen=True):
+class Recount(Struct, frozen=True, gc=False):
     """The job of counting one piece again, without the capture's packets before `skip`."""
 
     segment: Segment

@@ -30,6 +30,7 @@ class Heartbeat(Call[Echo], frozen=True):
     journalled: int = 0  # Every change up to this commit is in the journal.
     bands: tuple[tuple[str, tuple[bytes, ...]], ...] = ()  # The last days added to, and their `Page.bands`.
     pause_s: float = 0  # Between a relay's batches of calls. It is 0 unless there is a backlog.
+    strained: bool = False  # By that or a large rebuild. A standby would fare no better, so it waits longer.
 
 
 class HeartbeatTeam(Call[dict[str, Echo | None]], frozen=True):
@@ -186,7 +187,7 @@ class ReadSlices(Call[list[bytes]], frozen=True):
         return Read(self.refs[0]).hasty
 
 
-class PieceSource(Struct, frozen=True, array_like=True):
+class PieceSource(Struct, frozen=True, array_like=True, gc=False):
     """Enough to read one piece of a stored capture."""
 
     stored: Stored  # Only the stripes that are needed.
