@@ -31,6 +31,8 @@ These are single runs of `stats --either` with a million entries, on a folder wi
 | IPv4 bounds as 32 bits; a feed's row skips the checks if it is shaped like the last | 3.8 s | 5.4 s | 188 MB |
 | A long list is held and sent as packed differences; a feed is in memory once, and not three times | 4.1 s | 4.1 s | 110 MB |
 
+Testing an unsorted column against a list took 86 ns a cell for 5,000 addresses, and 331 for a million. A table of the prefixes that have any, looked at first, makes that 5 and 97.
+
 The aim was a tenth of both. A list of columns can't be cut to a scan's range, so each scan under way holds a copy. That copy is now 1.6 MB and not 8, which a cluster's network gains too.
 
 ## `seen`

@@ -4,6 +4,7 @@ import json
 from random import Random
 
 import msgspec
+import numpy as np
 import pytest
 
 from hypersum.analysis import addresses, lists
@@ -149,3 +150,17 @@ def test_a_long_list_is_packed_and_means_the_same(monkeypatch):
     )
     with pytest.raises(HypersumError, match="malformed"):
         Addresses(addresses.Packed(80, packed.v4.planes)).ends(4)
+
+
+@pytest.mark.parametrize("count", [2, 300, 50_000])
+def test_many_addresses_are_held_as_few_are(count):
+    random = np.random.default_rng(count)
+    firsts = np.append(random.integers(2**32, size=count), [0, 2**32 - 1]).astype(np.uint64)
+    lasts = np.minimum(
+        firsts + (2**30 // count >> random.integers(31, size=count + 2)).astype(np.uint64), 2**32 - 1
+    )
+    chosen = Addresses.covering([(firsts[:, None], lasts[:, None])])
+    near = np.concatenate([firsts - 1, firsts, (firsts + lasts) // 2, lasts, lasts + 1]) % 2**32
+    values = np.append(near, random.integers(2**32, size=5000, dtype=np.uint64))[:, None]
+    few = np.concatenate([chosen.holds(some) for some in np.array_split(values, 100)])
+    assert (chosen.holds(values) == few).all() and few[len(firsts) : 4 * len(firsts)].all() and not few.all()

@@ -21,6 +21,7 @@ Words = NDArray[np.uint64]
 Ends = tuple[NDArray[Any], NDArray[Any]]
 
 PLAIN_BYTES = 1 << 16  # A family with more is packed.
+_SIEVE_BITS, _SIEVED_VALUES = 22, 1 << 12
 _STEP_RANGES = 1 << 12
 
 
@@ -148,8 +149,24 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
             return np.zeros(len(values), bool)
         if len(firsts) == 1:
             return np.asarray((values >= firsts[0]) & (values <= lasts[0]))
-        after = np.searchsorted(firsts, values.astype(firsts.dtype), "right")
-        return np.asarray((after > 0) & (values <= lasts[after - 1]))
+        held, at = np.ones(len(values), bool), slice(None)
+        if addresses.shape[1] == 1 and len(values) > _SIEVED_VALUES:  # A search takes ten times as long.
+            held = self._sieve.take(values >> 33 - len(self._sieve).bit_length())
+            at = np.flatnonzero(held)  # type: ignore[assignment]
+        after = np.searchsorted(firsts, values[at].astype(firsts.dtype), "right")
+        held[at] = (after > 0) & (values[at] <= lasts[after - 1])
+        return held
+
+    @cached_property
+    def _sieve(self) -> NDArray[np.bool_]:
+        """Say which IPv4 prefixes of some length have an address of the set."""
+        firsts, lasts = self._bounds[V4]
+        bits = min(len(firsts).bit_length() + 8, _SIEVE_BITS)
+        marks, starts, ends = np.zeros(1 << bits, bool), firsts >> 32 - bits, lasts >> 32 - bits
+        marks[starts] = marks[ends] = True
+        for at in np.flatnonzero(ends - starts > 1).tolist():
+            marks[starts[at] : ends[at]] = True
+        return marks
 
     @cached_property
     def _ends(self) -> dict[int, Ends]:
