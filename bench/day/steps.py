@@ -67,6 +67,8 @@ class Run:
         return wanted
 
     def run(self, steps: Sequence[str], later_steps: list[str]) -> None:
+        # A day that is published takes late files into new versions by itself, but only in its own time.
+        steps = [part for step in steps for part in ((step, "publish") if step == "tiny" else (step,))]
         wanted, is_tap = self._wanted(steps), self._machine.is_tap
         maker = files.Maker(self._machine, [*chain(*wanted)], [*chain(*self._wanted(later_steps * is_tap))])
         # A tap that sends no backlog has time during it, for the files of all closes but the first.
