@@ -94,8 +94,10 @@ A seed fixes the sequence of faults, not their timing. A zone, or all nodes at o
     python -m tests.faults local --out DIR --scenario lagging --count 1    # an old disk that nobody present can expose
     python -m tests.faults local --out DIR --scenario five --count 25      # five control nodes
     python -m tests.faults local --out DIR --scenario stripes --count 30   # faults while large files are spread
+    python -m tests.faults local --out DIR --scenario backlogs --count 20  # bundles, steps and quick rounds
     python -m tests.faults local --out DIR --scenario upkeep --count 1     # a drain, full disks and a long outage
     python -m tests.faults clients --store client.toml --seconds 300 --out DIR     # while something else breaks the cluster
+    python -m tests.faults peak DAY1 DAY2 --store client.toml --seconds 300 --out DIR  # beside it, on each tap's machine
 
 Eight clusters take about 20 minutes on a busy 32-core machine. Fourteen at once, on 32 busy cores, injected fewer faults a minute than eight.
 

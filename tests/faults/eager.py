@@ -1,6 +1,6 @@
 """The `hypersum` command, with nodes that treat small days as large ones.
 
-A few waiting files are added in steps, and any appends get quick rounds.
+Three open uploads are a backlog, a few waiting files are added in steps, and any appends get quick rounds.
 """
 
 import os
@@ -11,6 +11,7 @@ from hypersum.cli.main import main
 if __name__ == "__main__":
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # As `main` would, but these patches import numpy first.
     with (
+        patch("hypersum.control.leases.BACKLOG_LEASES", 3),
         patch("hypersum.control.round_order.STEP_RECEIPTS", 8),
         patch("hypersum.control.running.QUICK_TILES", 0),
     ):

@@ -57,7 +57,7 @@ class Peak:
     def send(self, truth, folder):
         """`send` tries again by itself, and ends well only if every file is acknowledged."""
         taps = [path for path in folder.iterdir() if path.is_dir()]
-        line = [*HYPERSUM, "send", *taps, "--json", "--store", self.wire.client_file]
+        line = [*HYPERSUM, "send", *taps, "--jobs", "24", "--json", "--store", self.wire.client_file]
         done = subprocess.run(line, capture_output=True, text=True)
         if done.returncode:
             raise Failed(done.stderr[-3000:])

@@ -263,7 +263,10 @@ async def run():
 
 async def run_in_steps():
     """The same, but as if every few files were a backlog."""
-    with patch("hypersum.control.round_order.STEP_RECEIPTS", random.choice([1, 1, 2])):
+    with (
+        patch("hypersum.control.round_order.STEP_RECEIPTS", random.choice([1, 1, 2])),
+        patch("hypersum.control.leases.BACKLOG_LEASES", random.choice([1, 3])),
+    ):
         return await run()
 
 
