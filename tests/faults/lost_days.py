@@ -10,6 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import date, timedelta
 
+import msgspec
+
+from hypersum.plan.receipt import Stripe
 from tests.faults import captures
 from tests.faults.episodes import Episodes, Unrecovered
 from tests.faults.history import Failed
@@ -70,7 +73,8 @@ class _Day:
             self.send(number, self.holder.address if number == self.lost else None)
         time.sleep(self.rng.choice((0, 5)))  # So that a snapshot may include it.
         receipts = self.load.insist(lambda: self.wire.call("list-receipts", day=self.name))
-        ((blob, *_),) = next(r for r in receipts if r["name"] == str(self.lost))["stored"]["stripes"]
+        (stripe,) = next(r for r in receipts if r["name"] == str(self.lost))["stored"]["stripes"]
+        blob = msgspec.convert(stripe, Stripe).shard(0)
         holders = [
             machine for machine in (self.holder, *self.episodes.machines[::-1]) if blob in machine.blobs()
         ]
