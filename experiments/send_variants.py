@@ -10,7 +10,7 @@ import sys
 from math import inf
 
 from hypersum.cli.main import main
-from hypersum.client import delegation, progress, spreading
+from hypersum.client import delegation, spreading
 
 
 def own_parity() -> None:
@@ -18,10 +18,7 @@ def own_parity() -> None:
 
 
 def nodes_parity() -> None:
-    def at_once(_: object, run: progress.Run, *__: object) -> None:
-        run.delegated, run.may_delegate = run.delegated or run.may_delegate, False
-
-    delegation.Delegation.consider = at_once
+    delegation.Delegation.is_worthwhile = lambda _, run, *__: run.may_delegate
 
 
 def as_planned() -> None:

@@ -189,7 +189,7 @@ def test_a_node_spreads_a_whole_file_that_it_is_given(nine, client, day):
 @pytest.fixture
 def own_parity(monkeypatch):
     """The sender makes every shard itself."""
-    monkeypatch.setattr(Delegation, "consider", lambda *_: None)
+    monkeypatch.setattr(Delegation, "is_worthwhile", lambda *_: False)
 
 
 @pytest.mark.parametrize(

@@ -214,7 +214,7 @@ def test_a_file_that_is_too_large_is_refused_before_anything_is_sent():
 
 @pytest.mark.parametrize(
     ("mib", "put_s", "idle", "least", "most"),
-    [(960, 0.4, False, 0, 1), (960, 0.4, True, 4, 7), (232, 0.2, True, 0, 0), (232, 4, True, 1, 2)],
+    [(960, 0.4, False, 0, 1), (960, 0.4, True, 4, 7), (232, 0.2, True, 0, 0), (232, 4, True, 3, 3)],
 )
 def test_idle_nodes_make_the_parity_that_they_can_have_before_the_sender(
     monkeypatch, mib, put_s, idle, least, most
@@ -351,3 +351,18 @@ def test_a_sender_leaves_a_silent_zone_before_the_coordinator_has_missed_it(monk
     world.at(0.7, lambda: world.stop(*(target.node for target in world.targets if target.zone == "a")))
     assert world.run() == ACK and world.sent < 2.8 * size
     assert {len(stripe) for stripe in world.ended.stripes} == {8}
+
+
+def test_a_zone_is_not_left_for_two_lost_calls_while_its_shards_are_moving(monkeypatch):
+    monkeypatch.setitem(globals(), "PUT_S", 8)
+    world = World(500 * MIB)
+
+    def lose_two_calls():
+        sending = [put.node for put in world.running if isinstance(put, Put)]
+        zone = world.sender.progress.zone_of(sending[0])
+        for target in [t for t in world.targets if t.zone == zone and t.node not in sending][:2]:
+            world.sender._zones.note_failure(zone, target.node, world.now_s)
+        world.sender.link.heard_s = world.now_s
+
+    world.at(6, lose_two_calls)
+    assert world.run() == ACK and {len(stripe) for stripe in world.ended.stripes} == {6}

@@ -8,6 +8,7 @@ from math import inf
 
 from hypersum.client.link import Link
 from hypersum.client.progress import Progress, Run
+from hypersum.protocol.stripes import SHARDS
 
 IDLE_SHARE = 0.4  # Of the nodes that were asked. When all taps delegated to busier ones, each lost a second.
 FIRST_IDLE_SHARE = 0.1  # For a lone file's first stripe, which only a slow tap has the time to delegate.
@@ -24,14 +25,15 @@ class Delegation:
     def note_stored(self, size: int) -> None:
         self._stored_bytes += size
 
-    def consider(self, run: Run, progress: Progress, link: Link, moving_bytes: int, now_s: float) -> None:
-        """Delegate if nodes have time, and would be done before the sender. That is tried only once."""
+    def is_worthwhile(
+        self, run: Run, progress: Progress, link: Link, moving_bytes: int, now_s: float
+    ) -> bool:
+        """Whether nodes have time for its parity, and would be done before the sender."""
         least_share = IDLE_SHARE if run.first_piece or len(link.sending) > 1 else FIRST_IDLE_SHARE
         if not run.may_delegate or link.idle_share <= least_share:
-            return
-        if not all(piece.kept for piece in run.pieces) or any(s.bound for s in run.shards[len(run.sizes) :]):
-            return
+            return False
+        if any(shard.bound for shard in run.shards[len(run.sizes) : SHARDS]):
+            return False
         sent, left = self._stored_bytes + moving_bytes / 2, progress.bytes_to_send() - moving_bytes / 2
         left_s = left * max(0, now_s - self._began_s) / max(1, sent)
-        if not progress.all_cut or left_s > NODE_DELAY_S + sum(run.sizes) / NODE_BYTES_PER_S:
-            run.delegated, run.may_delegate = True, False
+        return not progress.all_cut or left_s > NODE_DELAY_S + sum(run.sizes) / NODE_BYTES_PER_S

@@ -8,9 +8,11 @@ from hypersum.protocol.uploads import Lease
 
 STREAMS = 6  # Shards on their way at once, from all files together. A busy node takes 40 MB/s of one.
 # A shard takes about ten round trips to connect and to reach full speed, so a far sender needs more.
-ROUND_TRIP_A_STREAM_S, MAX_STREAMS = 0.01, 32
+# But 14 at 80 ms crowded each other out of a link of 500 Mbit/s, and many of their packets were lost.
+ROUND_TRIP_A_STREAM_S, MAX_STREAMS = 0.04, 32
 SILENCE_S, MAX_SILENCE_S = 1.25, 15.0  # A node that is at work says so twice a second.
 PROMPT_LEASE_S, MAX_STRETCH, FORGET_STRETCH = 0.25, 4.0, 0.9
+LOSS_ROUND_TRIPS = 16  # A full link loses packets, and TCP doubles its wait each time.
 IDLE_WEIGHT = 0.2
 MAX_CHUNKS_IN_ONE, CHUNK_S = 8, 0.5
 GAP_FACTOR, FORGET_GAP_S = 2.0, 20.0
@@ -66,4 +68,7 @@ class Link:
 
     def silence_s(self, now_s: float) -> float:
         """Where long silences end by themselves the cluster is busy, and to send again would be worse."""
-        return min(MAX_SILENCE_S, max(SILENCE_S + 2 * self.round_trip_s, GAP_FACTOR * self._gap_s(now_s)))
+        return min(
+            MAX_SILENCE_S,
+            max(SILENCE_S + LOSS_ROUND_TRIPS * self.round_trip_s, GAP_FACTOR * self._gap_s(now_s)),
+        )

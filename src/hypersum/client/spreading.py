@@ -28,6 +28,7 @@ from hypersum.protocol.uploads import AwaitReady, CountPiece, EndUpload, OpenUpl
 COUNTS_AHEAD = 4  # Calls that wait for a carry.
 OVERTAKE_EVERY = 16  # Shards. In a crowded cluster many nodes look slow, and more would make it worse.
 PROTECT_PUTS = 2.0  # A node's parity takes about as long as this many shards.
+FEW_RUNS = 4
 OPEN_RUNS = 12  # How far sending may run ahead of counting, and of parity.
 RUNS_AT_ONCE = 4  # In one call for places. A tap's usual file then needs no coordinator until its end.
 IDLE_RENEW_S = 1.5  # While no node is at work on an upload, only this shows that it is under way.
@@ -109,7 +110,7 @@ class Spreading:
         # Silence is noticed first: a stopped node holds up the count before its own too.
         for job in self._stragglers.late(now_s, self.silence_s("")):
             self._overtake(job, now_s)
-        if zone := self._zones.gone(self.link.heard_s, self.silence_s("") / 2):
+        if zone := self._zones.gone(self.link.heard_s, self.silence_s("") / 2, now_s):
             progress.leave(zone, sure=False)
         if needed := progress.cut_more(self._size, self._arrived, awaited=self._awaited):
             # To cancel one would lose bytes. The last reads past the end, where a stream may yet fail.
@@ -127,22 +128,26 @@ class Spreading:
         self._is_ending = any(isinstance(ask.call, EndUpload) for ask in asks)
         on_nodes: list[Put | Ask] = [*self._sending, *asks]
         self._stragglers.watch({job: kind for job in on_nodes if (kind := self._kind_if_ready(job))}, now_s)
+        zones = {s.target.node: s.target.zone for at in window for s in progress.runs[at].shards}
+        self._zones.watch(
+            {job: (zones.get(job.node, ""), self.silence_s(job.node)) for job in on_nodes}, now_s
+        )
         others: list[Job | None] = [self._reaching, self._opening]
         return [*filter(None, others), *on_nodes]
 
     def _send_more(self, runs: list[Run], now_s: float) -> list[Ask]:
         """Start the next shards that have a node, and return the calls that will find nodes for others."""
-        moving_bytes = sum(put.head.size for put in self._sending)
-        for run in runs:
-            self._delegation.consider(run, self.progress, self.link, moving_bytes, now_s)
-        puts = {put: (run, shard) for run in runs for shard, put in self._puts(run)}
+        moving_bytes, held = sum(put.head.size for put in self._sending), set[Run]()
+        # After a failure the nodes that are left have less time than they had when they were asked.
+        for run in runs if now_s >= self._wary_until_s or len(runs) > FEW_RUNS else ():
+            if self._delegation.is_worthwhile(run, self.progress, self.link, moving_bytes, now_s):
+                held.add(run)  # Its parity waits until its pieces are stored, and is then delegated once.
+                if all(piece.kept for piece in run.pieces):
+                    run.delegated, run.may_delegate = True, False
+        puts = {put: (run, shard) for run in runs for shard, put in self._puts(run, held=run in held)}
         self.link.sending.add(self) if puts else self.link.sending.discard(self)
         self._sending = [put for put in self._sending if put in puts]
         waiting = [put for put in puts if put not in self._sending and put.node not in self._doubted]
-        if (
-            runs and runs[-1] is not self.progress.runs[-1]
-        ):  # The oldest parity will make room for more pieces.
-            waiting = [put for put in waiting if not put.deferred or put.offset < runs[len(runs) // 2].offset]
         alone = self.link.sending <= {self}  # In a backlog, parity that waited would leave its nodes idle.
         waiting.sort(key=lambda put: put.rank[not alone :])
         del waiting[max(0, self._streams() - len(self._sending)) :]
@@ -195,10 +200,11 @@ class Spreading:
             day=progress.day,
         )
 
-    def _puts(self, run: Run) -> Iterator[tuple[Shard, Put]]:
+    def _puts(self, run: Run, *, held: bool) -> Iterator[tuple[Shard, Put]]:
         # Which second copies it needs is known only once the six have their nodes.
-        copies = run.shards[SHARDS:] if all(shard.bound for shard in run.shards) else []
-        for shard in (run.pieces if run.delegated else run.shards[:SHARDS]) + copies:
+        settled = all(shard.bound for shard in run.shards[: SHARDS - run.delegated])
+        copies = run.shards[SHARDS:] if settled else []
+        for shard in (run.pieces if run.delegated or held else run.shards[:SHARDS]) + copies:
             if not shard.kept:
                 size, target, pieces = shard_size(run.sizes, shard.index), shard.target, len(run.sizes)
                 head = PutShard(self.progress.ticket, target.node, run.first_piece, pieces, shard.index, size)
