@@ -20,8 +20,10 @@ from bench.sending import write_large
 from hypersum.capture.pieces import count_piece
 from hypersum.client.progress import cut
 from hypersum.matrix.cells import reuse_memory
+from hypersum.node.receiving import WRITE_BYTES
 from hypersum.protocol import stripes
 from hypersum.protocol.tls_issue import Authority
+from hypersum.store.direct import aligned, bypassing_cache
 
 STEP = 2**18
 
@@ -61,6 +63,16 @@ def steps(path, data, chunks):
             file.writelines(chunks)
             os.fsync(file.fileno())
 
+    def past_the_cache():
+        block = aligned(WRITE_BYTES)
+        with tempfile.TemporaryFile(dir=path.parent, buffering=0) as file, bypassing_cache(file.fileno()):
+            for _ in range(0, len(data), WRITE_BYTES):
+                file.write(block)
+            os.fsync(file.fileno())
+            file.seek(0)
+            while file.readinto(block):
+                pass
+
     def parity():
         for at in range(0, len(chunks) - 3, 4):
             for row in stripes.ROWS[4:]:
@@ -80,6 +92,7 @@ def steps(path, data, chunks):
     return {
         "read from the page cache": read,
         "write and sync": write,
+        "write, sync and read past the page cache": past_the_cache,
         "checksum": lambda: list(map(xxhash.xxh3_128().update, chunks)),
         "sketch": lambda: list(map(stripes.Sketch(1).update, chunks)),
         "make both parities": parity,

@@ -10,6 +10,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [address-lists](address-lists.md) | A list's columns are decided from its first rows, and a line with two meanings is refused. Masks are no longer misread, and a million entries take a tenth of the time and memory |
 | [associative-array](associative-array.md) | Python's arrays are lazy, and stream in key order, so algebra works on a day that doesn't fit in memory |
 | [band-weights](band-weights.md) | An IPv6 cell weighs four when a round is shared out. The busiest team went from about twice the mean CPU to 1.4 times |
+| [backlog](backlog.md) | Nodes idled because a backlog was placed all at once. Now they are busy, and shards bypass the page cache. It has a node's roofline, and why the adding is not put off |
 | [baseline](baseline.md) | Commit `fd20fd8`, the first that published a checked day, is what later figures are compared with |
 | [bottlenecks](bottlenecks.md) | The limits that we met on separate machines up to release 0.4.0, in order, and what removing each one gained |
 | [build-speed](build-speed.md) | Four passes over `build`'s speed. It reached about twice the Graph Challenge's method, and decompression keeps three times out of reach |
@@ -60,7 +61,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [pushing-slices](pushing-slices.md) | Leaves are sent to their workers while uploads still run. With other savings, a close's round on 120 machines went from 2 s to under 1.5 |
 | [quiet-nodes](quiet-nodes.md) | Everybody is told who missed the last heartbeat, so a close leaves a paused node without waiting until it is found down |
 | [reading](reading.md) | Every query is one kind of scan, run beside the tiles, so no reader has to hold a day |
-| [rebuild](rebuild.md) | Each node adds up its own leaves before a large round, so the reads follow the number of nodes and not of pieces |
+| [rebuild](rebuild.md) | Each node adds up its own leaves before a large round, so the reads follow the number of nodes and not of pieces. Pieces are counted where they lie, since moving one costs more |
 | [rebuild-against-peers](rebuild-against-peers.md) | A rebuild was 1.4 to 1.7 times as fast as Dask and 3.4 times as fast as Spark. The aim of twice Dask leaves too little beyond decompression |
 | [redundancy](redundancy.md) | A capture is kept as four pieces and two parity shards, made by the sender or by idle nodes. It takes 1.64 times its size, against 2.3 |
 | [restores-and-deleted-days](restores-and-deleted-days.md) | Markers and archives mended the miscounts of restores after deletions, case by case. [set-of-captures](set-of-captures.md) and [catalog-journal](catalog-journal.md) have replaced them |

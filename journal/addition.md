@@ -161,6 +161,8 @@ Two more series of `python -m experiments.core.rewriting`, on a much busier mach
 with and without them, and then 29.1 against 33.1. A reader took 7.3 against 9.1, and 10.9 against 11.8. We gave up those 12 to 14% of a worker's time, and removed the file.
 The vector merge and the rows' ends went with it, since they had no AVX2 twins. "As it is" in that table is the code before this.
 
+We later brought the file back. The codec had stopped changing, and without these loops [`build` was slower than in 0.4.0](build-speed.md#a-second-try-against-040).
+
 ### What is left
 
 A close is now 50% native loops, 32% zstd, and 18% interpreter, copies, page faults and checksums. No function has more than 13%.

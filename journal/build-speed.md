@@ -284,3 +284,27 @@ So the walk and the identity explain about 6.5 ns. The rest seems to be in addin
 
 The first idle series also had one large uncompressed file. A time limit cut its generation short, so every run failed that last check and it has no figure. The earlier rows' checks had passed.
 The benchmark now renames an input only when it is whole. In the second series `baseline` ran too, but passed its limit of 45 s each time, and its figures were lost.
+
+## A second try against 0.4.0
+
+The two releases ran at once on one core of a busy machine with AVX-512, so that both met the same noise. The figure is the CPU of `build` on 40 million uncompressed packets, over that of 0.4.0, in three pairs.
+
+| Step | Ratio |
+| --- | --- |
+| At first | 1.06 to 1.09 |
+| With the new search for a capture hidden in a cut record, which on a quiet tap looked at each byte of most records. This was one profile | About 1.25 |
+| That search takes 2 KiB at a time with vectors, and a port under 256 no longer costs a missed branch. `build` doesn't read its own pages again | 1.08 to 1.11 |
+| The AVX-512 loops for tiles are back | 1.03 to 1.05 |
+
+On an idle machine without AVX-512, [the gap is 13%](../docs/benchmarks.md#against-040-on-one-machine), and **the target is missed**. `perf` there shows all of it in three places, in ns a packet:
+
+| | 0.4.0 | Now |
+| --- | ---: | ---: |
+| The hash: of the file's bytes then, and of each packet now | 2.2 | 8.5 |
+| The walk, with its new checks | 3.9 | 7.4 |
+| The search for a hidden capture | | 2.7 |
+
+All three pay for something that 0.4.0 got wrong. Six attempts to win it back elsewhere each changed the time by less than the noise of 5%: chunks of 256 KiB and of 2 MiB, tables of repeats of 512 KiB and of 1 MiB,
+no table, and a table from the first window. Mapping the file would save much of the 7 ns that reading it costs, but a file that shrank would then kill the worker, so it was not built.
+
+One zstd file on all cores is now level. The decoding thread used to copy all its input, to join each read to the end of the last. Now it copies only the block that lies across them.

@@ -116,5 +116,5 @@ synced files, at a millisecond or two each. Only putting many files in one uploa
 
 ## Rebuilds
 
-Each piece is counted where it lies, so nothing moves. A node with a queue offers its last pieces to idle nodes of its group. The pieces of a node that is
-away go to its whole group and straight to parity, and a lost carry is made again from the piece before.
+Each piece is counted where it lies, so nothing moves. A very slow node offers its last pieces to idle nodes of its group. The pieces of a node that is
+away go to its whole group and straight to parity, and a lost carry is made again from the piece before. [rebuild.md](rebuild.md) has the figures, and [backlog.md](backlog.md) a node's roofline on separate machines.

@@ -144,6 +144,21 @@ def test_a_capture_appended_to_a_cut_one_hides_no_packet(order, pause_s, fractio
         assert isinstance(counted, str) or counted["cells"] == whole, missing
 
 
+def test_a_hidden_capture_is_found_wherever_it_lies_among_a_quiet_taps_records():
+    def records(first_tick, frames):
+        heads = (
+            struct.pack("<4I", NOON, (first_tick + n) * 10_000, len(f), len(f)) for n, f in enumerate(frames)
+        )
+        return b"".join(head + frame for head, frame in zip(heads, frames, strict=True))
+
+    long, hidden = ethernet(ip(*V4, b"\7" * 200)), 24 + 16 + len(FRAME)
+    for before in range(50):
+        for padding in range(0, 16 + len(FRAME), 3):
+            frames = [FRAME, FRAME, FRAME + bytes(padding), *[FRAME] * before, long]
+            first, second = pcap([]) + records(0, frames), pcap([]) + records(55, [FRAME] * 44)
+            assert "appended to one that was cut" in outcome(first[:-hidden] + second), (before, padding)
+
+
 @pytest.mark.parametrize("ahead_s", [-60, 0, 60])
 def test_a_packet_may_carry_whole_records_unless_they_fall_in_the_pause_after_it(ahead_s):
     carried = ethernet(ip(*V4, pcap([(NOON + 100 + ahead_s, FRAME)] * 2)))
