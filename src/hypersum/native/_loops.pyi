@@ -73,6 +73,9 @@ def use_vectors(most_bits: int, /) -> int:
 def keep_freed_memory(largest_bytes: int, kept_bytes: int, /) -> None:
     """Have glibc reuse freed buffers up to the first size, and keep up to the second in all."""
 
+def release_freed_memory() -> None:
+    """Have glibc return the pages of all freed buffers."""
+
 def walk(
     format: int,
     big_endian: bool,

@@ -172,6 +172,13 @@ static PyObject *py_keep_freed_memory(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+static PyObject *py_release_freed_memory(PyObject *module, PyObject *args) {
+#ifdef __GLIBC__
+    malloc_trim(0);
+#endif
+    Py_RETURN_NONE;
+}
+
 int vector_bits;
 
 static PyObject *py_use_vectors(PyObject *module, PyObject *args) {
@@ -185,5 +192,6 @@ PyMethodDef matrix_methods[] = {
     METHOD(add), METHOD(sort), METHOD(sort_transposed), METHOD(count_repeats), METHOD(number_columns),
     METHOD(fetch_rows), METHOD(position), METHOD(fingerprint), METHOD(fingerprint_transposed), METHOD(fingerprint_keys),
     METHOD(fold_rows), METHOD(outline), METHOD(pack), METHOD(sum_blocks), METHOD(keep_freed_memory),
+    METHOD(release_freed_memory),
     METHOD(use_vectors), {NULL},
 };

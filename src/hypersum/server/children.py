@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from hypersum.errors import HypersumError
 from hypersum.etcd.members import ADVERT_ROUTE
+from hypersum.node import memory
 from hypersum.node.transport import peer_route
 from hypersum.protocol import api, messages, uploads
 from hypersum.server.links import Child, CountAcknowledged, LinkedFollower, ProcessLink
@@ -102,6 +103,7 @@ async def _serve(
         loop.add_reader(child.dealt, take)
         group.create_task(node.peers.watch())
         group.create_task(front.watch())
+        group.create_task(memory.give_back())
         while True:
             await asyncio.sleep(ROUTINE_S)
             with suppress(HypersumError, OSError):  # The front logs the same failure.

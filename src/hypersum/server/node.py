@@ -26,7 +26,7 @@ from hypersum.control.election import Election
 from hypersum.control.state import shape_of
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.etcd.member import EtcdMember, open_catalog
-from hypersum.node import relay
+from hypersum.node import memory, relay
 from hypersum.node.bundles import Bundles
 from hypersum.node.captures import Captures
 from hypersum.node.counting import Counting
@@ -265,7 +265,7 @@ class Node:
         log.info("node %s listens on %s", self.me.id, self.me.address)
         on_listening()
         async with asyncio.TaskGroup() as group:
-            tasks = list(map(group.create_task, self.duties()))
+            tasks = list(map(group.create_task, (*self.duties(), memory.give_back())))
             await self.stop.wait()
             server.close()
             with suppress(TimeoutError):
