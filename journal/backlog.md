@@ -17,7 +17,7 @@ Each tap has only a few streams, and those gathered at the slowest nodes. Three 
 | --- | --- | --- | --- |
 | **12 nodes, three of them control nodes, and 12 taps** | | | |
 | Before, with 40 million packets a node | 0.43 | 64% | 742; 1,490 |
-| A tap begins two large files at a time. The coordinator counts what each node owes. Shards bypass the page cache | 0.59 | 75% | 682; 1,279 |
+| A one-core tap begins two large files at a time. The coordinator counts what each node owes. Shards bypass the page cache | 0.59 | 75% | 682; 1,279 |
 | The same again, when the coordinator's machine was slow and 40 shards gathered there | 0.46 | 70% | 804; 1,520 |
 | The same with no background rounds | 0.72 | 69% | 484; 956 |
 | **9 nodes that hold data, as in a large cluster, and 12 taps** | | | |

@@ -86,7 +86,7 @@ def send(
     remove_sent: Annotated[
         bool, typer.Option("--remove-sent", help="Remove each file once it is acknowledged.")
     ] = False,
-    jobs: Annotated[int, typer.Option(min=1, max=256, help="Files at once. Large ones go in twos.")] = 8,
+    jobs: Annotated[int, typer.Option(min=1, max=256, help="The most files to send at once.")] = 8,
     timeout_s: Timeout = 600,
     as_json: Json = False,
 ) -> None:
