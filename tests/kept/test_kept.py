@@ -10,10 +10,23 @@ from ipaddress import ip_address, ip_network
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from pyarrow import parquet
 
 import hypersum
-from hypersum.analysis.kept import drill, groups, jobs, packets, reading, shapes, sites, spans, tap, windows
+from hypersum.analysis.kept import (
+    drill,
+    groups,
+    jobs,
+    packets,
+    planning,
+    reading,
+    shapes,
+    sites,
+    spans,
+    tap,
+    windows,
+)
 from hypersum.analysis.store import open_source
 from hypersum.build import build
 from hypersum.client.chain import Chain
@@ -27,6 +40,7 @@ from tests.analysis.test_commands import read, run
 from tests.capture.test_evidence import needs_tshark, tshark
 from tests.client.commands import wait_for
 from tests.kept.conftest import FILES, fill, write
+from tests.kept.stale import plan_in_this_process
 from tests.kept.traffic import DAY, HEADER, NEXT_DAY, RARE, grouped, keyed, pcap
 
 EVERY = [each for own in FILES.values() for each in own]
@@ -89,11 +103,26 @@ def test_several_teams_and_plans_give_the_same_answers(nodes, monkeypatch, tmp_p
     ]
     expected = [read(nodes, line) for line in lines]
     monkeypatch.setattr(sites, "TEAM_NODES", 2)
-    monkeypatch.setattr(reading, "PLAN_RECEIPTS", 1)
+    monkeypatch.setattr(reading, "PLAN_BYTES", 1)
     monkeypatch.setattr(shapes, "BLOCK_PACKETS", 300)
     monkeypatch.setattr(windows, "SPAN_BLOCKS", 1)
     assert len(sites.open_site(open_source(nodes)).teams) == 3
     assert [read(nodes, line) for line in lines] == expected
+
+
+def test_leaves_are_asked_where_they_lie_when_their_pieces_have_moved(nodes, monkeypatch):
+    line, pieces = f"drill {DAY} --by {ALL_FIELDS} --either 10.0.1.1", planning.Scope.pieces
+    expected, names = read(nodes, line), sorted(sites.open_site(open_source(nodes)).cores)
+
+    def moved(*arguments, **options):
+        for piece in pieces(*arguments, **options):
+            yield replace(piece, node=names[names.index(piece.node) - 1])
+
+    plan_in_this_process(monkeypatch)
+    monkeypatch.setattr(sites, "TEAM_NODES", 2)
+    monkeypatch.setattr(planning.Scope, "pieces", moved)
+    monkeypatch.setattr(reading.Kept, "_read_alone", lambda *_: pytest.fail("a team failed"))
+    assert read(nodes, line) == expected != []
 
 
 def test_a_large_result_is_added_by_a_tree(store, monkeypatch):

@@ -257,13 +257,14 @@ def _packets(site: JobSite, stretch: Stretch, chunk_bytes: int) -> Iterator[Pack
 
 def _places(by: Filter) -> list[tuple[Span, Filter]]:
     """Say where in a leaf to look, and for what, so as to meet each selected cell once."""
-    parts = [(by, by.src is None)]
+    parts = [(by, by, by.src is None)]
     if by.either is not None:
-        parts = [(by.within(src=by.either), False), (by.within(src=~by.either, dst=by.either), True)]
+        sent, received = by.within(src=by.either), by.within(dst=by.either)
+        parts = [(sent, sent, False), (received, received.within(src=~by.either), True)]
     places = []
-    for part, by_destination in parts:
+    for where, part, by_destination in parts:
         for section in Section.UNADDRESSED, *addressed_sections(by_destination):
-            spans = spans_of(section, part)
+            spans = spans_of(section, where)
             places += [
                 (s, part) for s in (spans if len(spans) <= MAX_SPANS else [(spans[0][0], spans[-1][1])])
             ]

@@ -55,6 +55,11 @@ class Planned(Struct, frozen=True, array_like=True, gc=False):
     leaves: tuple[LeafEntry, ...]  # If there are any, they hold exactly its packets.
     timely: bool  # Whether it may have packets within the conditions' times.
 
+    @property
+    def leaves_node(self) -> str:
+        """Leaves stay where they were made when their piece is moved."""
+        return self.node and next((node for leaf in self.leaves for node in leaf.ref.holders), self.node)
+
 
 class Scope(Struct, frozen=True, array_like=True):
     """What is wanted of one day."""
@@ -121,6 +126,7 @@ class Plan(Job[Plans], frozen=True):
     scope: Scope
     teams: list[list[str]]
     samples: bool = False  # Whether the leaves' are wanted.
+    by_leaves: bool = False  # Whether most pieces need only be looked up in their leaves.
 
     def run(self, site: JobSite) -> Plans:
         team_of = {node: at for at, team in enumerate(self.teams) for node in team}
@@ -143,7 +149,9 @@ class Plan(Job[Plans], frozen=True):
                 if not self.samples:
                     piece = replace(piece, leaves=tuple(replace(leaf, samples=()) for leaf in piece.leaves))
                 team = team_of.get(piece.node, -1) if segment.stored or segment.path else -1
-                dealt[team].append(piece)
+                dealt[team_of.get(piece.leaves_node, team) if self.by_leaves and team >= 0 else team].append(
+                    piece
+                )
         parts, output = list(map(records.encode, dealt)), Output(site)
         output.put(b"".join(parts), *accumulate(map(len, parts), initial=0))
         return replace(plans, runs=output.runs, strays=[piece.stretch.share for piece in dealt[-1]])
@@ -172,13 +180,13 @@ class ReadPlans(Job[Outcome], Generic[C], frozen=True):
     collector: C
 
     def run(self, site: JobSite) -> Outcome:
-        team, pieces = Team(self.team, site.ask), fetch_plans(site, self.plans)
-        if any(piece.node not in self.team for piece in pieces):
-            raise HypersumError("a team was given another's pieces")
+        pieces = fetch_plans(site, self.plans)
+        outsiders = {node: 1 for piece in pieces for node in (piece.node, piece.leaves_node)}
+        team = Team(outsiders | self.team, site.ask)
         if self.filter != Filter():
             pieces = self._probed(team, pieces)
         spared = [p.stretch.selected for p in pieces if not _must_read(p)]
-        batches = self._batches(list(filter(_must_read, pieces)), _packets_of, JOB_PACKETS)
+        batches = _batches(team, [(p.node, p) for p in pieces if _must_read(p)], _packets_of, JOB_PACKETS)
         jobs = [
             (ReadPieces(tuple(p.stretch for p in own), self.filter, self.conditions, self.collector), node)
             for node, own in batches
@@ -196,29 +204,28 @@ class ReadPlans(Job[Outcome], Generic[C], frozen=True):
         """Ask the leaves how many packets are selected, which for one host is none in nearly all."""
         counts: dict[Share, int | None] = {}
         useful = [p for p in pieces if p.leaves and not (p.timely and self.filter.keeps_unaddressed)]
-        batches = self._batches(useful, lambda _: 1, MAX_PIECES)
+        batches = _batches(team, [(piece.leaves_node, piece) for piece in useful], lambda _: 1, MAX_PIECES)
         jobs = [(Probe([[leaf.ref for leaf in p.leaves] for p in own], self.filter), n) for n, own in batches]
         for (_, own), found in zip(batches, team.try_all(jobs), strict=True):
             if not isinstance(found, HypersumError):
                 counts.update(zip((piece.stretch.share for piece in own), found, strict=True))
         return [replace(p, stretch=replace(p.stretch, selected=counts.get(p.stretch.share))) for p in pieces]
 
-    def _batches(
-        self, pieces: Sequence[Planned], size: Callable[[Planned], int], most: int
-    ) -> list[tuple[str, list[Planned]]]:
-        """Share out each node's pieces among its cores. A folder's are whole files, so they go one by one."""
-        by_node, batches = (
-            defaultdict[str, list[Planned]](list),
-            defaultdict[tuple[str, int], list[Planned]](list),
-        )
-        for piece in pieces:
-            by_node[piece.node].append(piece)
-        for node, own in by_node.items():
-            sizes = list(map(size, own))
-            step = min(-(-sum(sizes) // (JOBS_PER_CORE * self.team[node])), most) if node else 1
-            for before, piece in zip(accumulate(sizes, initial=0), own, strict=False):
-                batches[node, before // step].append(piece)
-        return [(node, own) for (node, _), own in batches.items()]
+
+def _batches(
+    team: Team, pieces: Sequence[tuple[str, Planned]], size: Callable[[Planned], int], most: int
+) -> list[tuple[str, list[Planned]]]:
+    """Share out each node's pieces among its cores. A folder's are whole files, so they go one by one."""
+    by_node = defaultdict[str, list[Planned]](list)
+    batches = defaultdict[tuple[str, int], list[Planned]](list)
+    for node, piece in pieces:
+        by_node[node].append(piece)
+    for node, own in by_node.items():
+        sizes = list(map(size, own))
+        step = min(-(-sum(sizes) // (JOBS_PER_CORE * team.cores[node])), most) if node else 1
+        for before, piece in zip(accumulate(sizes, initial=0), own, strict=False):
+            batches[node, before // step].append(piece)
+    return [(node, own) for (node, _), own in batches.items()]
 
 
 def _must_read(piece: Planned) -> bool:

@@ -27,8 +27,7 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
-PLAN_RECEIPTS = 128  # In one job, which then takes about 50 ms.
-PLANS = 48  # About the most, since each lead fetches from each. A larger selection gets larger jobs.
+PLAN_BYTES = 400_000  # Of a list of receipts, in one job, which then takes about 30 ms.
 MAX_RETRIES = 64  # At once.
 
 
@@ -82,16 +81,17 @@ class Kept:
     def plan(self, *, samples: bool = False) -> list[Plans]:
         """Have the nodes that hold the lists of receipts find the pieces."""
         site, jobs, nodes, load = self.site, list[Plan](), list[str | None](), Counter[str]()
-        teams, step = list(map(list, site.teams)), max(PLAN_RECEIPTS, self._firsts[-1] // PLANS)
+        teams, by_leaves = list(map(list, site.teams)), not self._chosen.filter.keeps_unaddressed
         for manifest, scope, first in zip(self._manifests, self._scopes, self._firsts, strict=False):
             if (count := sum(listed.count for listed in manifest.lists)) != manifest.cutoff:
                 raise Corrupt(f"{manifest.day}: its manifest lists {count} receipts, not {manifest.cutoff}")
             left_out = frozenset(first + number - 1 for number in manifest.left_out)
             for listed in manifest.lists if scope.hours else ():
                 holders = [n for n in map(site.node_of, listed.part.ref.holders) if n in site.cores]
-                for at in range(0, listed.count, step):
+                ways = min(-(-listed.part.ref.size // PLAN_BYTES), len(holders))
+                for at in range(0, listed.count, step := -(-listed.count // (ways or 1)) or 1):
                     places = at, min(at + step, listed.count)
-                    jobs.append(Plan(listed, places, first, left_out, scope, teams, samples))
+                    jobs.append(Plan(listed, places, first, left_out, scope, teams, samples, by_leaves))
                     nodes.append(min(holders, key=load.__getitem__, default=None))
                     load[nodes[-1] or ""] += 1
                 first += listed.count
