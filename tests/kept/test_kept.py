@@ -131,6 +131,7 @@ def test_a_large_result_is_added_by_a_tree(store, monkeypatch):
     monkeypatch.setattr(groups, "MERGE_BYTES", 200_000)
     monkeypatch.setattr(jobs, "INLINE_BYTES", 0)
     monkeypatch.setattr(drill, "FETCHED_BYTES", 0)
+    monkeypatch.setattr(groups, "RANKED_ROWS", 100)
     assert read(store, f"drill {DAY} --by {ALL_FIELDS}") == whole
     assert read(store, f"drill {DAY} --by {ALL_FIELDS} -n 1000") == whole[:1000]
     wait_for(lambda: not list(store.parent.glob("nodes/*/blobs/scratch/*")), "the end of the scratch")

@@ -1,5 +1,6 @@
 """Count the kept captures again, by address, port, protocol, tap or time."""
 
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -90,7 +91,11 @@ def drill(
 
     with Reading(view, conditions) as reading:
         ranked = twice_if_need_be(work)
-        merged = _merged(reading.site, [run for part in ranked for run in part.runs], top)
+        series = list[deque[Run]]()
+        for run in (run for part in ranked for run in part.runs):
+            series += [deque()] * run.marks[0]
+            series[-1].append(run)
+        merged = _merged(reading.site, series, top)
         named = (_named(rows, group, reading.taps) for rows in merged)
         yield Drilled(named, sum(part.rows for part in ranked), sum(part.packets for part in ranked))
 
@@ -133,22 +138,23 @@ def _batches(runs: Sequence[Run]) -> list[tuple[Run, ...]]:
     return list(map(tuple, batches))
 
 
-def _merged(site: Here, runs: Sequence[Run], top: int | None) -> Iterator[Words]:
-    """Merge runs of ranked rows, holding a stretch of each."""
-    step = min(max(FETCHED_BYTES // _ROW_BYTES // (len(runs) or 1) // 2, 64), BATCH_ROWS) * _ROW_BYTES
-    held, fetched, left = [np.empty(0, _RANKED)] * len(runs), [0] * len(runs), top
+def _merged(site: Here, series: Sequence[deque[Run]], top: int | None) -> Iterator[Words]:
+    """Merge sorted series of runs of ranked rows, holding a stretch of each. It empties them."""
+    step = min(max(FETCHED_BYTES // _ROW_BYTES // (len(series) or 1) // 2, 64), BATCH_ROWS) * _ROW_BYTES
+    held, left = [np.empty(0, _RANKED)] * len(series), top
 
     def top_up(at: int) -> None:
-        data = runs[at].part(fetched[at], fetched[at] + step).read(site)
-        more = np.frombuffer(data, np.uint64).astype(">u8").view(_RANKED)
-        held[at], fetched[at] = np.concatenate([held[at], more]), fetched[at] + len(data)
+        if (run := series[at].popleft()).size > step:
+            series[at].appendleft(run.part(step, run.size))
+        more = np.frombuffer(run.part(0, step).read(site), np.uint64).astype(">u8").view(_RANKED)
+        held[at] = np.concatenate([held[at], more])
 
     while left != 0:
-        each(top_up, [at for at, run in enumerate(runs) if fetched[at] < run.size and held[at].nbytes < step])
+        each(top_up, [at for at, runs in enumerate(series) if runs and held[at].nbytes < step])
         if not any(map(len, held)):
             return
         # No row that is still to be fetched comes before the least of these.
-        lasts = [own[-1] for own, run, size in zip(held, runs, fetched, strict=True) if size < run.size]
+        lasts = [own[-1] for own, runs in zip(held, series, strict=True) if runs]
         ends = [own.searchsorted(edge, "right") for edge in [min(lasts)] for own in held] if lasts else []
         parts = [np.split(own, [end]) for own, end in zip(held, ends or map(len, held), strict=True)]
         ready, held[:] = np.concatenate([part[0] for part in parts]), [part[1] for part in parts]

@@ -42,11 +42,12 @@ FIELDS: tuple[Field, ...] = get_args(Field)
 TABLE_ROWS = 400_000  # Of up to 80 bytes, in each section.
 BUCKET_BITS = 5
 MAX_DEPTH = 12  # Of the tree, by which the hash has no bits left.
-MERGE_BYTES, MERGE_RUNS = 64 << 20, 128  # The most that one job adds, unpacked.
+MERGE_BYTES, MERGE_RUNS = 48 << 20, 128  # The most that one job adds, unpacked.
 TAP_SHIFT = 40  # Minutes since 1970 take the bits below.
 # A ranked row: the complement of what it is sorted by, the section, four words of addresses, the word of
 # the tap and the time, that of the transport, and the four values. So rows sort as lists do.
 RANKED_WORDS = 12
+RANKED_ROWS = 1 << 16  # In a run, which takes 6 MB.
 _NONE = np.empty(0, np.uint64)
 _HEADER = struct.Struct("<4Q")  # A bucket's rows in each section, and their packed size.
 
@@ -148,7 +149,10 @@ class Merge(Job[Added], frozen=True):
 
 
 class Rank(Job[Added], frozen=True):
-    """Add runs that have all there is of their keys, and sort the rows."""
+    """Add runs that have all there is of their keys, and sort the rows.
+
+    Each section gives a sorted series of runs, of which the first is marked with 1.
+    """
 
     group: Group
     runs: Annotated[tuple[Run, ...], Meta(max_length=MERGE_RUNS)]
@@ -157,20 +161,20 @@ class Rank(Job[Added], frozen=True):
     min_packets: Count
 
     def run(self, site: JobSite) -> Added:
-        parts, packets, count = [], 0, 0
+        output, packets, count = Output(site), 0, 0
         for section, rows in zip(SECTIONS, _added(site, self.group, self.runs).rows(), strict=True):
             packets += int(rows[:, -4].sum())
-            rows = rows[rows[:, -4] >= self.min_packets]
+            rows = rows[rows[:, -4] >= self.min_packets] if self.min_packets > 1 else rows
             count += len(rows)
             addresses, labels, transport = self.group.words(section)
+            places = [*range(2, 2 + addresses), *[6] * labels, *[7] * transport, 8, 9, 10, 11]
             columns = [~rows[:, -4 if self.sort == "packets" else -3], *rows[:, :-4].T]
             order = _least(columns, len(rows) if self.top is None else self.top)
-            ranked = np.zeros((len(order), RANKED_WORDS), np.uint64)
-            ranked[:, 0], ranked[:, 1] = columns[0][order], section
-            ranked[:, [*range(2, 2 + addresses), *[6] * labels, *[7] * transport, 8, 9, 10, 11]] = rows[order]
-            parts.append(ranked)
-        ranked, output = np.concatenate(parts), Output(site)
-        output.put(ranked[np.argsort(ranked[:, 0], kind="stable")[: self.top]].tobytes())
+            for start in range(0, len(order), RANKED_ROWS):
+                site.pause()
+                ranked = np.zeros((len(own := order[start : start + RANKED_ROWS]), RANKED_WORDS), np.uint64)
+                ranked[:, 0], ranked[:, 1], ranked[:, places] = columns[0][own], section, rows[own]
+                output.put(ranked.tobytes(), int(start == 0))
         return Added(output.runs, count, packets)
 
 

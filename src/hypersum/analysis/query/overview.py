@@ -4,7 +4,7 @@ from datetime import UTC, datetime
 
 from msgspec import Struct
 
-from hypersum.analysis.view import View
+from hypersum.analysis.view import View, pages_of
 from hypersum.periods import HOURS, WHOLE_DAY
 from hypersum.plan.manifest import Overlap
 
@@ -40,6 +40,8 @@ def overview(view: View, day: str) -> Overview:
     views = {
         n: view.where(days=(day,), hours=tuple(HOURS) if n == WHOLE_DAY else (n,)) for n in manifest.periods
     }
+    if view.selection.taps:  # Their hours are added up side by side.
+        pages_of(list(views.values()))
     found = {n: one.totals() for n, one in views.items()}
     totals = {n: (one.packets, one.cells, one.unaddressed) for n, one in found.items()}
     return Overview(
