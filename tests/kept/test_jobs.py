@@ -24,7 +24,9 @@ QUERY = "0123456789abcdef"
 
 
 def node_with(run_job, **storage):
-    storage = SimpleNamespace(precedence=precedence.Precedence(), **storage)
+    storage = SimpleNamespace(
+        precedence=precedence.Precedence(), follower=SimpleNamespace(heartbeat=None), **storage
+    )
     return SimpleNamespace(run_job=run_job, storage=storage, me=SimpleNamespace(id="a", cores=1))
 
 
@@ -54,6 +56,12 @@ def test_a_job_stands_still_during_a_round_and_ends_with_its_reader(monkeypatch)
             await asyncio.sleep(0.3)
             assert len(steps) <= before + 1
         await until_more_than(before + 3)
+        monkeypatch.setattr(jobs, "CLOSE_S", 1e9)
+        node.storage.follower.heartbeat, before = SimpleNamespace(closing=True), len(steps)
+        await asyncio.sleep(0.3)
+        assert len(steps) <= before + 2
+        monkeypatch.setattr(jobs, "CLOSE_S", 0)  # A long wait for a publication doesn't end all reading.
+        await until_more_than(before + 5)
         job.cancel()
         assert await asyncio.to_thread(ended.wait, 30)
 

@@ -7,10 +7,12 @@ import threading
 from collections.abc import Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, contextmanager, suppress
+from math import inf
 from time import monotonic
 from typing import Any, BinaryIO, TypeVar
 
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
+from hypersum.node.precedence import MAX_REST_S, POLL_S
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
@@ -23,6 +25,7 @@ from hypersum.store.blobs import PARTIAL, SCRATCH
 T = TypeVar("T")
 
 TURN_S = 0.01  # How long a job works before it looks for an upload or a round again.
+CLOSE_S = 6.0  # The longest that jobs stand still for one publication, which may be a rebuild's.
 SCRATCH_S = 3600  # What a reader hasn't deleted by then, it has abandoned.
 MAX_JOBS = 1024  # Each has a thread. All but a few wait for a core, or for their teams.
 
@@ -33,6 +36,18 @@ class Jobs:
         self.cores = threading.Semaphore(JOBS_PER_CORE * node.me.cores)
         self.sites: set[_Site] = set()
         self._threads = ThreadPoolExecutor(MAX_JOBS, "job")
+        self._close_began_s = self._close_seen_s = -inf
+
+    async def after_close(self) -> None:
+        """Wait while somebody awaits a publication. A node with no task of its round still serves others'."""
+        while (heartbeat := self.node.storage.follower.heartbeat) and heartbeat.closing:
+            if (now_s := monotonic()) > self._close_seen_s + 2 * MAX_REST_S:
+                self._close_began_s = now_s
+            self._close_seen_s = now_s
+            if now_s > self._close_began_s + CLOSE_S:
+                return
+            await asyncio.sleep(POLL_S)
+        self._close_seen_s = -inf
 
     async def run(self, query: str, job: bytes) -> bytes:
         if (run_job := self.node.run_job) is None:
@@ -85,6 +100,7 @@ class _Site:
     def pause(self) -> None:
         async def take_turn() -> None:
             await self.turn.aclose()
+            await self._jobs.after_close()
             await self.turn.enter_async_context(self._storage.precedence.giving_way())
 
         self._require_reader()
