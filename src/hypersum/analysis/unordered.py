@@ -6,22 +6,21 @@ A node's scans share requests, since a week has thousands of them and each would
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, as_completed, wait
 from itertools import chain, zip_longest
 from typing import Any
 
 from msgspec.structs import astuple
 
-from hypersum.analysis.reductions import Reduction
+from hypersum.analysis.reductions import TILE_BYTES, Reduction
 from hypersum.analysis.scan import MAX_TOGETHER, Scan, unpack
-from hypersum.analysis.sites import choose_sites, nodes_of, parallelism
-from hypersum.analysis.sweep import Job, plan_scans, send_scans, send_together
-from hypersum.capture.threads import in_order
+from hypersum.analysis.sites import LOCAL_WORKERS, choose_sites, nodes_of
+from hypersum.analysis.sweep import WAITING_BYTES, Job, plan_scans, send_scans, send_together
 from hypersum.store.source import Source
 
 TOGETHER_BYTES = 32 << 20  # Of tiles, in one request. That is about as much work as the largest one scan.
 PLANNED_RANGES = 4_000_000  # Each planned scan holds its part of a list of addresses.
-MAX_REQUESTS = 32  # At once. Each answer may take a tile's size.
+FEW_REQUESTS, MANY_REQUESTS = 32, 256  # At once. Many only while answers are small, as each may be a tile.
 
 Numbered = tuple[int, Scan]
 
@@ -42,12 +41,14 @@ def _results(source: Source, scans: Sequence[Numbered]) -> Iterator[tuple[int, A
     sites = choose_sites([scan for _, scan in scans], node_of)
     for numbered in scans:
         by_node["".join(map(node_of, sites[numbered[1].layers].holders[:1]))].append(numbered)
-    workers = min(parallelism(source, list(sites.values())), MAX_REQUESTS)
-    most = min(-(-len(scans) // workers), MAX_TOGETHER)
+    workers = min(max(2 * len(by_node), LOCAL_WORKERS), MANY_REQUESTS)
+    most, largest = min(-(-len(scans) // workers), MAX_TOGETHER), TILE_BYTES
 
     def ask(request: tuple[str, list[Numbered]]) -> list[tuple[int, Any]]:
+        nonlocal largest
         node, own = request
         replies, found = send_together(source, node, tuple(scan for _, scan in own)), []
+        largest = max(largest // 2, sum(map(len, replies)))
         for (n, scan), reply in zip_longest(own, replies):
             reduction: Reduction[Any] = scan.reduction
             if reply is None or (answer := unpack(reply, reduction)).cuts:
@@ -57,9 +58,14 @@ def _results(source: Source, scans: Sequence[Numbered]) -> Iterator[tuple[int, A
         return [(n, result) for n, result in found if result is not None]
 
     in_turns = zip_longest(*(_requests(node, own, most) for node, own in by_node.items()))
-    pool = ThreadPoolExecutor(workers)
+    pool, running = ThreadPoolExecutor(workers), set[Future[list[tuple[int, Any]]]]()
     try:
-        yield from chain.from_iterable(in_order(pool, workers, ask, filter(None, chain(*in_turns))))
+        for request in filter(None, chain(*in_turns)):
+            running.add(pool.submit(ask, request))
+            while len(running) >= min(workers, max(FEW_REQUESTS, WAITING_BYTES // (largest or 1))):
+                done, running = wait(running, return_when=FIRST_COMPLETED)
+                yield from chain.from_iterable(future.result() for future in done)
+        yield from chain.from_iterable(future.result() for future in as_completed(running))
     finally:
         pool.shutdown(cancel_futures=True)
 
