@@ -9,12 +9,14 @@ import logging
 from collections import Counter
 from collections.abc import Collection
 from math import inf
+from statistics import fmean
 from time import monotonic
 
 from hypersum.control import balance, events
 from hypersum.control.audit import homes_of
 from hypersum.control.balance import UNEVEN, Space
 from hypersum.control.holdings import Holdings
+from hypersum.control.lasting import LAPSE_S
 from hypersum.control.redundancy import Redundancy
 from hypersum.control.term import Term
 from hypersum.protocol.placement import Homes, Layout
@@ -29,6 +31,7 @@ SETTLE_S = 2.0  # Nodes that are added together are evened out together.
 SMALL_CLUSTER = 64
 STEPS_A_TURN = 4
 UNEVEN_OF_DISK = 0.01  # Unless nodes have been added, a smaller share of a disk isn't worth moving.
+BUSY = 0.4  # Of the machines' time, on average.
 REST_AUDITS = 20  # After moves that didn't help, such as where zones differ in size.
 
 
@@ -101,6 +104,15 @@ class Balancer:
                 layout, balance.mended(layout, disks, sizes, keeping, stuck), "to keep them safe"
             )
 
+    def _must_wait(self, nodes: Collection[str]) -> bool:
+        """Appends go to the less busy machines on purpose, and stop going to fuller disks by themselves.
+
+        Moving slots would undo that, and take tiles from the workers that add to them every few seconds.
+        """
+        if self._growing or monotonic() > self._term.appended_s + LAPSE_S:
+            return False
+        return fmean(self._state.reports[node].busy for node in nodes) > BUSY
+
     async def _even_out(self) -> None:
         state, layout, now_s = self._state, self._state.layout, monotonic()
         disks, rest_s = self._disks(), REST_AUDITS * state.settings.audit_every_s
@@ -108,7 +120,7 @@ class Balancer:
             self._changed_s, self._growing, self._spread, self._rest_until_s = now_s, True, inf, -inf
         unheard = joined - disks.keys() - state.down - state.full  # They count as new until they report.
         self._known = {member.id for member in layout.ring} - unheard
-        if not disks or state.closing or now_s < self._rest_until_s:
+        if not disks or state.closing or now_s < self._rest_until_s or self._must_wait(disks):
             return
         settled = now_s > self._changed_s + SETTLE_S
         if sum(disk.used for disk in disks.values()) < EMPTY_BYTES * len(disks):

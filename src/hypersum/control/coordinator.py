@@ -254,6 +254,7 @@ class Coordinator:
             self._admin.heard(segment.tap, segment)
             if segment.parent:
                 self.slots.lasting.on_append(segment.tap)
+                self.term.appended_s = monotonic()
             self.rounds.wake.set()
             await self.journal.secure()
         return Admitted(verdict, self.term.witness)

@@ -31,6 +31,7 @@ class Term:
             entries, self.witness, settings, wall_s=time.time(), steady_s=monotonic(), absent=absent
         )
         self.leases = Leases(commits, entries)
+        self.appended_s = float("-inf")  # When the last append was recorded.
         self.saturation = Saturation()
         self._running: set[str] = set()  # Ids of this coordinator's own rounds and writes.
         self._nodes, self._groups = set(self.state.down), set[str]()  # To be checked again.
