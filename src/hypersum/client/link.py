@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 from dataclasses import dataclass, field
-from math import exp
+from math import exp, inf
 
 from hypersum.protocol.uploads import Lease
 
@@ -13,6 +13,7 @@ ROUND_TRIP_A_STREAM_S, MAX_STREAMS = 0.04, 32
 SILENCE_S, MAX_SILENCE_S = 1.25, 15.0  # A node that is at work says so twice a second.
 PROMPT_LEASE_S, MAX_STRETCH, FORGET_STRETCH = 0.25, 4.0, 0.9
 LOSS_ROUND_TRIPS = 16  # A full link loses packets, and TCP doubles its wait each time.
+LOCAL_S = 0.001
 IDLE_WEIGHT = 0.2
 MAX_CHUNKS_IN_ONE, CHUNK_S = 8, 0.5
 GAP_FACTOR, FORGET_GAP_S = 2.0, 20.0
@@ -38,11 +39,15 @@ class Link:
         total = min(MAX_STREAMS, STREAMS + self.cores - 1 + int(self.round_trip_s / ROUND_TRIP_A_STREAM_S))
         return max(1, total // max(1, len(self.sending)))
 
+    @property
+    def is_fast(self) -> bool:
+        """Whether it has several cores, and is on the nodes' own network."""
+        return self.cores > 1 and self.round_trip_s < LOCAL_S
+
     def chunk_bytes(self, usual: int) -> int:
         """Threads on several cores queue for the interpreter at each chunk, so a fast link gets larger."""
-        return usual * max(
-            1, min(self.cores, MAX_CHUNKS_IN_ONE, int(self.shard_bytes_per_s * CHUNK_S / usual))
-        )
+        rate = self.shard_bytes_per_s or (inf if self.is_fast else 0)
+        return usual * max(1, int(min(self.cores, MAX_CHUNKS_IN_ONE, rate * CHUNK_S / usual)))
 
     def note_lease(self, lease: Lease, doubted: Collection[str], took_s: float) -> None:
         """Keep two of its nodes, in different zones. A thousand senders would swamp the control nodes."""

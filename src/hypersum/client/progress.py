@@ -87,7 +87,9 @@ class Run(Struct, eq=False):
         self.cover()
 
     def _outside(self, zone: str) -> list[Target]:
-        return [shard.target for shard in self.shards[:SHARDS] if shard.target.zone != zone]
+        """Last come the nodes that have nothing else of the stripe to receive, or only parity."""
+        shards = sorted(self.shards[:SHARDS], key=lambda shard: bool(shard.kept))
+        return [shard.target for shard in shards if shard.target.zone != zone]
 
     def cover(self) -> None:
         """Where a zone has three shards, copy one of them to another zone, so that four outlast it."""
@@ -101,14 +103,14 @@ class Run(Struct, eq=False):
                     next(fitting, Shard(outside[-1], inside[0]))
                 )  # A piece is cheapest to send.
 
-    def placed(self, placements: Sequence[Placement], *, awaited: bool) -> Iterator["Run"]:
+    def placed(self, placements: Sequence[Placement], *, as_planned: bool) -> Iterator["Run"]:
         at = 0
         for place in placements:
             run = Run(
                 self.first_piece + at, self.offset + sum(self.sizes[:at]), self.sizes[at:][: place.pieces]
             )
             small = is_small(sum(run.sizes))  # Asking for the best nodes would cost more than it saves.
-            fixed = small or not awaited
+            fixed = small or as_planned
             run.shards = [Shard(target, index, fixed) for index, target in enumerate(place.targets)]
             run.spares, run.most_in_zone = list(place.spares), place.most_in_zone
             # Copies cost a sender three times the piece.
@@ -146,7 +148,9 @@ class Progress(Struct):
             self.counted_whole |= self.all_cut and offset < PIECE_BYTES  # Carries would outweigh its pieces.
         return None
 
-    def place(self, placements: Iterable[Sequence[Placement]], *, awaited: bool) -> None:
+    def place(
+        self, placements: Iterable[Sequence[Placement]], *, awaited: bool, is_fast: bool = False
+    ) -> None:
         """Give the first runs that have no place one each."""
         left, runs = iter(placements), list[Run]()
         for run in self.runs:
@@ -155,7 +159,9 @@ class Progress(Struct):
             if sum(placement.pieces for placement in offered) != len(run.sizes):
                 runs.append(run)
             else:
-                runs += run.placed(offered, awaited=awaited)
+                # A fast sender needs no help with parity, and with no spares it has little to choose.
+                no_choice = is_fast and not any(placement.spares for placement in offered)
+                runs += run.placed(offered, as_planned=no_choice or not awaited)
         self.runs, self.settled = runs, 0
 
     def bytes_to_send(self) -> int:
@@ -230,6 +236,8 @@ class Progress(Struct):
                     self.unplace(run)
                 else:
                     break
+            # A shard that is only slow mustn't be moved back there.
+            run.spares = [spare for spare in run.spares if spare.zone != zone]
 
     def unplace(self, run: Run) -> None:
         for shard in run.shards:

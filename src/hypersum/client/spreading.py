@@ -338,7 +338,7 @@ class Spreading:
             progress.start_afresh()
         if not progress.upload:  # Another ticket for the same upload would make every job a new one.
             progress.upload, progress.ticket = lease.upload, lease.ticket
-        progress.place(lease.placements, awaited=self._awaited)
+        progress.place(lease.placements, awaited=self._awaited, is_fast=self.link.is_fast)
         for zone in lease.absent_zones:
             progress.leave(zone, sure=True)
         for node in lease.down:  # What it has finished stands for now, since it may soon be back.
