@@ -17,10 +17,9 @@ from hypersum.plan.receipt import LeafEntry, Ref
 from hypersum.work.pieces import Packer
 
 T = TypeVar("T")
-GIVE_WAY_S = 0.4  # For each megabyte or two of shards, so that they move however many walks there are.
 MOVERS = 2  # Shards that are read at once. With twenty, a turn of the event loop took over a second.
 MOVING_S = 0.12  # A shard that has moved no megabyte for this long is no load.
-WALK_S = 0.4  # A longer one, of a flood that compresses well, mustn't hold up shards or other walks.
+WALK_S = 0.6  # A longer one, of a flood that compresses well, mustn't hold up shards or other walks.
 PASS_S = 0.05  # How long the sorting waits for the carry to leave.
 COUNTS_PER_CORE = 3  # Each may hold 150 MB.
 
@@ -41,7 +40,7 @@ class Counting:
     def __init__(self, storage: Storage, sample_stride: int) -> None:
         self._storage, self._sample_stride = storage, sample_stride
         self.on_leaves: Callable[[Sequence[LeafEntry]], None] = lambda _: None  # Of an upload's piece.
-        self._walks: set[asyncio.Future[None]] = set()  # And carries on their way.
+        self._walks = storage.precedence.walks
         self._moving = asyncio.Semaphore(MOVERS)
         self._moving_until_s: dict[asyncio.Task[Any] | None, float] = {}  # By each shard's task.
         self.use_cores(storage.follower.me.cores)
@@ -65,8 +64,7 @@ class Counting:
         self.note_moving(inf)
         try:
             async with self._moving:
-                if self._walks:
-                    await asyncio.wait(self._walks, timeout=GIVE_WAY_S)
+                await self._storage.precedence.after_walks()
                 yield
         finally:
             self.note_moving()

@@ -8,6 +8,7 @@ from time import monotonic
 
 PAUSE_S = 0.3  # A shorter gap is only a wait for the next level, or for other nodes' copies and reads.
 POLL_S = 0.02
+GIVE_WAY_S = 0.4  # At a time, so that shards and rounds move however many walks there are.
 REST_FACTOR = 9  # So scans keep a tenth of the time, however long the work goes on.
 MAX_REST_S = 1.0
 REQUEST_S = 0.005  # What a scan costs beside its computing, which is nothing if its answer is remembered.
@@ -24,6 +25,9 @@ class Precedence:
         self._added_s = -inf
         self._worked_s = self._rest_until_s = -inf
         self._held_for = ""
+        self.walks: set[asyncio.Future[None]] = (
+            set()
+        )  # And carries on their way. A whole file waits for each.
 
     @property
     def is_working(self) -> bool:
@@ -55,6 +59,10 @@ class Precedence:
                 yield
         finally:
             self._tasks, self._added_s = self._tasks - 1, monotonic()
+
+    async def after_walks(self) -> None:
+        if self.walks:
+            await asyncio.wait(self.walks, timeout=GIVE_WAY_S)
 
     async def after_round(self) -> None:
         """Wait until this process has done its part of a round, but not for long."""

@@ -55,6 +55,7 @@ class Storage:
         self._ranked: dict[str, tuple[Layout, list[str]]] = {}  # By folder.
         self.copier = Copier(follower.peers)
         self.cores = ThreadPoolExecutor(follower.me.cores, "compute")
+        self._computing = asyncio.Semaphore(follower.me.cores)
 
     def _space(self) -> tuple[int, float]:
         """Return the bytes that blobs may yet take, and how many of those are the reserve."""
@@ -85,7 +86,10 @@ class Storage:
         self.blobs.put(blob, data, synced=synced)
 
     async def compute(self, function: Callable[[], T]) -> T:
-        return await asyncio.wrap_future(self.cores.submit(function))
+        """Beside a round's tasks, a walk took five times as long. So they queue here, and give way to it."""
+        async with self._computing:
+            await self.precedence.after_walks()
+            return await asyncio.wrap_future(self.cores.submit(function))
 
     def read_local(self, call: Read) -> bytes:
         if call.verified:
