@@ -75,11 +75,10 @@ class Counting:
         self._moving_until_s[task] = monotonic() + for_s
 
     def load(self) -> int:
-        """Return the shards that are moving, and one more for any counting or adding."""
+        """Return the shards that are moving, and more for any counting or adding."""
         now_s = monotonic()
         return (
-            sum(now_s < until_s for until_s in self._moving_until_s.values())
-            + self._storage.precedence.is_working
+            sum(now_s < until_s for until_s in self._moving_until_s.values()) + self._storage.precedence.load
         )
 
     @contextmanager

@@ -12,6 +12,7 @@ GIVE_WAY_S = 0.4  # At a time, so that shards and rounds move however many walks
 REST_FACTOR = 9  # So scans keep a tenth of the time, however long the work goes on.
 MAX_REST_S = 1.0
 REQUEST_S = 0.005  # What a scan costs beside its computing, which is nothing if its answer is remembered.
+BACKLOG_LOAD = 2  # So no new shard begins. Beside uploads a step took 110 s, and without them 16.
 HOLD_S = 2.0  # Longer than a close's round.
 BETWEEN_LEVELS_S = 0.15
 LONGEST_ROUND_S = 4.0  # That compaction waits for at a time.
@@ -21,7 +22,7 @@ class Precedence:
     """One for each process. Use it only on the event loop."""
 
     def __init__(self) -> None:
-        self._jobs = self._tasks = 0
+        self._jobs = self._tasks = self._ahead = 0
         self._added_s = -inf
         self._worked_s = self._rest_until_s = -inf
         self._held_for = ""
@@ -32,6 +33,11 @@ class Precedence:
     @property
     def is_working(self) -> bool:
         return self._jobs > 0
+
+    @property
+    def load(self) -> int:
+        """As many shards as its work counts for, when senders ask whether it is ready."""
+        return self.is_working + BACKLOG_LOAD * bool(self._ahead)
 
     def note_work(self) -> None:
         self._worked_s = monotonic()
@@ -51,14 +57,16 @@ class Precedence:
             self.note_work()
 
     @contextmanager
-    def adding(self) -> Iterator[None]:
+    def adding(self, *, ahead_of_uploads: bool = False) -> Iterator[None]:
         """Work on a round's tasks."""
         self._tasks += 1
+        self._ahead += ahead_of_uploads
         try:
             with self.working():
                 yield
         finally:
             self._tasks, self._added_s = self._tasks - 1, monotonic()
+            self._ahead -= ahead_of_uploads
 
     async def after_walks(self) -> None:
         if self.walks:

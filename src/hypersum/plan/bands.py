@@ -82,6 +82,11 @@ class Band(Struct, frozen=True, dict=True):
     helpers: tuple[Worker, ...] = ()  # Guests that make the new tiles of a burst, such as a late scanner.
     quick: frozenset[int] = frozenset()  # The periods whose kept tiles it doesn't read.
 
+    @property
+    def is_backlog(self) -> bool:
+        """Whether it is of a background round in which every core gathers at least a full task."""
+        return self.merge and self.gather_weight == self.shape.most_task_weight
+
     @cached_property
     def leaves(self) -> list[LeafEntry]:
         """With only the samples in the band."""

@@ -22,9 +22,10 @@ PINNED_SHARE, KEPT_SHARE = 1 / 2, 1 / 32
 SLOW_S = 0.7  # No attempt is slow before this,
 SLOW_FACTOR = 3  # nor before this many times the median of its level,
 SLOW_S_EACH = 6e-7  # nor before this for each unit of its weight, unless its worker is down.
-# Times as long, for a pinned task. Another worker has none of its tiles decoded, and may have to fetch them.
-# What it makes also lies in the wrong place for later rounds, which counts most if nobody waits.
-PATIENCE, BACKGROUND_PATIENCE = 2, 6
+# A pinned task gets longer. Another worker has none of its tiles decoded, and what it makes lies in the wrong
+# place for later rounds.
+PINNED_SLOWNESS = 1.4  # Times SLOW_S.
+BACKGROUND_PATIENCE = 5  # Times its whole limit, if nobody waits.
 LOOK_S = 0.05  # Between looks at all attempts, since one for each result would cost tasks times tasks.
 MAX_ATTEMPTS_AT_ONCE = 3
 MAX_FAILURES = 8
@@ -58,7 +59,7 @@ class Schedule:
         self, team: Sequence[Worker], guests: Sequence[Worker] = (), *, patient: bool = False
     ) -> None:
         """Guests only take tasks that are near them. A round that nobody awaits can be `patient`."""
-        self._patience = BACKGROUND_PATIENCE if patient else PATIENCE
+        self._patience = BACKGROUND_PATIENCE if patient else 1
         self.results: dict[int, Result] = {}
         self.tasks: dict[int, Task] = {}
         self._team = [worker.id for worker in team]
@@ -186,9 +187,7 @@ class Schedule:
             waited_s = now_s - self._progressed_s.get(owner, 0)
             for task in list(reversed(queue)):
                 if task.pinned and owner not in self._down:
-                    stuck = waited_s > self._limit_s(task.level) * self._patience * (
-                        1 if worker in task.near else 2
-                    )
+                    stuck = waited_s > self._limit_s(task) * (1 if worker in task.near else 2)
                 else:
                     stuck = waited_s > SLOW_S
                 stuck |= len(queue) > LONG_QUEUE and not task.pinned
@@ -200,14 +199,14 @@ class Schedule:
                         return task
         return None
 
-    def _limit_s(self, level: int) -> float:
-        took = self._took_s.get(level)
-        return max(SLOW_S, SLOW_FACTOR * took[len(took) // 2]) if took else 2 * SLOW_S
+    def _limit_s(self, task: Task) -> float:
+        took = self._took_s.get(task.level)
+        usual_s = SLOW_FACTOR * took[len(took) // 2] if took else 2 * SLOW_S
+        limit_s = max(SLOW_S, usual_s, SLOW_S_EACH * task.stretch.weight)
+        return max(limit_s, PINNED_SLOWNESS * SLOW_S) * self._patience if task.pinned else limit_s
 
     def _is_slow(self, attempts: Sequence[Attempt], now_s: float) -> bool:
-        task = attempts[0].task
-        limit_s = max(self._limit_s(task.level), SLOW_S_EACH * task.stretch.weight)
-        limit_s *= self._patience if task.pinned else 1
+        limit_s = self._limit_s(attempts[0].task)
         absent = all(attempt.worker in self._down for attempt in attempts)
         return now_s - attempts[-1].started_s > (SLOW_S if absent else len(attempts) * limit_s)
 

@@ -140,6 +140,7 @@ class Add(Call[list[Result]], frozen=True):
 
     orders: tuple[Order, ...]
     urgent: bool = False  # Somebody may be waiting for their round.
+    is_backlog: bool = False  # Their round is so large that it must come before uploads, or fall behind.
 
 
 class AddOwn(Call[list[Result]], frozen=True):

@@ -206,7 +206,7 @@ class Node:
     async def _on_add(self, call: messages.Add) -> list[Result]:
         if call.urgent:
             self.storage.precedence.hold_for(call.orders[0].round_id)
-        with self.storage.precedence.adding():
+        with self.storage.precedence.adding(ahead_of_uploads=call.is_backlog):
             return await perform_together(self.pushing, call.orders, self._summaries)
 
     async def _on_lead(self, call: messages.Lead) -> bytes:
@@ -215,7 +215,9 @@ class Node:
         async def send(worker: str, orders: Sequence[Order]) -> list[Result]:
             if not (member := self.follower.layout.members.get(worker)):
                 raise Unavailable(f"node {self.me.id} hasn't heard of node {worker} yet")
-            return await self.peers.call(member.endpoint, messages.Add(tuple(orders), urgent=not band.merge))
+            return await self.peers.call(
+                member.endpoint, messages.Add(tuple(orders), not band.merge, band.is_backlog)
+            )
 
         remembering = self._finished.remembering(band, Batching(send))
         return records.pack(await drive(band, remembering, lambda: self.follower.down | self.follower.quiet))
