@@ -73,10 +73,6 @@ async def main(folder: Path) -> None:
         "as it is": (HELD_BYTES, nullcontext),
         "twice the memory for decoded tiles": (2 * HELD_BYTES, nullcontext),
         "none of it": (0, nullcontext),
-        "layers read whole, without a copy": (
-            HELD_BYTES,
-            lambda: patch.object(Blobs, "slice", lambda blobs, ref, *_: blobs.read(ref)),
-        ),
         "no block's checksum": (HELD_BYTES, lambda: patch.object(Block, "verify", lambda *_: None)),
         "spans of 32 blocks": (HELD_BYTES, lambda: patch.object(add, "ENCODED_SPAN_BLOCKS", 32)),
     }

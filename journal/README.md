@@ -68,7 +68,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [retries](retries.md) | One attempt's result is taken and nothing is added in place. Retries then give no wrong cell, where adding in place gave 12 million |
 | [set-of-captures](set-of-captures.md) | One rule makes a day a function of its captures, which ends the kind of bug that was about 24 of our first 38. It also says how format 1 is migrated |
 | [simulation](simulation.md) | Whole nodes run on virtual time under seeded faults, so a rare schedule costs about a second and can be replayed |
-| [skew](skew.md) | Ranges are cut from samples in each round. Under a late scanner the busiest task has 3.9 times the mean input, against 52 times when partitioned by source |
+| [skew](skew.md) | Ranges are cut from samples in each round. Under a late scanner the busiest machine has 1.9 times the mean input and the largest task 2.3, against 53 times when partitioned by source |
 | [systemd](systemd.md) | Following the guide under a real systemd led to `Type=notify`, so a node that can't start no longer shows as running |
 | [teams](teams.md) | Each worker gathers the leaves of one team, which halved the busiest worker's peers at 1,000 nodes |
 | [tile-codec](tile-codec.md) | Each word of a key is stored as one tagged value, which makes IPv4 tiles 14 to 23% smaller than the best Parquet on skewed traffic |

@@ -17,7 +17,9 @@ All times here are from a shared 32-core machine under heavy load, so compare on
 | The same, with what is deleted before it is flushed | 3.39, 4.29, 5.80, 6.24 | 2.98, 3.29, 3.50, 3.38 |
 | Tiles written for a late file of 2,000 packets and 103 kB | 119 MB | 88 kB |
 
-About 1.6 of the new figure is the capture with its parity and leaves, and 0.85 is tiles. The third quarter has the scanner. The 0.8 that never reaches
+With rounds every two seconds, and blocks that the hour and the day share, a later run gave 2.38, 2.67, 2.95 and 2.72, and 69 kB for the late file.
+
+About 1.6 of the first run's figure is the capture with its parity and leaves, and 0.85 is tiles. The third quarter has the scanner. The 0.8 that never reaches
 the disk is written during uploads, whose carries are large beside files of 6 MB.
 
 ## Summaries
@@ -82,3 +84,15 @@ Such a tile is now split by its task.
 
 Rows and columns miss the aim of a fifth, by about 0.5 ms each: every layer costs a file and a block. A command or a cluster's request adds more than that to both sides, but I didn't measure those.
 Exports don't notice, since a node passes the layers on as they are and the reader adds them.
+
+Those figures are of a folder, read inside one process. A later run also compared two clusters of four local nodes, of which one had just had three closes, with additions that make 16% of the bases.
+At a load average of 70, where a difference of a fifth is noise:
+
+| With additions, over one layer | A folder, two runs | A cluster |
+| --- | --- | --- |
+| 30 rows; 30 columns | +66% and +58%; +23% and +55% | +6%; +8% |
+| 30 hosts | +12%, +27% | +1% |
+| `hunt`; `top` with a filter | 0%, -10%; +9%, +20% | -18%; -16% |
+| CSV export | -6%, +8% | -7% |
+
+So a cluster meets the aim. In a folder, a row costs about 1 ms more than the 2 ms that it took.

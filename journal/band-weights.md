@@ -42,4 +42,22 @@ One more run, at `546a8e5`. The figures are again the busiest band over the mean
 | Bytes written, by words | 1.31 | 3.01 | 3.66 | 1.35 |
 | Share of tiles whose base lies outside their team, by words | | 0.35 | 0.34 | 0.34 |
 
-The CPU is as even as before, and the bytes are not. A close no longer rewrites a tile, so one that changes team leaves its base behind, and the last row stays at a third. We haven't looked into what either costs.
+The CPU is as even as before, and the bytes are not. A close no longer rewrites a tile, so one that changes team leaves its base behind, and the last row stays at a third.
+
+## Bands that stay
+
+The cause of that third was that a close cut its bands again whenever they were uneven, though kept tiles stay with their holders. Those then fetched from a strange team, and the tiles across the new edges were written again.
+Now only a round that merges may move the edges, and it moves the tiles too, within its budget. Tiles count by their stored bytes there, because a close's new cells fall much as those do, and a scanner's row has few.
+Each worker has three tiles or more, so that one too many matters less.
+
+The experiment now adds the day in four background rounds. One run, on a machine so busy that the CPU figures are rough:
+
+| | The day's last round | Close 1 | Close 2 | Close 3 |
+| --- | --- | --- | --- | --- |
+| CPU, by cells | 2.15 | 1.68 | 1.80 | 1.57 |
+| CPU, by words | 2.09 | 1.48 | 1.36 | 1.41 |
+| Bytes written, by cells | 3.77 | 4.80 | 4.80 | 4.76 |
+| Bytes written, by words | 1.34 | 1.69 | 1.71 | 1.69 |
+| Share of tiles outside their team, by words | 0.01 | 0.00 | 0.00 | 0.00 |
+
+The bytes stay above the 1.4 of rewriting every tile. A close's bytes now follow its new cells, and the bands of an old scanner's row get none.

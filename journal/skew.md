@@ -65,5 +65,19 @@ At `546a8e5` a task adds to a whole run of tiles, and only reads their old cells
 | Late flood | 300 million | 115 | 1.34 M | 5.34 M | 3.99 | 0.21 |
 | | A billion | 191 | 1.90 M | 16.9 M | 8.93 | 0.38 |
 
-**So the target of 2 is now missed.** The planner weighs a cell that is only read at a sixth, and this measure counts it whole, which may explain much of it. We didn't confirm that.
-The slowest tasks take about as long as those of the first table.
+**So the target of 2 was missed,** for two reasons. The experiment kept all tiles on one nameless holder, so the planner cut its tasks by cost alone, in which a cell that is only read counts a sixth.
+With tiles on named machines the ratios were 4.0 and 4.3, since one task added to a worker's whole run of tiles.
+
+A task now reads no more than one that writes, and a worker's tasks still go in one call. One run each, at a billion packets:
+
+| Largest over mean | Late scanner | Late flood |
+| --- | --- | --- |
+| Tasks that add, with a worker's tiles in one task | 3.95 | 4.34 |
+| With that bound | 2.65 | 2.31 |
+| And an hour's tile is cut at the same gain as the day's | 2.33, or 1.7 million cells | 2.34, or 2.1 million |
+| Tasks that gather, cut at 1.2 million cells | 2.43 | 1.60 |
+| Cut at a core's share of the round | 1.93 | 1.60 |
+| All the cells that a machine reads, in both levels | 1.86 | 1.72 |
+
+**The bound holds for machines, and is still missed by a sixth for tasks that add.** The largest is one kept tile with its new cells, and to cut it would be to write it again in a close.
+The mean is held down by the hour's tasks, which are a third of the size, and by those of IPv6. A round lasts as long as its busiest machine, so I left it there.

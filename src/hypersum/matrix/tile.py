@@ -79,17 +79,23 @@ def decode(tile: bytes, lo: bytes = FIRST, hi: bytes = LAST) -> Iterator[Cells]:
 
 
 def slice_tile(read: Read, size: int, lo: bytes, hi: bytes) -> bytes:
-    """A tile of only the blocks that overlap [lo, hi), verified but not decoded, in three reads."""
-    blocks = _read_blocks(read, size, lo, hi)
+    """A tile of only the blocks that overlap [lo, hi), verified but not decoded, in a few reads."""
+    index, offsets = _read_index(read, size)
+    found = _overlapping(index, offsets, lo, hi)
+    # A tile that is wanted whole, and skips nothing, is its own slice. That saves a copy.
+    unread = size - _HEADER.size - sum(block.size for block, _ in found)
+    is_own = len(found) == len(index) > 0 and unread == _HEADER.unpack(read(0, _HEADER.size))[2]
+    whole = bytes(read(0, size)) if is_own else b""
+    blocks = _read_blocks(_reader(whole) if whole else read, found)
     for block, data in blocks:
         block.verify(data)
-    return assemble(blocks)
+    return whole or assemble(blocks)
 
 
 def slice_stretches(read: Read, size: int, lo: bytes, hi: bytes) -> list[tuple[int, int]]:
     """The offset and size of each unbroken run of the blocks that `slice_tile` takes."""
     runs: list[tuple[int, int]] = []
-    for block, offset in _locate(read, size, lo, hi):
+    for block, offset in _overlapping(*_read_index(read, size), lo, hi):
         start, length = runs.pop() if runs and sum(runs[-1]) == offset else (offset, 0)
         runs.append((start, length + block.size))
     return runs
@@ -102,8 +108,13 @@ def block_index(tile: bytes) -> list[Block]:
 
 def stored_blocks(tile: bytes, lo: bytes, hi: bytes) -> list[StoredBlock]:
     """The blocks that overlap [lo, hi), not yet verified."""
+    read = _reader(tile)
+    return _read_blocks(read, _overlapping(*_read_index(read, len(tile)), lo, hi))
+
+
+def _reader(tile: bytes) -> Read:
     view = memoryview(tile)
-    return _read_blocks(lambda offset, size: view[offset : offset + size], len(tile), lo, hi)
+    return lambda offset, size: view[offset : offset + size]
 
 
 def assemble(blocks: Sequence[StoredBlock]) -> bytes:
@@ -141,16 +152,17 @@ def _head(index: Sequence[Block | int]) -> bytes:
     return _HEADER.pack(_MAGIC, FORMAT_VERSION, len(encoded), checksum) + encoded
 
 
-def _locate(read: Read, size: int, lo: bytes, hi: bytes) -> list[tuple[Block, int]]:
+def _overlapping(
+    index: Sequence[Block], offsets: Sequence[int], lo: bytes, hi: bytes
+) -> list[tuple[Block, int]]:
     """The blocks that overlap [lo, hi), each with its offset."""
-    index, offsets = _read_index(read, size)
     start = bisect_left(index, lo, key=attrgetter("last"))
     stop = bisect_left(index, hi, key=attrgetter("first")) if lo < hi else start
     return list(zip(index[start:stop], offsets[start:stop], strict=True))
 
 
-def _read_blocks(read: Read, size: int, lo: bytes, hi: bytes) -> list[StoredBlock]:
-    if not (found := _locate(read, size, lo, hi)):
+def _read_blocks(read: Read, found: Sequence[tuple[Block, int]]) -> list[StoredBlock]:
+    if not found:
         return []
     (_, base), (last, last_at) = found[0], found[-1]
     data = memoryview(read(base, last_at + last.size - base))
