@@ -83,4 +83,4 @@ The largest line that is ours is Python, and its profile is flat. The last three
 With 20 nodes that also sent their own backlog, a packet cost a machine 1,768 ns, and the hosts withheld a fifth more. Every core was busy, at 0.42 million packets a second. Each byte then crosses a node's tunnel twice.
 Two nodes were called down when the rounds began. The coordinator had too few leases open to know the backlog for one. It now also waits three times as long for a heartbeat once senders have queued at most nodes for 10 s.
 
-That was not enough. On 120 nodes that sent their own backlog, at `8477843`, a packet cost a machine 2,019 ns, of which 950 were the kernel and the tunnel. Seven nodes were called down, and one step of adding took 110 s.
+That was not enough. On 120 nodes that sent their own backlog, at `8477843`, a packet cost a machine 2,019 ns, of which 950 were the kernel and the tunnel. Seven nodes were called down, and one step of adding took 110 s. Steps now [come before new shards](last-second.md#a-backlog).

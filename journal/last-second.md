@@ -54,10 +54,19 @@ The middle rows gained nothing until the last stragglers were gone, though the m
 - **Merges fell due in a close** on a day that was already published. A background round began between two taps' acknowledgements, and the publication waited 3.4 s for it.
   That looked like the readers' doing, since they had spread the acknowledgements out.
 
+## On 120 machines
+
+At `8477843`, with a full share of 60 million packets a node, the answers came 1.2 to 1.8 s after the last acknowledgement in three closes, 1.9 s with a scanner and 2.2 s with a flood. **So the aim of one second is missed there.**
+Level 1 took 0.2 to 0.35 s, level 2 0.6 to 0.8, and the commit with its reply 0.1 to 0.2. That run wasn't traced. The slowest of 117 machines is slower than the slowest of 33, which may be most of the difference.
+No hardware limit holds it: the least is about 0.55 s. Shares in proportion to each machine's speed are the next thing to try.
+
+With three machines ten times slower, level 2 took 3.5 s, since a worker had twice the usual time for its own tiles. It now has one second, or three times the median. That has not been timed.
+
 ## Readers
 
 Wide scans now wait during the first two seconds of a close's round. With 30 heavy readers on four machines of their own, closes on 18 nodes took 5.9, 6.0 and 6.4 s, between plain ones of 6.3, 5.8 and 5.9.
 With the same readers on the nodes' machines, two closes took 13 and 15 s against 5 to 6. That run had the merge above, and its readers' own processes took the nodes' cores.
+On 120 nodes without that merge, readers on 30 of the nodes' machines still doubled a close, to 14.2 s.
 
 ## Ten times the cells
 
@@ -65,16 +74,31 @@ With 22 million cells a node, the answers came after 3.7 and 4.0 s, so **the aim
 It spent 0.7 s decoding and summarizing its 45 million stored cells, and the slowest machine took twice as long. The day had grown tenfold in 95 s, so some tiles had not yet been moved to their teams.
 
 A close has one new cell for every hundred old ones, so it touches every block, and an exact count of cells and of degrees needs each of those decoded. That sets the limit.
-`experiments.large_share` times one worker's part on a faster machine:
+`experiments.large_share` times one worker's part on a faster machine. That takes 0.41 to 0.51 s, of which decoding alone is 0.25 to 0.28. The machine was busy, so each attempt has all its runs:
 
+| Attempt | Change in CPU | Outcome |
+| --- | --- | --- |
+| Layers that are wanted whole aren't copied | -5%, -15%, -9% | Taken |
+| Twice the memory for decoded tiles | -7%, +4%, -13%, +4%, -11% | Nodes have none to spare |
+| No checksum of each block | +7%, -5%, -12%, 0%, -8% | Within the noise, and unsafe |
+| Spans of 32 blocks, to stay in cache | +5%, -4%, -9%, 0%, 0% | Within the noise |
 
 With even shares on equal machines, the answers would come after about 1.9 s (projected). More cores for each cell is the remedy: the time falls in proportion.
-I didn't try shares in proportion to each machine's speed, which might take a third off the slowest.
 
 ## A backlog
 
 At 959 nodes no background round had ended, since each took all that was waiting, and a new coordinator began again. A round now takes at most a step, and is committed.
 A rebuild still starts again after a change of coordinator, because its steps would have to be kept beside the published day.
+
+On 120 saturated nodes one step took 110 s, with 735 second attempts and two restarts, where a larger one took 16 s once the senders had ended. The close that followed took 20.9 s, three times an ordinary one.
+So a node now takes no new shard while it has a step's task. On 17 nodes that sent their own backlog, one run each:
+
+| | Backlog, s | Its rounds, s | Second attempts | The close after it, s | An ordinary close, s |
+| --- | --- | --- | --- | --- | --- |
+| Steps share the core | 126 | 21, 34, 14 | 42 | 8.8 | 4.7 |
+| **Steps come first** | 114 | 18, 25, 12 | 4 | 12.2 | 5.5 |
+
+That close depends on how much is waiting when the backlog ends, which is chance. Steps didn't starve at this size, so the gain at 120 is not yet shown.
 
 Planning, for 954 workers and 6,800 tiles in the periods that gain cells, in CPU milliseconds on one machine:
 

@@ -9,6 +9,7 @@ import pytest
 from hypersum.analysis.scan import after
 from hypersum.matrix.keys import FIRST, LAST, is_narrow
 from hypersum.node import precedence
+from hypersum.node.readiness import MOST_LOAD
 from hypersum.server.replies import Replies
 
 ROW = b"\x01\x0a\x00\x00\xff"
@@ -82,3 +83,10 @@ def test_no_wide_scan_starts_during_a_close_unless_that_lasts(monkeypatch):
             return await starts(own)
 
     assert [asyncio.run(scenario(hold_s)) for hold_s in (1e9, 0)] == [False, True]
+
+
+@pytest.mark.parametrize("ahead", [False, True])
+def test_only_a_backlogs_step_leaves_no_room_for_a_new_shard(ahead):
+    with (own := precedence.Precedence()).adding(ahead_of_uploads=ahead):
+        assert (own.load >= MOST_LOAD) == ahead
+    assert own.load == 0
