@@ -162,10 +162,12 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
         """Say which IPv4 prefixes of some length have an address of the set."""
         firsts, lasts = self._bounds[V4]
         bits = min(len(firsts).bit_length() + 8, _SIEVE_BITS)
-        marks, starts, ends = np.zeros(1 << bits, bool), firsts >> 32 - bits, lasts >> 32 - bits
-        marks[starts] = marks[ends] = True
-        for at in np.flatnonzero(ends - starts > 1).tolist():
-            marks[starts[at] : ends[at]] = True
+        marks = np.zeros(1 << bits, bool)
+        for first in range(0, len(firsts), 16 * _STEP_RANGES):
+            starts, ends = (own[first:][: 16 * _STEP_RANGES] >> 32 - bits for own in (firsts, lasts))
+            marks[starts] = marks[ends] = True
+            for at in np.flatnonzero(ends - starts > 1).tolist():
+                marks[starts[at] : ends[at]] = True
         return marks
 
     @cached_property

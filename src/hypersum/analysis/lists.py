@@ -12,6 +12,7 @@ from contextlib import contextmanager
 from itertools import chain, islice, pairwise
 from operator import itemgetter
 from pathlib import Path
+from socket import AF_INET, inet_pton
 from typing import Any
 
 from hypersum.analysis.notation import (
@@ -87,9 +88,18 @@ class Table:
             self.others = [at for at in self.others if at != self._length_at]
 
     def __iter__(self) -> Iterator[tuple[Range, list[str]]]:
-        length_at = self._length_at
+        length_at, columns = self._length_at, self._columns
+        plain = columns[0] if len(columns) == 1 and length_at is None else None
         with self._naming_the_line():
             for number, cells in chain(self.sample, self._rows):
+                if plain is not None and (len(cells) == 1 or not self._all_cells):
+                    try:  # Most rows have one IPv4 address, and a list can have a million.
+                        address = inet_pton(AF_INET, cells[plain])
+                    except (OSError, ValueError, IndexError):
+                        pass
+                    else:
+                        yield (address, address), cells
+                        continue
                 self._line = number
                 words = cells if self._all_cells else [cells[at] for at in self._columns if at < len(cells)]
                 if len(words) == 1 and words[0] and length_at is None:
@@ -157,10 +167,11 @@ def _text_rows(text: str) -> Iterator[Row]:
     width, place = 0, 0  # Of the last row that had one address, and text in every other cell.
     lines = _lines(text)
     for number, line in lines:
-        if _BARE(line):
+        if separator not in line and _BARE(line):
             yield number, [line]
             continue
-        cells = _split(number, line, separator, lines)
+        is_simple = separator != " " and '"' not in line
+        cells = line.split(separator) if is_simple else _split(number, line, separator, lines)
         # A feed's rows are alike, and looking at each of their cells would take five times as long.
         if len(cells) == width and _BARE(cells[place]) and line[0] not in "#/; \tu":
             yield number, cells
@@ -175,7 +186,7 @@ def _text_rows(text: str) -> Iterator[Row]:
 
 
 def _split(number: int, line: str, separator: str, later: Iterator[tuple[int, str]]) -> list[str]:
-    if separator == " " or '"' not in line or line.lstrip().startswith(("#", "//", "; ")):
+    if separator == " " or line.lstrip().startswith(("#", "//", "; ")):
         return [line] if separator == " " else line.split(separator)
     # A quoted cell may go on in the next lines, but a remark's stray quote must not swallow them.
     runs_on = line.count('"') % 2 == 1 and not _REMARK.search(line[: line.rindex('"')])
