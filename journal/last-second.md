@@ -109,3 +109,6 @@ Planning, for 954 workers and 6,800 tiles in the periods that gain cells, in CPU
 | A step, 20,000 leaves | 300 | 109 | 206 |
 
 The 14 ms follow the tiles of the hour and the day, all of which a round of any size touches. Nothing sorts a whole round's samples any more, which had held the interpreter's lock for seconds.
+
+With `bench.control_plane --nodes 1000`, adding a day of 11,520 files in steps took the coordinator 7.7 s of CPU, with its audits meanwhile, and no turn of its loop passed 0.12 s.
+A close moved 2.9 MB through it, against 13.2 before pages and bands were compressed.
