@@ -1,11 +1,14 @@
 """A tap's appends stay on their nodes, unless one of those is clearly the busiest or can't be used."""
 
+import asyncio
+from math import inf
 from types import SimpleNamespace
 
 import pytest
 
 from hypersum.control import lasting
 from hypersum.protocol.uploads import Placement, Target
+from tests.placement.site import run
 
 ZONES = {"a": "x", "b": "x", "c": "y", "d": "x", "e": "z"}
 
@@ -59,3 +62,25 @@ def test_it_is_placed_anew_when_one_of_its_nodes_is_away(nodes):
     nodes.away.add("b")
     nodes.place()
     assert nodes.placed == 2
+
+
+def test_busy_nodes_even_their_disks_out_only_once_appends_have_stopped(tmp_path):
+    async def scenario(site):
+        machines = await site.found("abc" * 3)
+        await site.fill(range(-20, 0))
+        await asyncio.sleep(30)
+        term = (await site.coordinator()).host.node.election.coordinator.term
+        term.appended_s, capacity = inf, 3 * max(machine.used_bytes() for machine in machines)
+        for machine in machines:
+            machine.host.node._usage.share = 0.9
+        await asyncio.sleep(2)
+        for machine in machines:
+            machine.capacity = capacity * (2 if machine is machines[8] else 1)
+        groups = dict(term.state.groups)
+        await asyncio.sleep(60)
+        assert term.state.groups == groups
+        term.appended_s = -inf
+        await asyncio.sleep(30)
+        assert term.state.groups != groups
+
+    run(scenario, tmp_path)
