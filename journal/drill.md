@@ -78,6 +78,26 @@ The same cost decided how scratch is stored. The times are for packing and unpac
 | The same, without planes | 40 B | 19.3 B | 149 ns | 393 ns |
 | Copies of packets, for each | 143 B | 58 B | 327 ns | 1,615 ns |
 
+## On 120 separate machines
+
+The first run, at `8477843`, had 9.97 billion packets. One host took 4.3 to 5.5 s. A trace gave 0.5 s to starting, 0.65 to planning and 3.6 to the slowest team. Of 27,498 pieces, 3,854 had been moved to even out the disks, and leaves
+don't move. A node whose leaves were its own looked in 244 of them in 0.14 s, and one with 124 elsewhere took 3.9 s. Leaves are now asked where they lie, in two slices each and not three, and a piece is read only up to its last selected packet.
+
+The day's drill took 52.8 s. In the like phase of `--window`, 117 nodes were busy at first, 78 after 26 s, 23 after 38 s and 2 after 46 s. So the limit is the slowest machine's decompression of its own share,
+and the mean machine is done in less than half of that time. Four more attempts at the cost of a packet, against 225 ns, each as the median of 21 alternating runs on the shared machine:
+
+| Attempt | ns a packet | |
+| --- | --- | --- |
+| Chunks of 256 KiB, not 512 | 229 | Not kept |
+| Chunks of 2 MiB | 218 | Within the noise, and the least of each was 151 |
+| Batches of 65,536 packets, not 32,768 | 219 | The same |
+| No check of the zstd frame's checksum, since the shard's was checked | 217 | Not kept, for 4% |
+
+What is left to gain is in giving nodes pieces in proportion to their speed. Helping a node that is several times slower, from parity, would also pay, and was not built.
+
+A drill slowed a close there from 9.2 s to 11.8, nearly all of it in the round. A node gave way only while it had a task, and so read at full speed while others waited for its slices.
+Jobs now stand still while the heartbeat says that a publication is awaited, for up to 6 s.
+
 ## What each change gained
 
 | Change | Before | After |
