@@ -26,6 +26,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [console](console.md) | The console uses bearer tokens and pins each page to a version, so revocation needs no code of its own and a page never mixes versions |
 | [control-majority](control-majority.md) | A majority of control nodes restarts the catalog after 15 s, so an outage that used to wait for an operator ends in 17 to 19 s |
 | [control-plane](control-plane.md) | The coordinator works in short turns and sends only changes, so at 2,000 simulated nodes it no longer stalls for long enough to be replaced |
+| [crowds](crowds.md) | Uploads reach the coordinator in batches, with their pieces packed, so it takes a full day from 954 stand-in senders in a minute where it managed 22 files a second. Bundles cut a tiny file from 36 ms to 7 |
 | [drill](drill.md) | `drill`, `packets` and windows run as jobs beside the pieces, and pass large results through scratch on the nodes. Nodes plan and lead them, and add up `--tap`. No node takes over another's pieces |
 | [earlier-figures](earlier-figures.md) | The benchmarks of releases up to 0.4.0, with the runs that failed |
 | [etcd-gate](etcd-gate.md) | A supervisor doubts etcd's disk at every start, since plain etcd lost a write in 4 of 5 trials with an old disk. [control-majority](control-majority.md) has replaced its rule for starting |
