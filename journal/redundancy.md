@@ -64,4 +64,5 @@ The rest went on sending some pieces twice more.
 
 We chose the last. The receipt is that of an ordinary stripe, so the audit moves two shards and deletes the copies when the zone returns, with no new code.
 The coordinator is often in the lost zone, so a sender also leaves a zone by itself, once two of its nodes have failed and none has answered while others did.
-With 9 of 27 separate nodes paused, the slowest of nine taps took 8.1, 8.2 and 7.6 s, where the target is 8.5.
+With 9 of 27 separate nodes paused, the slowest of nine taps took 8.1, 8.2 and 7.6 s, where the target is 8.5. With 6 of 18 cut off by a partition it took 9.5 s, against 9.0.
+On 120 nodes the median tap took 9.6 s and the slowest 12.8. That one had probably moved a slow piece back to a paused spare, so a sender now forgets a lost zone's spares.
