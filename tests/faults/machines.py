@@ -80,6 +80,9 @@ class Machine:
                 "FAKETIME_CACHE_DURATION": "1",
                 "FAKETIME_DONT_FAKE_MONOTONIC": "1",
                 "NO_FAKE_STAT": "1",
+                "PYTHONPATH": os.pathsep.join(
+                    [str(Path(__file__).with_name("skewed")), *filter(None, [os.getenv("PYTHONPATH")])]
+                ),
             }
         with self.log.open("ab") as log:
             self.process = subprocess.Popen(
