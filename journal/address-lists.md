@@ -48,3 +48,7 @@ Now each hour's tiles are scanned where they lie, and up to 32 scans of one node
 
 A rolled-up row that spans scans used to wait in memory. `export --rollup 24,64` of one IPv6 row took 472 MB with 12 million peers and 680 MB with 48 million.
 With the pieces in a temporary file it took 416, 475, and with 96 million peers 329 MB. What remains is the answers that are fetched ahead.
+
+## A lock that a fork inherited
+
+A forked child hung in a test. In Python 3.11 all instances of a class share one lock for each `cached_property`, and a child inherits it held. Readers now use a property that has no lock.

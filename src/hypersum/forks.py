@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Callable
-from typing import Any, TypeVar
+from typing import Any, Generic, TypeVar
 from weakref import WeakKeyDictionary
 
 T = TypeVar("T")
@@ -14,6 +14,19 @@ def per_process(owner: T, start: Callable[[T], None]) -> None:
     """Call `start(owner)` now, and again in each forked child, for as long as the owner lives."""
     start(owner)
     _starts[owner] = start
+
+
+class cached(Generic[T]):
+    """`functools.cached_property` as it is from Python 3.12. In 3.11 all instances share a lock."""
+
+    def __init__(self, make: Callable[[Any], T]) -> None:
+        self._make = make
+
+    def __get__(self, owner: object, _: type | None = None) -> T:
+        if owner is None:
+            return self  # type: ignore[return-value]
+        value: T = vars(owner).setdefault(self._make.__name__, self._make(owner))
+        return value
 
 
 def _start_again() -> None:

@@ -2,9 +2,11 @@
 
 import subprocess
 import sys
+import threading
 
 import pytest
 
+from hypersum.analysis import addresses
 from hypersum.analysis.store import open_source
 from tests.analysis.stores import publish, write_captures
 from tests.exports.samples import DAY
@@ -47,3 +49,21 @@ def test_children_of_a_pool_get_their_own_answers(kind, tmp_path, start_cluster)
                 cluster.upload("tap", path.name, path)
             cluster.publish(DAY)
     subprocess.run([sys.executable, "-c", SCRIPT, store], check=True, timeout=300)
+
+
+def test_a_thread_that_is_working_out_a_property_holds_no_lock(monkeypatch):
+    """A child that was forked meanwhile would wait for it for ever."""
+    inside, release, ends = threading.Event(), threading.Event(), addresses._ends
+
+    def slow(*arguments):
+        if threading.current_thread() is first:
+            inside.set()
+            release.wait(60)
+        return ends(*arguments)
+
+    one, other = (addresses.Addresses.parse([text]) for text in ("10.0.0.1", "10.0.0.2"))
+    monkeypatch.setattr(addresses, "_ends", slow)
+    (first := threading.Thread(target=one.ends, args=[4])).start()
+    assert inside.wait(60)
+    assert other.ends(4)[0].tolist() == [[0x0A000002]] and first.is_alive()
+    release.set()

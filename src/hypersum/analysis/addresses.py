@@ -4,7 +4,6 @@ An address is 4 or 16 big-endian bytes. In arrays it is a row of one or two uint
 """
 
 from collections.abc import Iterable, Iterator
-from functools import cached_property
 from typing import Annotated, Any
 
 import numpy as np
@@ -15,6 +14,7 @@ from numpy.typing import NDArray
 from hypersum.analysis.lists import entries
 from hypersum.analysis.notation import V4, V6, Range
 from hypersum.errors import HypersumError
+from hypersum.forks import cached
 
 Words = NDArray[np.uint64]
 # The first and the last addresses of ranges of one family. IPv4 may be uint32, which halves a long list.
@@ -157,7 +157,7 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
         held[at] = (after > 0) & (values[at] <= lasts[after - 1])
         return held
 
-    @cached_property
+    @cached
     def _sieve(self) -> NDArray[np.bool_]:
         """Say which IPv4 prefixes of some length have an address of the set."""
         firsts, lasts = self._bounds[V4]
@@ -170,14 +170,14 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
                 marks[starts[at] : ends[at]] = True
         return marks
 
-    @cached_property
+    @cached
     def _ends(self) -> dict[int, Ends]:
         families = self._families(None)
         return {
             size: own.ends(size) if isinstance(own, Packed) else _ends(own, size) for size, own in families
         }
 
-    @cached_property
+    @cached
     def _bounds(self) -> dict[int, list[NDArray[Any]]]:
         return {width: [comparable(end) for end in self.ends(width)] for width in (V4, V6)}
 

@@ -1,9 +1,8 @@
 """A page, decoded only as far as planning needs. Its top lists would cost most of a small query's time."""
 
-from functools import cached_property
-
 from msgspec import Raw, Struct
 
+from hypersum.forks import cached
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Summary
 from hypersum.plan import records
@@ -30,7 +29,7 @@ class Outline:
         sections = records.decode(self._summary, _Summary).sections
         self.cells = {section: part.cells for section, part in sections.items()}  # Only those that have any.
 
-    @cached_property
+    @cached
     def summary(self) -> Summary | None:
         """A bare page has none, and its `cells` are upper bounds."""
         is_bare = any(tile.sums is not None for tile in self.tiles[:1])

@@ -3,12 +3,12 @@
 import mmap
 import sys
 from collections.abc import Callable, Iterator
-from functools import cached_property
 from typing import BinaryIO, Protocol, cast
 
 import zstandard
 
 from hypersum.errors import Refused
+from hypersum.forks import cached
 
 CHUNK_BYTES = 1 << 19  # A chunk is digested and walked while it is still in a core's own cache.
 READ_BYTES = 1 << 18
@@ -92,7 +92,7 @@ class Buffers:
         self.free = memory or memoryview(mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE))
         self._scratch = bytearray()
 
-    @cached_property
+    @cached
     def zstd(self) -> zstandard.ZstdDecompressor:
         """A decoder, kept for the sake of its window's pages."""
         return zstandard.ZstdDecompressor(max_window_size=MAX_WINDOW_BYTES)

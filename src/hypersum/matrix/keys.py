@@ -5,7 +5,8 @@ byte string is a valid bound. Ranges are half-open.
 """
 
 from enum import IntEnum
-from functools import cached_property
+
+from hypersum.forks import cached
 
 FIRST = b""
 LAST = b"\xff"
@@ -20,7 +21,7 @@ class Section(IntEnum):
     DST4 = 3
     DST6 = 4
 
-    @cached_property
+    @cached
     def words(self) -> int:
         """64-bit words in a key. The row is the high half, and the column the low half."""
         return (1, 1, 4, 1, 4)[self]
@@ -38,7 +39,7 @@ class Section(IntEnum):
     def transposed(self) -> "Section":
         return Section((0, 3, 4, 1, 2)[self])
 
-    @cached_property
+    @cached
     def prefix(self) -> bytes:
         """What each key of the section starts with."""
         return bytes([self])

@@ -7,9 +7,9 @@ writer has spares. Where the slots of a blob have become unsafe together, others
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
-from functools import cached_property
 from itertools import groupby
 
+from hypersum.forks import cached
 from hypersum.plan.bands import teams_of
 from hypersum.plan.receipt import Ref, Stripe
 from hypersum.protocol.api import Group, Member
@@ -43,7 +43,7 @@ class Layout:
         self.groups = {group.id: group for group in groups}
         self._found: dict[str, Member] = {}  # By holder, since placing and auditing ask again and again.
 
-    @cached_property
+    @cached
     def ring(self) -> list[Member]:
         """The nodes that take work and data, with each zone spread evenly among the others."""
         active = [member for member in self._holders if member.state == "in"]
@@ -53,32 +53,32 @@ class Layout:
         places = {m.id: (i + 0.5) / len(zone) for zone in zones.values() for i, m in enumerate(zone)}
         return sorted(active, key=lambda member: (places[member.id], member.zone))
 
-    @cached_property
+    @cached
     def _promised(self) -> list[Member]:
         # A node that merely fell silent still counts: only an operator may lower the promise.
         return [member for member in self.members.values() if member.state != "draining"]
 
-    @cached_property
+    @cached
     def _holders(self) -> list[Member]:
         """Going by the promise, one node's coming and going never moves data on and off control nodes."""
         workers = [member for member in self._promised if not member.control]
         enough = sum(member.state == "in" for member in workers) >= SPARE_CONTROL_FROM // 2
         return workers if enough and len(self._promised) >= SPARE_CONTROL_FROM else self._promised
 
-    @cached_property
+    @cached
     def copies(self) -> int:
         return min(COPIES, len(self._promised))
 
-    @cached_property
+    @cached
     def zoned(self) -> bool:
         return len({member.zone for member in self._holders}) > 1
 
-    @cached_property
+    @cached
     def homes(self) -> dict[str, str]:
         """The node of every slot that has one."""
         return {slot: member.id for group in self.groups for slot, member in self.slots(group).items()}
 
-    @cached_property
+    @cached
     def _groups_by_node(self) -> dict[str, list[str]]:
         found = defaultdict(list)
         for group in self.groups.values():
@@ -197,7 +197,7 @@ class Layout:
         found = [self.members[node] for node in dict.fromkeys(likely) if node in self.members]
         return sorted(found, key=lambda member: member.id in absent)
 
-    @cached_property
+    @cached
     def _teams(self) -> list[list[str]]:
         working = dict.fromkeys(member.id for member in self.ring)
         teams = [list(team) for team in teams_of(list(working))] or [[]]
@@ -205,7 +205,7 @@ class Layout:
             teams[turn % len(teams)].append(node)
         return teams
 
-    @cached_property
+    @cached
     def _seats(self) -> dict[str, tuple[int, int]]:
         return {node: (number, at) for number, team in enumerate(self._teams) for at, node in enumerate(team)}
 

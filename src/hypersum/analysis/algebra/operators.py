@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property
 from itertools import groupby
 from typing import Any, NamedTuple
 
@@ -25,6 +24,7 @@ from hypersum.analysis.algebra.terms import (
 from hypersum.analysis.rows import prefix_keys, row_of, run_starts
 from hypersum.analysis.selection import Filter, Lengths, Rollup
 from hypersum.errors import HypersumError
+from hypersum.forks import cached
 from hypersum.matrix.cells import Cells, add, concatenate
 from hypersum.matrix.keys import LAST, Section
 
@@ -76,7 +76,7 @@ class Elementwise(Term):
     def rollup(self) -> Rollup:
         return next(item for item in self.program if isinstance(item, Term)).rollup
 
-    @cached_property
+    @cached
     def dtype(self) -> np.dtype[Any]:
         return self._run((np.empty(0, term.dtype) for term in self._operands), Section.SRC4).dtype
 

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, timedelta
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from typing import Annotated
 
 import numpy as np
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from hypersum.capture.cursor import TRANSPORT_MASK, TRANSPORT_SHIFTS
 from hypersum.errors import HypersumError
+from hypersum.forks import cached
 from hypersum.matrix.cells import Words
 from hypersum.periods import DAY_S, start_s
 
@@ -64,7 +65,7 @@ class Conditions(Struct, frozen=True, dict=True):
             keep &= self._port_marks.take(field("sport")) | self._port_marks.take(field("dport"))
         return keep
 
-    @cached_property
+    @cached
     def _port_marks(self) -> NDArray[np.bool_]:
         marks = np.zeros(TRANSPORT_MASK + 1, bool)
         for first, last in self.ports:
