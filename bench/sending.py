@@ -147,13 +147,14 @@ def costs(options):
 
 
 def upload_through(fault, cluster, path):
-    """Return the seconds that an upload takes if the node of its seventh request gets `fault`."""
+    """Return the seconds that an upload takes if the node of its seventh shard gets `fault`."""
     nodes, asked, run = {node.address: node for node in cluster.nodes}, [], Exchange.run
 
     def strike(exchange, *request):
-        asked.append(nodes[exchange._address])
-        if len(asked) == 7:
-            os.killpg(asked[6].pid, fault)
+        if request[0] == "PUT":
+            asked.append(nodes[exchange._address])
+            if len(asked) == 7:
+                os.killpg(asked[6].pid, fault)
         return run(exchange, *request)
 
     started_s = time.perf_counter()
