@@ -413,3 +413,25 @@ def test_health_shows_each_taps_lag_and_warns_of_a_live_one_that_has_stopped(sta
     page = ask(cluster, cluster.nodes[0], "GET /v1/metrics", tap.link.config.token)[1]
     lags_s = dict(re.findall(r'^hypersum_tap_lag_seconds{tap="(\w+)"} (.+)$', page, re.MULTILINE))
     assert 1201 <= float(lags_s["east"]) <= time.time() - now_s + 1202 and lags_s.keys() == {"east", "west"}
+
+
+def test_a_tap_stays_live_over_a_rotation_but_not_once_it_sends_whole_files(tap):
+    def is_live():
+        return next(known.live for known in tap.link.call(api.ListTaps()) if known.name == name)
+
+    name = f"rotating-{tap.day}"  # The cluster is shared, and remembers other tests' taps.
+    tap.watcher.close()
+    tap.folder = tap.folder.rename(tap.folder.with_name(name))
+    tap.restart()
+    tap.follow(Capture(tap.noon_s), [200, 600])
+    tap.follow(Capture(tap.noon_s + 60, seed=1), [200], "b.pcap")
+    assert tap.link.sent[-1] == ("b.pcap", 0, 200) and is_live()
+    tap.link.upload(name, "c.pcap", Capture(tap.noon_s + 3600, seed=2).data())
+    assert not is_live()
+
+
+def test_publish_counts_a_file_once_however_many_appends_it_came_in(tap):
+    tap.follow(Capture(tap.noon_s), [200, 400, 600])
+    assert [sent[1:] for sent in tap.link.sent] == [(0, 200), (200, 400), (400, 600)]
+    done = run("publish", tap.day, "--store", tap.store)
+    assert re.fullmatch(rf"{tap.day} is published as version \d+, from 1 file\n", done.out)

@@ -25,6 +25,7 @@ from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
 
 if TYPE_CHECKING:
+    from hypersum.client.cluster import Cluster
     from hypersum.plan.receipt import Ack
     from hypersum.protocol.api import DayStatus
 
@@ -122,22 +123,24 @@ def publish(day: DayOrRange, store: Store, timeout_s: Timeout = 600, as_json: Js
     """Publish a day with every capture acknowledged so far. Returns once it is readable."""
     cluster = connect(store)
     for one in cluster.days_in(day):
-        _print_publication(cluster.publish(one, timeout_s), as_json)
+        _print_publication(cluster, cluster.publish(one, timeout_s), as_json)
 
 
 def rebuild(day: Day, store: Store, timeout_s: Timeout = 3600, as_json: Json = False) -> None:
     """Count a day's stored captures again, and publish the result as a new version."""
-    _print_publication(connect(store).rebuild(parse_day(day), timeout_s), as_json)
+    cluster = connect(store)
+    _print_publication(cluster, cluster.rebuild(parse_day(day), timeout_s), as_json)
 
 
-def _print_publication(status: "DayStatus", as_json: bool) -> None:
+def _print_publication(cluster: "Cluster", status: "DayStatus", as_json: bool) -> None:
     if status.unsigned_taps:
         note(f"{status.day} is not signed off by {', '.join(status.unsigned_taps)}")
     if as_json:
         print_json(status)
     else:
-        files = count_text(status.published, "file")
-        print(f"{status.day} is published as version {status.version}, from {files}")
+        manifest = cluster.manifest(status.day)  # The status counts receipts, and each append has one.
+        files = count_text(manifest.files, "file")
+        print(f"{status.day} is published as version {manifest.version}, from {files}")
 
 
 def _describe(ack: "Ack") -> str:

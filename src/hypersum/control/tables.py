@@ -24,6 +24,7 @@ T = TypeVar("T")
 
 MEMBERS, GROUPS, TOKENS, TAPS = "member/", "group/", "token/", "tap/"
 TAP_HEARD_S = 30  # A tap's liveness is written to the catalog at most this often.
+ROTATION_GAP_S = 60  # A new file's beginning is no append. One that follows this soon keeps its tap live.
 
 
 def under(entries: Mapping[str, bytes], prefix: str, kind: type[T]) -> list[T]:
@@ -140,7 +141,8 @@ class Tables:
         # A packet from a wrong clock's future would hide any lag until then.
         newest_s = max((at_s for at_s in heard.times_s if at_s < now_s + CLOCK_ALLOWANCE_S), default=0)
         if newest_s and newest_s >= tap.newest_packet_s:
-            self.taps[tap.name] = tap = replace(tap, newest_packet_s=min(newest_s, now_s), live=heard.live)
+            live = heard.live or (tap.live and newest_s - tap.newest_packet_s < ROTATION_GAP_S)
+            self.taps[tap.name] = tap = replace(tap, newest_packet_s=min(newest_s, now_s), live=live)
         if abs(now_s - tap.last_heard_s) > TAP_HEARD_S:
             yield from self._put_tap(replace(tap, last_heard_s=now_s))
 

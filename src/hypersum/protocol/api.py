@@ -215,7 +215,7 @@ class Tap(Struct, frozen=True):
     listed: bool  # It must sign each day off.
     last_heard_s: float
     newest_packet_s: float = 0  # The latest time in its acknowledged packets, or 0 before the first.
-    live: bool = False  # That packet came in an append, so more should follow within seconds.
+    live: bool = False  # It is sending its open files, so more should follow within seconds.
 
     def lag_s(self, now_s: float) -> float | None:
         return max(0, now_s - self.newest_packet_s) if self.newest_packet_s else None
