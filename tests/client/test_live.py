@@ -435,3 +435,4 @@ def test_publish_counts_a_file_once_however_many_appends_it_came_in(tap):
     assert [sent[1:] for sent in tap.link.sent] == [(0, 200), (200, 400), (400, 600)]
     done = run("publish", tap.day, "--store", tap.store)
     assert re.fullmatch(rf"{tap.day} is published as version \d+, from 1 file\n", done.out)
+    assert "a snapshot of 1 file, taken" in run("top", tap.day, "--so-far", "--store", tap.store).err

@@ -118,7 +118,8 @@ class View:
         for day, manifest in self.manifests.items():
             if self.selection.so_far:
                 taken = datetime.fromtimestamp(manifest.created_s, UTC)
-                notes.append(f"{day} so far: a snapshot of {manifest.files:,} files, taken {taken:%F %T} UTC")
+                files = f"{manifest.files:,} file{'s' * (manifest.files != 1)}"
+                notes.append(f"{day} so far: a snapshot of {files}, taken {taken:%F %T} UTC")
             elif note := published_early(manifest):
                 notes.append(note)
             if manifest.left_out:
