@@ -319,7 +319,7 @@ def test_with_a_zone_away_a_file_outlasts_another_zone_or_any_two_machines(start
         for zone in "ab":
             pattern = f"captures/{receipt.segment.upload}.*"
             with hidden([path for node in live if zones[node] == zone for path in live[node].glob(pattern)]):
-                assert also_away or client.capture(receipt).read() == plain
+                assert client.capture(receipt).read() == plain
 
 
 def test_the_timeout_ends_an_upload_that_cannot_be_made_safe(start_cluster, day):

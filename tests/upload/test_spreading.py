@@ -174,6 +174,8 @@ class World:
                 part = f"stripe-{pieces}-{index}" if coded else f"piece-{pieces}"
                 assert (node, blob) == (target.node, f"captures/{self.upload}.{part}")
             assert len({target for target, _ in held[:6]}) == len(held[:6]) in (3, 6)
+            for target, (node, blob) in held[6:]:
+                assert node == target.node and blob in {first for _, (_, first) in held[:6]}
             for zone in "abc":
                 assert len({blob for target, (_, blob) in held if target.zone != zone}) >= (4 if coded else 1)
             pieces += 4 if coded else 1
@@ -213,16 +215,16 @@ def test_a_file_that_is_too_large_is_refused_before_anything_is_sent():
 
 
 @pytest.mark.parametrize(
-    ("mib", "put_s", "idle", "least", "most"),
-    [(960, 0.4, False, 0, 1), (960, 0.4, True, 4, 7), (232, 0.2, True, 0, 0), (232, 4, True, 3, 3)],
+    ("mib", "put_s", "idle", "delegated_runs"),
+    [(960, 0.4, False, 1), (960, 0.4, True, 4), (232, 0.2, True, 0), (232, 4, True, 3)],
 )
 def test_idle_nodes_make_the_parity_that_they_can_have_before_the_sender(
-    monkeypatch, mib, put_s, idle, least, most
+    monkeypatch, mib, put_s, idle, delegated_runs
 ):
     monkeypatch.setitem(globals(), "PUT_S", put_s)
     world = World(size := mib * MIB, idle=idle)
     assert world.run() == ACK
-    assert world.sent in [size + 2 * sum(map(max, cut(size)[runs:])) for runs in range(least, most + 1)]
+    assert world.sent == size + 2 * sum(map(max, cut(size)[delegated_runs:]))
 
 
 @pytest.mark.parametrize("fault", ["stop", "slow"])
