@@ -69,6 +69,10 @@ class Following:
         self.is_busy = False  # The next step has something to do at once.
 
     @property
+    def folders(self) -> set[Path]:
+        return {track.path.parent for track in self._tracks}
+
+    @property
     def due_s(self) -> float:
         """When the next append is to be sent."""
         return min((track.due_s for track in self._tracks), default=inf)
@@ -133,9 +137,9 @@ class Following:
     def _meet_open(self, path: Path, stamp: Stamp) -> None:
         # Over a network, the end of a file that another machine writes can read as zeros for a while.
         if path not in self._retry_s and tapfiles.is_local(path.stat().st_dev):
-            self._follow(
-                path, self._mark_of(path, stamp), _next_turn_s(self._sender.tap_of(path), self._clock())
-            )
+            # The file before it may be a day's last, whose sign-off mustn't queue behind this one's append.
+            due_s = max(_next_turn_s(self._sender.tap_of(path), self._clock()), self._clock() + SETTLE_S)
+            self._follow(path, self._mark_of(path, stamp), due_s)
 
     def _meet_closed(self, path: Path, stamp: Stamp) -> None:
         mark, tap = self._mark_of(path, stamp), self._sender.tap_of(path)

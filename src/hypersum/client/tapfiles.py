@@ -9,6 +9,7 @@ import fcntl
 import os
 import signal
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
@@ -55,6 +56,15 @@ def is_being_written(path: Path) -> bool | None:
         except OSError as error:
             return True if error.errno == errno.EAGAIN else None
     return False
+
+
+def changes_of(folders: Iterable[Path]) -> dict[Path, int]:
+    """Return when each last gained or lost a file. One that can't be read is left out."""
+    found = {}
+    for folder in folders:
+        with suppress(OSError):
+            found[folder] = folder.stat().st_mtime_ns
+    return found
 
 
 def is_local(device: int) -> bool:

@@ -24,6 +24,7 @@ from hypersum.periods import DAY_S, start_s
 
 SCAN_S = 0.5
 BUSY_SCAN_S = 0.05
+PEEK_S = 0.125
 PAUSE_S = 5.0  # After an outage.
 
 
@@ -56,6 +57,7 @@ class Watcher:
         self._following = Following(sender, self._log, clock, trusts_log=not remove_sent)
         self._files: dict[Path, _File] = {}
         self._unfinished: list[Unfinished] = []
+        self._changes: dict[Path, int] = {}
         self._notes: set[str] = set()
         self._changed_s, self._scan_cost_s = clock(), 0.0
         self._finished: set[tuple[str, str]] = set()
@@ -71,11 +73,18 @@ class Watcher:
                     self._sender.on_note(f"{failure}; will keep trying")
                     time.sleep(PAUSE_S)
                 # A folder of many thousand files is scanned less often, rather than all the time.
-                wait_s = (
-                    0 if self._following.is_busy or self._finished else self._following.due_s - self._clock()
-                )
-                least_s = min(max(wait_s, BUSY_SCAN_S), SCAN_S)
-                time.sleep(min(max(least_s, 10 * self._scan_cost_s), 10 * SCAN_S))
+                time.sleep(rest_s := min(max(BUSY_SCAN_S, 10 * self._scan_cost_s), 10 * SCAN_S))
+                if not (self._following.is_busy or self._finished):
+                    self._wait_for_rotation(min(self._following.due_s - self._clock(), SCAN_S - rest_s))
+
+    def _wait_for_rotation(self, most_s: float) -> None:
+        """A close waits for the slowest tap. So once a day has ended, a new file is noticed sooner."""
+        until_s = time.monotonic() + most_s
+        peek_s = PEEK_S if self._log.unsigned(before=day_at(self._clock() + SCAN_S)) else SCAN_S
+        while (left_s := until_s - time.monotonic()) > 0:
+            if tapfiles.changes_of(self._changes) != self._changes:
+                return
+            time.sleep(min(left_s, peek_s))
 
     def step(self) -> Exception | None:
         """Scan once, and do what is due. Return the cause, if some of it is left for a later step."""
@@ -93,6 +102,7 @@ class Watcher:
         return None
 
     def _scan(self) -> None:
+        self._changes = tapfiles.changes_of(self._following.folders)
         captures, skipped = find_captures(self._folders)
         stamps, self._unfinished = survey(captures, dict(skipped), self._sender.tap_of)
         waiting = {item.path: item for item in self._unfinished}
