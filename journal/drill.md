@@ -98,6 +98,9 @@ What is left to gain is in giving nodes pieces in proportion to their speed. Hel
 A drill slowed a close there from 9.2 s to 11.8, nearly all of it in the round. A node gave way only while it had a task, and so read at full speed while others waited for its slices.
 Jobs now stand still while the heartbeat says that a publication is awaited, for up to 6 s.
 
+The second run, at `e9f6857`, had 7.41 billion packets and followed a rebuild. One host took 2.4 to 3.2 s, of which the client's CPU was 0.4. The day's drill took 107.6 s, and neither was traced.
+The disks were being evened out, and one slow node had 199 blobs still to fetch. A piece is given to its slot's new node at once, so the likely remedy is to give it to the node that is leaving the slot until the move ends.
+
 ## What each change gained
 
 | Change | Before | After |
