@@ -46,6 +46,15 @@ Nothing moves a slot only to reunite a set, which would be the next thing to try
 Of about 250 random storms, one failed: a parity shard was absent at the moment that all was first safe. It didn't repeat, since its hash seed wasn't fixed.
 A directed run showed that state, for a moment, where a stripe's data shards get full copies before its parity is made again. The check now gives the parity ten seconds.
 
+## When to even out
+
+Disks were evened out whenever one differed from its share by 1% of its size. [Late binding](late-binding.md) leaves a backlog uneven, at 2.3 to 7.5 GB a node, so on 120 machines the slots of 51 groups moved afterwards, on disks that were a fifth full.
+The move took over six minutes. Tasks and jobs go to a slot's node, which then read over the network what it had yet to fetch, and tiles left their teams.
+Nine closes in that time had their answers 2.1 to 4.1 s after the last acknowledgement, against 1.9 s before it, and a drill of the day took 108 s.
+
+Even disks matter only because the fullest fills first. So unless nodes were added, slots now move only when a disk's difference is over a quarter of the room that the average disk has left.
+That removes moves that gain nothing. It doesn't make a needed move cheaper: for that, work would have to stay with the node that is leaving a slot, and a group doesn't record which slot that was.
+
 ## The audit
 
 The old audit listed one day's folder on every node, and did so for every day after any disturbance. Now the coordinator keeps an index of

@@ -70,7 +70,7 @@ def test_busy_nodes_even_their_disks_out_only_once_appends_have_stopped(tmp_path
         await site.fill(range(-20, 0))
         await asyncio.sleep(30)
         term = (await site.coordinator()).host.node.election.coordinator.term
-        term.appended_s, capacity = inf, 3 * max(machine.used_bytes() for machine in machines)
+        term.appended_s, capacity = inf, 2 * max(machine.used_bytes() for machine in machines)
         for machine in machines:
             machine.host.node._usage.share = 0.9
         await asyncio.sleep(2)
@@ -82,5 +82,21 @@ def test_busy_nodes_even_their_disks_out_only_once_appends_have_stopped(tmp_path
         term.appended_s = -inf
         await asyncio.sleep(30)
         assert term.state.groups != groups
+
+    run(scenario, tmp_path)
+
+
+def test_uneven_disks_are_left_alone_while_they_have_ample_room(tmp_path):
+    async def scenario(site):
+        machines = await site.found("abc" * 3)
+        await site.fill(range(-20, 0))
+        await asyncio.sleep(30)
+        state = (await site.coordinator()).host.node.election.coordinator.state
+        used, groups = max(machine.used_bytes() for machine in machines), dict(state.groups)
+        for times, moves in (5, False), (2, True):
+            for machine in machines:
+                machine.capacity = times * used * (2 if machine is machines[8] else 1)
+            await asyncio.sleep(60)
+            assert (state.groups != groups) == moves
 
     run(scenario, tmp_path)

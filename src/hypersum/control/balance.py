@@ -21,6 +21,7 @@ SLOTS_PER_NODE = 10
 MIN_GROUPS = 32  # A small cluster can grow about fivefold before its old slots are too large to even out.
 # A disk that is further than UNEVEN from its share is brought within TOLERANCE of it.
 UNEVEN, TOLERANCE = 0.07, 0.04
+PRESSING = 0.25  # Of the room that the average disk has left.
 KINSHIP_WEIGHT = 30  # How much more a move is worth if it reunites like groups.
 CHOICES = 12
 
@@ -228,9 +229,19 @@ def _can_do_without(table: _Table, name: str, node: str, keeping: Collection[str
     return table.layout.is_safe([table.layout.members[other] for other in roomy])
 
 
+def _fill(disks: Mapping[str, Space]) -> float:
+    return sum(disk.used for disk in disks.values()) / max(1, sum(disk.capacity for disk in disks.values()))
+
+
+def is_pressing(disks: Mapping[str, Space]) -> bool:
+    """Whether the disks differ by enough of their room to be worth the slower closes that moves bring."""
+    fill = _fill(disks)
+    return max(map(abs, deviations(disks).values())) * fill > PRESSING * (1 - fill)
+
+
 def deviations(disks: Mapping[str, Space]) -> dict[str, float]:
     """Return how far each disk is above its share of the data, as a fraction of that share."""
-    fill = sum(disk.used for disk in disks.values()) / max(1, sum(disk.capacity for disk in disks.values()))
+    fill = _fill(disks)
     return {node: d.used / (fill * max(1, d.capacity)) - 1 if fill else 0 for node, d in disks.items()}
 
 

@@ -30,7 +30,6 @@ EMPTY_BYTES = 2**16  # A cluster with less than this on each disk has only its j
 SETTLE_S = 2.0  # Nodes that are added together are evened out together.
 SMALL_CLUSTER = 64
 STEPS_A_TURN = 4
-UNEVEN_OF_DISK = 0.01  # Unless nodes have been added, a smaller share of a disk isn't worth moving.
 BUSY = 0.4  # Of the machines' time, on average.
 REST_AUDITS = 20  # After moves that didn't help, such as where zones differ in size.
 
@@ -136,9 +135,8 @@ class Balancer:
             self._growing &= now_s < self._changed_s + rest_s
             deviations = balance.deviations(disks)
             worst = max(map(abs, deviations.values()))
-            fill = sum(disk.used for disk in disks.values()) / max(1, sum(d.capacity for d in disks.values()))
             spread = sum(deviation**2 for deviation in deviations.values())
-            if worst < UNEVEN or not (self._growing or worst * fill > UNEVEN_OF_DISK):
+            if worst < UNEVEN or not (self._growing or balance.is_pressing(disks)):
                 self._spread = inf
             elif spread > 0.95 * self._spread:
                 self._spread, self._rest_until_s = inf, now_s + rest_s
