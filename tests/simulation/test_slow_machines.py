@@ -4,8 +4,10 @@ import asyncio
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.control import rounds
+from hypersum.node import sending
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import ReserveFrom
@@ -59,6 +61,33 @@ def test_a_stalling_node_is_offered_no_uploads_and_no_copies():
             if host.node is not slow:
                 saved = await cluster.on(host, host.node.storage.save(f"{DAY}/1-a.tile", b"x", durable=True))
                 assert slow.me.id not in map(slow.follower.layout.homes.get, saved.holders)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("rebuilds", [False, True])
+def test_only_a_rebuilds_copies_pass_over_a_node_that_lags_and_only_for_a_while(rebuilds):
+    async def scenario():
+        cluster, writer = await started()
+        host, follower, put = cluster.host(cluster.members[4]), writer.follower, writer.storage.copier._put
+
+        async def holders(name):
+            follower.heartbeat = replace(follower.heartbeat, rebuilding=rebuilds)
+            saved = await writer.storage.save(f"{DAY}/1-{name}.tile", b"x", durable=True)
+            members = [*map(follower.layout.member, saved.holders)]
+            assert follower.layout.is_safe(members)
+            return [member.id for member in members]
+
+        async def lagging_put(attempt, *rest):
+            await asyncio.sleep(0.8 * (attempt.target.id == usual[1]))
+            await put(attempt, *rest)
+
+        usual = await cluster.on(host, holders("a"))
+        writer.storage.copier._put = lagging_put
+        assert await cluster.on(host, holders("b")) == usual
+        assert set(usual) - set(await cluster.on(host, holders("c"))) == ({usual[1]} if rebuilds else set())
+        await asyncio.sleep(sending.FORGET_LAG_S)
+        assert await cluster.on(host, holders("d")) == usual
 
     simulate(scenario(), 0)
 

@@ -93,7 +93,8 @@ class Resumed(Struct, frozen=True):
 
 class CloseAwaited(Struct, frozen=True):
     awaited: bool
-    rebuilding: bool = False  # A large day.
+    rebuilding: bool = False
+    rebuilding_much: bool = False  # A large day.
 
 
 class BandsCut(Struct, frozen=True):

@@ -122,7 +122,8 @@ class Heartbeats:
             self._journal.written,
             state.bands,
             backlog * min(MAX_PAUSE_S, len(layout.members) / TEAM / BATCHES_A_SECOND),
-            backlog or state.rebuilding,
+            backlog or state.rebuilding_much,
+            state.rebuilding,
         )
         self._term.handle(events.Echoed(me.id, await self._term.follower.on_heartbeat(beat)))
         # A node that has been given up on says so itself when it is back.

@@ -105,9 +105,9 @@ class Janitor:
 
     async def _watch_rounds(self) -> None:
         while True:
-            rebuilt = (day for day in self._index.days.values() if day.rebuild > day.last_version)
+            rebuilt = [day for day in self._index.days.values() if day.rebuild > day.last_version]
             large = any(day.receipts >= LARGE_RECEIPTS for day in rebuilt)
-            self._term.handle(events.CloseAwaited(self._rounds.closing, large))
+            self._term.handle(events.CloseAwaited(self._rounds.closing, bool(rebuilt), large))
             await asyncio.sleep(TICK_S)
 
     async def _raise_watermark(self) -> None:

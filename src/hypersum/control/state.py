@@ -78,7 +78,7 @@ class State:
         self.short_of_room = False  # A third of the disks are full, or so many that uploads have stopped.
         self.crowded = False  # Most are, and the others can't take an upload between them.
         self.closing = False  # Someone is waiting for a publication.
-        self.rebuilding = False  # A large day.
+        self.rebuilding = self.rebuilding_much = False  # Any day, and a large one.
         self.bands: tuple[tuple[str, tuple[bytes, ...]], ...] = ()  # As in `Heartbeat`.
         self._grown: Layout | None = None
 
@@ -172,6 +172,7 @@ class State:
                 return self._on_resume(event) if self.halted == event.reason else ()
             case events.CloseAwaited():
                 self.closing, self.rebuilding = event.awaited, event.rebuilding
+                self.rebuilding_much = event.rebuilding_much
             case events.BandsCut():  # Around midnight, two days take files.
                 other = [pair for pair in self.bands if pair[0] != event.day][-1:]
                 self.bands = *other, (event.day, event.starts)

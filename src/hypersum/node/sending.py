@@ -17,6 +17,8 @@ STALL_S = 1.0
 MAX_STALL_S = 6.0
 FORGET_STALL_S = 15.0
 TICK_S = 0.2
+LAGGING_S = 0.5  # Twice what a tile's copy takes in a rebuild.
+FORGET_LAG_S = 2.0
 
 Shortcut = Callable[[Member], Awaitable[bool]]  # Makes the copy without sending it, if the target is here.
 
@@ -33,6 +35,10 @@ class Copier:
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
         self._worst_wait_s = self._worst_at_s = 0.0
+        self._lagged_s: dict[str, float] = {}  # When each node was last seen to take long over a copy.
+
+    def lagging(self) -> set[str]:
+        return {node for node, at_s in self._lagged_s.items() if monotonic() < at_s + FORGET_LAG_S}
 
     def _note_wait(self, attempt: _Attempt) -> None:
         now_s = monotonic()
@@ -81,6 +87,7 @@ class Copier:
         Returns fewer if the slots run out.
         """
         done, running, unused = set[str](), dict[asyncio.Future[None], _Attempt](), dict(slots)
+        lags_s = monotonic() + LAGGING_S
 
         def expected() -> list[str]:
             return [*done, *(attempt.slot for attempt in running.values() if not attempt.replaced)]
@@ -93,6 +100,8 @@ class Copier:
                 stalled_s = monotonic() - self._stall_s()
                 for attempt in running.values():
                     attempt.replaced |= attempt.blocked_s < stalled_s
+                    if monotonic() > lags_s:
+                        self._lagged_s[attempt.target.id] = monotonic()
                 for slot in list(unused):
                     if len(expected()) < count and fits(slot, expected()):
                         attempt = _Attempt(unused.pop(slot), monotonic(), slot)

@@ -151,8 +151,11 @@ class Storage:
         """Return a group's slots that are up, best first: here, and then in turn from each other zone.
 
         Each node starts at its own place, so that they share the copies evenly, and each folder too.
+        A rebuild's copies pass over nodes that lag, since their senders would hold up every level.
         """
         follower, me = self.follower, self.follower.me
+        rebuilds = follower.heartbeat and follower.heartbeat.rebuilding
+        lagging = self.copier.lagging() - {me.id} if rebuilds else ()
         zones = defaultdict[str, list[tuple[str, Member]]](list)
         for pair in sorted(follower.layout.slots(group).items(), key=lambda pair: pair[1].id):
             zones[pair[1].zone].append(pair)
@@ -164,7 +167,7 @@ class Storage:
             place = 0
             for slot, member in *own, *others:
                 if member.id not in follower.down:
-                    hindered = member.id in follower.full, member.id in follower.quiet
+                    hindered = member.id in follower.full, member.id in follower.quiet, member.id in lagging
                     ranks[slot, member] = *hindered, place, zone < me.zone, zone
                     place += not any(hindered)
         return dict(sorted(ranks, key=ranks.__getitem__))

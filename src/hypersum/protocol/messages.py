@@ -31,6 +31,7 @@ class Heartbeat(Call[Echo], frozen=True):
     bands: tuple[tuple[str, tuple[bytes, ...]], ...] = ()  # The last days added to, and their `Page.bands`.
     pause_s: float = 0  # Between a relay's batches of calls. It is 0 unless there is a backlog.
     strained: bool = False  # By that or a large rebuild. A standby would fare no better, so it waits longer.
+    rebuilding: bool = False
 
 
 class HeartbeatTeam(Call[dict[str, Echo | None]], frozen=True):
