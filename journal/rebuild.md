@@ -57,7 +57,53 @@ So even cores that were never idle would need 28 s. Running the tree beside the 
 Nor can the counting be evened out: sending a piece costs its holder about 330 ns a packet, and counting it 215.
 
 On 120 nodes, at `8477843`, a rebuild took 50 s: 27.7 to count, 2.9 for own sums, and 18.6 for three levels. The machines were half idle. The backlog before it had gone to whichever nodes were ready,
-so they held 2.3 to 7.5 GB each, and the fullest set the time. Limiting a node's share of a backlog would trade one figure for the other, and was not tried.
+so they held 2.3 to 7.5 GB each, and the fullest set the time.
+
+## Who waits for whom
+
+These runs had 14 one-core workers with 49 million packets each, which the nodes' own machines had sent. Every answer was right, though of the traced run only the total was checked. This is that run, a rebuild of 33 s, from `experiments.traced`.
+
+| Step | Took, s | An average core was busy, s | The busiest, s | Why it differs |
+| --- | --- | --- | --- | --- |
+| Counting | 15.5 | 10.4 | 15.3 | Nodes had 65 to 138 pieces, and needed 66 to 113 ms for each |
+| Own sums | 1.9 | 1.4 | 1.9 | |
+| The hours and the day | 15.4 | 9.5 | 14.5 | One machine lost a quarter of its time to its host, and three nodes sent it half of their copies |
+| **Sum** | **33** | **21.3** | | |
+
+Only 1.2 s of the tree's 9.5 are adding. A node reads about 100 MB, and sends 170 MB of copies. The tunnel and other processes take 3.8 s, the node's own TLS, Python and system calls 3.0, and the host withholds 1.4.
+Scaled to 60 million packets, which is a projection, an average core has 26 s of work. **So the cores hold a rebuild just above the target, and the target is missed by much more**, because each step waits for its slowest machine.
+
+A node sends all of a day's copies to the same two others, so that a tile's additions lie beside it. The three that sent to the slow machine ended their hours 3 s after most others, and the day's tasks waited for them.
+So during a rebuild, **new copies pass over a node for 2 s once it has taken half a second over one**. The maker still holds every layer of such a tile. Other rounds place their copies as before.
+
+Equal runs' counting differs by up to 4 s, and none of these attempts changes it. So each gain is that of the tree alone, as a share of the whole rebuild.
+
+| Attempt | The tree, s | In all, s | Gain | Kept |
+| --- | --- | --- | --- | --- |
+| As it was, six runs between the others | 12.4 to 15.5, mean 13.8 | 30.1 to 33.5 | | |
+| 12 tasks for each core at once, not 4 | 18.4, 17.2 | 35.7, 35.1 | -13% | No |
+| No own sums, whose 1.5 s are taken off here. The tree then needs a third level | 15.4, 14.2 | 33.6, 31.9 | -3% | No |
+| No second reads, copies or attempts for 5 s | 12.7, 11.7 | 30.6, 30.8 | 5% | No. A paused node would cost those 5 s at every level |
+| **Copies pass over a node that lags**, five runs | 11.9 to 13.1, mean 12.5 | 28.8 to 31.4 | 4% | Yes |
+| The same, and a node lags from 0.3 s | 13.2, 12.0 | 29.4, 30.5 | None more | No |
+| The same from 0.5 s, with 2 tasks for each core | 12.7, 11.1 | 27.5, 27.1 | 2% more | No. It is within the noise, and would change closes too |
+
+### Evening out the pieces
+
+Late binding gives pieces to whichever nodes are ready, and parity to the rest. So we had the heartbeat carry the nodes' mean during a backlog, and had a node that was well over it offer to take only parity.
+A sender then passed that node over for pieces, but only for a few seconds. Each row is one run.
+
+| A node takes only parity | Pieces on a node | Counting, s | Rebuild, s | Backlog and publishing, s |
+| --- | --- | --- | --- | --- |
+| Never | 57 to 200 | 16.7 | 31.5 | 118 and 6 |
+| At 10% over the mean of pieces' bytes, for up to 4 s | 73 to 134 | 14.6 | 30.2 | 135 and 4 |
+| At 15% over the mean of counting's CPU time, for up to 2 s | 65 to 138 | 17.0 | 30.5 | 123 and 8 |
+
+The last two rows also have a backlog's steps put ahead of new shards, which by itself had shortened a backlog.
+Both rules evened out the pieces, but gained under 5%. The node with 200 pieces was a fast one, and the slow ones with an average share took nearly as long. The backlog was slower, probably because slow nodes had to take more pieces.
+So neither is in use, and `experiments/even_pieces.patch` keeps the second. On 120 nodes the pieces were more uneven, so both the gain and the cost may be larger there. That was not measured.
+
+Running the tree beside the counting is still not built. It could use the time that is now spent waiting, a third of the whole, but it can't get below the cores' 26 s.
 
 ## After a change of rule
 
