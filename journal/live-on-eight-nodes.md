@@ -55,7 +55,7 @@ The third run moved nothing and slowed all the same, from rounds of 1.1 s to rou
 | The disks | They have 24 GB. The fastest machines ended with 5.4 GB free, of which 4.3 is reserved, so the slow ones had to take the bytes late in the run |
 | The hosts | Some 200 other machines were busy beside these |
 
-The close of that run took 7.2 s. Its round took 3.8 s, and read the whole day and hour, which had nearly six times the nodes' share of cells. The other 3.4 s passed before the last sign-off.
+The close of that run took 7.2 s. Its round took 3.8 s, and read the whole day and hour, which had nearly six times the nodes' share of cells. The other 3.4 s were the last appends, the sign-offs and the commit.
 Next to try are one task for each worker in a quick round, no tiles on the coordinator, and the second option below.
 
 ## Options that lost
