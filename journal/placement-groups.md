@@ -53,7 +53,10 @@ The move took over six minutes. Tasks and jobs go to a slot's node, which then r
 Nine closes in that time had their answers 2.1 to 4.1 s after the last acknowledgement, against 1.9 s before it, and a drill of the day took 108 s.
 
 Even disks matter only because the fullest fills first. So unless nodes were added, slots now move only when a disk's difference is over a quarter of the room that the average disk has left.
-That removes moves that gain nothing. It doesn't make a needed move cheaper: for that, work would have to stay with the node that is leaving a slot, and a group doesn't record which slot that was.
+On the same machines, ten closes then had their answers 1.8 to 2.4 s after the last acknowledgement, and a drill of a day that was 28% larger took 43 s.
+That is one series each. The slow rounds of the first also had second attempts, which one slow host could have caused as well, so the gain is likely but not isolated.
+
+It removes moves that gain nothing. It doesn't make a needed move cheaper: for that, work would have to stay with the node that is leaving a slot, and a group doesn't record which slot that was.
 
 ## The audit
 
