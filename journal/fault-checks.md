@@ -18,6 +18,7 @@ Those in bold gave a wrong answer, or lost or endangered data.
 | 42 | **After one old control disk in a site's outage, a reader got an older publication than before** | A majority of control nodes goes on without the rest, and the workers that would have noticed were still off |
 | 43 | **A restore dropped 39 acknowledged sign-offs** | They were given during bug 42, and the merge kept only the longer history's |
 | 44 | With seven of nine nodes down, a change counted as journalled on two | The journal was saved like a tile, which may have fewer copies since it can be made again. Seen in the history of bug 42 |
+| 45 | The simulation ran out of memory | Every blob that a node received took a buffer of 1 MiB, however small it was, and many stayed until the next collection of cycles. A small blob now gets a small buffer |
 
 ### Up to 0.4.0
 

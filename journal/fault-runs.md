@@ -385,7 +385,7 @@ After da86b75, `etcd/member.py` got a fix for members that join together, which 
 
 No run gave a wrong cell.
 
-`clients` ran three times on 100 separate machines at da86b75, each under a plan of its own, and passed each time. [Benchmarks](../docs/benchmarks.md#faults) has the rows.
+`clients` ran three times on 100 separate machines at da86b75, each under a plan of its own, and passed each time. They had 6,106 uploads, 2,443 reads and 348 versions, at only about seven files a second, and the longest gap in service was 19 s.
 The fixes for the credit and for two etcd members that join together came after that commit.
 
 ### Credit went to the later tap
@@ -420,3 +420,54 @@ The two earlier sightings each came while the log showed slots moving to even ou
 
 **Damage that nobody has read yet.** `mixed` had three sightings at seed 5 and one at seed 6, each after bits were flipped on a node. That node's log later quarantined each of the four blobs, 19 to 47 s after the flip, and the copy was made again.
 That loss of redundancy is real. `missing_copies` can't count it until a read or the scrub finds it.
+
+## After the work on backlogs
+
+Since 5baf634 uploads had gained bundles, late binding, direct writes and stripes with a zone away, and rounds had gained steps and quick rounds. The checks' load reached few of these:
+no sender made a bundle, no day was large enough for a quick round, steps were rare, and no run had the 150 open uploads of a backlog.
+Every scenario now has a sender of bundles. The nodes of `backlogs` have lower thresholds for the other three, and that run fails unless their logs show steps and quick rounds. `peak` sends files of a real size flat out.
+
+These ran while the code still changed, each on a clone of its own, at a load average of 25 to 90. Those at 088bcbb had no bundles yet.
+
+| Commit | Run | Faults | Uploads, reads of cells, versions | Recovery: median, worst | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| 088bcbb | `mixed`, seed 11, as are the next ten | 33 | 3,294, 892, 314 | 23.8 s, 46.2 s | Passed |
+| 088bcbb | `stripes` | 15 | 274, 423, 41 | 8.3 s, 20.6 s | Passed |
+| 088bcbb | `power` | 16 | 865, 394, 70 | 8.5 s, 30.0 s | Passed |
+| 088bcbb | `five` | 14 | 2,098, 604, 211 | 14.4 s, 38.9 s | Passed |
+| 088bcbb | `flaky` | 14 | 1,105, 514, 76 | 7.4 s, 13.2 s | Passed |
+| 088bcbb | `restores` | 11 | 456, 408, 33 | 13.6 s, 18.1 s | Passed |
+| 088bcbb | `lagging` | 8 | 416, 368, 27 | 12.1 s, 12.2 s | Passed |
+| 088bcbb | `upkeep` | 3 | 944, 434, 75 | 12.9 s, 16.9 s | Passed |
+| 088bcbb | `beyond` | 2 | 530, 268, 17 | 7.3 s, 7.4 s | Passed |
+| 088bcbb | `emptied` | 8 | 311, 306, 21 | 6.0 s, 8.9 s | Passed |
+| 088bcbb | `catalog` | 3 | 329, 306, 20 | 3.0 s, 3.1 s | Passed |
+| 088bcbb | `losses`, seed 11 | | | | Void: the harness looked for a shard under its old name, without the checksum |
+| 68c1618 | `losses`, seed 11, 4 days | 7 | 1,700, 791, 162 | 7.3 s, 15.6 s | Passed |
+| about 619d472 | `backlogs`, seed 1 | | | | Void: its nodes couldn't import the harness, and never started |
+| about 619d472 | `backlogs`, seed 1 | 14 | 1,000, 357, 81 | 13.0 s, 36.5 s | Passed |
+| about 25a3436 | `backlogs`, seed 2 | 17 | 934, 444, 73 | 10.4 s, 24.0 s | Passed |
+| about 25a3436 | `growth`, seed 11 | 6 | 2,168, 664, 181 | 42.8 s, 66.1 s | Passed |
+| 753006c | `backlogs`, seed 3 | 30 | 2,460, 734, 269 | 21.6 s, 33.8 s | Passed |
+| 753006c | `power`, seed 12 | 26 | 1,862, 683, 132 | 11.0 s, 18.9 s | Passed |
+| 753006c | `mixed`, seed 12 | 60 | 5,994, 1,274, 546 | 15.6 s, 53.9 s | **Failed**: a control node with a faked clock didn't start. See below |
+| 9241a46 | `mixed`, seed 12, to its 20th fault | 20 | 949, 450, 47 | 7.0 s, 29.2 s | Passed |
+
+The node said that etcd "can't be run: Invalid argument". Under libfaketime 0.9.10 every `time.sleep` of Python 3.11 fails so, which a script of one line shows. `subprocess` sleeps only if its child hasn't quite ended, so most starts escape it.
+No real clock does that. A node with a faked clock now sleeps in `select`, and the fault is otherwise the same. The failure depends on timing, so that script is better evidence than the run that then passed.
+
+At 088bcbb the simulation ran out of its 3 GB at seed 20018 of `nodes`, which is bug 45, and so never ran that batch's other 81 seeds. `losses` died in its first 21 s, with a segmentation fault in a library and no output.
+That was probably the same lack of memory: it wasn't traced, and its seeds 20,000 to 20,049 pass since the fix. Seeds 20,000 to 20,099 of `nodes` pass too.
+No other schedule broke a promise. From 088bcbb to 9241a46 there were 2,750 that passed, from seed 20,000 on, in all nine tiers.
+
+### What the review of the tests found
+
+| Change since 5baf634 | Verdict |
+| --- | --- |
+| The simulated `live` forced quick rounds, so ordinary rounds of appends were no longer simulated | Weaker. It is as it was again, and `quick` is a tier of its own |
+| The number of stripes whose parity a sender leaves to nodes became a range | Weaker. It is exact again |
+| A stand-in cluster took any second copies of a stripe with a zone away | It now checks their names and nodes |
+| "An acknowledged shard can't be replaced" expected a refusal. Other bytes now get another name | As strict: it tries every node, and reads the copies on the disks |
+| A planted old catalog was for a while allowed a further complaint | Already undone |
+| "A close takes as many tasks however large the day" now bounds its calls, and each task's cells | Weaker, by design: tasks now grow in number with the day. It guards speed, and no count |
+| "Each shard is sent once" turns delegation off, since even among busy nodes a large file's first stripe is now delegated | Left, as that case has its exact count in another test |
