@@ -452,13 +452,14 @@ These ran while the code still changed, each on a clone of its own, at a load av
 | 753006c | `power`, seed 12 | 26 | 1,862, 683, 132 | 11.0 s, 18.9 s | Passed |
 | 753006c | `mixed`, seed 12 | 60 | 5,994, 1,274, 546 | 15.6 s, 53.9 s | **Failed**: a control node with a faked clock didn't start. See below |
 | 9241a46 | `mixed`, seed 12, to its 20th fault | 20 | 949, 450, 47 | 7.0 s, 29.2 s | Passed |
+| 9241a46 | `mixed`, seed 13 | 46 | 3,741, 1,025, 297 | 10.3 s, 58.0 s | Passed |
 
 The node said that etcd "can't be run: Invalid argument". Under libfaketime 0.9.10 every `time.sleep` of Python 3.11 fails so, which a script of one line shows. `subprocess` sleeps only if its child hasn't quite ended, so most starts escape it.
 No real clock does that. A node with a faked clock now sleeps in `select`, and the fault is otherwise the same. The failure depends on timing, so that script is better evidence than the run that then passed.
 
 At 088bcbb the simulation ran out of its 3 GB at seed 20018 of `nodes`, which is bug 45, and so never ran that batch's other 81 seeds. `losses` died in its first 21 s, with a segmentation fault in a library and no output.
 That was probably the same lack of memory: it wasn't traced, and its seeds 20,000 to 20,049 pass since the fix. Seeds 20,000 to 20,099 of `nodes` pass too.
-No other schedule broke a promise. From 088bcbb to 9241a46 there were 2,750 that passed, from seed 20,000 on, in all nine tiers.
+No other schedule broke a promise. From 088bcbb to 9241a46 there were 2,650 that passed, from seed 20,000 on, in all nine tiers.
 
 ### What the review of the tests found
 
