@@ -64,14 +64,14 @@ The migration and the compaction of appends have modules of their own, which are
 
 | Job | 0.4.0 | The first 0.5.0 (`5baf634`) | Now |
 | --- | --- | --- | --- |
-| Admitting and comparing | 222 | 293 | 277 |
+| Admitting and comparing | 222 | 293 | 280 |
 | Indexing, archiving and expiring | 201 | 159 | 157 |
 | Deleting and salvaging | 223 | 74 | 74 |
 | Restoring, with the journal and the proof | 279 | 429 | 401 |
-| All | 925 | 955 | 909 |
+| All | 925 | 955 | 912 |
 
-So it is smaller by only 2%, and the method matters. By `wc -l` of the files that hold nothing else, it is still larger: 1,352 against 1,212. That count leaves out the parts of 0.4.0's `admin.py` and `intake.py` that did these jobs.
-What the rule saved went into the journal and live appends. About 25 of the last 46 lines were code for format 1, and moved to the migration's modules. The rest were deleted:
+So it is smaller by only 1%, and the method matters. By `wc -l` of the files that hold nothing else, it is still larger: 1,352 against 1,212. That count leaves out the parts of 0.4.0's `admin.py` and `intake.py` that did these jobs.
+What the rule saved went into the journal and live appends. About 25 of the last 43 lines were code for format 1, and moved to the migration's modules. The rest were deleted:
 
 - A catalog that went back and answered nobody is no longer merged, since the journal has all that it holds. Its compacted appends had been a special case.
 - The records of a history that loses are set aside under one prefix, where there were three ways.
