@@ -10,7 +10,7 @@ import matplotlib.pyplot as plt
 import numpy as np
 
 DOCS = Path(__file__).parent.parent / "docs"
-CLOSE_TARGET, PACKETS_TARGET = 1.3 + 1.5 / 2.7, 0.8  # The first is for a floor of 2.7 s.
+CLOSE_TARGET, PACKETS_TARGET = 1.3 + 1.5 / 2.8, 0.5  # For a floor of 2.8 s, and a share in 120 s.
 
 
 def rows() -> list[tuple[str, list[float]]]:
@@ -34,7 +34,7 @@ def main() -> None:
         axes.axhline(target, color="gray", linestyle=":", label="Target")
         axes.margins(y=0.4)
         axes.set(title=title, xlabel="Nodes", xscale="log", xlim=(16, 1300), ylim=(0, None))
-        axes.set_xticks(ticks := [24, 120, 959], map(str, ticks))
+        axes.set_xticks(ticks := [36, 120, 959], map(str, ticks))
     rate.legend()
     figure.savefig(DOCS / "machines.svg", metadata={"Date": None, "Creator": None})
 

@@ -21,7 +21,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [catalog](catalog.md) | Every change to the catalog is one compare-and-swap, which fences an old coordinator alike in SQLite and etcd |
 | [catalog-journal](catalog-journal.md) | The catalog's changes are copied to the nodes before any answer, so a restore replays them and decides nothing again |
 | [client-failover](client-failover.md) | A client races a second node against a silent one, so a paused node costs it 0.26 s and not 5 |
-| [close-time](close-time.md) | With separate taps, a close on 120 nodes went from 12 s to 8. On 959 the coordinator became the limit, and a full day did not get through |
+| [close-time](close-time.md) | With separate taps, a close takes under half as long as in 0.4.0, and 7.8 s on 120 nodes with a full share. It has every series on separate machines, and the run on 959 that did not take a full day |
 | [cold-start](cold-start.md) | Workers pace their joins. A cluster of 2,000 then formed in three runs of three, where it had formed in one |
 | [console](console.md) | The console uses bearer tokens and pins each page to a version, so revocation needs no code of its own and a page never mixes versions |
 | [control-majority](control-majority.md) | A majority of control nodes restarts the catalog after 15 s, so an outage that used to wait for an operator ends in 17 to 19 s |
