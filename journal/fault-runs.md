@@ -472,3 +472,4 @@ No other schedule broke a promise. From 088bcbb to 9241a46 there were 2,650 that
 | A planted old catalog was for a while allowed a further complaint | Already undone |
 | "A close takes as many tasks however large the day" now bounds its calls, and each task's cells | Weaker, by design: tasks now grow in number with the day. It guards speed, and no count |
 | "Each shard is sent once" turns delegation off, since even among busy nodes a large file's first stripe is now delegated | Left, as that case has its exact count in another test |
+| "Busy nodes even their disks out only once appends have stopped" has disks of twice its data, and not three times | Narrower, by design: roomier disks are [no longer evened out](placement-groups.md#when-to-even-out), which a new test pins |
