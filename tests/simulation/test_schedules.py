@@ -89,3 +89,7 @@ def test_a_seed_replays_exactly_whatever_ran_before_it(tier, seed):
 )
 def test_a_planted_bug_is_caught(tier, plant, complaint):
     assert re.match(rf"seed \d+ breaks {complaint}", run(tier, 0, 200, "--plant", plant)[0])
+
+
+def test_a_salvage_does_not_replace_a_snapshot_whose_nodes_have_returned():
+    assert not run("losses", 30046)[0]

@@ -67,6 +67,7 @@ class Janitor:
         self._reader = CatalogReader(self._term.storage, index, holdings, rounds.is_running)
         self.redundancy = Redundancy(term, index, holdings, self._reader)
         rounds.runner.is_lost = self.redundancy.is_lost
+        rounds.runner.is_matrix_lost = lambda day: bool((loss := self.redundancy.loss(day)) and loss.snapshot)
         self._auditor = Auditor(term, journal, holdings, self._reader, self.redundancy)
         self._balancer = Balancer(term, holdings, self.redundancy)
         self.drain = Draining(term, heartbeats, self.redundancy).drain

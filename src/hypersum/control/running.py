@@ -99,6 +99,7 @@ class Runner:
         self._failures = failures
         self.compactor = Compactor(term, index)
         self.is_lost: Callable[[str, Receipt], bool] = lambda *_: False  # Of a day, by the audits.
+        self.is_matrix_lost: Callable[[str], bool] = lambda _: False  # By audits since a node came or went.
         self._turn = asyncio.Lock()
         self._contents: dict[str, tuple[Part, Contents]] = {}
 
@@ -133,6 +134,11 @@ class Runner:
         await index.ledger(name)
         if state.halted:
             raise Unavailable(state.halted)
+        # The nodes of a snapshot that couldn't be read may be back, and it may be all that has a capture.
+        if (newest := index.day(name).newest) and not self.is_matrix_lost(name):
+            dropped = set(contents.left_out).difference(newest.left_out)
+            if any(number <= newest.cutoff for number in dropped):
+                raise Unavailable("its last snapshot has a capture that is lost, and may still be readable")
         # Then this snapshot is the only place of something.
         if index.day(name).archived or running.compactions or index.archives(name, pointer, round_.listed):
             refs = (
