@@ -121,6 +121,8 @@ class NodePieces:
         if (blob := _remade_name(call.source)) not in self._remaking:
             self._remaking[blob] = asyncio.ensure_future(self._remake(call.source, blob))
             self._remaking[blob].add_done_callback(lambda _: self._remaking.pop(blob))
+            # If every caller has gone, its failure is nobody's to log.
+            self._remaking[blob].add_done_callback(lambda task: task.cancelled() or task.exception())
         return await asyncio.shield(self._remaking[blob])
 
     async def _remake(self, source: PieceSource, blob: str) -> bytes:

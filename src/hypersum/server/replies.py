@@ -56,10 +56,11 @@ class _Reply:
     blocked_s: float = inf  # Since when it has waited for its reader.
 
     async def start(self, response: web.StreamResponse, head: bytes) -> None:
-        if transport := self.request.transport:
+        # A connection that has just been lost has no socket, and the first write will say so.
+        if (transport := self.request.transport) and (connection := transport.get_extra_info("socket")):
             transport.set_write_buffer_limits(WRITE_BYTES)
             # The kernel would otherwise take megabytes for each reader that has stopped.
-            if (connection := transport.get_extra_info("socket")).family != socket.AF_UNIX:
+            if connection.family != socket.AF_UNIX:
                 connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, 2 * WRITE_BYTES)
         await response.prepare(self.request)
         await self.write(response, head)
