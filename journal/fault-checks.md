@@ -19,6 +19,8 @@ Those in bold gave a wrong answer, or lost or endangered data.
 | 43 | **A restore dropped 39 acknowledged sign-offs** | They were given during bug 42, and the merge kept only the longer history's |
 | 44 | With seven of nine nodes down, a change counted as journalled on two | The journal was saved like a tile, which may have fewer copies since it can be made again. Seen in the history of bug 42 |
 | 45 | The simulation ran out of memory | Every blob that a node received took a buffer of 1 MiB, however small it was, and many stayed until the next collection of cycles. A small blob now gets a small buffer |
+| 46 | **A salvage replaced a sound snapshot with one that lacked a lost capture, whose packets were then nowhere** | A round had failed to read that snapshot while its nodes were away, so the next started afresh, after they had returned. Such a snapshot is now committed only if an audit finds the old one lost |
+| 47 | Nodes logged tracebacks at a peak | A reply was begun on a connection that had just lost its socket, and a carry's remaking failed after its callers had gone. Neither reached an answer |
 
 ### Up to 0.4.0
 

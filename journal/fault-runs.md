@@ -473,3 +473,17 @@ No other schedule broke a promise. From 088bcbb to 9241a46 there were 2,650 that
 | "A close takes as many tasks however large the day" now bounds its calls, and each task's cells | Weaker, by design: tasks now grow in number with the day. It guards speed, and no count |
 | "Each shard is sent once" turns delegation off, since even among busy nodes a large file's first stripe is now delegated | Left, as that case has its exact count in another test |
 | "Busy nodes even their disks out only once appends have stopped" has disks of twice its data, and not three times | Narrower, by design: roomier disks are [no longer evened out](placement-groups.md#when-to-even-out), which a new test pins |
+
+### The last runs
+
+Every scenario ran from a fresh clone of b435011 with seed 21, and every simulated tier with seeds 30,000 to 30,099. [Benchmarks](../docs/benchmarks.md#faults) has the rows, and those of two runs on 111 machines.
+A rehearsal on 19 machines, with power lost on 18, an old disk and a lost catalog, had passed before.
+
+- **`five` failed with 65 violations, all from two files.** The new sender of bundles appended its corrupt record to files that could end inside a record, where the taps use whole ones. The header is then read out of step.
+  With no cluster, 182 of 1,490 such files passed as cut short, and none of 4,510 whole ones did. The manual admits that limit, and the product is unchanged. The sender now spoils only whole files, and the same seed passed.
+- **Seed 30046 of `losses` found bug 46.** Since da67b29 it passes, as do seeds 0 to 19 and 30,047 to 30,058, and 155 new seeds of `losses`, `restores` and `nodes`. So did `losses` on real processes, with seed 22.
+- **In seed 30042 the operator's `delete` was refused,** because a rebuild that it had asked for earlier was still owed. The refusal is right, and the operator should wait. That is unchanged: the seed passes now only because the fix shifts its schedule.
+- **The second run on machines failed: no new version for 72.5 s.** The gap began at the power loss of a control node, and includes about 20 s without a catalog. The day with most to add gets a round first, and some 60 larger days were waiting, so the clients' days probably starved. That wasn't traced, and isn't fixed.
+- **One of that run's 63 taps was still reading its last day** after two minutes, where the others took seconds. It was making requests, and none had failed. We don't know why it was slow, and that day wasn't judged.
+- **Small files were slow in the first run.** 63 taps with 24 open uploads each got about 65 files a second acknowledged in all, through a power cut and a partition. We don't know what limited them.
+- Four of the 111 nodes logged the tracebacks of bug 47. Its two fixes were made by reading, and no run has repeated that load.
