@@ -484,6 +484,7 @@ A rehearsal on 19 machines, with power lost on 18, an old disk and a lost catalo
 - **Seed 30046 of `losses` found bug 46.** Since da67b29 it passes, as do seeds 0 to 19 and 30,047 to 30,058, and 155 new seeds of `losses`, `restores` and `nodes`. So did `losses` on real processes, with seed 22.
 - **In seed 30042 the operator's `delete` was refused,** because a rebuild that it had asked for earlier was still owed. The refusal is right, and the operator should wait. That is unchanged: the seed passes now only because the fix shifts its schedule.
 - **The second run on machines failed: no new version for 72.5 s.** The gap began at the power loss of a control node, and includes about 20 s without a catalog. The day with most to add gets a round first, and some 60 larger days were waiting, so the clients' days probably starved. That wasn't traced, and isn't fixed.
-- **One of that run's 63 taps was still reading its last day** after two minutes, where the others took seconds. It was making requests, and none had failed. We don't know why it was slow, and that day wasn't judged.
+- **One of that run's 63 taps failed its deadline.** Its last read was right, but took 201 s on a cluster that was mostly idle. Just afterwards a new client on that machine read 40 of the same 376 tiles in 22 ms each.
+  So the old client, which had lived through the restore, may have kept asking the wrong nodes first. That wasn't traced, and isn't fixed.
 - **Small files were slow in the first run.** 63 taps with 24 open uploads each got about 65 files a second acknowledged in all, through a power cut and a partition. We don't know what limited them.
 - Four of the 111 nodes logged the tracebacks of bug 47. Its two fixes were made by reading, and no run has repeated that load.
