@@ -64,12 +64,17 @@ def test_it_is_placed_anew_when_one_of_its_nodes_is_away(nodes):
     assert nodes.placed == 2
 
 
+async def filled(site):
+    """Return nine machines that hold twenty days, and their coordinator's term."""
+    machines = await site.found("abc" * 3)
+    await site.fill(range(-20, 0))
+    await asyncio.sleep(30)
+    return machines, (await site.coordinator()).host.node.election.coordinator.term
+
+
 def test_busy_nodes_even_their_disks_out_only_once_appends_have_stopped(tmp_path):
     async def scenario(site):
-        machines = await site.found("abc" * 3)
-        await site.fill(range(-20, 0))
-        await asyncio.sleep(30)
-        term = (await site.coordinator()).host.node.election.coordinator.term
+        machines, term = await filled(site)
         term.appended_s, capacity = inf, 2 * max(machine.used_bytes() for machine in machines)
         for machine in machines:
             machine.host.node._usage.share = 0.9
@@ -88,10 +93,8 @@ def test_busy_nodes_even_their_disks_out_only_once_appends_have_stopped(tmp_path
 
 def test_uneven_disks_are_left_alone_while_they_have_ample_room(tmp_path):
     async def scenario(site):
-        machines = await site.found("abc" * 3)
-        await site.fill(range(-20, 0))
-        await asyncio.sleep(30)
-        state = (await site.coordinator()).host.node.election.coordinator.state
+        machines, term = await filled(site)
+        state = term.state
         used, groups = max(machine.used_bytes() for machine in machines), dict(state.groups)
         for times, moves in (5, False), (2, True):
             for machine in machines:
