@@ -5,7 +5,7 @@ SYNC := $(BIN)/uv sync --quiet --frozen --inexact --compile-bytecode --python $(
 # Many tests start a cluster, so a worker has two cores to itself where there are that many.
 JOBS ?= $(shell cores=$$(nproc); echo $$((cores <= 4 ? 2 : cores >= 24 ? 12 : cores / 2)))
 
-.PHONY: install demo test lint test-tools
+.PHONY: install demo test test-slow lint test-tools
 
 install: $(BIN)/uv
 	$(SYNC)
@@ -14,7 +14,10 @@ demo: install
 	$(BIN)/hypersum demo
 
 test: lint
-	$(BIN)/pytest -n $(JOBS) --dist worksteal -ra $(TESTS)
+	$(BIN)/pytest -n $(JOBS) --dist worksteal -ra -m "not slow" $(TESTS)
+
+test-slow: test-tools
+	$(BIN)/pytest -n $(JOBS) --dist worksteal -ra -m slow $(TESTS)
 
 lint: test-tools
 	$(BIN)/ruff check
