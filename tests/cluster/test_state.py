@@ -134,3 +134,13 @@ def test_a_refused_event_changes_nothing():
         with pytest.raises(HypersumError):
             driven.apply(event)
     assert driven.state.view() == before
+
+
+def test_a_revoked_secret_never_becomes_a_token_again():
+    driven = Driven(nodes=3)
+    driven.apply(events.TokenMade(grant := Grant(api.Token("reader", "read", None, 0), b"digest")))
+    driven.apply(api.RevokeToken("reader"))
+    for state in driven.state, driven.reloaded():
+        with pytest.raises(HypersumError, match="has been revoked"):
+            state.apply(events.TokenMade(grant), 0)
+    driven.apply(events.TokenMade(replace(grant, digest=b"another")))

@@ -50,7 +50,7 @@ def moved_aside(entries: Mapping[str, bytes]) -> dict[str, bytes]:
 async def old_catalog(term: Term, backup: Mapping[str, bytes]) -> dict[str, bytes]:
     """Return what a restore starts from if the disks are of format 1, which had no journal."""
     disks = OldDisks(term, {})
-    for folder in sorted(await list_folders(term), reverse=True):
+    for folder in sorted((await list_folders(term)).found, reverse=True):
         if any(".noted-" in blob or blob.endswith(".archive") for blob in await disks.folder(folder)):
             kept = {key: value for key, value in backup.items() if not key.startswith(UNJOURNALLED)}
             return moved_aside(kept) | {FROM_DISKS: b""}
@@ -116,7 +116,7 @@ class Migration:
         names = {key.removeprefix(OLD + layout.DAYS) for key in await self._catalog.read(OLD + layout.DAYS)}
         noted: dict[str, list[OldReceipt]] | None = None
         if await self._catalog.read(FROM_DISKS):
-            folders = {name for name in await list_folders(self._term) if name[:1].isdigit()}
+            folders = {name for name in (await list_folders(self._term)).found if name[:1].isdigit()}
             noted = await noted_receipts(disks, self._pieces, sorted(folders))
             names |= folders | noted.keys()
         for name in sorted(names - self._index.days.keys()):

@@ -53,10 +53,10 @@ class OldDisks:
         """Return its blobs, each with the nodes that have it."""
         async with self._listing:
             if name not in self._folders:
-                refs, answered = await list_blobs(self._term, name)
-                if silent := self._state.members.keys() - answered - self._state.down:
+                listing = await list_blobs(self._term, name)
+                if silent := self._state.members.keys() - listing.answered - self._state.down:
                     raise Unavailable(f"node {min(silent)} didn't list its disk")
-                self._folders[name] = refs
+                self._folders[name] = listing.found
         return self._folders[name]
 
     async def _found(self, ref: Ref) -> Ref:

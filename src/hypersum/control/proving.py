@@ -8,6 +8,7 @@ followed the last coordinator, and needs no more proof than that one had.
 from collections.abc import Collection, Iterable
 
 from hypersum.etcd.gate import ABSENT_S
+from hypersum.node.storage import TINY_CLUSTER
 from hypersum.protocol.api import Member
 from hypersum.protocol.placement import COPIES
 
@@ -16,10 +17,18 @@ FOUNDING_S = 8.0  # A new catalog knows no nodes. Running ones ask to join withi
 FOLLOWED_S = ABSENT_S - 3  # After a longer gap, etcd may have gone on without its best member.
 
 
-def is_tolerated(absent: Collection[Member], members: Iterable[Member]) -> bool:
-    """Whether every blob has a copy on the rest: so few are absent, or they are all of one zone."""
+def is_tolerated(absent: Collection[Member], members: Collection[Member], *, may_run: bool = False) -> bool:
+    """Whether the rest of `members` must have a copy of whatever the absent ones hold.
+
+    A capture always gets all its copies, in two zones. The journal gets fewer in a tiny cluster, and stays in
+    one zone if no other is up (`Storage._demands`). So for that, say whether the absent nodes `may_run` the
+    cluster by themselves: whether they, with any absent control nodes, are enough for the catalog.
+    """
+    if len(absent) < min(COPIES, len(members)):
+        tiny = sum(member.state == "in" for member in members) <= TINY_CLUSTER
+        return not (absent and may_run and tiny)
     one_zone = len({member.zone for member in absent}) == 1 < len({member.zone for member in members})
-    return len(absent) < COPIES or one_zone
+    return not absent or (one_zone and not may_run)
 
 
 def unheard_witnesses(members: Iterable[Member], heard: Collection[str]) -> int:

@@ -98,7 +98,8 @@ async def plan_restore(term: Term, heartbeats: Heartbeats, call: api.Restore) ->
     give_up_s, read = monotonic() + JOIN_S, dict[str, Batch]()
     while True:
         await heartbeats.fresh()
-        listed, answered = await list_blobs(term, JOURNAL)
+        listing = await list_blobs(term, JOURNAL)
+        listed, answered = listing.found, listing.answered
         read |= await _read_journal(term, [ref for ref in listed.values() if ref.blob not in read])
         entries = await term.commits.catalog.read("")
         batches = [*read.values(), *backups]
@@ -110,7 +111,7 @@ async def plan_restore(term: Term, heartbeats: Heartbeats, call: api.Restore) ->
         bad = [member for member in expected if member.id not in answered - term.state.unaware]
         last = max(term.state.ahead.values(), key=lambda echo: (echo.journalled, echo.ahead), default=None)
         reached = max((batch.through for batch in batches), default=0)
-        gap = not found[0].whole or (not (batches or old) and bool(await list_folders(term)))
+        gap = not found[0].whole or (not (batches or old) and bool((await list_folders(term)).found))
         gap |= reached < (last.journalled if last else 0)
         # Those that were down at the end have only lagged. If a batch of theirs is gone, that is a gap.
         lagged = answered & last.down if last else set()

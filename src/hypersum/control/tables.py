@@ -23,12 +23,17 @@ from hypersum.protocol.witness import Lineage, Witness
 T = TypeVar("T")
 
 MEMBERS, GROUPS, TOKENS, TAPS = "member/", "group/", "token/", "tap/"
+REVOKED = "revoked/"  # Before the digest of each token that ever was, so that nothing can bring it back.
 TAP_HEARD_S = 30  # A tap's liveness is written to the catalog at most this often.
 ROTATION_GAP_S = 60  # A new file's beginning is no append. One that follows this soon keeps its tap live.
 
 
 def under(entries: Mapping[str, bytes], prefix: str, kind: type[T]) -> list[T]:
     return [records.decode(entries[key], kind) for key in sorted(entries) if key.startswith(prefix)]
+
+
+def revoked_key(digest: bytes) -> str:
+    return REVOKED + digest.hex()
 
 
 def _places(member: api.Member) -> tuple[str, ...]:
@@ -40,6 +45,7 @@ class Tables:
         self.members = {member.id: member for member in under(entries, MEMBERS, api.Member)}
         self.groups = {group.id: group for group in under(entries, GROUPS, api.Group)}
         self.grants = {grant.token.name: grant for grant in under(entries, TOKENS, Grant)}
+        self._revoked = {key for key in entries if key.startswith(REVOKED)}
         self.taps = {tap.name: tap for tap in under(entries, TAPS, api.Tap)}
         self._places = {p: m.id for m in self.members.values() if not m.drained for p in _places(m)}
         # Each heartbeat commits at least once and makes at most one view, so no earlier one is this high.
@@ -119,6 +125,8 @@ class Tables:
             yield from self.put_group(replace(group, leaving=audit.leaving))
 
     def on_token(self, grant: Grant) -> Iterator[Effect]:
+        if revoked_key(grant.digest) in self._revoked:
+            raise HypersumError("a token with this secret has been revoked: create one with a new secret")
         if (before := self.grants.get(name := grant.token.name)) and before.digest != grant.digest:
             raise HypersumError(f"there is already a token {name!r}: revoke it, or choose another name")
         self.grants[name], self._view = grant, None
@@ -129,12 +137,13 @@ class Tables:
             raise NotFound(f"there is no token {name!r}: see `hypersum token list`")
         if [other for other, grant in self.grants.items() if grant.token.role == "admin"] == [name]:
             raise HypersumError(f"{name!r} is the last admin token: create another before revoking it")
-        yield from self.drop_token(name)
+        self._revoked.add(key := revoked_key(self.grants[name].digest))
+        yield from self.drop_token(name, {key: name})
 
-    def drop_token(self, name: str) -> Iterator[Effect]:
+    def drop_token(self, name: str, puts: Mapping[str, object] | None = None) -> Iterator[Effect]:
         del self.grants[name]
         self._view = None
-        yield Stage({}, [f"{TOKENS}{name}/"])
+        yield Stage(puts or {}, [f"{TOKENS}{name}/"])
 
     def on_tap_heard(self, heard: events.TapHeard, now_s: float) -> Iterator[Effect]:
         tap = self.taps.get(heard.name, api.Tap(heard.name, listed=False, last_heard_s=0))
