@@ -25,7 +25,7 @@ COMMANDS = {
     "export": "export anonymize",
     "console": "console",
     "status": "status health usage",
-    "operating": "delete salvage tap token",
+    "operating": "delete salvage discard tap token",
     "cluster": "cluster",
     "node": "node",
 }

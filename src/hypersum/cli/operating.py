@@ -1,4 +1,4 @@
-"""`tap`, `token`, `delete` and `salvage`."""
+"""`tap`, `token`, `delete`, `salvage` and `discard`."""
 
 from datetime import UTC, datetime
 from enum import StrEnum
@@ -174,6 +174,26 @@ def salvage(day: Day, store: Store, as_json: Json = False) -> None:
         note(f"Have the taps send these again, or end the wait with `hypersum delete {day} --give-up`.")
 
 
+def discard(
+    store: Store,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only say what would go.")] = False,
+    as_json: Json = False,
+) -> None:
+    """Delete for good the data that a restore or an upgrade kept because no day names it."""
+    from hypersum.protocol import api
+
+    cluster = connect(store)
+    kept = cluster.call(api.GetStatus()).upkeep.unexplained
+    if kept and not dry_run:
+        cluster.call(api.Discard(tuple(one.id for one in kept)))
+    if as_json:
+        return print_json(kept)
+    for one in kept:
+        print(f"{'would discard' if dry_run else 'discarded'} {size_text(one.bytes)}: {one.reason}")
+    if not kept:
+        note("Nothing unexplained is kept.")
+
+
 def _time_text(time_s: float) -> str | None:
     return f"{datetime.fromtimestamp(time_s, UTC):%Y-%m-%d %H:%M:%SZ}" if time_s else None
 
@@ -181,6 +201,7 @@ def _time_text(time_s: float) -> str | None:
 def register(app: typer.Typer) -> None:
     app.command()(delete)
     app.command()(salvage)
+    app.command()(discard)
     tap = typer.Typer(help="Say who must sign a day off.", no_args_is_help=True)
     tap.command("add")(add_taps)
     tap.command("list")(list_taps)

@@ -74,6 +74,7 @@ def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> l
     reasons = [
         *_days(status),
         *_copies(status),
+        *_unexplained(status),
         *_agreement(status),
         *_nodes(status),
         *_control_nodes(status),
@@ -138,6 +139,16 @@ def _copies(status: api.ClusterStatus) -> Iterator[Reason]:
     )
     causes = "; ".join(f"{count:,} {fate}" for count, fate in fates if count) or "they can't be made again"
     yield Reason(Severity.WARNING, "missing-copies", f"copies of {_some(days)} are missing: {causes}")
+
+
+def _unexplained(status: api.ClusterStatus) -> Iterator[Reason]:
+    if kept := [one for one in status.upkeep.unexplained if one.owners or one.bytes]:
+        message = (
+            f"{sum(one.bytes for one in kept) / 1e6:,.1f} MB that no day names are kept "
+            f"({_some(sorted({one.reason for one in kept}))}): "
+            "have those files sent again or copy them off the nodes, then run `hypersum discard`"
+        )
+        yield Reason(Severity.WARNING, "unexplained", message)
 
 
 def duration_text(seconds: float) -> str:

@@ -81,18 +81,22 @@ class Auditor:
         audit, sizes = Audit(state.layout, stocks, self._failing()), defaultdict[str, Counter[str]](Counter)
         async for node in paced(stocks, self._rest_s, 10):
             audit.take_stock(node)
-        count = len(audit.unclaimed)
+        count, spared = len(audit.unclaimed), self._term.spared
+        unexplained = defaultdict[str, Counter[str]](Counter)
         for section in sections:
             async for kept in paced(holdings.kept([section], None), self._rest_s):
                 sizes[section].update(dict.fromkeys(kept.days, audit.add(kept)))
+                spared.note_named(kept.stripe.blob)
         garbage, pending = defaultdict[str, list[str]](list), set[str]()
         unlisted = self._reader.unread_snapshots.keys() | (
             {CAPTURES} if self._reader.unread_ledgers else set()
         )
         async for blob, nodes in paced(audit.unclaimed.items(), self._rest_s):
+            size = sum(stocks[node].sizes[blob] for node in nodes)
             if days := holdings.days_keeping(blob):
-                size = sum(stocks[node].sizes[blob] for node in nodes)
                 sizes[section_of(blob)].update(dict.fromkeys(days, size))
+            elif record := spared.keeping(blob):
+                unexplained[section_of(blob)][record] += size
             elif folder_of(blob) not in unlisted and watermark.is_aborted(owner_of(blob)):
                 for node in nodes:
                     garbage[node].append(blob)
@@ -103,6 +107,7 @@ class Auditor:
         redundancy.note_troubles(audit.troubles)
         for section in sections:
             redundancy.record_section(section, sizes[section])
+            spared.record_section(section, unexplained[section])
         return count, pending
 
     async def find_strays(self, nodes: Collection[str]) -> None:

@@ -58,7 +58,7 @@ CALLS: tuple[type[api.Call[Any]], ...] = (
     AskAll,
     *(Admit, api.SignOff, api.WithdrawSignOff, api.ListDays, api.GetDay, api.FindManifest, api.ListReceipts),
     *(api.ListTaps, api.Publish, api.Rebuild, api.SetTap, api.CreateToken, api.ListTokens, api.RevokeToken),
-    *(api.Drain, api.Delete, api.Salvage),
+    *(api.Drain, api.Delete, api.Salvage, api.Discard),
 )
 
 
@@ -110,6 +110,7 @@ class Coordinator:
             api.Drain: self.janitor.drain,
             api.Delete: losses.delete,
             api.Salvage: losses.salvage,
+            api.Discard: self.janitor.discard,
         }
 
     @classmethod

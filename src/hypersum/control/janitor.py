@@ -14,6 +14,8 @@ from dataclasses import dataclass
 from math import inf
 from time import monotonic
 
+from msgspec.structs import replace
+
 from hypersum.control import events, expiry
 from hypersum.control.audit import Trouble
 from hypersum.control.auditor import Auditor
@@ -82,7 +84,12 @@ class Janitor:
         self._epoch = self._term.commits.head.commit
 
     def upkeep(self) -> api.Upkeep:
-        return upkeep(self._state, self.redundancy.troubles, monotonic())
+        found = upkeep(self._state, self.redundancy.troubles, monotonic())
+        return replace(found, unexplained=self._term.spared.report())
+
+    async def discard(self, call: api.Discard) -> None:
+        self.redundancy.owed_sections.update(self._term.spared.sections())
+        self._term.spared.discard(call.ids)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -128,7 +135,7 @@ class Janitor:
         due = [group for group, waiting in self._waiting.items() if self._is_due(group, waiting)]
         if not (routine or urgent or due or self._sections_due or not redundancy.is_current):
             return
-        if routine:
+        if routine and redundancy.has_seen_all:  # What no audit has seen named might pass for unexplained.
             self._prune()
         watermark, changed = state.watermark, set[str]()
         try:
@@ -198,6 +205,8 @@ class Janitor:
             # Refused uploads and deleted days leave sections that the catalog doesn't know.
             lists = await ask_each(self._term.follower, dict.fromkeys(state.members, ListSections()))
             self._rotation.extend({*self._holdings.sections(), *(s for some in lists.values() for s in some)})
+            if not self.redundancy.has_begun:  # So that what is unexplained is reported at once.
+                self.redundancy.owed_sections.update(self._rotation)
         turn = [self._rotation.pop() for _ in range(min(self._batch_sections, len(self._rotation)))]
         epochs, self._epoch = (
             (*range(self._epoch, commit, SECTION_EPOCHS), commit),

@@ -9,6 +9,7 @@ from time import monotonic
 from hypersum.control.events import Event, Log, Recheck, Stage
 from hypersum.control.leases import Leases
 from hypersum.control.loads import Saturation
+from hypersum.control.spared import SPARED, Spared
 from hypersum.control.state import SETTINGS, State
 from hypersum.control.tables import GROUPS, MEMBERS, TAPS, TOKENS
 from hypersum.node.storage import Storage
@@ -18,7 +19,7 @@ from hypersum.store.commits import Commits
 
 log = logging.getLogger(__name__)
 
-PREFIXES = "state/", MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS
+PREFIXES = "state/", MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS, SPARED
 
 
 class Term:
@@ -31,6 +32,7 @@ class Term:
             entries, self.witness, settings, wall_s=time.time(), steady_s=monotonic(), absent=absent
         )
         self.leases = Leases(commits, entries)
+        self.spared = Spared(commits, entries)
         self.appended_s = float("-inf")  # When the last append was recorded.
         self.saturation = Saturation()
         self._running: set[str] = set()  # Ids of this coordinator's own rounds and writes.

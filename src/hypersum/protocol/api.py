@@ -184,6 +184,15 @@ class Listed(Struct, frozen=True):
         )
 
 
+class Unexplained(Struct, frozen=True):
+    """Blobs that no record names, which a restore or an upgrade has kept."""
+
+    id: str
+    reason: str
+    owners: int  # How many uploads and rounds made them, or 0 if that isn't known.
+    bytes: int  # On all disks, as of the last audits.
+
+
 class Upkeep(Struct, frozen=True):
     """What is being done to keep every copy in its place, and what stands in the way."""
 
@@ -196,6 +205,7 @@ class Upkeep(Struct, frozen=True):
     wrong_clocks: dict[str, float] = {}  # By how many seconds each is ahead of most nodes.
     clocks_agree: bool = True  # Otherwise nothing expires.
     other_settings: tuple[str, ...] = ()  # Control nodes whose cluster.toml differs from the catalog.
+    unexplained: tuple[Unexplained, ...] = ()
 
 
 class ClusterStatus(Struct, frozen=True):
@@ -378,6 +388,12 @@ class Salvage(Call[Salvaged], frozen=True):
     """Add up what is left of a day that has lost captures, without publishing it. Busy until then."""
 
     day: Day
+
+
+class Discard(Call[None], frozen=True):
+    """Delete unexplained blobs for good, by their ids in `Upkeep.unexplained`."""
+
+    ids: tuple[str, ...]
 
 
 class Backup(Call[dict[str, bytes]], frozen=True):

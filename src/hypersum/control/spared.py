@@ -1,0 +1,90 @@
+"""Blobs that no record names, and that are kept all the same until an operator discards them.
+
+What a restore or the migration can't explain may be the last copy of an acknowledged capture. Its records
+here are journalled, and a restore joins those of all histories.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
+
+from msgspec import Struct
+
+from hypersum.plan import records
+from hypersum.protocol import api
+from hypersum.store.blobs import JOURNAL, epoch_of, folder_of, owner_of
+from hypersum.store.commits import Commits
+
+SPARED = "spared/"
+OWNERS_A_RECORD = 20_000
+
+
+class _Record(Struct, frozen=True):
+    reason: str
+    owners: tuple[str, ...] = ()
+    below: int = 0
+
+
+def spared_entries(reason: str, owners: Iterable[str] = (), *, below: int = 0) -> dict[str, bytes]:
+    """Return catalog entries that keep blobs. The same arguments give the same keys, so a repeat is harmless.
+
+    `reason` tells the operator what they are. Every blob of the `owners` is kept. With `below`, so are those
+    of each owner with a lower epoch, unless the catalog is seen to name that owner.
+    """
+    names = sorted(set(owners))
+    runs = [tuple(names[at : at + OWNERS_A_RECORD]) for at in range(0, len(names), OWNERS_A_RECORD)]
+    found = [_Record(reason, run) for run in runs] + [_Record(reason, below=below)] * bool(below)
+    return {f"{SPARED}{records.digest(data).hex()}": data for data in map(records.encode, found)}
+
+
+class Spared:
+    def __init__(self, commits: Commits, entries: Mapping[str, bytes]) -> None:
+        self._commits, self._records = commits, dict[str, _Record]()
+        self._named: set[str] = set()  # Owners that are explained, since the catalog has named them.
+        self._sizes: dict[str, Counter[str]] = {}  # By section and record.
+        self._take({key: value for key, value in entries.items() if key.startswith(SPARED)})
+
+    def _take(self, entries: Mapping[str, bytes]) -> None:
+        self._records |= {k.removeprefix(SPARED): records.decode(v, _Record) for k, v in entries.items()}
+        self._by_owner = {owner: id_ for id_, record in self._records.items() for owner in record.owners}
+        self._below, self._below_id = max(
+            ((r.below, id_) for id_, r in self._records.items()), default=(0, "")
+        )
+
+    def add(self, reason: str, owners: Iterable[str] = (), *, below: int = 0) -> None:
+        """Call it before staging the change that leaves the blobs without a name. See `spared_entries`."""
+        for key, value in (entries := spared_entries(reason, owners, below=below)).items():
+            self._commits.stage_encoded({key: value})
+        self._take(entries)
+
+    def discard(self, ids: Collection[str]) -> None:
+        for id_ in self._records.keys() & ids:
+            del self._records[id_]
+            self._commits.stage({}, [SPARED + id_])
+        self._take({})
+
+    def note_named(self, blob: str) -> None:
+        if self._below and epoch_of(owner := owner_of(blob)) < self._below:
+            self._named.add(owner)
+
+    def keeping(self, blob: str) -> str | None:
+        """Return the id of a record that keeps a blob which the catalog doesn't name."""
+        if (owner := owner_of(blob)) in self._by_owner:
+            return self._by_owner[owner]
+        # A restore has taken all that the old journal says into the new one.
+        unexplained = epoch_of(owner) < self._below and owner not in self._named
+        return self._below_id if unexplained and folder_of(blob) != JOURNAL else None
+
+    def record_section(self, section: str, sizes: Counter[str]) -> None:
+        self._sizes[section] = sizes
+        if not sizes:
+            del self._sizes[section]
+
+    def sections(self) -> Collection[str]:
+        return self._sizes.keys()
+
+    def report(self) -> tuple[api.Unexplained, ...]:
+        sizes = sum(self._sizes.values(), Counter[str]())
+        return tuple(
+            api.Unexplained(id_, record.reason, len(record.owners), sizes[id_])
+            for id_, record in sorted(self._records.items())
+        )

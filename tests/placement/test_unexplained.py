@@ -1,0 +1,36 @@
+"""What a restore or an upgrade can't explain is kept and reported, until an operator discards it."""
+
+import asyncio
+
+import pytest
+
+from hypersum.protocol import api
+from hypersum.store.blobs import new_owner
+from tests.placement.disks import kept_captures
+from tests.placement.site import day_after, run
+
+
+@pytest.mark.parametrize("by", ["owner", "epoch"])
+def test_spared_blobs_outlast_a_coordinator_and_go_when_they_are_discarded(tmp_path, by):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-1])
+        term, owner = (await site.coordinator()).host.node.election.coordinator.term, new_owner(1)
+        spared = {"owners": [owner]} if by == "owner" else {"below": term.commits.head.commit}
+        term.spared.add("a file of tap 7", **spared)
+        machines[2].host.node.blobs.put(blob := f"captures/{owner}.piece-0", b"packets")
+        await asyncio.sleep(5)
+        site.stop(*machines)
+        await site.start(*machines)
+        await asyncio.sleep(30)
+        await site.ask(api.Delete(day_after(-1), captures_only=True))
+        await asyncio.sleep(60)
+        assert kept_captures(site) == {blob}
+        assert "a file of tap 7" in (await site.health())["unexplained"]
+
+        (kept,) = (await site.ask(api.GetStatus())).upkeep.unexplained
+        await site.ask(api.Discard((kept.id,)))
+        await asyncio.sleep(15)
+        assert not kept_captures(site) and not await site.health()
+
+    run(scenario, tmp_path)
