@@ -19,6 +19,12 @@ class ChainEnded(Refused):
     status = 409
 
 
+class Stale(HypersumError):
+    """The call was held up, or overtaken by another, and nothing was done. Repeat it with a new stamp."""
+
+    status = 412
+
+
 class Denied(HypersumError):
     """The token is missing, revoked or of the wrong role."""
 
@@ -63,5 +69,6 @@ class InvariantError(HypersumError):
 
 def from_status(status: int, message: str) -> HypersumError:
     """Rebuild the error that a node reported."""
-    kinds = (Refused, ChainEnded, Denied, NotFound, Unavailable, Busy, DiskFull, Corrupt, InvariantError)
+    final = Refused, ChainEnded, Stale, Denied, NotFound, Corrupt, InvariantError
+    kinds = *final, Unavailable, Busy, DiskFull
     return {kind.status: kind for kind in kinds}.get(status, HypersumError)(message)

@@ -89,7 +89,7 @@ class Fakes:
 
     def node(self, **routes):
         routes = {name.replace("_", "-"): route for name, route in routes.items()}
-        usual = {"get-roster": self._roster}
+        usual = {"get-roster": self._roster, "get-stamp": answer(api.Stamp("term", 1, 0, b"id"))}
         self.nodes.append(FakeNode(self.context, usual | routes))
         return self.nodes[-1]
 

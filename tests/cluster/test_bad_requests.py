@@ -61,6 +61,7 @@ def test_every_call_refuses_an_unknown_field_at_any_depth(ask):
         "secret": "s" * 32,
         "grants": "read",
         "node": "x",
+        "ids": ["x"],
     }
     calls = {kind for kind in coordinator.CALLS if kind.__module__ == api.__name__} | {
         api.Reserve,

@@ -26,7 +26,16 @@ from hypersum.client.link import MAX_STRETCH
 from hypersum.client.race import HANDSHAKE_SILENCE_S, Ask, Race, Sign, Suspects
 from hypersum.client.transport import Failure, Transport
 from hypersum.client.upload import Upload
-from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable, from_status
+from hypersum.errors import (
+    Busy,
+    Corrupt,
+    HypersumError,
+    InvariantError,
+    NotFound,
+    Stale,
+    Unavailable,
+    from_status,
+)
 from hypersum.forks import per_process
 from hypersum.periods import parse_day
 from hypersum.plan import records
@@ -117,16 +126,39 @@ class Cluster:
         """
         if isinstance(call, api.Recount):
             return cast(T, self._recount(call))
+        patience_s = patience_s or self._patience_s
+        if not isinstance(call, api.Change):
+            return self._race(call, patience_s, busy_s, via)
+        # Every try carries the stamp, so that one which is held up can't take effect later.
+        began_s = monotonic()
+        while True:
+            left_s = began_s + busy_s - monotonic()
+            call = call.stamped(self._race(api.GetStamp(), patience_s, left_s, via, call.route()))
+            try:
+                return cast(T, self._race(call, patience_s, left_s, via))
+            except Stale as error:
+                if monotonic() > began_s + max(patience_s, busy_s) + api.STAMP_S:
+                    raise Unavailable(str(error)) from error
+            except Unavailable as error:
+                if not isinstance(error, Busy):
+                    error.args = (f"{error}. It may have taken effect, or may within {api.STAMP_S:.0f} s",)
+                raise
+
+    def _race(
+        self, call: api.Call[T], patience_s: float, busy_s: float, via: Sequence[str], what: str = ""
+    ) -> T:
         # Repeating a slow call is harmless, but would only add to what makes it slow.
         slow = call.role == "admin" and not isinstance(call, api.Publish)
         stretch, route = self._transport.link.lease_stretch if via else 1, call.route()
         first_lease = isinstance(call, OpenUpload) and not via
-        reply = Race(route.rpartition("/")[2], self._asker(route, _encode(call)), self._suspects).run(
+        reply = Race(
+            (what or route).rpartition("/")[2], self._asker(route, _encode(call)), self._suspects
+        ).run(
             lambda _: [*via, *self._addresses],
             silence_s=SLOW_SILENCE_S if slow else CALL_SILENCE_S * stretch,
             # All senders may start together, and each should then cost the control nodes one handshake.
             handshake_s=HANDSHAKE_SILENCE_S * (MAX_STRETCH if first_lease else stretch),
-            patience_s=patience_s or self._patience_s,
+            patience_s=patience_s,
             busy_s=busy_s,
         )
         return _decode(reply, call.reply())
@@ -158,7 +190,7 @@ class Cluster:
 
     def manifest(self, day: str, *, version: int | None = None, so_far: bool = False) -> Manifest:
         found = self.call(api.FindManifest(day, version, so_far))
-        manifest = self._manifest_at(Part(found.ref, found.digest))
+        manifest = self._manifest_at(Part(found.ref, found.digest)).without_sign_offs(found.withdrawn)
         return replace(manifest, doubtful=True) if found.doubtful else manifest
 
     def part(self, part: Part) -> bytes:
@@ -220,16 +252,23 @@ class Cluster:
     def receipts(self, day: str) -> list[Receipt]:
         return self._more_receipts(day, [])
 
-    def _more_receipts(self, day: str, receipts: list[Receipt]) -> list[Receipt]:
-        while page := self.call(api.ListReceipts(day, after=len(receipts))):
-            known = len(receipts)
+    def _more_receipts(self, day: str, receipts: list[Receipt], life: int | None = None) -> list[Receipt]:
+        """Add the later ones to those of a life of the day. If it has been deleted since, start again."""
+        while True:
+            try:
+                page = self.call(api.ListReceipts(day, after=len(receipts), life=life))
+            except Stale:
+                receipts, life = [], None
+                continue
+            if not page:
+                return receipts
+            known, life = len(receipts), page[0].life
             for listed in page:
                 # Appends of the pages before may have been compacted into it since.
                 for at in range((listed.record.compacts_from or known + 1) - 1, known):
                     if receipts[at] is not VOID and receipts[at].segment.head == listed.record.segment.head:
                         receipts[at] = VOID
                 receipts += [*[VOID] * (listed.number - 1 - len(receipts)), listed.record]
-        return receipts
 
     def capture(self, receipt: Receipt) -> BinaryIO:
         stored = _stored(receipt)
@@ -302,6 +341,8 @@ class Cluster:
                 break
             if goal.is_reached(status):
                 return status
+            if obstacle := goal.obstacle(status):
+                raise HypersumError(obstacle)
             cause = status.waiting_for or f"{status.included} of {goal.cutoff} captures are added up"
         raise Unavailable(
             f"{request.day} is not published after {timeout_s:g} s: {cause}. "

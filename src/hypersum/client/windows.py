@@ -46,11 +46,12 @@ class Progress(Struct, frozen=True):
 
 
 def progress(source: Source, day: str) -> Progress:
-    # Cutoffs only grow, so reading them before the receipts means that each names receipts we have.
+    # Within one life of a day, cutoffs only grow. So each names receipts that are then listed.
     while True:
-        version, published, included, left_out = _cutoffs(source, day)
+        life, version, published, included, left_out = _cutoffs(source, day)
         listed = source.receipts(day)
-        if not any(0 < receipt.compacts_from <= included for receipt in listed[included:]):
+        is_compacted = any(0 < receipt.compacts_from <= included for receipt in listed[included:])
+        if not is_compacted and _cutoffs(source, day)[0] == life:
             break
     # By the identity that they continue, the first window of appends that begin within one.
     continued = {
@@ -89,15 +90,15 @@ def runs_text(runs: Runs) -> str:
     return ",".join(f"{start}-{end - 1}" if end - start > 1 else str(start) for start, end in runs)
 
 
-def _cutoffs(source: Source, day: str) -> tuple[int, int, int, tuple[int, ...]]:
-    """Return the version, how many receipts are published and included, and those that a salvage left out."""
+def _cutoffs(source: Source, day: str) -> tuple[int, int, int, int, tuple[int, ...]]:
+    """Return the life, the version, how many receipts are published and included, and those left out."""
     if isinstance(source, Cluster):  # The catalog knows, even while the manifest's holders are down.
         status = source.call(api.GetDay(day))
-        return status.version, status.published, status.included, status.left_out
+        return status.life, status.version, status.published, status.included, status.left_out
     if day not in {info.day for info in source.days()}:
-        return 0, 0, 0, ()
+        return 0, 0, 0, 0, ()
     manifest = source.manifest(day)  # A folder's only snapshots are its publications.
-    return manifest.version, manifest.cutoff, manifest.cutoff, ()
+    return 0, manifest.version, manifest.cutoff, manifest.cutoff, ()
 
 
 def _describe(

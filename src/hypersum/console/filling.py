@@ -29,7 +29,7 @@ class FollowedCluster(Cluster):
         page = self.call(api.ListReceipts(day, after=len(known) - 1)) if known and known_day == day else []
         if not (page and page[0].record.epoch == known[-1].epoch and monotonic() < stale_s):
             known, stale_s = (), monotonic() + KEEP_RECEIPTS_S
-        receipts = self._more_receipts(day, list(known))
+        receipts = self._more_receipts(day, list(known), page[0].life if known else None)
         self._known = day, stale_s, tuple(receipts)
         return receipts
 

@@ -1,8 +1,8 @@
 """Who may send, read and administer, and which taps must sign a day off."""
 
 from hypersum.control import events
-from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.term import Term
+from hypersum.errors import Denied
 from hypersum.node.follower import token_digest
 from hypersum.plan.receipt import Segment
 from hypersum.protocol import api
@@ -10,13 +10,18 @@ from hypersum.protocol.view import Grant
 
 
 class Admin:
-    def __init__(self, term: Term, heartbeats: Heartbeats, admin_token: str) -> None:
-        self._term, self._state, self._heartbeats = term, term.state, heartbeats
+    def __init__(self, term: Term, admin_token: str) -> None:
+        self._term, self._state = term, term.state
         if not term.state.grants:
             self._make_token(api.Token("admin", "admin", None, term.now_s()), admin_token)
 
     def _make_token(self, token: api.Token, secret: str) -> None:
         self._term.handle(events.TokenMade(Grant(token, token_digest(secret))))
+
+    def require_grant(self, digest: bytes) -> None:
+        """The node that took the request checked its token, but that may be long ago."""
+        if digest and all(grant.digest != digest for grant in self._state.grants.values()):
+            raise Denied("the token was revoked while the request was under way")
 
     def heard(self, name: str, acknowledged: Segment | None = None) -> None:
         hours = acknowledged.census.hours if acknowledged else ()
@@ -31,11 +36,9 @@ class Admin:
 
     async def create_token(self, call: api.CreateToken) -> None:
         self._make_token(api.Token(call.name, call.grants, call.tap, self._term.now_s()), call.secret)
-        await self._heartbeats.fresh()
 
     async def list_tokens(self, _: api.ListTokens) -> list[api.Token]:
         return [grant.token for _, grant in sorted(self._state.grants.items())]
 
     async def revoke_token(self, call: api.RevokeToken) -> None:
         self._term.handle(call)
-        await self._heartbeats.fresh()

@@ -14,6 +14,7 @@ from typing import Any, TypeVar, cast
 from hypersum.control import events
 from hypersum.control.admin import Admin
 from hypersum.control.days import Days
+from hypersum.control.decisions import DECIDED, Decisions
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.janitor import Janitor
 from hypersum.control.losses import Losses
@@ -34,6 +35,7 @@ from hypersum.protocol.messages import Admit, Admitted, AllJoined, AskAll, Join,
 from hypersum.protocol.placement import COPIES
 from hypersum.protocol.uploads import Lease
 from hypersum.protocol.witness import journal_blob
+from hypersum.store.blobs import epoch_of
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex
 from hypersum.store.journal import Journal
@@ -49,7 +51,7 @@ OFFERS_AT_ONCE = 200  # Two commits' worth. Each heartbeat waits for all that ha
 CALLS_A_TURN = 16  # The loop accepts only one connection in each turn, so turns must be short.
 
 # These must work while the catalog is halted, or before the first heartbeat has shown that it isn't.
-ALWAYS = (Join, AllJoined, api.GetStatus, api.Backup, api.Restore)
+ALWAYS = (Join, AllJoined, api.GetStatus, api.GetStamp, api.Backup, api.Restore)
 ADVISORY = (ReserveFrom, Place, Release)  # Their answers rest on nothing in the catalog.
 BATCHED: dict[str, type[api.Call[Any]]] = {kind.__name__: kind for kind in (Place, Release, Admit)}
 CALLS: tuple[type[api.Call[Any]], ...] = (
@@ -64,7 +66,14 @@ CALLS: tuple[type[api.Call[Any]], ...] = (
 
 class Coordinator:
     def __init__(
-        self, term: Term, index: DayIndex, journal: Journal, pieces: Pieces, doubt: Doubt, admin_token: str
+        self,
+        term: Term,
+        index: DayIndex,
+        journal: Journal,
+        pieces: Pieces,
+        doubt: Doubt,
+        decisions: Decisions,
+        admin_token: str,
     ) -> None:
         self.term, self.state = term, term.state
         self.index, self.journal, self._pieces = index, journal, pieces
@@ -74,7 +83,8 @@ class Coordinator:
             Slots(term),
         )
         self.janitor = Janitor(term, self.heartbeats, index, journal, self.rounds)
-        self._admin = admin = Admin(term, self.heartbeats, admin_token)
+        self._admin = admin = Admin(term, admin_token)
+        self._decisions = decisions
         self._days = days = Days(term, index, self.rounds, doubt)
         losses = Losses(index, self.rounds, self.janitor.redundancy)
         self._migration = Migration(term, self.heartbeats, index, journal, pieces)
@@ -92,6 +102,7 @@ class Coordinator:
             Place: self._place,
             Release: self._release,
             api.GetStatus: self._status,
+            api.GetStamp: self._decisions.stamp,
             api.Backup: self._backup,
             api.Restore: self._restore,
             api.SignOff: self._sign_off,
@@ -124,7 +135,8 @@ class Coordinator:
         )
         stored = (await commits.catalog.read(DOUBT)).get(DOUBT)
         doubt = records.decode(stored, Doubt) if stored else Doubt()
-        return cls(term, index, journal, pieces, doubt, admin_token)
+        decisions = Decisions(term, await commits.catalog.read(DECIDED))
+        return cls(term, index, journal, pieces, doubt, decisions, admin_token)
 
     async def run(self) -> None:
         """Raises Restored to have the next term start from another catalog."""
@@ -214,11 +226,23 @@ class Coordinator:
             if self.state.halted and not self._is_import(call):
                 raise Busy(self.state.halted)
         try:
+            if isinstance(call, api.Change):
+                return cast(T, await self._change(call))
             return await self._handlers[type(call)](call)  # type: ignore[no-any-return]
         finally:
             # Even a refusal may rest on memory that is stale or not yet committed.
             if not isinstance(call, (*ADVISORY, Admit)):
                 await (self.term.commits.flush() if isinstance(call, ALWAYS) else self.journal.secure())
+
+    async def _change(self, call: api.Change[T]) -> T:
+        async def carry_out() -> T:
+            self._admin.require_grant(call.grant)
+            return await self._handlers[type(call)](call)  # type: ignore[no-any-return]
+
+        reply = await self._decisions.once(call, carry_out)
+        if isinstance(call, api.CreateToken | api.RevokeToken):
+            await self.heartbeats.fresh()  # The nodes have heard of it, also when this is a repeat.
+        return reply
 
     def _is_import(self, call: api.Call[Any]) -> bool:
         tap = (
@@ -248,6 +272,10 @@ class Coordinator:
                 raise Busy(self.state.halted)
             if self.state.watermark.is_aborted(segment.upload):
                 raise Busy("the upload was given up on while its nodes were silent: send the file again")
+            self._admin.require_grant(call.grant)
+            # A sender that is still there starts afresh. One that has gone may have been long overtaken.
+            if any(epoch_of(segment.upload) + 1 < self.index.day(day).deleted for day in segment.days):
+                raise Busy("one of its days was deleted during the upload: send the file again")
 
         self._admin.heard(segment.tap)
         if (verdict := await self.index.offer(call.offer, check, self.term.now_s())).ack:

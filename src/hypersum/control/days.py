@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hypersum.control.recovery import Doubt
 from hypersum.control.rounds import Rounds
 from hypersum.control.term import Term
-from hypersum.errors import NotFound
+from hypersum.errors import NotFound, Stale
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo
 from hypersum.plan.receipt import VOID
@@ -37,36 +37,43 @@ class Days:
     async def withdraw_sign_off(self, call: api.WithdrawSignOff) -> None:
         if call.tap not in self._state.taps:
             raise NotFound(f"there is no tap {call.tap!r}: see `hypersum tap list`")
-        self._index.put(self._index.day(call.day).withdrawn(call.tap))
+        if call.tap in (day := self._index.day(call.day)).signed_off:
+            self._rounds.cancel(call.day)  # Its manifest would name the tap.
+        self._index.put(day.withdrawn(call.tap))
 
     async def publish(self, call: api.Publish) -> api.Goal:
         self._rounds.ask(day := self._index.day(call.day).request(self._term.now_s()))
-        return api.Goal(day.requested, version=1)
+        return api.Goal(day.requested, version=1, life=day.deleted)
 
     async def rebuild(self, call: api.Rebuild) -> api.Goal:
         day = (before := self._index.day(call.day)).request_rebuild(self._term.now_s())
         if before.rebuild < day.rebuild:
             self._rounds.forget(call.day)  # A round that is under way would take that number.
         self._rounds.ask(day)
-        return api.Goal(day.requested, day.rebuild)
+        return api.Goal(day.requested, day.rebuild, day.deleted, rebuilt=day.rebuild)
 
     async def list_days(self, _: api.ListDays) -> list[DayInfo]:
         return [info for _, day in sorted(self._index.days.items()) if (info := day.info())]
 
     async def find_manifest(self, call: api.FindManifest) -> api.Found:
         day = self._index.day(call.day)
-        part = day.find(version=call.version, so_far=call.so_far)
-        return api.Found(part.ref, part.digest, self.doubt.covers(day))
+        found = day.find(version=call.version, so_far=call.so_far)
+        return api.Found(found.manifest.ref, found.manifest.digest, self.doubt.covers(day), found.withdrawn)
 
     async def list_receipts(self, call: api.ListReceipts) -> list[api.Listed]:
-        if call.start + call.after >= self._index.day(call.day).receipts:
+        has_more = call.start + call.after < self._index.day(call.day).receipts
+        receipts = (await self._index.ledger(call.day)).receipts[call.after :] if has_more else []
+        if call.life not in (None, (day := self._index.day(call.day)).deleted):
+            raise Stale(f"{call.day} has been deleted since the page before: list its receipts again")
+        if not receipts:
             return []
-        numbered = enumerate((await self._index.ledger(call.day)).receipts[call.after :], call.after + 1)
+        numbered = enumerate(receipts, call.after + 1)
         page = islice(((n, r) for n, r in numbered if r is not VOID), call.start, call.start + RECEIPTS_PAGE)
-        expired = self._index.day(call.day).expired
         return [
             api.Listed.of(
-                replace(receipt, segment=receipt.segment.expired()) if number <= expired else receipt, number
+                replace(receipt, segment=receipt.segment.expired()) if number <= day.expired else receipt,
+                number,
+                day.deleted,
             )
             async for number, receipt in paced(list(page))
         ]
@@ -96,4 +103,6 @@ class Days:
             alarm=failure.alarm,
             left_out=day.newest.left_out if day.newest else (),
             doubtful=self.doubt.covers(day),
+            life=day.deleted,
+            rebuilt=day.rebuilt,
         )

@@ -74,9 +74,12 @@ class Rounds:
         self._signed_s = recent | {day: monotonic()}
         self.wake.set()
 
-    def forget(self, day: str) -> None:
+    def cancel(self, day: str) -> None:
         if running := self._running.pop(day, None):
             running.task.cancel()
+
+    def forget(self, day: str) -> None:
+        self.cancel(day)
         self._failures.pop(day, None)
         self.runner.forget(day)
 
@@ -88,8 +91,7 @@ class Rounds:
     def salvage(self, day: str, lost: frozenset[str]) -> None:
         """Have the day's next snapshot leave out the lost captures, though a publication waits for them."""
         if (failure := self._failures[day]).salvage != lost:
-            if running := self._running.pop(day, None):
-                running.task.cancel()
+            self.cancel(day)
             failure.salvage, failure.retry_s = lost, 0
 
     async def run(self) -> None:
@@ -118,7 +120,7 @@ class Rounds:
         failure, now_s = self.failure(name), monotonic()
         agreed_s = self._term.now_s() if state.clock.agreed else -inf
         if day.is_due(state.listed_taps, agreed_s, state.settings.publish_after_s):
-            self._index.put(day := day.request(self._term.now_s()))
+            self._index.put(day := day.request(self._term.now_s(), unasked=True))
         if running := self._running.get(name):
             if running.salvage or running.awaited or running.is_step or not day.awaited:
                 return None

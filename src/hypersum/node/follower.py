@@ -10,11 +10,11 @@ from functools import partial
 from heapq import nsmallest
 from pathlib import Path
 from time import monotonic
-from typing import TypeVar
+from typing import TypeVar, cast
 
 from msgspec.structs import replace
 
-from hypersum.errors import Busy, Denied, HypersumError, Unavailable
+from hypersum.errors import Busy, Denied, HypersumError, Stale, Unavailable
 from hypersum.node.joining import ASKS_A_SECOND, ask_in_turn, pause_s
 from hypersum.node.label import copy_refusal, incarnation_of, read_label, write_label
 from hypersum.node.transport import Peers, first_answer
@@ -304,6 +304,17 @@ class Follower:
     async def ask(self, call: api.Call[T], patience_s: float) -> T:
         """Return the coordinator's answer, waiting up to `patience_s` for a new one to take over."""
         give_up_s = monotonic() + patience_s
+        if not isinstance(call, api.Change) or call.stamp:
+            return await self._ask(call, give_up_s)
+        while True:
+            call = call.stamped(await self._ask(api.GetStamp(), give_up_s))
+            try:
+                return cast(T, await self._ask(call, give_up_s))
+            except Stale as error:
+                if monotonic() > give_up_s:
+                    raise Unavailable(str(error)) from error
+
+    async def _ask(self, call: api.Call[T], give_up_s: float) -> T:
         while True:
             try:
                 if self.heartbeat is None:

@@ -27,7 +27,7 @@ from hypersum.node.receiving import SENDER_SILENCE_S, WRITE_BYTES
 from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
 from hypersum.node.shards import Shards
 from hypersum.node.storage import Storage
-from hypersum.plan.admission import Offer, Verdict
+from hypersum.plan.admission import Offer, Verdict, require_modest
 from hypersum.plan.receipt import CAPTURES, Ack, Parent, Piece, Segment, Stored, pack
 from hypersum.protocol import api, uploads
 from hypersum.protocol.messages import Admit, Compact, Place, Release
@@ -62,13 +62,15 @@ class Ingest:
         self._long_counts = asyncio.Semaphore(LONG_COUNTS)
         self._counts: dict[tuple[Stored, Parent | None], asyncio.Future[Piece]] = {}
 
-    async def open(self, call: uploads.OpenUpload, patience_s: float = api.CALL_S - 1) -> uploads.Lease:
+    async def open(
+        self, call: uploads.OpenUpload, grant: bytes, patience_s: float = api.CALL_S - 1
+    ) -> uploads.Lease:
         known = self.seals.open(call.ticket, Ticket) if call.ticket else None
         upload = known.upload if known and known.tap == call.tap else ""
         lease = await self.funnel.ask(Place(upload, replace(call, ticket=b"")), patience_s)
-        return replace(lease, ticket=self.seals.seal(Ticket(lease.upload, call.tap)))
+        return replace(lease, ticket=self.seals.seal(Ticket(lease.upload, call.tap, grant)))
 
-    async def open_or_refer(self, call: uploads.OpenUpload) -> uploads.Lease:
+    async def open_or_refer(self, call: uploads.OpenUpload, grant: bytes) -> uploads.Lease:
         """Senders start at the control nodes. In a crowd, each costs those only one prompt reply."""
         follower, layout = self.follower, self.follower.layout
         crowded = self._opening >= FEW_SENDERS or (follower.heartbeat and follower.heartbeat.pause_s)
@@ -77,7 +79,7 @@ class Ingest:
             return uploads.Lease("", (), frozenset(), ask={member.id: member.address for member in others})
         self._opening += 1
         try:
-            return await self.open(call)
+            return await self.open(call, grant)
         finally:
             self._opening -= 1
 
@@ -87,6 +89,7 @@ class Ingest:
     async def on_end_upload(self, call: uploads.EndUpload, record: Record | None = None) -> uploads.Ending:
         with self.shards.working_on(call.ticket) as ticket:
             began_s, upload, follower = time.time(), ticket.upload, self.follower
+            require_modest(call.parent)
             sent = [[(slot, self.seals.open(kept, Kept, upload)) for slot, kept in s] for s in call.stripes]
             stored = assembly.stored_as(upload, sent)
             # Even before the others have joined, the control nodes say how large the cluster is at least.
@@ -103,7 +106,7 @@ class Ingest:
             segment = Segment(upload, ticket.tap, call.name, max(times_s), packed, stored, parent=call.parent)
             if record:
                 return uploads.Ending(record(segment))
-            ack = await admit(segment, self._pieces, self._offer)
+            ack = await admit(segment, self._pieces, lambda offer: self._offer(offer, ticket.grant))
         self.acknowledged_packets += ack.new_packets
         fields = {"tap": ticket.tap, "file": call.name, "receipt": ack.receipt, "upload": upload}
         seconds = {"store_s": began_s - min(times_s), "check_s": checked_s - began_s}
@@ -131,25 +134,27 @@ class Ingest:
             self._counts[stored, parent] = asyncio.ensure_future(count_in_turn())
         return await asyncio.shield(self._counts[stored, parent])
 
-    async def _offer(self, offer: Offer) -> Verdict:
-        admitted = await self.funnel.ask(Admit(self.follower.me.id, offer), COMMIT_PATIENCE_S)
+    async def _offer(self, offer: Offer, grant: bytes) -> Verdict:
+        admitted = await self.funnel.ask(Admit(self.follower.me.id, offer, grant), COMMIT_PATIENCE_S)
         await self.follower.remember(admitted.witness)
         return admitted.verdict
 
-    async def upload(self, tap: str, name: str, read: ReadBody, size: int | None = None) -> Ack:
+    async def upload(
+        self, tap: str, name: str, read: ReadBody, size: int | None = None, grant: bytes = b""
+    ) -> Ack:
         """Send a whole file on. `read` returns its next bytes, b"" at its end, and raises if it is cut."""
         self.storage.require_room()
         with Spool(str(self.storage.blobs.root)) as spool:
-            return await _Relay(self, Spreading(tap, name, size), spool, read).run()
+            return await _Relay(self, Spreading(tap, name, size), spool, read, grant=grant).run()
 
-    async def upload_small(self, head: uploads.PutFile, read: ReadBody) -> Ack:
+    async def upload_small(self, head: uploads.PutFile, read: ReadBody, grant: bytes) -> Ack:
         """The same, but it takes the whole file first, which saves a call to the coordinator."""
         self.storage.require_room()
         with Spool(str(self.storage.blobs.root)) as spool:
             if await _fill(spool, read, head.size + 1, self.storage) != head.size:
                 raise HypersumError(f"it doesn't have the {head.size:,} bytes that were announced")
             spreading = Spreading(head.tap, head.name, head.size, arrived=head.size, parent=head.parent)
-            return await _Relay(self, spreading, spool, read).run()
+            return await _Relay(self, spreading, spool, read, grant=grant).run()
 
     async def on_compact(self, call: Compact) -> Segment:
         made: list[Segment] = []
@@ -177,8 +182,9 @@ class _Relay:
         spool: Spool | Joined,
         read: ReadBody | None,
         record: Record | None = None,
+        grant: bytes = b"",
     ) -> None:
-        self._record = record
+        self._record, self._grant = record, grant
         self._ingest, self._spreading, self._spool, self._read = ingest, spreading, spool, read
         spreading.own_node, spreading.link = ingest.follower.me.id, ingest.link
         self._running: dict[Job, asyncio.Task[Any]] = {}
@@ -234,7 +240,7 @@ class _Relay:
             return await self._ingest.follower.peers.call(job.endpoint, call)
         if self._spreading.setbacks:
             await asyncio.sleep(pause_s(self._spreading.setbacks))
-        return await self._ingest.open(job, COMMIT_PATIENCE_S)
+        return await self._ingest.open(job, self._grant, COMMIT_PATIENCE_S)
 
     async def _chunks(self, put: Put) -> AsyncIterator[Bytes]:
         chunks = map(bytes, shard_chunks(self._spool, put.offset, put.sizes, put.head.index, WRITE_BYTES))

@@ -21,6 +21,7 @@ NONCE_BYTES = 12
 class Ticket(Struct, frozen=True, array_like=True):
     upload: str
     tap: str
+    grant: bytes = b""  # The digest of the token that asked for it.
 
 
 class Kept(Struct, frozen=True, array_like=True):

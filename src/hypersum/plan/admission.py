@@ -10,10 +10,14 @@ from collections.abc import Mapping
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.errors import ChainEnded
+from hypersum.capture.cutting import MAX_DAYS
+from hypersum.errors import ChainEnded, Refused
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.receipt import Ack, Receipt, Segment
+from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
+
+MAX_DIGEST_BYTES = 32
+MAX_FRAMING_BYTES = 2**22  # Enough for as many interfaces as a pcapng file may have.
 
 
 class Offer(Struct, frozen=True):
@@ -25,8 +29,8 @@ class Offer(Struct, frozen=True):
     @property
     def chain_days(self) -> list[str]:
         """The days that must hold the packets before an append."""
-        days = self.segment.parent.days if self.segment.parent else ()
-        return [day for day, _ in days if not self.restored or day in self.segment.days]
+        days = dict(self.segment.parent.days if self.segment.parent else ())
+        return [day for day in self.segment.days if day in days] if self.restored else [*days]
 
 
 class Verdict(Struct, frozen=True):
@@ -43,6 +47,18 @@ class Decision(Struct, frozen=True):
     verdict: Verdict
     receipts: Mapping[str, Receipt] = {}  # New ones, by day.
     relocations: Mapping[str, tuple[int, Segment]] = {}  # By day: a receipt's index, and its new bytes.
+
+
+def require_modest(parent: Parent | None) -> None:
+    """A parent is the sender's word, which the coordinator works through and the catalog keeps."""
+    if not parent:
+        return
+    if len(parent.days) > MAX_DAYS:
+        raise Refused(f"the file that this append continues has packets in over {MAX_DAYS} days")
+    digests = parent.head, parent.start, parent.identity, *(digest for _, digest in parent.days)
+    is_padded = max(map(len, digests)) > MAX_DIGEST_BYTES or len(parent.framing) > MAX_FRAMING_BYTES
+    if is_padded or len({day for day, _ in parent.days if len(day) <= len("YYYY-MM-DD")}) < len(parent.days):
+        raise Refused("the append's `parent` is malformed: it has a field that is too long, or a day twice")
 
 
 def require_parent(offer: Offer, ledgers: Mapping[str, Ledger]) -> None:
@@ -62,14 +78,14 @@ def require_parent(offer: Offer, ledgers: Mapping[str, Ledger]) -> None:
         raise ChainEnded(f"this append continues nothing that has been acknowledged: {ended}")
 
 
-def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger]], epoch: int) -> Decision:
-    """Decide on an offer, given each day that it has packets in."""
+def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: int) -> Decision:
+    """Decide on an offer, given each day that it has packets in, with the segment's part in that day."""
     segment, shared = offer.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}
-    if not (offer.old_start or segment.parent) and any(ledger.olds for _, ledger in days.values()):
+    if not (offer.old_start or segment.parent) and any(ledger.olds for _, ledger, _ in days.values()):
         return Decision(Verdict(wants_old_start=True))
     relatives, equals, recounts = dict[str, Segment](), dict[str, Segment](), set[tuple[int, int]]()
     receipts, relocations, added = dict[str, Receipt](), dict[str, tuple[int, Segment]](), list[Receipt]()
-    for name, (day, ledger) in days.items():
+    for name, (day, ledger, own) in days.items():
         if (index := ledger.index_of(segment.key)) is not None:
             equal = ledger.receipts[index].segment
             if equal.upload == segment.upload:
@@ -78,7 +94,7 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger]], epoch: int) -> D
             elif index >= day.expired and equal.upload not in offer.whole:
                 equals[equal.upload] = equal
             elif index >= day.expired and not offer.whole[equal.upload]:
-                relocations[name] = index, segment.within(name)
+                relocations[name] = index, own
             continue
         related = ledger.relatives(segment) + (
             ledger.old_relatives(*offer.old_start) if offer.old_start else []
@@ -93,7 +109,7 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger]], epoch: int) -> D
             for at, other in others
         ):
             continue  # It is equal to a capture of format 1.
-        own, first = segment.within(name), ledger.first_new(segment)
+        first = ledger.first_new(segment)
         other_days = tuple(other for other in days if other != name)
         receipt = Receipt(own, max(epoch, day.deleted), first, own.census.hours, own.packed.rules, other_days)
         if first > own.first or own.old:  # Otherwise it adds all, and its pieces stay packed.

@@ -14,7 +14,7 @@ MAX_SECURED = 16
 CLOCK_ALLOWANCE_S = 3600
 
 
-class Snapshot(Struct, frozen=True):
+class Snapshot(Struct, frozen=True, omit_defaults=True):
     manifest: Part
     version: int  # 0 if it isn't a publication.
     cutoff: int
@@ -22,6 +22,9 @@ class Snapshot(Struct, frozen=True):
     committed_s: float
     rules: tuple[int, ...] = ()
     left_out: tuple[int, ...] = ()
+    withdrawn: tuple[
+        str, ...
+    ] = ()  # Taps whose sign-offs, which its manifest may name, were withdrawn since.
 
 
 class Day(Struct, frozen=True, omit_defaults=True):
@@ -45,6 +48,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
     deleted: int = 0  # The tombstone: receipts with a lower epoch than this are of a day that was deleted.
     doubtful: bool = False  # Acknowledged captures were lost with their receipts, so none can name them.
     recounted_for: int = 0  # The newest counting rule for which it has been rebuilt unasked.
+    rebuilt: int = 0  # The last version that a rebuild made.
+    unasked: bool = False  # It is requested only because it fell due.
 
     @property
     def newest(self) -> Snapshot | None:
@@ -76,16 +81,16 @@ class Day(Struct, frozen=True, omit_defaults=True):
         found = self.publication
         return DayInfo(self.day, found.version, found.packets) if found else None
 
-    def find(self, *, version: int | None, so_far: bool) -> Part:
+    def find(self, *, version: int | None, so_far: bool) -> Snapshot:
         if version is not None:
             for snapshot in self.snapshots:
                 if snapshot.version == version > 0:
-                    return snapshot.manifest
+                    return snapshot
             if 0 < version <= self.last_version:
                 raise NotFound(f"{self.day} version {version} has expired: read the newest version")
             raise NotFound(f"{self.day} has no version {version}: `hypersum days` shows the newest")
         if found := self.newest if so_far else self.publication:
-            return found.manifest
+            return found
         if not self.receipts:
             raise NotFound(f"{self.day} has no captures: `hypersum days` lists the published days")
         if so_far:
@@ -101,11 +106,12 @@ class Day(Struct, frozen=True, omit_defaults=True):
             last_received_s=now_s,
         )
 
-    def request(self, now_s: float) -> "Day":
+    def request(self, now_s: float, *, unasked: bool = False) -> "Day":
         """Ask for a publication of every receipt so far."""
         if not self.receipts:
             raise NotFound(f"{self.day} has no captures to publish: send some, or check the date")
-        return replace(self, requested=self.receipts, requested_s=self.requested_s if self.awaited else now_s)
+        since_s = self.requested_s if self.awaited else now_s
+        return replace(self, requested=self.receipts, requested_s=since_s, unasked=unasked)
 
     def request_rebuild(self, now_s: float) -> "Day":
         """Ask for a version that is counted again from the captures."""
@@ -129,8 +135,18 @@ class Day(Struct, frozen=True, omit_defaults=True):
         return replace(self, signed_off=tuple(sorted({*self.signed_off, tap})))
 
     def withdrawn(self, tap: str) -> "Day":
-        signed_off = tuple(other for other in self.signed_off if other != tap)
-        return replace(self, signed_off=signed_off, withdrawals=tuple(sorted({*self.withdrawals, tap})))
+        """A close that nobody asked for is called off, and falls due again only by `is_due`."""
+        day = replace(self, withdrawals=tuple(sorted({*self.withdrawals, tap})))
+        if tap not in self.signed_off:
+            return day
+        return replace(
+            day,
+            signed_off=tuple(other for other in self.signed_off if other != tap),
+            snapshots=tuple(
+                replace(one, withdrawn=tuple(sorted({*one.withdrawn, tap}))) for one in self.snapshots
+            ),
+            requested=0 if self.unasked and not self.publication else self.requested,
+        )
 
     def is_due(self, listed_taps: Collection[str], now_s: float, publish_after_s: float) -> bool:
         """Whether the day should be published though nobody asked."""
@@ -159,7 +175,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
         if snapshot.version and snapshot.left_out:
             raise InvariantError(f"{self.day}: a snapshot that leaves captures out can't be published")
         version = snapshot.version or self.last_version
-        return replace(self, snapshots=(*self.snapshots, snapshot), last_version=version)
+        rebuilt = version if self.last_version < self.rebuild <= version else self.rebuilt
+        return replace(self, snapshots=(*self.snapshots, snapshot), last_version=version, rebuilt=rebuilt)
 
     def secured_at(self, cutoff: int, now_s: float, spacing_s: float) -> "Day":
         """Note a clean audit. Notes closer than `spacing_s` are merged, into the later time."""

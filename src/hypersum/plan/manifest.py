@@ -1,6 +1,9 @@
 """Snapshots: a small root manifest, and a page for each period that lists its tiles."""
 
+from collections.abc import Collection
+
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Summary
@@ -99,6 +102,15 @@ class Manifest(Struct, frozen=True):
     @property
     def files(self) -> int:
         return sum(tap.files for tap in self.taps.values())
+
+    def without_sign_offs(self, taps: Collection[str]) -> "Manifest":
+        """Return it as its readers must see it, once those have been withdrawn."""
+        if not (withdrawn := set(taps).intersection(self.signed_off)):
+            return self
+        signed_off = tuple(tap for tap in self.signed_off if tap not in withdrawn)
+        return replace(
+            self, signed_off=signed_off, unsigned_taps=tuple(sorted({*self.unsigned_taps, *withdrawn}))
+        )
 
 
 class DayInfo(Struct, frozen=True):

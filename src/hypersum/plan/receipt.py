@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from hypersum.capture.census import WINDOW_PACKETS, HourCount, PieceCensus
 from hypersum.errors import Corrupt
-from hypersum.periods import day_of
+from hypersum.periods import DAY_S, day_of, start_s
 
 CAPTURES = "captures"  # The folder of every blob of an upload, since those belong to no one day.
 MAX_UNPACKED_BYTES = 2**27
@@ -92,10 +92,11 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
     skip: int = 0  # Its hours and leaves leave out the capture's packets before this one.
 
     def within(self, day: str) -> "Piece":
-        if all(day_of(hour.epoch_hour) == day for hour in self.census.hours):  # Only those have leaves.
+        number = start_s(day) // DAY_S
+        hours = tuple(hour for hour in self.census.hours if hour.epoch_hour // 24 == number)
+        if len(hours) == len(self.census.hours):  # Only those have leaves.
             return self
-        hours = tuple(hour for hour in self.census.hours if day_of(hour.epoch_hour) == day)
-        leaves = tuple(leaf for leaf in self.leaves if day_of(leaf.epoch_hour) == day)
+        leaves = tuple(leaf for leaf in self.leaves if leaf.epoch_hour // 24 == number)
         return replace(self, census=replace(self.census, hours=hours), leaves=leaves)
 
 
@@ -267,8 +268,13 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
 
     def within(self, day: str) -> "Segment":
         """Return it with only one day's hours and leaves."""
-        if self.days == (day,):
-            return self
+        return self if self.days == (day,) else self._part(day)
+
+    def by_day(self) -> Iterator[tuple[str, "Segment"]]:
+        days = self.days
+        return ((day, self._part(day) if len(days) > 1 else self) for day in days)
+
+    def _part(self, day: str) -> "Segment":
         return replace(
             self,
             packed=pack([piece.within(day) for piece in self.pieces]),

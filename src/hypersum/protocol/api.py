@@ -11,9 +11,10 @@ repeated safely, and answers or fails with Unavailable within `CALL_S`.
 """
 
 import re
-from typing import Annotated, ClassVar, Generic, Literal, TypeVar
+from typing import Annotated, ClassVar, Generic, Literal, Self, TypeVar
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from hypersum.capture.census import HourCount
 from hypersum.plan.manifest import DayInfo, Part
@@ -23,6 +24,7 @@ from hypersum.protocol.config import Settings
 R = TypeVar("R")
 
 CALL_S = 5.0
+STAMP_S = 30.0  # A `Change` takes effect within this time of its stamp, or never.
 DISK_HEADER = "Hypersum-Disk"  # A request with `Member.disk` here is refused by any other disk.
 Role = Literal["tap", "read", "admin", "node"]
 Day = Annotated[str, Meta(pattern=r"\A[0-9]{4}-[0-9]{2}-[0-9]{2}\Z")]
@@ -46,6 +48,55 @@ class Call(Struct, Generic[R], frozen=True):
     def hasty(self) -> bool:
         """Whether little is lost by giving it up, so that one missed heartbeat is reason enough."""
         return False
+
+
+class Stamp(Struct, frozen=True):
+    """When a call was made, by the coordinator's own reckoning."""
+
+    term_id: str
+    commit: int
+    at_s: float
+    id: Annotated[bytes, Meta(max_length=16)]  # All tries of one call have that of its first stamp.
+
+
+class Change(Call[R], frozen=True, kw_only=True):
+    """A call that changes something: see `control/decisions.py`. A node stamps one that has no stamp."""
+
+    stamp: Stamp | None = None
+    grant: bytes = b""  # The digest of the caller's token, which the node fills in.
+
+    @property
+    def subject(self) -> tuple[str, ...]:
+        """What it changes. It outdates earlier calls whose subjects begin with the same words."""
+        raise NotImplementedError
+
+    def stamped(self, stamp: Stamp) -> Self:
+        return replace(self, stamp=replace(stamp, id=(self.stamp or stamp).id))
+
+
+class _TapsDay(Change[R], frozen=True):
+    tap: Name
+    day: Day
+
+    @property
+    def subject(self) -> tuple[str, ...]:
+        return "day", self.day, self.tap
+
+
+class _DaysMatrix(Change[R], frozen=True):
+    day: Day
+
+    @property
+    def subject(self) -> tuple[str, ...]:
+        return "day", self.day, ""
+
+
+class _NamedToken(Change[R], frozen=True):
+    name: Name
+
+    @property
+    def subject(self) -> tuple[str, ...]:
+        return "token", self.name
 
 
 class Member(Struct, frozen=True):
@@ -100,6 +151,8 @@ class NodeReport(Struct, frozen=True, gc=False):
     spare_bytes: int = 0  # What it can take before it is full, or how far it is beyond that.
     clock_s: float = 0  # What its clock says.
     failing: bool = False  # Its disk can't be written, though it has room.
+    hung: bool = False  # A call on its disk has lasted for seconds, so it counts as down.
+    stalled: int = 0  # Its processes that answer no heartbeat.
     repairs: int = 0  # Blobs that it has yet to fetch or check.
     settings: Settings | None = None  # On a control node, what its cluster.toml says for the whole cluster.
     etcd_waiting: bool = False  # It has an etcd member, which isn't serving.
@@ -146,12 +199,15 @@ class DayStatus(Struct, frozen=True):
     alarm: bool = False  # That was a count which didn't add up, and no round is tried until someone asks.
     left_out: tuple[int, ...] = ()  # Receipts that a salvage has left out of the newest snapshot.
     doubtful: bool = False  # Records were lost, so it may lack captures that were acknowledged.
+    life: int = 0  # It changes when the day is deleted, after which the numbers of receipts start again.
+    rebuilt: int = 0  # The last version that a rebuild made.
 
 
 class Found(Part, frozen=True):
     """Where a manifest is."""
 
     doubtful: bool = False
+    withdrawn: tuple[str, ...] = ()  # Taps whose sign-offs were withdrawn after it was written.
 
 
 class Census(Struct, frozen=True):
@@ -173,14 +229,15 @@ class Listed(Struct, frozen=True):
     days: tuple[str, ...]
     record: Receipt
     number: int = 0
+    life: int = 0  # As in `DayStatus`.
 
     @classmethod
-    def of(cls, receipt: Receipt, number: int = 0) -> "Listed":
+    def of(cls, receipt: Receipt, number: int = 0, life: int = 0) -> "Listed":
         segment = receipt.segment
         census = Census(segment.identity, segment.end, segment.cut_short, receipt.first, receipt.hours)
         days = tuple(sorted((*segment.days, *receipt.other_days)))
         return cls(
-            segment.tap, segment.name, segment.received_s, census, segment.stored, days, receipt, number
+            segment.tap, segment.name, segment.received_s, census, segment.stored, days, receipt, number, life
         )
 
 
@@ -243,9 +300,20 @@ class Goal(Struct, frozen=True):
 
     cutoff: int
     version: int
+    life: int | None = None  # No later life of the day reaches it.
+    rebuilt: int = 0  # A rebuild must have made this version, or a later one.
 
     def is_reached(self, status: DayStatus) -> bool:
-        return status.published >= self.cutoff and status.version >= self.version
+        covered = status.published >= self.cutoff and status.version >= self.version
+        return covered and status.rebuilt >= self.rebuilt and self.life in (None, status.life)
+
+    def obstacle(self, status: DayStatus) -> str:
+        """Return why it will never be reached, if that is so."""
+        if self.life not in (None, status.life):
+            return f"{status.day} has been deleted meanwhile"
+        if status.rebuilt < self.rebuilt and not status.requested:
+            return f"the rebuild of {status.day} has been called off by `hypersum salvage`"
+        return ""
 
 
 class Deletion(Struct, frozen=True):
@@ -274,19 +342,20 @@ class Reserve(Call[str], frozen=True):
     avoid: tuple[str, ...] = ()  # Addresses that have just failed.
 
 
-class SignOff(Call[None], frozen=True):
+class GetStamp(Call[Stamp], frozen=True):
+    """Return a stamp for a `Change`."""
+
+    role = "tap"
+
+
+class SignOff(_TapsDay[None], frozen=True):
     """Say that a tap has sent all of a day. Unavailable while one of its uploads is under way."""
 
     role = "tap"
-    tap: Name
-    day: Day
 
 
-class WithdrawSignOff(Call[None], frozen=True):
-    """Have a day wait for a tap again."""
-
-    tap: Name
-    day: Day
+class WithdrawSignOff(_TapsDay[None], frozen=True):
+    """Have a day wait for a tap again. If it is published, its readers are told."""
 
 
 class GetRoster(Call[Roster], frozen=True):
@@ -323,20 +392,19 @@ class ListReceipts(Call[list[Listed]], frozen=True):
     day: Day
     start: Annotated[int, Meta(ge=0)] = 0
     after: Annotated[int, Meta(ge=0)] = 0
+    life: int | None = None  # That of the pages before. Stale if the day has been deleted since.
 
 
 class ListTaps(Call[list[Tap]], frozen=True):
     role = "read"
 
 
-class Publish(Call[Goal], frozen=True):
-    day: Day
+class Publish(_DaysMatrix[Goal], frozen=True):
+    pass
 
 
-class Rebuild(Call[Goal], frozen=True):
+class Rebuild(_DaysMatrix[Goal], frozen=True):
     """Count the day's stored captures again, and publish the result as a new version."""
-
-    day: Day
 
 
 class Recount(Call[None], frozen=True):
@@ -349,15 +417,18 @@ class Recount(Call[None], frozen=True):
     receipt: Listed
 
 
-class SetTap(Call[None], frozen=True):
+class SetTap(Change[None], frozen=True):
     tap: Name
     listed: bool
 
+    @property
+    def subject(self) -> tuple[str, ...]:
+        return "tap", self.tap
 
-class CreateToken(Call[None], frozen=True):
+
+class CreateToken(_NamedToken[None], frozen=True):
     """The caller draws the secret, so that a repeated call is harmless."""
 
-    name: Name
     secret: Annotated[str, Meta(min_length=32, max_length=256)]
     grants: Literal["tap", "read", "admin"]
     tap: Name | None = None
@@ -367,33 +438,43 @@ class ListTokens(Call[list[Token]], frozen=True):
     pass
 
 
-class RevokeToken(Call[None], frozen=True):
-    name: Name
+class RevokeToken(_NamedToken[None], frozen=True):
+    pass
 
 
-class Drain(Call[bool], frozen=True):
+class Drain(Change[bool], frozen=True):
     """Move a node's copies to others. Returns whether it can be switched off yet."""
 
     node: Name
 
+    @property
+    def subject(self) -> tuple[str, ...]:
+        return "node", self.node
 
-class Delete(Call[Deletion], frozen=True):
+
+class Delete(Change[Deletion], frozen=True):
     day: Day
     captures_only: bool = False
     dry_run: bool = False
     give_up: bool = False  # Even its unpublished captures, if a loss stops its publication.
 
+    @property
+    def subject(self) -> tuple[str, ...]:
+        return "day", self.day
 
-class Salvage(Call[Salvaged], frozen=True):
+
+class Salvage(_DaysMatrix[Salvaged], frozen=True):
     """Add up what is left of a day that has lost captures, without publishing it. Busy until then."""
 
-    day: Day
 
-
-class Discard(Call[None], frozen=True):
+class Discard(Change[None], frozen=True):
     """Delete unexplained blobs for good, by their ids in `Upkeep.unexplained`."""
 
     ids: tuple[str, ...]
+
+    @property
+    def subject(self) -> tuple[str, ...]:
+        return ("unexplained",)
 
 
 class Backup(Call[dict[str, bytes]], frozen=True):

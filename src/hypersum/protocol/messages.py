@@ -9,7 +9,7 @@ from hypersum.protocol.api import Call, Member, NodeReport
 from hypersum.protocol.uploads import Lease, OpenUpload
 from hypersum.protocol.witness import Witness
 
-PROTOCOL = 2
+PROTOCOL = 3
 
 
 class Echo(Struct, frozen=True):
@@ -128,6 +128,7 @@ class Admitted(Struct, frozen=True):
 class Admit(Call[Admitted], frozen=True):
     node: str
     offer: Offer
+    grant: bytes = b""  # The digest of the sender's token.
 
 
 class Lead(Call[bytes], frozen=True):

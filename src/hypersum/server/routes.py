@@ -10,10 +10,13 @@ from typing import Any
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
+from msgspec.structs import replace
 
 from hypersum.control import coordinator
 from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Refused, Unavailable
 from hypersum.etcd.members import ADVERT_ROUTE
+from hypersum.node.follower import token_digest
+from hypersum.node.seals import Ticket
 from hypersum.node.storage import receive
 from hypersum.node.transport import (
     PROTOCOL_HEADER,
@@ -47,6 +50,7 @@ MAX_CALL_BYTES = {
 MAX_BODY_BYTES = {"tap": 2**16, "read": 2**26, "admin": 2**30, "node": 2**30}
 JSON = "application/json"
 _TOKEN = web.RequestKey("token", api.Token)
+_ROLE = web.RequestKey[api.Role]("role")
 _NODE_TOKEN = api.Token("node", "node", None, 0)
 
 
@@ -119,7 +123,7 @@ class Routes:
 
         async def guarded(request: web.Request) -> web.StreamResponse:
             try:
-                request[_TOKEN] = self._authorise(request, role)
+                request[_TOKEN], request[_ROLE] = self._authorise(request, role), role
                 if request.headers.get(api.DISK_HEADER, me.disk) != me.disk:
                     raise Unavailable(f"{me.address} is now node {me.id}, with another disk")
                 return await handler(request)
@@ -134,9 +138,7 @@ class Routes:
         return guarded
 
     def _authorise(self, request: web.Request, role: api.Role) -> api.Token:
-        scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
-        if scheme.lower() != "bearer" or not secret:
-            raise Denied("the request has no token: send `Authorization: Bearer <token>`")
+        secret = _secret(request)
         is_node = hmac.compare_digest(secret.encode(errors="replace"), self._node.config.secret.encode())
         # `cluster up` asks for the status this way, since any other token may have been revoked.
         if role == "node" or (is_node and request.path == api.GetStatus.route()):
@@ -159,6 +161,7 @@ class Routes:
             if request.content.total_bytes > most:
                 raise HypersumError(f"the request is over {most} bytes")
             chunks.append(chunk)
+        self._authorise(request, request[_ROLE])  # A body may take longer than a revocation.
         return b"".join(chunks)
 
     async def _decode(self, request: web.Request, kind: type[api.R]) -> api.R:
@@ -177,6 +180,7 @@ class Routes:
     ) -> web.StreamResponse:
         with self._node.counting.first() if kind is PassCarry else nullcontext():
             call = records.decode(await self._body(request), kind)
+        self._check_ticket(request, getattr(call, "ticket", b""))
         return await respond(request, partial(handler, call))
 
     async def _put_blob(self, request: web.Request) -> web.StreamResponse:
@@ -206,6 +210,10 @@ class Routes:
                 f"the token {token.name!r} is for the tap {token.tap!r}, not {tap!r}: give --tap {token.tap}"
             )
 
+    def _check_ticket(self, request: web.Request, ticket: bytes) -> None:
+        if ticket and request[_TOKEN].tap:
+            self._check_tap(request, self._node.ingest.seals.open(ticket, Ticket).tap)
+
     async def _ask(self, call: api.Call[Any]) -> web.Response:
         """Most calls answer well within `CALL_S`. An operator's may wait for disks."""
         slow = isinstance(call, api.Backup | api.Delete | api.ListReceipts | api.Restore)
@@ -217,24 +225,26 @@ class Routes:
             parse_day(day)
         if isinstance(call, api.SignOff):
             self._check_tap(request, call.tap)
-        return await self._ask(call)
+        return await self._ask(replace(call, grant=_grant(request)) if isinstance(call, api.Change) else call)
 
     async def _reserve(self, request: web.Request) -> web.Response:
         return await self._ask(ReserveFrom((await self._decode(request, api.Reserve)).avoid))
 
     async def _open_upload(self, request: web.Request) -> web.Response:
         self._check_tap(request, (call := await self._decode(request, uploads.OpenUpload)).tap)
-        return await _in_time(self._node.ingest.open_or_refer(call))
+        return await _in_time(self._node.ingest.open_or_refer(call, _grant(request)))
 
     async def _drop_upload(self, request: web.Request) -> web.Response:
-        return await _in_time(self._node.ingest.drop(await self._decode(request, uploads.DropUpload)))
+        self._check_ticket(request, (call := await self._decode(request, uploads.DropUpload)).ticket)
+        return await _in_time(self._node.ingest.drop(call))
 
     async def _put_file(self, request: web.Request) -> web.StreamResponse:
         self._check_tap(request, (head := uploads.PutFile.parse(request.match_info["head"])).tap)
-        return await respond(request, partial(self._node.ingest.upload_small, head, request.content.readany))
+        upload = partial(self._node.ingest.upload_small, head, request.content.readany, _grant(request))
+        return await respond(request, upload)
 
     async def _put_shard(self, request: web.Request) -> web.StreamResponse:
-        head = uploads.PutShard.parse(request.match_info["head"])
+        self._check_ticket(request, (head := uploads.PutShard.parse(request.match_info["head"])).ticket)
         # The call to count it follows, or the tap's next append.
         request[STAYS_POOLED] = head.index < head.pieces or head.pieces == 1
         keep_buffer_small(request.transport)
@@ -250,7 +260,9 @@ class Routes:
         tap, name = (msgspec.convert(request.match_info[part], api.Name) for part in ("tap", "file"))
         self._check_tap(request, tap)
         try:
-            upload = partial(self._node.ingest.upload, tap, name, size=request.content_length)
+            upload = partial(
+                self._node.ingest.upload, tap, name, size=request.content_length, grant=_grant(request)
+            )
             return _json(await unless_stripped(upload, request.content.readany))
         except Refused as error:
             raise Refused(f"{name}: {error}") from error
@@ -307,6 +319,18 @@ class Routes:
 
     async def _metrics(self, _: web.Request) -> web.Response:
         return web.Response(body=await metrics.render(self._node), content_type="text/plain")
+
+
+def _secret(request: web.Request) -> str:
+    scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer" or not secret:
+        raise Denied("the request has no token: send `Authorization: Bearer <token>`")
+    return secret
+
+
+def _grant(request: web.Request) -> bytes:
+    """The coordinator checks by this that the token still holds when the request is carried out."""
+    return token_digest(_secret(request))
 
 
 def _blob(request: web.Request) -> str:

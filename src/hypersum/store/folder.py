@@ -41,7 +41,7 @@ class Folder:
         return [info for day in self._days().values() if (info := day.info())]
 
     def manifest(self, day: str, *, version: int | None = None, so_far: bool = False) -> Manifest:
-        data = self.part(self._day(day).find(version=version, so_far=so_far))
+        data = self.part(self._day(day).find(version=version, so_far=so_far).manifest)
         if records.decode(data, records.Versioned).format > 1:
             return records.decode_manifest(data)
         old = records.decode(data, format1.OldManifest)

@@ -26,6 +26,7 @@ from hypersum.store.pacing import paced
 
 PartReader = Callable[[Part], Awaitable[bytes]]
 
+DAYS_A_TURN = 4  # Of one file, each of which has all its pieces packed again.
 ARCHIVE_RECEIPTS = 2000  # Fewer stay in the catalog as well as in a snapshot, until their captures expire.
 
 
@@ -118,14 +119,15 @@ class DayIndex:
 
         Its days fall due by `now_s`, if that is given, and not by the clocks of the nodes that took it.
         """
-        names = offer.segment.days
+        parts = {name: own async for name, own in paced(offer.segment.by_day(), stride=DAYS_A_TURN)}
+        names = list(parts)
         known = (name for name in offer.chain_days if name in self.days)  # A tap may name any.
         wanted = dict.fromkeys((*names, *known))
         while missing := [name for name in wanted if name not in self._ledgers]:
             await asyncio.gather(*map(self.ledger, missing))
         check()
         require_parent(offer, self._ledgers)
-        days = {name: (self.day(name), self._ledgers[name]) for name in names}
+        days = {name: (self.day(name), self._ledgers[name], own) for name, own in parts.items()}
         decision, puts = judge(offer, days, epoch=self.commits.head.commit + 1), dict[str, object]()
         sizes = (len(records.encode(one)) for one in (decision.receipts, decision.relocations))
         if sum(sizes) > MAX_COMMIT_BYTES // 2:

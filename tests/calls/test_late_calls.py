@@ -1,0 +1,176 @@
+"""A request that the network held up, or that its sender repeats, arrives after later ones."""
+
+import itertools
+from contextlib import contextmanager, suppress
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.client import tokens
+from hypersum.client.cluster import Cluster
+from hypersum.client.transport import Transport, Unreachable
+from hypersum.errors import Denied, HypersumError
+from hypersum.protocol import api
+from tests.client.commands import Traffic
+from tests.ops.days import connect, end
+
+_days = (f"2020-03-{number:02}" for number in itertools.count(1))
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    with connect(cluster) as client:
+        yield client
+
+
+@pytest.fixture
+def day(client):
+    client.upload("east", "a.pcap", Traffic(day := next(_days)).pcap())
+    return day
+
+
+@contextmanager
+def held_up(cluster, kind, instead=Transport.stream):
+    """Yield a function that delivers the block's first request of a kind, byte for byte."""
+    sent, stream = [], Transport.stream
+
+    def recorded(self, address, path, body, *more):
+        if path == kind.route():
+            sent.append((self, body))
+        return (instead if path == kind.route() else stream)(self, address, path, body, *more)
+
+    def deliver():
+        transport, body = sent[0]
+        with suppress(HypersumError):
+            b"".join(stream(transport, cluster.nodes[1].address, kind.route(), body, 60, lambda: None))
+
+    with patch.object(Transport, "stream", recorded):
+        yield deliver
+
+
+@contextmanager
+def first_reply_lost(kind, meanwhile=lambda: None):
+    lost, stream = [], Transport.stream
+
+    def losing(self, address, path, *more):
+        reply = b"".join(stream(self, address, path, *more))
+        if path == kind.route() and not lost:
+            lost.append(reply)
+            meanwhile()
+            raise Unreachable("reset")
+        return iter([reply])
+
+    with patch.object(Transport, "stream", losing):
+        yield
+    assert lost
+
+
+def replace_day(client, day):
+    client.publish(day)
+    client.call(api.Delete(day))
+    client.upload("east", "b.pcap", Traffic(day).pcap())
+
+
+def test_a_late_delete_spares_the_day_that_replaced_its_own(cluster, client, day):
+    client.publish(day)
+    with held_up(cluster, api.Delete) as deliver:
+        client.call(api.Delete(day))
+    client.upload("east", "b.pcap", Traffic(day).pcap())
+    client.publish(day)
+    deliver()
+    assert client.call(api.GetDay(day)).published == 1
+
+
+def test_a_delete_that_was_refused_stays_refused(cluster, client, day):
+    with held_up(cluster, api.Delete) as deliver, pytest.raises(HypersumError, match="not yet published"):
+        client.call(api.Delete(day))
+    client.publish(day)
+    deliver()
+    assert client.call(api.GetDay(day)).published == 1
+
+
+@pytest.mark.parametrize("kind", [api.Publish, api.Rebuild])
+def test_a_late_request_does_not_publish_the_next_life_of_its_day(cluster, client, day, kind):
+    with held_up(cluster, kind) as deliver:
+        client.call(kind(day))
+    replace_day(client, day)
+    deliver()
+    status = client.call(api.GetDay(day))
+    assert not status.requested and not status.version
+
+
+@pytest.mark.parametrize("kind", [api.Publish, api.SignOff])
+def test_nor_does_one_whose_caller_gave_up_before_any_try_arrived(cluster, client, day, kind):
+    def give_up(*_):
+        raise HypersumError("interrupted")
+
+    call = api.SignOff("east", day) if kind is api.SignOff else kind(day)
+    with held_up(cluster, kind, instead=give_up) as deliver, pytest.raises(HypersumError):
+        client.call(call)
+    replace_day(client, day)
+    deliver()
+    status = client.call(api.GetDay(day))
+    assert not status.requested and not status.version and not status.signed_off
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["sign-off", "withdrawal"])
+def test_a_late_sign_off_or_withdrawal_does_not_undo_the_other(cluster, client, day, order):
+    first, second = [api.SignOff("east", day), api.WithdrawSignOff("east", day)][::order]
+    with held_up(cluster, type(first)) as deliver:
+        client.call(first)
+    client.call(second)
+    deliver()
+    assert client.call(api.GetDay(day)).signed_off == (("east",) if order < 0 else ())
+
+
+def test_a_late_retirement_leaves_a_tap_listed(cluster, client):
+    client.call(api.SetTap("west", listed=True))
+    with held_up(cluster, api.SetTap) as deliver:
+        client.call(api.SetTap("west", listed=False))
+    client.call(api.SetTap("west", listed=True))
+    deliver()
+    assert [tap.listed for tap in client.call(api.ListTaps()) if tap.name == "west"] == [True]
+
+
+def test_a_late_creation_does_not_revive_a_token(cluster, client):
+    with held_up(cluster, api.CreateToken) as deliver:
+        secret = tokens.create(client, "ana", "read", None, None)
+    client.call(api.RevokeToken("ana"))
+    deliver()
+    with Cluster(cluster.client_file, token=secret) as ana, pytest.raises(Denied):
+        ana.days()
+
+
+def test_a_late_revocation_spares_the_new_token_of_that_name(cluster, client):
+    tokens.create(client, "bo", "read", None, None)
+    with held_up(cluster, api.RevokeToken) as deliver:
+        client.call(api.RevokeToken("bo"))
+    tokens.create(client, "bo", "read", None, None)
+    deliver()
+    assert "bo" in [token.name for token in client.call(api.ListTokens())]
+
+
+def test_a_repeat_gets_the_first_outcome(client, day):
+    client.publish(day)
+    with first_reply_lost(api.Delete):
+        assert client.call(api.Delete(day)).captures == 1
+    tokens.create(client, "cy", "read", None, None)
+    with first_reply_lost(api.RevokeToken):
+        client.call(api.RevokeToken("cy"))
+
+
+def test_a_repeat_gets_it_from_the_next_coordinator_too(start_cluster):
+    cluster, day = start_cluster(5), next(_days)
+    with connect(cluster) as client:
+
+        def send_again_and_fail_over():
+            client.upload("east", "b.pcap", Traffic(day).pcap(100))
+            client.publish(day)
+            coordinator = client.call(api.GetStatus()).coordinator
+            end(*(node for node in cluster.nodes if node.id == coordinator))
+
+        client.upload("east", "a.pcap", Traffic(day).pcap())
+        client.publish(day)
+        with first_reply_lost(api.Delete, send_again_and_fail_over):
+            assert client.call(api.Delete(day)).captures == 1
+        assert [info.packets for info in client.days()] == [100]
