@@ -29,7 +29,8 @@ def test_a_capture_that_both_histories_took_keeps_its_whole_copy(sent_before_the
                 await world.commits.flush()
                 ends[name], uploads[name] = dict(world.catalog.entries), list(world.pieces.contents)[-1]
             world.pieces.lost.add(uploads.pop(lost))
-            world.catalog.entries |= merge([History(ends[name], True) for name in ("main", "side")])
+            world.commits.stage_encoded(merge([History(ends[name], True) for name in ("main", "side")]))
+            await world.commits.flush()
             await world.take_over()
             term = SimpleNamespace(
                 commits=world.commits, now_s=lambda: 0, storage=SimpleNamespace(part=world.read)
@@ -65,7 +66,8 @@ def test_the_archived_receipts_of_a_side_history_are_taken_in_or_leave_a_doubt(r
                     raise Unavailable("no holder answers")
                 return await world.read(part)
 
-            world.catalog.entries |= merge([History(ends[name], True) for name in ("main", "side")])
+            world.commits.stage_encoded(merge([History(ends[name], True) for name in ("main", "side")]))
+            await world.commits.flush()
             await world.take_over()
             term = SimpleNamespace(commits=world.commits, now_s=lambda: 1, storage=SimpleNamespace(part=read))
             doubt = await finish_restore(term, world.index, world.pieces, Doubt())

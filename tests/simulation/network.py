@@ -184,5 +184,8 @@ class MemoryCatalog:
         self._network.note(self._address, CATALOG, "commit", sum(len(k) + len(v) for k, v in sealed))
         return await self._call(lambda: self._stored.commit(old_head, new_head, sealed, deletes))
 
+    def pass_over(self):
+        pass
+
     async def close(self):
         pass

@@ -72,7 +72,8 @@ class Audit:
         if not (plan := self._plans.get(key := (stripe.holders, len(stripe.sizes)))):
             plan = self._plans[key] = (homes := homes_of(stripe, self._layout)), self._is_safe(stripe, homes)
         homes, sound = plan
-        have = [self.unclaimed.pop(blob, []) for blob in blobs]
+        unclaimed = self.unclaimed
+        have = [[*unclaimed.get(b, ())] if b in kept.shared else unclaimed.pop(b, []) for b in blobs]
         if not sound or (tuple(map(tuple, have)) != homes and list(map(set, have)) != list(map(set, homes))):
             for nodes, home in zip(have, homes, strict=True):
                 nodes.sort(key=home.__contains__, reverse=True)
@@ -91,7 +92,11 @@ class Audit:
             node for _, node in surplus if node not in known and (absent or node not in self._failing)
         }:
             self.strays[kept.group] |= strays
-        surplus = [(index, node) for index, node in surplus if node not in self._failing]
+        surplus = [
+            (index, node)
+            for index, node in surplus
+            if node not in self._failing and blobs[index] not in kept.shared
+        ]
         readable = sum(map(bool, have)) >= len(stripe.sizes)
         lost = not readable and not self._may_return(kept, homes, have)
         if (lost and kept.kind == "replaced") or (sound and not absent and not surplus):

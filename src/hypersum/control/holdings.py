@@ -7,13 +7,14 @@ and so are each upload's.
 import sys
 from array import array
 from bisect import bisect_left
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Set
 from itertools import accumulate
 from typing import Literal
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import CAPTURES, Ref, Stripe
@@ -22,6 +23,8 @@ from hypersum.store.blobs import JOURNAL, capture_section, epoch_of, folder_of, 
 
 _decode_rows = msgspec.msgpack.Decoder(list[tuple[str, bytes, int]]).decode
 _decode_upload = msgspec.msgpack.Decoder(tuple[list[Stripe], str, str]).decode
+
+CaptureKey = tuple[str, int]  # An upload's id and a hash of its stripes: one ticket may end several files.
 
 
 class Holding(Struct, frozen=True, gc=False):
@@ -32,6 +35,7 @@ class Holding(Struct, frozen=True, gc=False):
     days: tuple[str, ...] = ()
     receipt: str = ""
     origin: str = ""
+    shared: tuple[str, ...] = ()  # Shards that another file of its ticket names too, perhaps in other slots.
 
     @property
     def group(self) -> str:
@@ -68,6 +72,7 @@ class Packed:
 
 
 class _Upload(Struct, gc=False):
+    stripes_hash: int
     packed: bytes  # Its stripes, its receipt's id, and where it came from.
     groups: tuple[str, ...]
     days: tuple[str, ...] = ()  # Those that keep it.
@@ -77,13 +82,21 @@ class _Upload(Struct, gc=False):
         return (Holding(stripe, "capture", self.days, receipt, origin) for stripe in stripes)
 
 
+def _kept_of(uploads: Sequence[_Upload]) -> Iterable[Holding]:
+    if len(uploads) == 1:
+        return uploads[0].kept()
+    found = [kept for upload in uploads for kept in upload.kept()]
+    counts = Counter(blob for kept in found for blob in kept.blobs)
+    return [replace(kept, shared=tuple(blob for blob in kept.blobs if counts[blob] > 1)) for kept in found]
+
+
 class Holdings:
     """Each `put` returns the sections whose contents it has changed."""
 
     def __init__(self) -> None:
         self._snapshots: dict[str, dict[Part, Packed]] = {}  # By day, the newest first.
-        self._uploads: dict[str, dict[str, _Upload]] = defaultdict(dict)  # By section and owner.
-        self._owners: dict[str, set[str]] = {}  # By day.
+        self._uploads: dict[str, dict[str, list[_Upload]]] = defaultdict(dict)  # By section and owner.
+        self._captures: dict[str, set[CaptureKey]] = {}  # By day.
         self._journal: list[Ref] = []
 
     def snapshots(self, day: str) -> Mapping[Part, Packed]:
@@ -100,58 +113,66 @@ class Holdings:
         changed, self._journal = refs != self._journal, refs
         return {JOURNAL} if changed else set()
 
-    def keeps(self, day: str, owner: str) -> bool:
-        return owner in self._owners.get(day, ())
+    def keeps(self, day: str, key: CaptureKey) -> bool:
+        return key in self._captures.get(day, ())
 
     def keep_capture(
-        self, day: str, owner: str, stripes: tuple[Stripe, ...], receipt: str, origin: str
+        self, day: str, key: CaptureKey, stripes: tuple[Stripe, ...], receipt: str, origin: str
     ) -> set[str]:
-        self._owners.setdefault(day, set()).add(owner)
+        self._captures.setdefault(day, set()).add(key)
+        owner, stripes_hash = key
         section = capture_section(epoch_of(owner))
-        groups = tuple({sys.intern(group_of(stripe.holders)) for stripe in stripes})
-        upload = _Upload(msgspec.msgpack.encode((stripes, receipt, origin)), groups)
-        self._uploads[section].setdefault(owner, upload).days += (day,)
+        uploads = self._uploads[section].setdefault(owner, [])
+        if not (upload := next((one for one in uploads if one.stripes_hash == stripes_hash), None)):
+            groups = tuple({sys.intern(group_of(stripe.holders)) for stripe in stripes})
+            uploads.append(
+                upload := _Upload(stripes_hash, msgspec.msgpack.encode((stripes, receipt, origin)), groups)
+            )
+        upload.days += (day,)
         return {section}
 
-    def keep_only(self, day: str, owners: set[str]) -> set[str]:
+    def keep_only(self, day: str, keys: set[CaptureKey]) -> set[str]:
         """Let go of a day's other captures."""
         changed = set()
-        for owner in self._owners.get(day, set()) - owners:
+        for owner, stripes_hash in self._captures.get(day, set()) - keys:
             changed.add(section := capture_section(epoch_of(owner)))
-            upload = self._uploads[section][owner]
+            uploads = self._uploads[section][owner]
+            upload = next(one for one in uploads if one.stripes_hash == stripes_hash)
             upload.days = tuple(other for other in upload.days if other != day)
             if not upload.days:
+                uploads.remove(upload)
+            if not uploads:
                 del self._uploads[section][owner]
             if not self._uploads[section]:
                 del self._uploads[section]
-        self._owners[day] = self._owners.get(day, set()) & owners
-        if not self._owners[day]:
-            del self._owners[day]
+        self._captures[day] = self._captures.get(day, set()) & keys
+        if not self._captures[day]:
+            del self._captures[day]
         return changed
 
     def sections(self) -> list[str]:
         return [JOURNAL, *self._uploads, *self._snapshots]
 
     def capture_sections(self, day: str) -> set[str]:
-        return {capture_section(epoch_of(owner)) for owner in self._owners.get(day, ())}
+        return {capture_section(epoch_of(owner)) for owner, _ in self._captures.get(day, ())}
 
     def days_keeping(self, blob: str) -> tuple[str, ...]:
         """Return the days that keep the upload which made a blob. Its leaves last as long as its shards."""
-        return upload.days if (upload := self._upload(blob)) else ()
+        return tuple(day for upload in self._uploads_of(blob) for day in upload.days)
 
-    def _upload(self, blob: str) -> _Upload | None:
+    def _uploads_of(self, blob: str) -> Sequence[_Upload]:
         owner = owner_of(blob)
         uploads = self._uploads.get(capture_section(epoch_of(owner)), {})
-        return uploads.get(owner) if folder_of(blob) == CAPTURES else None
+        return uploads.get(owner, ()) if folder_of(blob) == CAPTURES else ()
 
     def kept(self, sections: Sequence[str] | None, groups: Set[str] | None) -> Iterator[Holding]:
         """Yield what is in some sections and groups, where None means all. Nothing may be put meanwhile."""
         for section in self.sections() if sections is None else sections:
             if section == JOURNAL:
                 yield from (Holding(s, "journal") for s in Packed(self._journal).stripes(JOURNAL, groups))
-            for upload in self._uploads.get(section, {}).values():
-                if groups is None or not groups.isdisjoint(upload.groups):
-                    yield from (kept for kept in upload.kept() if groups is None or kept.group in groups)
+            for uploads in self._uploads.get(section, {}).values():
+                if groups is None or any(not groups.isdisjoint(upload.groups) for upload in uploads):
+                    yield from (kept for kept in _kept_of(uploads) if groups is None or kept.group in groups)
             seen, days = set[str](), (section,)
             for age, packed in enumerate(self.snapshots(section).values()):
                 for stripe in packed.stripes(section, groups):
@@ -161,6 +182,6 @@ class Holdings:
 
     def near(self, blobs: Collection[str]) -> Iterator[Holding]:
         """Yield at least those that have these blobs."""
-        for upload in {id(upload): upload for blob in blobs if (upload := self._upload(blob))}.values():
-            yield from upload.kept()
+        for uploads in {id(some): some for blob in blobs if (some := self._uploads_of(blob))}.values():
+            yield from _kept_of(uploads)
         yield from self.kept(sorted(set(map(folder_of, blobs)) - {CAPTURES}), None)

@@ -23,11 +23,12 @@ from hypersum.control.balancer import Balancer
 from hypersum.control.draining import Draining
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.holdings import Holdings
-from hypersum.control.reading import UNREADABLE, CatalogReader
+from hypersum.control.reading import CatalogReader
 from hypersum.control.redundancy import Redundancy
 from hypersum.control.rounds import Rounds
 from hypersum.control.term import Term
 from hypersum.control.upkeep import upkeep
+from hypersum.errors import HypersumError
 from hypersum.node.relay import ask_each
 from hypersum.node.transport import as_error
 from hypersum.protocol import api
@@ -148,7 +149,7 @@ class Janitor:
             self._sections_due = sorted({*self._sections_due, *redundancy.owed_sections, *extra, *urgent})
         await self._audit(due, watermark)
         for name in [name for name in redundancy.damaged_days() if name not in self._reader.unread]:
-            with suppress(*UNREADABLE):  # Its receipts tell which lost captures it needs.
+            with suppress(HypersumError):  # Its receipts tell which lost captures it needs.
                 await self._index.ledger(name)
         self._let_go()
         if routine:

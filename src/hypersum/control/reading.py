@@ -1,15 +1,16 @@
 """Keeps the holdings up with the catalog. Only a day that has changed is read again.
 
 A day's newest snapshot is listed whole. Each older one lists only the blobs that the next one has dropped,
-so of a day that is filling, only the pages that changed are read.
+so of a day that is filling, only the pages that changed are read. However a read fails or ends, a day stays
+marked as unread until all that it names is in the holdings.
 """
 
-import asyncio
 import logging
 from collections.abc import Callable
+from typing import TypeVar
 
-from hypersum.control.holdings import Holdings, Packed
-from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.control.holdings import CaptureKey, Holdings, Packed
+from hypersum.node.transport import as_error
 from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Manifest, Page, Part
@@ -18,10 +19,16 @@ from hypersum.store.index import DayIndex
 from hypersum.store.pacing import paced
 from hypersum.work.site import Site, all_of
 
+T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 READERS = 4
-UNREADABLE = Unavailable, NotFound, Corrupt
+
+
+def _put(table: dict[str, T], day: str, value: T) -> None:
+    table[day] = value
+    if not value:
+        del table[day]
 
 
 class _Pages:
@@ -93,11 +100,12 @@ class CatalogReader:
                 await self._read_captures(name, changed)
                 self._stamps[name] = stamp
 
-        await asyncio.gather(*(read_some() for _ in range(READERS)))
+        await all_of(read_some() for _ in range(READERS))
 
     async def _read_snapshots(self, day: Day, changed: set[str]) -> None:
         name, known, pages = day.day, self._holdings.snapshots(day.day), _Pages(self._site)
-        failed, before = self.unread_snapshots.pop(name, set()), self._successors.pop(name, {})
+        failed, before = self.unread_snapshots.get(name, set()), self._successors.get(name, {})
+        unread, lists = set[Part](), self.list_blobs(name)
         tables, successors, later = dict[Part, Packed](), dict[Part, Part | None](), None
         for root in (snapshot.manifest for snapshot in reversed(day.snapshots)):
             sound = root in known and root in before and root not in failed
@@ -111,40 +119,41 @@ class CatalogReader:
                 refs += (run.part.ref for run in manifest.lists)
                 refs += await pages.tiles(manifest, later)
                 tables[root], successors[root], later = Packed(refs), later, root
-            except UNREADABLE as error:
+            except Exception as error:
                 if sound and before[root] is None:
                     tables[root], successors[root], later = known[root], None, root
                     continue
-                log.warning("can't read a snapshot of %s: %s", name, error)
-                self.unread_snapshots.setdefault(name, set()).add(root)
+                log.warning("can't read a snapshot of %s: %s", name, as_error(error))
+                unread.add(root)
                 tables[root], later = Packed(refs), None  # What is known, so that an audit names the loss.
             if len(tables) == 1:
                 listed = (run.part for run in manifest.lists) if manifest else ()
-                self._lists[name] = frozenset(part.ref.blob for part in (root, *listed))
-        if successors:
-            self._successors[name] = successors
-        if not tables:
-            self._lists.pop(name, None)
-        unread = day.newest and day.newest.manifest in self.unread_snapshots.get(name, ())
-        (self.unread_matrices.add if unread else self.unread_matrices.discard)(name)
+                lists = frozenset(part.ref.blob for part in (root, *listed))
+        _put(self._successors, name, successors)
+        _put(self._lists, name, lists if tables else frozenset())
+        _put(self.unread_snapshots, name, unread)
+        is_newest = day.newest and day.newest.manifest in unread
+        (self.unread_matrices.add if is_newest else self.unread_matrices.discard)(name)
         changed |= self._holdings.put_snapshots(name, tables)
 
     async def _read_captures(self, name: str, changed: set[str]) -> None:
         index, loaded = self._index, self._index.is_loaded(name)
         try:
             receipts = await index.kept(name)
-        except UNREADABLE as error:
-            log.warning("can't read the receipts of %s: %s", name, error)
+        except Exception as error:
+            log.warning("can't read the receipts of %s: %s", name, as_error(error))
             self.unread_ledgers.add(name)
             return
-        self.unread_ledgers.discard(name)
+        kept = set[CaptureKey]()
         async for receipt in paced(receipts):
-            if (segment := receipt.segment).stored and not self._holdings.keeps(name, segment.upload):
-                stripes = segment.stored.stripes
-                changed |= self._holdings.keep_capture(
-                    name, segment.upload, stripes, segment.id, segment.origin
-                )
-        changed |= self._holdings.keep_only(name, {receipt.segment.upload for receipt in receipts})
+            if stored := (segment := receipt.segment).stored:
+                kept.add(key := (segment.upload, hash(stored.stripes)))
+                if not self._holdings.keeps(name, key):
+                    changed |= self._holdings.keep_capture(
+                        name, key, stored.stripes, segment.id, segment.origin
+                    )
+        changed |= self._holdings.keep_only(name, kept)
+        self.unread_ledgers.discard(name)
         day = index.day(name)
         if not loaded and day.published == day.receipts and not self._is_busy(name):
             index.evict(name)

@@ -31,6 +31,9 @@ class Catalog(Protocol):
         returns False leaves it unknown: the first call may have won, and been followed by another.
         """
 
+    def pass_over(self) -> None:
+        """Prefer another copy from now on, if there is one, since the last to be read was damaged."""
+
     async def close(self) -> None: ...
 
 

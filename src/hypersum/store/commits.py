@@ -17,6 +17,7 @@ from hypersum.errors import HypersumError, Unavailable
 from hypersum.plan import records
 from hypersum.store.catalog import HEAD, MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, Catalog
 from hypersum.store.waiting import wait_at_most
+from hypersum.store.whole import Counts, WholeCatalog
 
 CATALOG_FORMAT = 2
 BEAT_S = 0.5  # An idle writer commits this often, to show that it is alive.
@@ -34,6 +35,7 @@ class Head(Struct, frozen=True):
     writer: str
     commit: int
     format: int = CATALOG_FORMAT
+    counts: Counts | None = None
 
 
 class _OldHead(Struct, frozen=True):
@@ -68,12 +70,13 @@ class Observer(Protocol):
 
 class Commits:
     def __init__(self, catalog: Catalog, head: Head) -> None:
-        self.catalog, self.head = catalog, head
+        self._store, self.head = catalog, head
+        self.catalog = WholeCatalog(catalog, self._require_head)
         self._staged: deque[tuple[Mapping[str, bytes], Sequence[str]]] = deque()
         self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()
         self._staged_count = self._committed_count = self._jump = 0
         self._wake = asyncio.Event()
-        self._deposed = False
+        self._has_taken_over = self._deposed = False
         self.observer: Observer | None = None
         self.pause_s = 0.0  # After each commit, so that more changes share the next.
 
@@ -83,10 +86,24 @@ class Commits:
     ) -> "Commits":
         """Start a new term, if nothing has been committed since `old_head` was read."""
         old = decode_head(old_head) if old_head else Head(0, "", "", 0)
-        head = Head(old.term + 1, os.urandom(8).hex(), writer, old.commit + 1)
+        commits = cls(catalog, old)
+        await commits.catalog.load(old.counts)
+        counts = commits.catalog.change(puts, ())
+        head = commits.head = Head(old.term + 1, os.urandom(8).hex(), writer, old.commit + 1, counts=counts)
         if not await catalog.commit(old_head=old_head, new_head=records.encode(head), puts=puts, deletes=()):
             raise Deposed("another coordinator took over first")
-        return cls(catalog, head)
+        commits.catalog.confirm()
+        commits._has_taken_over = True
+        return commits
+
+    async def _require_head(self) -> None:
+        """Another writer's changes are no damage. This one's own may be under way."""
+        known, found = self.head, (await self._store.read(HEAD)).get(HEAD)
+        head = decode_head(found) if found else None
+        if not head or head.term_id != known.term_id or head.commit < known.commit:
+            raise Deposed(f"the catalog's {HEAD} has moved")
+        if head.commit > known.commit and not self._has_taken_over:
+            raise Deposed("the last coordinator is still at work")
 
     def stage(self, puts: Mapping[str, object], deletes: Sequence[str] = ()) -> None:
         """Queue one all-or-nothing change."""
@@ -152,13 +169,14 @@ class Commits:
 
     async def _commit(self, puts: dict[str, bytes], deletes: Sequence[str], count: int) -> None:
         head = replace(self.head, commit=max(self.head.commit, self._jump) + 1)
-        old, new = records.encode(self.head), records.encode(head)
         observer = self.observer
         puts |= observer.before(head.commit, puts, deletes) if observer else {}
+        head = replace(head, counts=self.catalog.change(puts, deletes))
+        old, new = records.encode(self.head), records.encode(head)
         give_up_s = asyncio.get_running_loop().time() + PATIENCE_S
         while True:
             try:
-                if not await self.catalog.commit(old_head=old, new_head=new, puts=puts, deletes=deletes):
+                if not await self._store.commit(old_head=old, new_head=new, puts=puts, deletes=deletes):
                     raise Deposed(f"the catalog's {HEAD} has moved")
                 break
             except Deposed:
@@ -168,6 +186,7 @@ class Commits:
                     raise Deposed(f"the catalog doesn't answer: {error}") from error
                 await asyncio.sleep(0.05)
         self.head = head
+        self.catalog.confirm()
         self._committed_count += count
         if observer:
             observer.after(head.commit, puts, deletes)

@@ -197,6 +197,9 @@ class EtcdCatalog:
             raise Unavailable("the catalog has moved on, and an earlier attempt may have been committed")
         return False
 
+    def pass_over(self) -> None:
+        self._addresses.append(self._addresses.pop(0))
+
     async def close(self) -> None:
         await self._gateway.close()
 

@@ -53,6 +53,9 @@ class SqliteCatalog:
         )
         return await asyncio.wrap_future(self._thread.submit(self._ask, request)) == {HEAD: new_head}
 
+    def pass_over(self) -> None:
+        pass
+
     async def close(self) -> None:
         await asyncio.wrap_future(self._thread.submit(self._disconnect))
         self._thread.shutdown()

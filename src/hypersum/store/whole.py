@@ -1,0 +1,93 @@
+"""Shows that a read of the catalog has left no record out.
+
+A record's checksum is checked only if the record is returned, and one whose key is damaged may not be. So the
+head counts the keys of each kind, and the writer knows them all. Receipts are left out, since they are many,
+and their day's record numbers them.
+"""
+
+import asyncio
+from bisect import bisect_left, bisect_right, insort
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+
+from hypersum.errors import Corrupt
+from hypersum.store.catalog import HEAD, Catalog
+from hypersum.store.layout import RECEIPTS
+
+Counts = tuple[tuple[str, int], ...]  # Of keys, by kind.
+
+TRIES = 5  # One for each of etcd's members.
+
+
+def _kind(key: str) -> str:
+    return key[: key.find("/") + 1] or key
+
+
+def _counted(keys: Iterable[str]) -> list[str]:
+    return [key for key in keys if key != HEAD and not key.startswith(RECEIPTS)]
+
+
+class WholeCatalog:
+    """The catalog as its writer reads it. `require_head` raises if that is not the writer any more."""
+
+    def __init__(self, catalog: Catalog, require_head: Callable[[], Awaitable[None]]) -> None:
+        self._catalog, self._require_head = catalog, require_head
+        self._keys, self._counts = list[str](), Counter[str]()
+        self._unsure: Collection[str] = ()  # Their commit is under way.
+
+    async def load(self, counts: Counts | None) -> None:
+        """Learn the keys. Earlier releases counted none, and a read of everything checks every checksum."""
+        if counts is None:
+            self.change(await self._catalog.read(""), ())
+        for found in await asyncio.gather(*(self._read_kind(*pair) for pair in counts or ())):
+            self.change(found, ())
+        self.confirm()
+
+    async def _read_kind(self, kind: str, count: int) -> list[str]:
+        def fault(found: Mapping[str, bytes]) -> str:
+            there = sum(_kind(key) == kind for key in found)
+            return f"it has {there} of its {count} records under {kind!r}" if there != count else ""
+
+        return [key for key in await self._read(kind, fault) if _kind(key) == kind]
+
+    async def read(self, prefix: str) -> dict[str, bytes]:
+        expected = {key for key in self._keys[self._span(prefix)] if key not in self._unsure}
+
+        def fault(found: Mapping[str, bytes]) -> str:
+            lost = [key for key in expected - found.keys() if self._has(key) and key not in self._unsure]
+            return f"it has lost the record {min(lost)!r}" if lost else ""
+
+        return await self._read(prefix, fault)
+
+    async def _read(self, prefix: str, fault: Callable[[Mapping[str, bytes]], str]) -> dict[str, bytes]:
+        for _ in range(TRIES):
+            if not (cause := fault(found := await self._catalog.read(prefix))):
+                return found
+            await self._require_head()
+            self._catalog.pass_over()
+        raise Corrupt(
+            f"the catalog is damaged: {cause}. In a cluster, set it aside and run `hypersum cluster restore`"
+        )
+
+    def change(self, puts: Iterable[str], deletes: Sequence[str]) -> Counts:
+        """Note a commit that is about to be tried, and return the counts that it leaves."""
+        for span in map(self._span, deletes):
+            self._counts.subtract(map(_kind, self._keys[span]))
+            del self._keys[span]
+        self._unsure = new = {key for key in _counted(puts) if not self._has(key)}
+        for key in sorted(new):
+            insort(self._keys, key)
+        self._counts.update(map(_kind, new))
+        return tuple(sorted((+self._counts).items()))
+
+    def confirm(self) -> None:
+        """The commit has been made."""
+        self._unsure = ()
+
+    def _span(self, prefix: str) -> slice:
+        end = bisect_right(self._keys, prefix, key=lambda key: key[: len(prefix)])
+        return slice(bisect_left(self._keys, prefix), end)
+
+    def _has(self, key: str) -> bool:
+        at = bisect_left(self._keys, key)
+        return self._keys[at : at + 1] == [key]
