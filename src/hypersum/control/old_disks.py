@@ -52,11 +52,8 @@ class OldDisks:
     async def folder(self, name: str) -> dict[str, Ref]:
         """Return its blobs, each with the nodes that have it."""
         async with self._listing:
-            while name not in self._folders:
-                asked = self._state.members.keys() - self._state.down
+            if name not in self._folders:
                 listing = await list_blobs(self._term, name)
-                if self._state.members.keys() - self._state.down - asked:
-                    continue  # One has come meanwhile.
                 if silent := self._state.members.keys() - listing.answered - self._state.down:
                     raise Unavailable(f"node {min(silent)} didn't list its disk")
                 self._folders[name] = listing.found

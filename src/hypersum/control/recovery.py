@@ -106,7 +106,12 @@ async def plan_restore(term: Term, heartbeats: Heartbeats, call: api.Restore) ->
         current = Batch.of_catalog(entries, entries[LINEAGE])
         found = await asyncio.to_thread(histories, current, batches)
         merged = await asyncio.to_thread(merge, found)
-        merged |= (old := {} if batches else await old_catalog(term, call.backup))
+        try:
+            merged |= (old := {} if batches else await old_catalog(term, call.backup))
+        except Unavailable:
+            if monotonic() > give_up_s:
+                raise
+            continue  # A node that has just joined is asked only once a heartbeat has named it.
         expected = _holders(merged)
         bad = [member for member in expected if member.id not in answered - term.state.unaware]
         last = max(term.state.ahead.values(), key=lambda echo: (echo.journalled, echo.ahead), default=None)
