@@ -3,12 +3,13 @@
 import asyncio
 import fcntl
 import os
-import shutil
-import sys
+import threading
 import time
 from collections.abc import Callable, Sequence
-from contextlib import closing, nullcontext, suppress
+from concurrent.futures import Future
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
+from io import FileIO
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 from typing import IO
@@ -17,7 +18,7 @@ from msgspec.structs import replace
 
 from hypersum.capture import names
 from hypersum.capture.census import COUNTING_RULE
-from hypersum.capture.files import find_captures
+from hypersum.capture.files import chunks_of, find_captures
 from hypersum.errors import HypersumError, NotFound, Refused, Unavailable
 from hypersum.matrix.cells import reuse_memory
 from hypersum.plan.bands import Shape, Worker
@@ -41,6 +42,7 @@ from hypersum.work.site import all_of
 
 STDIN = Path("-")
 KEEP_VERSIONS_S = 3600
+PIPE_BYTES = 1 << 20
 SMALL_FILES, SMALL_BYTES = 4, 1 << 20
 
 
@@ -108,10 +110,22 @@ def _size(path: Path) -> int:
         return 0  # Reading it will say why.
 
 
-def _copy(pipe: Path, spool: IO[bytes]) -> None:
-    with nullcontext(sys.stdin.buffer) if pipe == STDIN else pipe.open("rb") as stream:
-        shutil.copyfileobj(stream, spool)
-    spool.flush()
+async def _copy(pipe: Path, spool: IO[bytes]) -> None:
+    """A pipe may be idle for good, so its thread is a daemon with no buffer, which holds up no exit."""
+
+    def copy() -> None:
+        try:
+            with FileIO(0, closefd=False) if pipe == STDIN else FileIO(pipe) as stream:
+                spool.writelines(chunks_of(stream, PIPE_BYTES))
+            spool.flush()
+        except Exception as error:
+            done.set_exception(error)
+        else:
+            done.set_result(None)
+
+    (done := Future[None]()).set_running_or_notify_cancel()
+    threading.Thread(target=copy, daemon=True).start()
+    await asyncio.wrap_future(done)
 
 
 class _Builder:
@@ -172,7 +186,7 @@ class _Builder:
                 return await count_file(path, tap or names.tap_of(path), names.name_of(path))
             # Settling a capture's identity may take a second reading, which a pipe can't give.
             with NamedTemporaryFile(dir=self.out / "drafts", suffix=DRAFT_SUFFIX) as spool:
-                await asyncio.to_thread(_copy, path, spool)
+                await _copy(path, spool)
                 return await count_file(Path(spool.name), tap or "stdin", names.name_of(path))
 
         async def take_turns() -> None:
@@ -204,7 +218,12 @@ class _Builder:
         ledger = await self.index.ledger(day.day)
         round_ = Round(self.crew, day=day.day, round_id=new_owner(0), shape=self.shape)
         new = await gather(
-            self.crew, day, ledger, start=base.cutoff, prefix=round_.prefix, distrusts=lambda _: recount
+            self.crew,
+            day,
+            ledger,
+            start=base.cutoff,
+            prefix=round_.prefix,
+            distrusts=lambda ref: recount or not self.crew.blobs.path(ref.blob).exists(),
         )
         contents = await round_.add(
             base,

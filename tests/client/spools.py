@@ -3,11 +3,10 @@
 import errno
 import fcntl
 import io
-import os
 from pathlib import Path
 
+from hypersum.capture import writers
 from hypersum.capture.pieces import count_piece
-from hypersum.client import tapfiles
 from hypersum.errors import Unavailable
 from hypersum.periods import day_of
 from hypersum.plan.receipt import Ack
@@ -53,6 +52,19 @@ def forbid(monkeypatch, folder):
     monkeypatch.setattr(Path, "iterdir", guarded)
 
 
+def pretend_mounted(monkeypatch, folder, kind):
+    mounts = folder.with_name("mountinfo")
+    lines = Path("/proc/self/mountinfo").read_text().splitlines()
+    mounts.write_text("".join(f"{line.partition(' - ')[0]} - {kind} spool rw\n" for line in lines))
+    monkeypatch.setattr(writers, "MOUNTS", mounts)
+
+
+def pretend_hidden_writers(monkeypatch, folder):
+    """As when they are another user's, or in another container."""
+    (nobody := folder.with_name("proc")).mkdir()
+    monkeypatch.setattr(writers, "PROCESSES", nobody)
+
+
 def pretend_nfs(monkeypatch, folder):
     """As NFSv4 without delegations, which answers EAGAIN whether a file is open or not."""
 
@@ -60,9 +72,5 @@ def pretend_nfs(monkeypatch, folder):
         if command == fcntl.F_SETLEASE:
             raise BlockingIOError(errno.EAGAIN, "Resource temporarily unavailable")
 
-    device, mounts = folder.stat().st_dev, folder.with_name("mountinfo")
-    mounts.write_text(
-        f"36 25 {os.major(device)}:{os.minor(device)} / /spool rw shared:1 - nfs4 nas:/spool rw\n"
-    )
-    monkeypatch.setattr(tapfiles, "MOUNTS", mounts)
+    pretend_mounted(monkeypatch, folder, "nfs4")
     monkeypatch.setattr(fcntl, "fcntl", refuse)

@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+from itertools import count
 
 import pytest
 
@@ -93,3 +94,48 @@ def test_on_nfs_a_fresh_file_that_ends_inside_a_record_counts_as_open(spool, mon
     assert send(spool)[1] == []
     write(spool / "b.pcap", TRAFFIC.pcap())
     assert send(spool) == ({"a.pcap": 20, "b.pcap": 100}, [MONDAY], "")
+
+
+def test_a_copy_that_gets_its_name_beside_named_files_during_the_send_holds_the_day_back(spool):
+    cluster, copy = NotingCluster(), write(spool / ".b.pcap.Qx81Lm", TRAFFIC.pcap())
+    sender = sending.Sender(cluster, on_file=lambda _: copy.exists() and copy.rename(spool / "b.pcap"))
+    result = sending.send(sender, [spool / "a.pcap"], done=[MONDAY])
+    assert cluster.signed == [] and "b.pcap has arrived" in str(result.failures)
+    sending.send(sender, [spool / "a.pcap"], done=[MONDAY])  # Now it is left out on purpose.
+    assert cluster.signed == [("east", MONDAY)]
+
+
+@pytest.mark.parametrize("listing", [2, 3])
+def test_a_copy_that_gets_its_name_just_after_a_listing_is_sent_first(spool, monkeypatch, listing):
+    copy, listings, find = write(spool / ".b.pcap.Qx81Lm", TRAFFIC.pcap()), count(1), sending.find_captures
+
+    def list_and_then_rename(paths):
+        found = find(paths)
+        if next(listings) == listing:
+            copy.rename(spool / "b.pcap")
+        return found
+
+    monkeypatch.setattr(sending, "find_captures", list_and_then_rename)
+    sent, signed, failure = send(spool)
+    assert (sent.get("b.pcap"), signed) == (100, [MONDAY]) or (signed == [] and "b.pcap" in failure)
+
+
+@pytest.mark.parametrize("name", [".b.pcap", ".b", ".incoming/b.pcap", ".incoming/east/b", "dump0"])
+def test_an_open_capture_under_a_name_that_is_skipped_holds_the_day_back(spool, name):
+    with write(spool / name, b"" if name == "dump0" else TRAFFIC.pcap()).open("ab"):
+        _, signed, failure = send(spool)
+    assert signed == [] and name in failure
+
+
+def test_snapshots_logs_and_empty_files_hold_nothing_back(spool):
+    for name in ".snapshot/hourly/a.pcap", ".Trash-1000/files/a.pcap", "._a.pcap":
+        write(spool / name, TRAFFIC.pcap())
+    write(spool / "READY", b"")
+    with write(spool / "send.log", b"").open("ab"):
+        assert send(spool)[1] == [MONDAY]
+
+
+def test_a_tap_with_only_a_half_made_copy_is_named(spool):
+    write(spool.parent / "west/.b.pcap.Qx81Lm", TRAFFIC.pcap(9))
+    _, signed, failure = send(spool.parent)
+    assert signed == [MONDAY] and "west has not signed off" in failure

@@ -41,7 +41,8 @@ class Link(Cluster):
         if self.before:
             raise self.before
         ack = super().upload(tap, name, body, **options)
-        self.sent.append((name, options["parent"].packets if options.get("parent") else 0, ack.packets))
+        if body != chain.NO_RECORDS:  # That only asks for a confirmation.
+            self.sent.append((name, options["parent"].packets if options.get("parent") else 0, ack.packets))
         if failure := self.after:
             self.after = None
             raise failure

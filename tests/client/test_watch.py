@@ -5,6 +5,7 @@ import os
 
 import pytest
 
+from hypersum.capture import writers
 from hypersum.client import tapfiles, watch
 from hypersum.client.sending import Sender
 from hypersum.client.tapfiles import Stamp
@@ -150,7 +151,7 @@ def test_only_the_compressed_file_is_sent(tap):
 
 
 def test_another_users_files_are_sent_by_rotation_but_never_removed(tap, monkeypatch):
-    monkeypatch.setattr(tapfiles, "is_being_written", lambda _: None)
+    monkeypatch.setattr(writers, "is_local", lambda _: False)
     tap.restart(remove_sent=True)
     tap.add("a.pcap", pcap(TUESDAY))
     tap.add("b.pcap", pcap(TUESDAY, 5))

@@ -5,24 +5,29 @@ so that reading it refuses it aloud: a damaged capture must not pass for somebod
 that can't be listed is kept for the same reason.
 """
 
-# ruff: noqa: PTH112, PTH113, PTH114 (unlike pathlib's, these tests don't raise in a forbidden folder)
+# ruff: noqa: PTH112, PTH114 (unlike pathlib's, these tests don't raise in a forbidden folder)
 
 import errno
 import os
 import re
+import select
 import stat
 from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 from hypersum.capture.formats import MAX_SNIFF_BYTES, format_of, is_text
 from hypersum.errors import NotFound, Refused
 
 _TEMPORARY = re.compile(r"(\.(tmp|temp|part|partial|filepart|crdownload|swp)|~)$", re.IGNORECASE)
-# rsync writes x.pcap as .x.pcap.Qx81Lm, or keeps it in one of these folders until all have come.
+# rsync writes x.pcap as .x.pcap.Qx81Lm.
 _PARTIAL = re.compile(
     r"\.(.+)\.[a-z\d]{6}|\.?(.+?)(?:\.[a-f\d]{8})?\.(?:te?mp|part|partial|filepart|crdownload)", re.IGNORECASE
 )
-_PARTIAL_FOLDERS = (".~tmp~", ".rsync-partial")
+# What was once in a folder, and isn't on its way there. macOS keeps ._x beside x, and NFS what is deleted.
+_PAST = re.compile(
+    r"\.(snapshots?|snap|zfs|stversions|git|Trash.*|_.*|nfs[\da-f]+)|lost\+found|(?!\.~tmp~).*~"
+)
 _COMPRESSED = re.compile(r"\.(gz|zstd?|lz4|bz2|xz)$", re.IGNORECASE)
 # tcpdump -C and other rotators put a number or a time after the suffix.
 _CAPTURE = re.compile(r"\.(p?cap(ng)?|ntar|erf|dmp|dump)[-_.:\dTZ]*$", re.IGNORECASE)
@@ -44,9 +49,9 @@ def find_captures(paths: Iterable[str | os.PathLike[str]]) -> tuple[list[Path], 
     folders: set[Path] = set()
     links: list[Path] = []
     for path in map(Path, paths):
-        if path != Path("-") and not path.exists():
+        if path != Path("-") and _is_missing(path):
             raise NotFound(f"{path}: no such file or folder")
-        for found, reason in _walk(path, folders) if path.is_dir() else [(path, None)]:
+        for found, reason in _walk(path, folders) if os.path.isdir(path) else [(path, None)]:
             if reason:
                 skipped.append((found, reason))
             else:
@@ -59,6 +64,13 @@ def find_captures(paths: Iterable[str | os.PathLike[str]]) -> tuple[list[Path], 
             captures.pop(link, None)
             skipped.append((link, "a link to a file that is read anyway"))
     return list(captures), [(path, reason) for path, reason in skipped if path not in captures]
+
+
+def _is_missing(path: Path) -> bool:
+    try:
+        return not path.exists()
+    except OSError:
+        return False  # Reading it will say why.
 
 
 def _walk(folder: Path, seen: set[Path]) -> Iterator[tuple[Path, str | None]]:
@@ -109,21 +121,51 @@ def reason_to_skip(path: Path) -> str | None:
     return "not a capture" if _OTHER.search(name) else None
 
 
-def partial_copies(entry: Path) -> list[Path]:
-    """Return the captures that are on their way in under a temporary name: itself, or those in it."""
-    if entry.name in _PARTIAL_FOLDERS:
-        return [path for path, reason in _walk(entry, set()) if not reason]
-    match = _PARTIAL.fullmatch(entry.name)
-    if not match or entry.name.startswith("._") or not os.path.isfile(entry):  # macOS keeps ._x beside x.
-        return []
-    name = match[1] or match[2]
-    if _CAPTURE.search(_COMPRESSED.sub("", name)):
-        return [entry]
+def skipped_files(entry: Path, *, deep: bool) -> Iterator[Path]:
+    """Yield a skipped entry, or the files in it if it is a hidden folder that can be listed."""
+    if _PAST.fullmatch(entry.name):
+        return
+    if not os.path.isdir(entry):
+        yield entry
+        return
     try:
-        head, whole = _head(entry)
-    except (OSError, Refused):
-        return []
-    return [entry] if not whole or (len(head) >= 4 and format_of(head) is not None) else []
+        paths = sorted(entry.iterdir())
+    except OSError:
+        yield entry
+        return
+    for path in paths:
+        if not os.path.isdir(path) or (deep and not os.path.islink(path)):
+            yield from skipped_files(path, deep=deep)
+
+
+def is_like_a_capture(path: Path) -> bool | None:
+    """Whether a skipped file is named like a capture or begins like one. None if it is too short to tell."""
+    match = _PARTIAL.fullmatch(path.name)
+    names = [_COMPRESSED.sub("", name) for name in (path.name, *(match.groups("") if match else ()))]
+    if any(map(_CAPTURE.search, names)):
+        return True
+    try:
+        head, whole = _head(path)
+    except Refused:
+        return False
+    except PermissionError:
+        return False if any(map(_OTHER.search, names)) else None
+    if len(head) >= 4 and format_of(head) is not None:
+        return True
+    if any(map(_OTHER.search, names)):
+        return False
+    return True if not whole else None if len(head) < 4 else False
+
+
+def chunks_of(stream: BinaryIO, size: int) -> Iterator[bytes]:
+    """Read an unbuffered stream to its end, even if its other users have made it non-blocking."""
+    waiting = select.poll()
+    while (chunk := stream.read(size)) != b"":
+        if chunk is None:
+            waiting.register(stream, select.POLLIN)
+            waiting.poll()
+        else:
+            yield chunk
 
 
 def uncompressed_name(path: Path) -> Path | None:

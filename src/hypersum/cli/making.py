@@ -1,5 +1,6 @@
 """`build`, `send`, `publish` and `rebuild`."""
 
+import math
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -31,9 +32,20 @@ if TYPE_CHECKING:
 
 LARGE_UNADDRESSED_SHARE = 0.05  # ARP, STP and the like are well under 1% of a busy link.
 REASONS_SHOWN = 4
+LONGEST_WAIT_S = 1e9  # Thirty years. Locks and sockets refuse much more.
 
 Tap = Annotated[str | None, typer.Option(metavar="NAME", help="The tap. The default is each file's folder.")]
-Timeout = Annotated[float, typer.Option("--timeout", metavar="S", min=0.001, help="Seconds to wait.")]
+
+
+def _bounded(seconds: float) -> float:
+    if math.isnan(seconds):
+        raise typer.BadParameter("it is not a number")
+    return min(seconds, LONGEST_WAIT_S)
+
+
+Timeout = Annotated[
+    float, typer.Option("--timeout", metavar="S", min=0.001, callback=_bounded, help="Seconds to wait.")
+]
 
 
 def build(
@@ -50,7 +62,9 @@ def build(
 ) -> None:
     """Publish every day found in some captures, with no cluster. Run it again to add files."""
     from hypersum.build import build
+    from hypersum.client.sending import require_tap_name
 
+    require_tap_name(tap)
     result = build(paths, out, jobs=jobs, tap=tap, skip_refused=skip_refused, on_file=_warn)
     for path, reason in result.skipped:
         note(f"{path}: skipped: {reason}")
@@ -108,8 +122,9 @@ def send(
 
         watcher = Watcher(sender, paths, remove_sent=remove_sent)
         naming = f"as the tap {tap}" if tap else "each as the tap that its folder is named for"
-        note(f"Watching {', '.join(map(str, paths))}. Packets are sent as they are written, {naming}.")
-        return watcher.run()
+        return watcher.run(
+            f"Watching {', '.join(map(str, paths))}. Packets are sent as they are written, {naming}."
+        )
     with _progress_bar() as (start, sender.on_bytes):
         result = sending.send(sender, paths or [], done=days, remove_sent=remove_sent, on_start=start)
     if len(result.acks) > 1:
@@ -163,10 +178,10 @@ def _warn(result: "Ack | HypersumError") -> None:
     for other in result.overlaps:
         note(overlap_text(result.file, other))
     unaddressed = sum(result.unaddressed.values())
-    if result.new_packets and unaddressed >= LARGE_UNADDRESSED_SHARE * result.new_packets:
+    if result.new_packets and unaddressed >= LARGE_UNADDRESSED_SHARE * result.packets:
         largest = sorted(result.unaddressed.items(), key=lambda item: -item[1])[:REASONS_SHOWN]
         reasons = ", ".join(f"{packets:,} {reason}" for reason, packets in largest)
-        note(f"{result.file}: {unaddressed / result.new_packets:.0%} of packets are unaddressed: {reasons}")
+        note(f"{result.file}: {unaddressed / result.packets:.0%} of packets are unaddressed: {reasons}")
 
 
 @contextmanager

@@ -6,24 +6,16 @@ import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from functools import partial
 from itertools import accumulate
 from typing import BinaryIO, Protocol, Self
 
-from hypersum.errors import HypersumError
+from hypersum.capture.files import chunks_of
+from hypersum.capture.writers import Overwritten, State
 from hypersum.native import _loops
 from hypersum.protocol import stripes
 
 CHUNK_BYTES = 1 << 18  # Small enough to be still in the core's cache when it is encrypted.
-HEAD_BYTES = 4096
 SPOOL_MEMORY_BYTES = 1 << 20
-
-
-class Overwritten(HypersumError):
-    """A file was replaced in place while it was being sent."""
-
-    def __init__(self, message: str = "it was overwritten while it was being sent: send it again") -> None:
-        super().__init__(message)
 
 
 class Source(Protocol):
@@ -34,19 +26,16 @@ class Source(Protocol):
 
 
 class FileSource:
-    """A regular file's bytes up to its present size, however it grows."""
+    """The bytes that a regular file's writer has got past, however it grows."""
 
     def __init__(self, file: BinaryIO) -> None:
-        self._file, self.status = file, os.fstat(file.fileno())
-        self.size = self.status.st_size
-        self.head = os.pread(file.fileno(), min(self.size, HEAD_BYTES), 0)
+        self._file, self.state = file, State.of(file.fileno())
+        self.status, self.size, self.head = self.state.status, self.state.size, self.state.head
 
     def read_into(self, offset: int, buffer: memoryview) -> None:
-        size = os.preadv(self._file.fileno(), [buffer], offset)
-        # tcpdump reuses a name by truncating. The start of one capture and the end of another could pass
-        # for a third, so no chunk is given out unless the start is still the same afterwards.
-        if size < len(buffer) or os.pread(self._file.fileno(), len(self.head), 0) != self.head:
+        if os.preadv(self._file.fileno(), [buffer], offset) < len(buffer):
             raise Overwritten
+        self.state.require(self._file.fileno())  # tcpdump reuses a name by truncating.
 
 
 class Spool:
@@ -87,13 +76,9 @@ class Body:
     memory_bytes: int = SPOOL_MEMORY_BYTES  # More go to a temporary file.
 
 
-def file_body(file: BinaryIO) -> Body | FileSource:
-    return FileSource(file)
-
-
 @contextmanager
 def stream_body(stream: BinaryIO) -> Iterator[Body]:
-    yield Body(lambda: iter(partial(stream.read, CHUNK_BYTES), b""))
+    yield Body(lambda: chunks_of(stream, CHUNK_BYTES))
 
 
 def shard_chunks(

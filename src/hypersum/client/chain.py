@@ -18,7 +18,8 @@ from xxhash import xxh3_128
 
 from hypersum.capture.appends import WholeRecords
 from hypersum.capture.census import SHARED_START
-from hypersum.client.bodies import HEAD_BYTES, Overwritten
+from hypersum.capture.writers import HEAD_BYTES, Overwritten, Past, Progress, has_writer
+from hypersum.client.tapfiles import IDLE_S
 from hypersum.errors import InvariantError, Refused
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.work.pieces import first_carry
@@ -26,6 +27,7 @@ from hypersum.work.pieces import first_carry
 READ_BYTES = 2**17
 APPEND_BYTES = 12 * 2**20  # Compressed. It is held in memory, and one node counts it.
 APPEND_CONTENT_BYTES = 2**27  # However well it compresses.
+NO_RECORDS = zstandard.compress(b"")  # As an append, it asks whether the cluster holds its parent.
 
 
 class Mark(Struct, frozen=True):
@@ -50,8 +52,9 @@ class Append:
 class Chain:
     """It reads the file that it opened, even once a compressor has removed that."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, past: Past) -> None:
         self._file = FileIO(path)
+        self._progress = Progress(self._file.fileno(), past)
         self.inode = os.fstat(self._file.fileno()).st_ino
         self.restart()
 
@@ -65,7 +68,8 @@ class Chain:
         self.days: tuple[str, ...] = ()  # Of the acknowledged packets.
         self.latest_s = 0  # The last one's time.
         self._digest, self._edges = xxh3_128(), (b"", b"")
-        self._size, self._cut_short = 0, False  # As the last `cut` found the file.
+        self._size, self.cut_short = 0, False  # As the last `cut` found the file.
+        self.is_blocked = False  # The last `cut` couldn't tell how far the writer had got.
 
     def resume(self, mark: Mark) -> None:
         """Go on from a mark, if the file has the very bytes that it stands for."""
@@ -89,8 +93,16 @@ class Chain:
     def cut(self, *, closed: bool) -> Append | None:
         """Return the next whole records, if there are new packets. Raises Refused or Overwritten."""
         parent, start = (self.mark.parent, self.mark.offset) if self.mark else (None, 0)
-        size = os.fstat(self._file.fileno()).st_size
-        seen = self._edges_at(size)
+        head, size = self._edges_at(HEAD_BYTES)[0], os.fstat(self._file.fileno()).st_size
+        self.is_behind = self.is_blocked = False
+        writing = has_writer(self._file.fileno())  # Another writer may have opened it since it was closed.
+        if not (closed := closed and not writing) and writing is not False:
+            if (final := self._progress.final_size(IDLE_S)) is None:
+                self.is_blocked = True
+                return None
+            size = max(start, min(size, final))
+        if not head.startswith((seen := self._edges_at(size))[0][: len(head)]):
+            raise Overwritten
         records, digest = WholeRecords(first_carry(parent)), self._digest.copy()
         packer, body = zstandard.ZstdCompressor(1, write_checksum=True).compressobj(), bytearray()
 
@@ -100,10 +112,7 @@ class Chain:
                 body.extend(packer.compress(data))
 
         try:
-            self.is_behind = False
             for chunk in self._chunks(start, size):
-                if len(chunk) == READ_BYTES and not closed and not chunk.strip(b"\0"):
-                    break  # Room that its writer has reserved.
                 records.feed(chunk)
                 pack()
                 is_full = len(body) >= APPEND_BYTES or records.offset - start >= APPEND_CONTENT_BYTES
@@ -119,7 +128,7 @@ class Chain:
             # tcpdump reuses a name by truncating, and one capture's end mustn't follow another's beginning.
             if (self._edges_at(start), self._edges_at(size)) != (self._edges, seen):
                 raise Overwritten
-        self._size, self._cut_short = size, records.cut_short
+        self._size, self.cut_short = size, records.cut_short
         if records.position.packets == (parent.packets if parent else 0):
             return None
         if self.ack and self.ack.receipt == records.position.identity.hex():
@@ -149,7 +158,7 @@ class Chain:
         digest = self._digest.copy()
         for chunk in self._chunks(self.mark.offset, self._size):
             digest.update(chunk)
-        ack = replace(self.mark.ack, cut_short=self._cut_short)
+        ack = replace(self.mark.ack, cut_short=self.cut_short)
         return replace(self.mark, ack=ack, whole=digest.digest())
 
 

@@ -1,7 +1,8 @@
 """Sends a tap's open files as they grow, and knows them again once they are closed, renamed or compressed.
 
 A file is known by the identity of its first packets, never by its name. Whatever can't be shown to be just
-what was appended is left to be sent whole, which counts nothing twice.
+what was appended is left to be sent whole, which counts nothing twice. Notes only save work: a file is
+acknowledged once the cluster has said that it still holds the appends, since their day may have been deleted.
 """
 
 import os
@@ -12,6 +13,7 @@ from functools import cache
 from math import inf
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest, xxh3_128
@@ -19,20 +21,24 @@ from xxhash import xxh3_64_intdigest, xxh3_128
 from hypersum.capture import names
 from hypersum.capture.census import SHARED_START
 from hypersum.capture.compression import Content
-from hypersum.capture.files import uncompressed_name
+from hypersum.capture.writers import Overwritten, Past, is_local
 from hypersum.client import tapfiles
-from hypersum.client.bodies import Overwritten
-from hypersum.client.chain import Append, Chain, Mark
+from hypersum.client.chain import NO_RECORDS, Append, Chain, Mark
 from hypersum.client.sending import Sender
 from hypersum.client.sent_log import SentLog
-from hypersum.client.tapfiles import IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
+from hypersum.client.tapfiles import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.client.transport import Untrusted
 from hypersum.errors import ChainEnded, Denied, HypersumError, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
 
 APPEND_S = 3.0  # With a round every four seconds, this puts a packet in a snapshot within ten.
-LATE_S = 1.0  # A writer with several queues may store a packet this long after a later one.
 CHECK_BYTES = 2**27  # In one step, so that checking an hour's file holds up no append.
+
+
+class Unsent(NamedTuple):
+    stamp: Stamp
+    closed: bool
+    past: Past
 
 
 @dataclass(eq=False)
@@ -46,6 +52,7 @@ class _Track:
     sent_s: float = 0
     pause_s: float = 0
     unanswered: Append | None = None  # Sent again as it is, so that the cluster finds it equal.
+    new_days: tuple[str, ...] = ()  # Of the latest append, until they are noted.
 
 
 @dataclass
@@ -54,13 +61,13 @@ class _Check:
 
     stamp: Stamp
     mark: Mark
-    due_s: float
     digests: Iterator[bytes]
+    digest: bytes = b""
 
 
 class Following:
-    def __init__(self, sender: Sender, log: SentLog, clock: Callable[[], float], *, trusts_log: bool) -> None:
-        self._sender, self._log, self._clock, self._trusts_log = sender, log, clock, trusts_log
+    def __init__(self, sender: Sender, log: SentLog, clock: Callable[[], float]) -> None:
+        self._sender, self._log, self._clock = sender, log, clock
         self._tracks: list[_Track] = []
         self._checks: dict[Path, _Check] = {}
         self._awaited: set[Path] = set()  # Copies of files whose last appends are still to be sent.
@@ -85,23 +92,29 @@ class Following:
         """Whether this file needn't be sent whole, as far as is known."""
         return path in self._checks or path in self._awaited or bool(self._track_of(path))
 
-    def speaks_for(self, path: Path, stamp: Stamp) -> bool:
+    def speaks_for(self, path: Path, day: str) -> bool:
         """Whether `holds` answers for this file."""
-        if path in self._checks or ((track := self._track_of(path)) and track.chain.days):
-            return True
-        # A compressor takes minutes over an hour's file.
-        mark = uncompressed_name(path) and self._declined.get(path) != stamp and self._mark_of(path, stamp)
-        return bool(mark and mark.whole)
+        return bool((track := self._track_of(path)) and _has_begun(track, day))
 
     def holds(self, tap: str, day: str) -> bool:
         """Whether a followed file may have packets of that tap and day that aren't acknowledged."""
+        late_s = start_s(day) + DAY_S + LATE_S
 
         def is_past(track: _Track) -> bool:
-            later = day < day_at(track.chain.latest_s) <= day_at(self._clock())
-            return later and track.read_s >= start_s(day) + DAY_S + LATE_S
+            chain = track.chain
+            if track.closed or chain.is_blocked or (chain.cut_short and chain.latest_s < late_s):
+                return False  # Late packets may be in its writer's buffer.
+            return day < day_at(chain.latest_s) <= day_at(self._clock()) and track.read_s >= late_s
 
-        begun = (t for t in self._tracks if t.tap == tap and t.chain.days and min(t.chain.days) <= day)
-        return not all(map(is_past, begun))
+        return not all(
+            is_past(track) for track in self._tracks if track.tap == tap and _has_begun(track, day)
+        )
+
+    def hurry(self) -> None:
+        """Make everything due, since the clock has been set back."""
+        self._retry_s.clear()
+        for track in self._tracks:
+            track.due_s = track.sent_s = track.read_s = 0
 
     def _track_of(self, path: Path) -> _Track | None:
         return next((track for track in self._tracks if track.path == path), None)
@@ -114,48 +127,51 @@ class Following:
         self._tracks.remove(track)
         track.chain.close()
 
-    def step(self, unsent: Mapping[Path, tuple[Stamp, bool]]) -> list[Path]:
-        """Given each file's stamp and whether it is closed, return those now known to be acknowledged."""
+    def step(self, unsent: Mapping[Path, Unsent]) -> Iterator[tuple[Path, Mark]]:
+        """Yield each file at the moment when the cluster has confirmed that it holds all its packets."""
         self.is_busy = False
-        self._checks = {p: c for p, c in self._checks.items() if unsent.get(p) == (c.stamp, True)}
-        self._declined = {p: stamp for p, stamp in self._declined.items() if unsent.get(p) == (stamp, True)}
+        closed_files = {path: file.stamp for path, file in unsent.items() if file.closed}
+        self._checks = {p: c for p, c in self._checks.items() if closed_files.get(p) == c.stamp}
+        self._declined = {p: stamp for p, stamp in self._declined.items() if closed_files.get(p) == stamp}
         self._retry_s = {p: at_s for p, at_s in self._retry_s.items() if p in unsent and at_s > self._clock()}
         for track in list(self._tracks):
-            stamp, closed = unsent.get(track.path, (None, True))
+            stamp, closed, _ = unsent.get(track.path, (None, True, None))
             if not track.closed and (closed or not stamp or stamp.inode != track.chain.inode):
                 track.closed, track.due_s = True, 0
             if track.closed and not track.chain.mark:
                 self._drop(track)
         self._send([track for track in self._tracks if self._clock() >= track.due_s])
         self._awaited.clear()
-        for path, (stamp, closed) in unsent.items():
+        for path, file in unsent.items():
             if not self.has(path) and path not in self._declined:
                 with suppress(OSError):  # Sending it whole will report the cause.
-                    (self._meet_closed if closed else self._meet_open)(path, stamp)
-        return self._check()
+                    self._meet_closed(path, file.stamp) if file.closed else self._meet_open(path, file)
+        yield from self._check()
 
-    def _meet_open(self, path: Path, stamp: Stamp) -> None:
+    def _meet_open(self, path: Path, file: Unsent) -> None:
         # Over a network, the end of a file that another machine writes can read as zeros for a while.
-        if path not in self._retry_s and tapfiles.is_local(path.stat().st_dev):
+        with path.open("rb", buffering=0) as opened:
+            may_follow = path not in self._retry_s and is_local(opened.fileno())
+        if may_follow:
             # The file before it may be a day's last, whose sign-off mustn't queue behind this one's append.
             due_s = max(_next_turn_s(self._sender.tap_of(path), self._clock()), self._clock() + SETTLE_S)
-            self._follow(path, self._mark_of(path, stamp), due_s)
+            self._follow(path, self._mark_of(path, file.stamp), due_s, file.past)
 
     def _meet_closed(self, path: Path, stamp: Stamp) -> None:
-        mark, tap = self._mark_of(path, stamp), self._sender.tap_of(path)
+        mark = self._mark_of(path, stamp)
         begun = (t.chain.mark.parent.start for t in self._tracks if t.chain.mark and t.closed)
         if mark and mark.parent.start in begun:
             self._awaited.add(path)
-        elif mark and mark.whole and (self._trusts_log or self._log.is_fresh(tap, mark.parent.start)):
-            self._checks[path] = _Check(stamp, mark, self._clock() + SETTLE_S, _digests(path))
+        elif mark and mark.whole:
+            self._checks[path] = _Check(stamp, mark, _digests(path))
         else:
             self._declined[path] = stamp
             if mark and not mark.whole:
-                self._follow(path, mark, 0)
+                self._follow(path, mark, 0, Past.REUSED)
                 self.is_busy = True
 
-    def _follow(self, path: Path, mark: Mark | None, due_s: float) -> None:
-        self._tracks.append(track := _Track(path, self._sender.tap_of(path), Chain(path), due_s))
+    def _follow(self, path: Path, mark: Mark | None, due_s: float, past: Past) -> None:
+        self._tracks.append(track := _Track(path, self._sender.tap_of(path), Chain(path, past), due_s))
         if mark:
             track.chain.resume(mark)
 
@@ -195,7 +211,7 @@ class Following:
                     parent=append.parent,
                 )
                 chain.advance(append, ack)
-                track.unanswered = None
+                track.unanswered, track.new_days = None, ack.days
                 chain.is_behind |= again
         except (HypersumError, OSError) as error:
             return error
@@ -214,8 +230,10 @@ class Following:
         chain = track.chain
         mark = chain.finished() if track.closed and not chain.is_behind else chain.mark
         self._log.note_days(track.tap, chain.days)
+        self._log.note_days(track.tap, track.new_days, anew=True)
+        track.new_days = ()
         if mark:
-            self._log.put_mark(track.tap, mark, fresh=bool(chain.ack))
+            self._log.put_mark(track.tap, mark)
         if chain.is_behind or track.closed:
             self.is_busy = True
         else:
@@ -224,8 +242,7 @@ class Following:
         if mark and mark.whole:
             self._drop(track)
             self._declined.pop(track.path, None)
-            if chain.ack or self._trusts_log:
-                self._sender.on_file(replace(mark.ack, file=names.text_of(track.path)))
+            self._sender.on_file(replace(mark.ack, file=names.text_of(track.path)))
 
     def _on_failure(self, track: _Track, error: HypersumError | OSError) -> None:
         if isinstance(error, ChainEnded | Overwritten):
@@ -243,24 +260,39 @@ class Following:
         if track.closed and (mark := track.chain.mark):
             self._log.drop_mark(track.tap, mark.parent.start)
 
-    def _check(self) -> list[Path]:
-        same = []
+    def _check(self) -> Iterator[tuple[Path, Mark]]:
         for path, check in list(self._checks.items()):
-            if self._clock() < check.due_s:
-                continue
             try:
-                digest = next(check.digests)
+                check.digest = check.digest or next(check.digests)
             except (HypersumError, OSError):
-                digest = b"unreadable"
+                check.digest = b"unreadable"
             self.is_busy = True
-            if not digest:
+            if not check.digest:
                 break
+            is_held = check.digest == check.mark.whole and self.is_held(path, check.mark)
             del self._checks[path]
-            if digest == check.mark.whole:
-                same.append(path)
+            if is_held:
+                yield path, check.mark
             else:
                 self._declined[path] = check.stamp
-        return same
+
+    def is_held(self, path: Path, mark: Mark) -> bool:
+        """The cluster takes an append only if each of the file's days holds all the packets before it."""
+        sender, tap = self._sender, self._sender.tap_of(path)
+        try:
+            ack = sender.cluster.upload(
+                tap, names.name_of(path), NO_RECORDS, timeout_s=sender.timeout_s, parent=mark.parent
+            )
+        except (Unavailable, Untrusted, Denied):
+            raise
+        except HypersumError:
+            self._log.drop_mark(tap, mark.parent.start)
+            return False
+        return ack.receipt == mark.parent.identity.hex()
+
+
+def _has_begun(track: _Track, day: str) -> bool:
+    return bool(track.chain.days) and min(track.chain.days) <= day
 
 
 def _next_turn_s(tap: str, now_s: float) -> float:

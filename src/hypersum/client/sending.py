@@ -21,15 +21,16 @@ from typing import TypeVar
 import msgspec
 
 from hypersum.capture import names
-from hypersum.capture.files import find_captures
+from hypersum.capture.files import find_captures, reason_to_skip
+from hypersum.capture.writers import STILL_S, State
 from hypersum.client import tapfiles
-from hypersum.client.bodies import file_body, stream_body
+from hypersum.client.bodies import Body, FileSource, stream_body
 from hypersum.client.bundles import bundled, is_tiny
 from hypersum.client.cluster import UPLOAD_PATIENCE_S, Cluster
 from hypersum.client.progress import is_small
 from hypersum.client.tapfiles import Stamp
 from hypersum.client.transport import Untrusted
-from hypersum.client.unfinished import Unfinished, survey
+from hypersum.client.unfinished import Unfinished, skipped_captures, survey
 from hypersum.errors import Denied, HypersumError, Unavailable
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
@@ -40,7 +41,7 @@ JOBS = 8
 # Large files whose pieces are on their way. Later ones wait, so that their places are chosen when they are
 # needed. With eight at once, some nodes had queues of 40 shards while others idled (journal/backlog.md).
 LARGE_AT_ONCE = 2
-STILL_S = 2.0  # Where the kernel won't say who writes a file, it must stay unchanged this long.
+LOOKS = 4  # For a folder to be found twice in a row with nothing left to send.
 STDIN = Path("-")
 
 
@@ -54,6 +55,14 @@ class Outcome:
     tap: str
     stamp: Stamp | None  # Of a regular file, from before it was read.
     result: Ack | HypersumError
+    was_open: bool = False  # Then its stamp doesn't show that all of it was sent.
+
+
+def require_tap_name(tap: str | None) -> None:
+    try:
+        msgspec.convert(tap, api.Name | None)
+    except (msgspec.ValidationError, UnicodeError):
+        raise HypersumError(f"{tap!r} can't name a tap: use 1 to 255 characters, and no /") from None
 
 
 @dataclass
@@ -67,10 +76,7 @@ class Sender:
     on_bytes: Callable[[int], None] = lambda _: None  # Negative when an upload starts again.
 
     def __post_init__(self) -> None:
-        try:
-            msgspec.convert(self.tap, api.Name | None)
-        except (msgspec.ValidationError, UnicodeError):
-            raise HypersumError(f"{self.tap!r} can't name a tap: use 1 to 255 characters, and no /") from None
+        require_tap_name(self.tap)
 
     def tap_of(self, path: Path) -> str:
         return self.tap or names.tap_of(path)
@@ -127,9 +133,11 @@ class Sender:
         """Return the outcomes of those that are acknowledged."""
         read, done = dict[Path, tuple[Stamp, bytes]](), {}
         for path in paths:
-            with suppress(OSError), path.open("rb") as file:
-                if is_tiny(status := os.fstat(file.fileno())):
-                    read[path] = Stamp.of(status), file.read(status.st_size)
+            with suppress(OSError, HypersumError), path.open("rb") as file:
+                if is_tiny((state := State.of(file.fileno())).status) and not state.is_open:
+                    data, stamp = file.read(state.size), Stamp.of(state.status)
+                    if stamp == Stamp.of(os.fstat(file.fileno())):
+                        read[path] = stamp, data
         files = [(names.name_of(path), data) for path, (_, data) in read.items()]
         try:
             acks = self.cluster.upload_tiny(tap, files, self.timeout_s)
@@ -144,7 +152,7 @@ class Sender:
         return done
 
     def _upload(self, path: Path, tap: str, on_all_sent: Callable[[], None]) -> Outcome:
-        counted, stamp, say_once = 0, None, cache(self.on_note)
+        counted, stamp, was_open, say_once = 0, None, False, cache(self.on_note)
 
         def on_sent(total: int) -> None:
             nonlocal counted
@@ -157,9 +165,15 @@ class Sender:
             with ExitStack() as stack:
                 # Unbuffered, since Python can't exit while a thread waits in a buffered read.
                 file = stack.enter_context(FileIO(0, closefd=False) if path == STDIN else FileIO(path))
-                status = os.fstat(file.fileno())
-                if stat.S_ISREG(status.st_mode) and file.tell() == 0:
-                    stamp, body = None if path == STDIN else Stamp.of(status), file_body(file)
+                if stat.S_ISREG(os.fstat(file.fileno()).st_mode) and file.tell() == 0:
+                    body: FileSource | Body = (source := FileSource(file))
+                    # /dev/stdin and its like are no files to remove or to look at again.
+                    if (
+                        path != STDIN
+                        and not path.absolute().is_relative_to("/dev/fd")
+                        and path != Path("/dev/stdin")
+                    ):
+                        stamp, was_open = Stamp.of(source.status), source.state.is_open
                 else:
                     body = stack.enter_context(stream_body(file))
                 ack = self.cluster.upload(
@@ -170,7 +184,7 @@ class Sender:
                     on_sent=on_sent,
                     on_retry=lambda error: say_once(f"{path}: trying again: {error}"),
                 )
-            return Outcome(path, tap, stamp, msgspec.structs.replace(ack, file=names.text_of(path)))
+            return Outcome(path, tap, stamp, msgspec.structs.replace(ack, file=names.text_of(path)), was_open)
         except (Unavailable, Untrusted, Denied):
             raise
         except HypersumError as error:
@@ -212,7 +226,8 @@ def send(
             "no captures to send" + (": to sign off all the same, give --tap" if done else "")
         )
     on_start(captures)
-    batch = _Batch(sender, remove_sent)
+    named = set(paths).intersection(captures) - {STDIN} if done else set()
+    batch = _Batch(sender, remove_sent, {path.parent for path in named if path.is_file()})
     batch.send(captures)
     if done:
         batch.sign_off(paths, sorted(set(done)))
@@ -222,9 +237,11 @@ def send(
 class _Batch:
     """The files of one `send`."""
 
-    def __init__(self, sender: Sender, remove_sent: bool) -> None:
-        self._sender, self._remove_sent = sender, remove_sent
+    def __init__(self, sender: Sender, remove_sent: bool, folders: set[Path]) -> None:
+        """The `folders` are those of files that were named one by one."""
+        self._sender, self._remove_sent, self._folders = sender, remove_sent, folders
         self._outcomes: dict[Path, Outcome] = {}
+        self._beside_at_first = survey(self._beside(), (), sender.tap_of)[0]
         self.result = SendResult()
 
     def send(self, captures: Sequence[Path]) -> None:
@@ -236,11 +253,11 @@ class _Batch:
             self._sender.on_file(outcome.result)
             self.result.acks.append(outcome.result)
             if self._remove_sent and outcome.stamp:
-                self._remove(outcome.path, outcome.stamp)
+                self._remove(outcome.path, outcome.stamp, was_open=outcome.was_open)
 
-    def _remove(self, path: Path, stamp: Stamp) -> None:
+    def _remove(self, path: Path, stamp: Stamp, *, was_open: bool) -> None:
         try:
-            if not tapfiles.remove_sent(path, stamp):
+            if was_open or not tapfiles.remove_sent(path, stamp):
                 self._sender.on_note(f"{path}: not removed: it is open, or has changed since it was sent")
         except HypersumError as error:
             self._fail(error)
@@ -250,42 +267,73 @@ class _Batch:
         self.result.failures.append(error)
 
     def sign_off(self, paths: Sequence[Path], days: Sequence[str]) -> None:
-        unsent, unfinished = self._look_again(paths)
-        # A file may have been closed, or renamed into place, while the others were sent.
-        if late := [item.path for item in unsent if item.tap and item.holds(item.tap, days[-1])]:
-            self.send(late)
-            unsent, unfinished = self._look_again(paths)
-        outcomes = self._outcomes.values()
+        def holding(items: list[Unfinished]) -> list[Unfinished]:
+            now_s = time.time()
+            return [item for item in items if any(item.holds(item.tap or "", day, now_s) for day in days)]
+
+        # A file may be closed, or renamed into place, while others are sent. One listing can even miss it.
+        before: list[Unfinished] | None = None
+        for look in range(1, LOOKS + 1):
+            unsent, unfinished = map(holding, self._look_again(paths))
+            found = [*unfinished, *unsent]
+            agree = before is not None and [item.path for item in found] == [item.path for item in before]
+            if look == LOOKS or (agree and not unsent):
+                break
+            self.send([item.path for item in unsent])
+            before = found
+        found += () if agree else before or ()
+        outcomes, now_s = self._outcomes.values(), time.time()
         failed_taps = {outcome.tap for outcome in outcomes if isinstance(outcome.result, HypersumError)}
-        for tap in [self._sender.tap] if self._sender.tap else sorted({outcome.tap for outcome in outcomes}):
+        taps = {outcome.tap for outcome in outcomes}
+        waiting_taps = {item.tap for item in found if item.tap}
+        for tap in [self._sender.tap] if self._sender.tap else sorted(taps | waiting_taps):
             for day in days:
                 refusal = f"{tap} has not signed off {day}, since"
                 if tap in failed_taps:
                     self._sender.on_note(f"{refusal} not all of its files were acknowledged")
-                elif item := next((item for item in (*unfinished, *unsent) if item.holds(tap, day)), None):
+                elif item := next((item for item in found if item.holds(tap, day, now_s)), None):
                     self._fail(HypersumError(f"{refusal} {item.path} {item.reason}; then send again"))
-                else:
+                elif self._sender.tap or tap in taps:
                     self._sender.sign_off(tap, day)
 
     def _look_again(self, paths: Sequence[Path]) -> tuple[list[Unfinished], list[Unfinished]]:
         """Return the closed files that are new or changed, and what else is unfinished."""
         captures, skipped = find_captures(path for path in paths if path != STDIN and path.exists())
-        others = [path for path, _ in skipped]
-        for folder in {path.parent for path in set(paths).intersection(captures)}:
-            with suppress(OSError):  # The shell's *.pcap leaves out what is still being copied.
-                others += [path for path in folder.iterdir() if path not in self._outcomes]
-        stamps, unfinished = survey(captures, others, self._sender.tap_of)
+        stamps, unfinished = survey(captures, dict(skipped), self._sender.tap_of)
+        unfinished += self._unfinished_beside({*captures, *dict(skipped)})
         unsent, looked_s = [], time.time()
         for path, stamp in stamps.items():
             outcome, tap = self._outcomes.get(path), self._sender.tap_of(path)
-            if outcome and isinstance(outcome.result, HypersumError):
+            if outcome and (isinstance(outcome.result, HypersumError) or not outcome.stamp):
                 continue
             cut_short = bool(outcome and isinstance(outcome.result, Ack) and outcome.result.cut_short)
             if _may_grow(path, stamp, looked_s, cut_short=cut_short):
                 unfinished.append(Unfinished(path, "is still being written: let it be closed", tap, stamp))
-            elif not outcome or outcome.stamp != stamp:
+            elif not outcome or outcome.stamp != stamp or outcome.was_open:
                 unsent.append(Unfinished(path, "has only just arrived: let the copying end", tap, stamp))
         return unsent, unfinished
+
+    def _beside(self) -> Iterator[Path]:
+        for folder in sorted(self._folders):
+            with suppress(OSError):
+                yield from sorted(folder.iterdir())
+
+    def _unfinished_beside(self, seen: set[Path]) -> Iterator[Unfinished]:
+        """The shell's *.pcap leaves out what is still being copied, and what has got its name since."""
+        tap_of = self._sender.tap_of
+        others = [path for path in self._beside() if path not in seen]
+        others = [path for path in others if path.name.startswith(".") or not os.path.isdir(path)]  # noqa: PTH112
+        skipped = dict.fromkeys(filter(reason_to_skip, others))
+        yield from skipped_captures(skipped, tap_of, deep=False)
+        stamps, unfinished = survey((path for path in others if path not in skipped), (), tap_of)
+        yield from unfinished
+        for path, stamp in stamps.items():
+            if stamp != self._beside_at_first.get(path):
+                yield Unfinished(path, "has arrived beside the files that were named", tap_of(path), stamp)
+                continue
+            with suppress(OSError):
+                if tapfiles.is_being_written(path):
+                    yield Unfinished(path, "is still being written: let it be closed", tap_of(path), stamp)
 
 
 def _may_grow(path: Path, stamp: Stamp, looked_s: float, *, cut_short: bool) -> bool:

@@ -1,11 +1,13 @@
 """What a watcher remembers across restarts. Losing it costs re-sends, which count nothing twice.
 
-So no failure here stops the watcher: on a full disk, sending is what makes room.
+So no failure here stops the watcher: on a full disk, sending is what makes room. Everything is kept in
+memory, and the file is only read at the start.
 """
 
 import hashlib
 import os
 import sqlite3
+import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -14,6 +16,8 @@ import msgspec
 
 from hypersum.client.chain import Mark
 from hypersum.client.tapfiles import Stamp
+from hypersum.errors import HypersumError
+from hypersum.periods import parse_day
 
 SCHEMA = """
 PRAGMA journal_mode = WAL;
@@ -22,7 +26,7 @@ CREATE TABLE IF NOT EXISTS sent (path BLOB PRIMARY KEY, stamp TEXT);
 CREATE TABLE IF NOT EXISTS days (tap TEXT, day TEXT, signed INTEGER, PRIMARY KEY (tap, day));
 CREATE TABLE IF NOT EXISTS marks (tap TEXT, start BLOB, mark BLOB, PRIMARY KEY (tap, start));
 """
-NOTE_DAY = "INSERT OR IGNORE INTO days VALUES (?, ?, 0)"
+CATCH_UP_S = 10.0
 KEPT_MARKS = 1000  # The latest. A file needs its mark only until it is closed and compressed.
 
 
@@ -36,37 +40,102 @@ class SentLog:
     ) -> None:
         """Open the one for this cluster, tap and folders, so that another cluster gets every file."""
         identity = repr((cluster_id, tap, sorted(str(folder.resolve()) for folder in folders)))
-        home = state_folder()
-        path = home / f"watch-{hashlib.sha256(identity.encode()).hexdigest()[:16]}.sqlite"
+        self._path = state_folder() / f"watch-{hashlib.sha256(identity.encode()).hexdigest()[:16]}.sqlite"
+        self._on_note, self._has_failed = on_note, False
+        self._db: sqlite3.Connection | None = None
+        self._sent: dict[bytes, str] = {}
+        self._signed: dict[tuple[str, str], bool] = {}  # By tap and day.
+        self._marks: dict[tuple[str, bytes], Mark] = {}
+        self._is_saved = True  # Otherwise the file lacks something, and is written afresh.
+        self._retry_s = 0.0
         try:
-            home.mkdir(parents=True, exist_ok=True)
-            self._db = sqlite3.connect(path)
-            self._db.executescript(SCHEMA)
+            self._load(self._connect())
         except (OSError, sqlite3.Error) as error:
-            on_note(f"{path}: {error}: without it, files are sent again after each restart")
-            self._db = sqlite3.connect(":memory:")
+            self._fail(error)
+
+    def _connect(self) -> sqlite3.Connection:
+        if not self._db:
+            self._path.parent.mkdir(parents=True, exist_ok=True)
+            self._db = sqlite3.connect(self._path)
             self._db.executescript(SCHEMA)
-        self._marks: dict[tuple[str, bytes], Mark] = {}  # Also in memory, since the disk may be full.
-        self._fresh: set[tuple[str, bytes]] = set()
-        for tap, start, mark in self._db.execute("SELECT * FROM marks ORDER BY rowid"):
-            with suppress(msgspec.DecodeError):
+        return self._db
+
+    def _load(self, db: sqlite3.Connection) -> None:
+        # The days come first, since nothing else can tell of those whose files are gone.
+        for tap, day, signed in db.execute("SELECT * FROM days"):
+            with suppress(HypersumError):
+                self._signed[str(tap), parse_day(str(day))] = bool(signed)
+        self._sent.update(db.execute("SELECT * FROM sent"))
+        for tap, start, mark in db.execute("SELECT * FROM marks ORDER BY rowid"):
+            with suppress(msgspec.DecodeError, TypeError, UnicodeError):
                 self._marks[tap, start] = msgspec.msgpack.decode(mark, type=Mark)
 
+    def _fail(self, error: OSError | sqlite3.Error) -> None:
+        if not self._has_failed:
+            self._on_note(f"{self._path}: {error}: without it, files are sent again after each restart")
+        self._has_failed, self._is_saved = True, False
+        self.close()
+        if type(error) is sqlite3.DatabaseError:  # It is damaged. Its subclasses have other causes.
+            for suffix in "", "-wal", "-shm":
+                with suppress(OSError):
+                    Path(f"{self._path}{suffix}").unlink()
+
+    def _write(self, statement: str, rows: Iterable[Sequence[object]]) -> None:
+        """Call this once the change is made in memory."""
+        if not self._is_saved:
+            return self.catch_up()
+        try:
+            with self._connect() as db:
+                db.executemany(statement, rows)
+        except (OSError, sqlite3.Error) as error:
+            self._fail(error)
+
+    def catch_up(self) -> None:
+        """After a failure, try now and then to write everything."""
+        if self._is_saved or time.monotonic() < self._retry_s:
+            return
+        self._retry_s = time.monotonic() + CATCH_UP_S
+        tables: dict[str, Iterable[Sequence[object]]] = {
+            "sent VALUES (?, ?)": self._sent.items(),
+            "days VALUES (?, ?, ?)": ((*key, signed) for key, signed in self._signed.items()),
+            "marks VALUES (?, ?, ?)": ((*key, msgspec.msgpack.encode(m)) for key, m in self._marks.items()),
+        }
+        try:
+            with self._connect() as db:
+                for table, rows in tables.items():
+                    db.executemany(f"REPLACE INTO {table}", rows)
+            self._is_saved = True
+        except (OSError, sqlite3.Error) as error:
+            self._fail(error)
+
     def close(self) -> None:
-        self._db.close()
+        if self._db:
+            self._db.close()
+            self._db = None
 
     def was_sent(self, path: Path, stamp: Stamp) -> bool:
-        row = self._db.execute("SELECT stamp FROM sent WHERE path = ?", [_key(path)]).fetchone()
-        return bool(row == (repr(stamp),))
+        # Notes from before release 0.6.0 have no change time. They get the one that is found first.
+        if self._sent.get(_key(path)) == repr(stamp).partition(", changed_ns")[0] + ")":
+            self.record(path, stamp)
+        return self._sent.get(_key(path)) == repr(stamp)
 
-    def record(self, path: Path, stamp: Stamp, tap: str, days: Iterable[str]) -> None:
-        with suppress(sqlite3.OperationalError), self._db:
-            self._db.execute("REPLACE INTO sent VALUES (?, ?)", [_key(path), repr(stamp)])
-            self._db.executemany(NOTE_DAY, [(tap, day) for day in days])
+    def record(self, path: Path, stamp: Stamp) -> None:
+        self._sent[_key(path)] = repr(stamp)
+        self._write("REPLACE INTO sent VALUES (?, ?)", [(_key(path), repr(stamp))])
 
-    def note_days(self, tap: str, days: Iterable[str]) -> None:
-        with suppress(sqlite3.OperationalError), self._db:
-            self._db.executemany(NOTE_DAY, [(tap, day) for day in days])
+    def forget(self, path: Path) -> None:
+        self._sent.pop(_key(path), None)
+        self._write("DELETE FROM sent WHERE path = ?", [(_key(path),)])
+
+    def note_days(self, tap: str, days: Iterable[str], *, anew: bool = False) -> None:
+        """Days that were sent something `anew` are signed off again, since they may have been deleted."""
+        for day in days:
+            if (tap, day) not in self._signed or (anew and self._signed[tap, day]):
+                self._put_day(tap, day, signed=False)
+
+    def _put_day(self, tap: str, day: str, *, signed: bool) -> None:
+        self._signed[tap, day] = signed
+        self._write("REPLACE INTO days VALUES (?, ?, ?)", [(tap, day, signed)])
 
     def has_marks(self) -> bool:
         return bool(self._marks)
@@ -74,42 +143,34 @@ class SentLog:
     def mark(self, tap: str, start: bytes) -> Mark | None:
         return self._marks.get((tap, start))
 
-    def is_fresh(self, tap: str, start: bytes) -> bool:
-        """Whether the cluster has acknowledged that mark to this very process."""
-        return (tap, start) in self._fresh
-
-    def put_mark(self, tap: str, mark: Mark, *, fresh: bool) -> None:
-        if self._marks.get(key := (tap, mark.parent.start)) == mark and fresh == (key in self._fresh):
+    def put_mark(self, tap: str, mark: Mark) -> None:
+        if self._marks.get(key := (tap, mark.parent.start)) == mark:
             return
         self._marks.pop(key, None)
         self._marks[key] = mark
-        (self._fresh.add if fresh else self._fresh.discard)(key)
-        with suppress(sqlite3.OperationalError), self._db:
-            self._db.execute("REPLACE INTO marks VALUES (?, ?, ?)", [*key, msgspec.msgpack.encode(mark)])
+        self._write("REPLACE INTO marks VALUES (?, ?, ?)", [(*key, msgspec.msgpack.encode(mark))])
         if len(self._marks) > KEPT_MARKS:
             self.drop_mark(*next(iter(self._marks)))
 
     def drop_mark(self, tap: str, start: bytes) -> None:
         self._marks.pop((tap, start), None)
-        self._fresh.discard((tap, start))
-        with suppress(sqlite3.OperationalError), self._db:
-            self._db.execute("DELETE FROM marks WHERE tap = ? AND start = ?", [tap, start])
+        self._write("DELETE FROM marks WHERE tap = ? AND start = ?", [(tap, start)])
 
     def keep_only(self, paths: Iterable[Path]) -> None:
-        gone = set(self._db.execute("SELECT path FROM sent")) - {(_key(path),) for path in paths}
-        with suppress(sqlite3.OperationalError), self._db:
-            self._db.executemany("DELETE FROM sent WHERE path = ?", gone)
+        gone = self._sent.keys() - set(map(_key, paths))
+        for key in gone:
+            del self._sent[key]
+        self._write("DELETE FROM sent WHERE path = ?", [(key,) for key in gone])
 
     def unsigned(self, *, before: str) -> list[tuple[str, str]]:
         """Return each (tap, day) with acknowledged packets and no sign-off."""
-        return self._db.execute("SELECT tap, day FROM days WHERE NOT signed AND day < ?", [before]).fetchall()
+        return [(tap, day) for (tap, day), signed in self._signed.items() if not signed and day < before]
 
     def days(self, tap: str) -> list[str]:
-        return [day for (day,) in self._db.execute("SELECT day FROM days WHERE tap = ?", [tap])]
+        return [day for other, day in self._signed if other == tap]
 
     def sign(self, tap: str, day: str) -> None:
-        with suppress(sqlite3.OperationalError), self._db:
-            self._db.execute("UPDATE days SET signed = 1 WHERE tap = ? AND day = ?", [tap, day])
+        self._put_day(tap, day, signed=True)
 
 
 def _key(path: Path) -> bytes:

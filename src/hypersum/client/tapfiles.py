@@ -4,10 +4,7 @@ Sending a file early is harmless, since its longer self adds only the new packet
 early loses packets, so removal needs the kernel's word that nobody is writing it.
 """
 
-import errno
-import fcntl
 import os
-import signal
 import time
 from collections.abc import Iterable
 from contextlib import suppress
@@ -15,16 +12,16 @@ from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
 
+from hypersum.capture.writers import HEAD_BYTES, has_writer
 from hypersum.errors import HypersumError
-from hypersum.periods import day_of
+from hypersum.periods import DAY_S, day_of
 
 # tcpdump rotates only when a packet comes, so a quiet tap's file can stay open for days. One that can't
 # be followed is sent as it is after this long, and again if it grows.
 IDLE_S = 300.0
 SETTLE_S = 1.0  # A closed file must stay unchanged this long, in which `tcpdump -z` starts on it.
 RETRY_S = 60.0  # For a file that couldn't be read or removed.
-NETWORK_FILE_SYSTEMS = {"nfs", "nfs4", "cifs", "smb3", "ceph", "9p", "lustre", "fuse.sshfs", "fuse.glusterfs"}
-MOUNTS = Path("/proc/self/mountinfo")
+LATE_S = 1  # A writer with several queues may store a packet this long after a later one.
 
 
 class Stamp(NamedTuple):
@@ -33,29 +30,17 @@ class Stamp(NamedTuple):
     inode: int
     size: int
     modified_ns: int
+    changed_ns: int  # `cp -p` can give another content all of the above, but not this.
 
     @classmethod
     def of(cls, status: os.stat_result) -> "Stamp":
-        return cls(status.st_ino, status.st_size, status.st_mtime_ns)
+        return cls(status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
 
 
 def is_being_written(path: Path) -> bool | None:
-    """Return whether any process has the file open for writing, or None if the kernel won't say.
-
-    Linux grants a read lease only on a file with no writers, and only to its owner or to root.
-    """
+    """Return whether any process has the file open for writing, or None if the kernel won't say."""
     with path.open("rb", buffering=0) as file:
-        # NFS and SMB answer EAGAIN for any file that the server hasn't delegated, and the other
-        # network file systems know nothing of writers on other machines.
-        if not is_local(os.fstat(file.fileno()).st_dev):
-            return None
-        # A writer that opens the file during the lease signals us, by default with a fatal SIGIO.
-        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
-        try:
-            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-        except OSError as error:
-            return True if error.errno == errno.EAGAIN else None
-    return False
+        return has_writer(file.fileno())
 
 
 def changes_of(folders: Iterable[Path]) -> dict[Path, int]:
@@ -65,13 +50,6 @@ def changes_of(folders: Iterable[Path]) -> dict[Path, int]:
         with suppress(OSError):
             found[folder] = folder.stat().st_mtime_ns
     return found
-
-
-def is_local(device: int) -> bool:
-    for mount in MOUNTS.read_text(errors="replace").splitlines():
-        if mount.split()[2] == f"{os.major(device)}:{os.minor(device)}":
-            return mount.partition(" - ")[2].split()[0] not in NETWORK_FILE_SYSTEMS
-    return True
 
 
 def is_compressed_copy(compressed: Path, of: Path) -> bool:
@@ -87,37 +65,77 @@ def day_at(time_s: float) -> str:
     return day_of(int(time_s // 3600))
 
 
-@lru_cache(maxsize=1024)
-def first_day(path: Path, stamp: Stamp) -> str | None:
-    """Return the day of a file's first packet, or None if none can be read. `stamp` keys the cache."""
-    from hypersum.capture.cursor import read_packets
+class Opening(NamedTuple):
+    """The times of a file's first packets, as far as any of the day before could follow them."""
 
-    with suppress(HypersumError, OSError), path.open("rb") as file:
-        for packets in read_packets(file, None, last=True, skip=0, end=1):
-            return day_at(int(packets.details["second"][0]))
+    first_s: int
+    earliest_s: int
+    is_complete: bool  # A packet has come that is too late for that.
+    cut_short: bool = False
+
+
+def opening_of(path: Path, stamp: Stamp) -> Opening | None:
+    """Return None if no packet can be read."""
+    with suppress(OSError):  # It may pass, so it isn't cached.
+        return _opening_of(path, stamp)
     return None
 
 
 @lru_cache(maxsize=1024)
+def _opening_of(path: Path, _: Stamp) -> Opening | None:
+    from hypersum.capture.census import WINDOW_PACKETS
+    from hypersum.capture.cursor import Cursor
+    from hypersum.capture.window import UNTIMED
+
+    opening = None
+    with suppress(HypersumError), path.open("rb") as file:
+        cursor = Cursor(file, None, last=True)
+        while cursor.step(WINDOW_PACKETS if opening else 1):
+            seconds = cursor.window.seconds[: len(cursor.window)]
+            if not len(seconds := seconds[seconds != UNTIMED]):
+                continue
+            first_s, earliest_s = opening[:2] if opening else (int(seconds[0]),) * 2
+            is_complete = int(seconds.max()) >= first_s - first_s % DAY_S + LATE_S
+            opening = Opening(first_s, min(earliest_s, int(seconds.min())), is_complete, cut_short=True)
+            if is_complete:
+                break
+        return opening and opening._replace(cut_short=cursor.records.cut_short)
+    return opening
+
+
 def start_of(path: Path, stamp: Stamp) -> bytes | None:
-    """Return the identity of a file's first packets, if it has enough. `stamp` keys the cache."""
+    """Return the identity of a file's first packets, if it has enough."""
+    with suppress(OSError):
+        return _start_of(path, stamp)
+    return None
+
+
+@lru_cache(maxsize=1024)
+def _start_of(path: Path, _: Stamp) -> bytes | None:
     from hypersum.capture.pieces import SHARED_START, identities
 
-    with suppress(HypersumError, OSError), path.open("rb") as file:
+    with suppress(HypersumError), path.open("rb") as file:
         return identities(file, None, last=True, after=[SHARED_START])[0]
     return None
 
 
-def remove_sent(path: Path, sent: Stamp) -> bool:
-    """Remove a file if it is closed and just as it was sent. Return whether it is gone."""
+def remove_sent(path: Path, sent: Stamp, *, confirmed: bool = True) -> bool:
+    """Remove a file if it is closed and just as it was sent. Return whether it is gone.
+
+    Unless the cluster has just `confirmed` it, it only gets a new name, under which it is sent again.
+    So a file that can't be removed isn't sent over and over.
+    """
     try:
-        if not _is_finished(path, sent):
+        if not (before := _closed(path)) or before[0] != sent:
             return False
         # tcpdump may reuse the name between a check and an unlink, so the last check is made under
         # a name that it won't open. A file left under that name is sent like any other.
         aside = path.with_name(f"kept-{time.time_ns()}{path.suffix}")
         path.rename(aside)
-        if not _is_finished(aside, sent):
+        if not confirmed or not (after := _closed(aside)):
+            return False
+        # Renaming moves the change time, so the first bytes stand in for it.
+        if (after[0]._replace(changed_ns=sent.changed_ns), after[1]) != before:
             return False
         aside.unlink()
     except FileNotFoundError:
@@ -127,11 +145,13 @@ def remove_sent(path: Path, sent: Stamp) -> bool:
     return True
 
 
-def _is_finished(path: Path, sent: Stamp) -> bool:
-    writing = is_being_written(path)
-    if writing is None:
-        raise HypersumError(
-            f"{path}: sent, but not removed, since there is no telling whether it is still being written: "
-            "run as the file's owner (see tcpdump -Z), on a local file system"
-        )
-    return not writing and Stamp.of(path.stat()) == sent
+def _closed(path: Path) -> tuple[Stamp, bytes] | None:
+    """Return a file's stamp and first bytes, or None if it is being written."""
+    with path.open("rb", buffering=0) as file:
+        if (writing := has_writer(file.fileno())) is None:
+            raise HypersumError(
+                f"{path}: sent, but not removed, since there is no telling whether it is still being "
+                "written: run as the file's owner (see tcpdump -Z), on a local file system"
+            )
+        head = file.read(HEAD_BYTES)
+        return None if writing else (Stamp.of(os.fstat(file.fileno())), head)

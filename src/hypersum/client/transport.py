@@ -94,6 +94,7 @@ class Transport:
 
     def _start_pool(self) -> None:
         self.link, self.leasing = Link(len(os.sched_getaffinity(0))), threading.Lock()
+        self.unanswered: Unreachable | None = None  # The latest call for a lease that no node answered.
         self._idle: defaultdict[str, deque[HTTPSConnection]] = defaultdict(deque)
 
     def connect(self, address: str, timeout_s: float) -> HTTPSConnection:

@@ -1,14 +1,20 @@
 """What in a tap's folder shows that a day isn't all sent. `send --done` and `--watch` both ask here."""
 
+import errno
+import os
 import stat
+import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from hypersum.capture.files import partial_copies
+from hypersum.capture.files import is_like_a_capture, skipped_files
 from hypersum.client import tapfiles
-from hypersum.client.tapfiles import Stamp
+from hypersum.client.tapfiles import IDLE_S, LATE_S, Stamp
+from hypersum.periods import DAY_S, start_s
+
+VANISHED = "has just been renamed or removed: let the copying end"
 
 
 @dataclass(frozen=True)
@@ -21,27 +27,37 @@ class Unfinished:
     stamp: Stamp | None = None
     abandoned: bool = False  # It won't grow, so it has no packets from after its last change.
 
-    def holds(self, tap: str, day: str) -> bool:
-        """Return whether it may have packets of that tap and day."""
+    def holds(self, tap: str, day: str, now_s: float) -> bool:
+        """Return whether it may have packets of that tap and day, or may yet get some."""
         if self.tap not in (None, tap):
             return False
         if self.stamp is None:
             return True
-        if self.abandoned and tapfiles.day_at(self.stamp.modified_ns / 1e9) < day:
+        opening, end_s = tapfiles.opening_of(self.path, self.stamp), start_s(day) + DAY_S
+        if self.abandoned:
+            # Its packets may come from another clock than its time, and a copy may have reset that.
+            written_s = self.stamp.modified_ns / 1e9
+            if not opening:
+                written_s = max(written_s, self.stamp.changed_ns / 1e9)
+            if (opening.first_s if opening else 0) <= written_s < start_s(day):
+                return False
+        if not opening or opening.earliest_s < end_s:
+            return True
+        if self.abandoned or opening.is_complete or opening.first_s >= end_s + LATE_S:
             return False
-        first_day = tapfiles.first_day(self.path, self.stamp)
-        return first_day is None or first_day <= day
+        return opening.cut_short or now_s < end_s + LATE_S  # Late packets may be in its writer's buffer.
 
 
 def survey(
     captures: Iterable[Path], others: Iterable[Path], tap_of: Callable[[Path], str]
 ) -> tuple[dict[Path, Stamp], list[Unfinished]]:
     """Return the regular files among `captures`, and what is unreadable there or half copied in `others`."""
-    stamps, unfinished = {}, list(_copies(others, tap_of))
+    stamps, unfinished = {}, list(skipped_captures(others, tap_of, deep=True))
     for path in captures:
         try:
             status = path.stat()
         except FileNotFoundError:
+            unfinished.append(Unfinished(path, VANISHED, tap_of(path)))
             continue
         except OSError as error:
             unfinished.append(Unfinished(path, f"can't be read: {error.strerror}", None))
@@ -53,12 +69,44 @@ def survey(
     return stamps, unfinished
 
 
-def _copies(others: Iterable[Path], tap_of: Callable[[Path], str]) -> Iterator[Unfinished]:
-    for entry in others:
-        for path in partial_copies(entry):
-            # One that has just been renamed has no stamp, and holds every day until the next look.
-            stamp, abandoned = None, False
-            with suppress(OSError):
-                stamp, abandoned = Stamp.of(path.stat()), tapfiles.is_being_written(path) is False
-            reason = "is an unfinished copy: complete or remove it" if abandoned else "is still being copied"
-            yield Unfinished(path, reason, tap_of(entry), stamp, abandoned)
+def skipped_captures(
+    entries: Iterable[Path], tap_of: Callable[[Path], str], *, deep: bool
+) -> Iterator[Unfinished]:
+    """Yield what may be a capture on its way to a name that is sent. `deep` is for folders in hidden ones."""
+    for entry in entries:
+        for path in skipped_files(entry, deep=deep):
+            # Deeper in a hidden folder, there is no telling which tap's folder it is bound for.
+            tap = tap_of(entry) if entry in (path, path.parent) else None
+            try:
+                item = _judge(path, tap)
+            except OSError as error:
+                reason = VANISHED if error.errno == errno.ENOENT else f"can't be read: {error.strerror}"
+                item = None if os.path.islink(path) else Unfinished(path, reason, tap)  # noqa: PTH114
+            if item:
+                yield item
+
+
+def _judge(path: Path, tap: str | None) -> Unfinished | None:
+    status = path.stat()
+    if stat.S_ISDIR(status.st_mode):
+        return Unfinished(path, "is a folder that can't be read", tap)
+    if not stat.S_ISREG(status.st_mode) or (is_capture := is_like_a_capture(path)) is False:
+        return None
+    writing = None
+    with suppress(PermissionError):
+        writing = tapfiles.is_being_written(path)
+    if is_capture:
+        closed = writing is False
+        reason = "is an unfinished copy: complete or remove it" if closed else "is still being copied"
+        return Unfinished(path, reason, tap, Stamp.of(status), abandoned=closed)
+    # All of a capture may still be in its writer's buffer.
+    may_be_open = writing or (writing is None and time.time() - status.st_ctime < IDLE_S)
+    if may_be_open and not _is_own_output(status):
+        return Unfinished(path, "may be a capture that is still being written: let it be closed", tap)
+    return None
+
+
+def _is_own_output(status: os.stat_result) -> bool:
+    with suppress(OSError):
+        return any(os.path.samestat(status, os.fstat(descriptor)) for descriptor in (1, 2))
+    return False

@@ -17,7 +17,7 @@ from hypersum.client.exchange import Exchange
 from hypersum.client.race import pause_s
 from hypersum.client.resuming import Bookmark
 from hypersum.client.spreading import Ask, Job, Put, Reach, Spreading
-from hypersum.client.transport import Transport, Untrusted
+from hypersum.client.transport import Transport, Unreachable, Untrusted
 from hypersum.client.turns import Queue, Turn
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.plan.receipt import Ack, Parent
@@ -223,15 +223,23 @@ class Upload:
     def lease(self, call: OpenUpload) -> Lease:
         with ExitStack() as stack:
             # One file asks at a time, so that a sender needs one connection, and a control node only once.
+            unanswered = self.transport.unanswered
             if self.transport.leasing.acquire(timeout=self._left_s()):
                 stack.callback(self.transport.leasing.release)
+            # So those who waited share its failure, or each would wait as long again.
+            if self.transport.unanswered is not unanswered and not call.ticket:
+                raise Unreachable(str(self.transport.unanswered))
             link, referrals = self.transport.link, 0
             while True:
                 # A cluster that has never answered is more likely a mistake than a link that will come back.
                 left_s, began_s = max(self._left_s(), TICK_S), monotonic()
                 patience_s = left_s if call.ticket else min(left_s, self.patience_s)
                 via = [address for node, address in link.via.items() if node not in call.doubted]
-                lease = self.call(call, patience_s=patience_s, busy_s=left_s, via=via)
+                try:
+                    lease = self.call(call, patience_s=patience_s, busy_s=left_s, via=via)
+                except Unreachable as error:
+                    self.transport.unanswered = error
+                    raise
                 link.note_lease(lease, call.doubted, monotonic() - began_s)
                 if not lease.ask:
                     return lease

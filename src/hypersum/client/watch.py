@@ -2,30 +2,37 @@
 
 A day is signed off when it has ended, no file may hold or yet get packets of it that aren't acknowledged,
 and the tap has moved on: it has packets of a later day, or has long been quiet.
+Only a refused token ends a watcher. Any other trouble is reported, and sending goes on.
 """
 
 import time
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from math import inf
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 
 from hypersum.capture.files import find_captures, uncompressed_name
+from hypersum.capture.writers import Past
 from hypersum.client import tapfiles
-from hypersum.client.following import Following
-from hypersum.client.sending import Sender, Vanished
+from hypersum.client.chain import Mark
+from hypersum.client.following import Following, Unsent
+from hypersum.client.sending import Outcome, Sender, Vanished
 from hypersum.client.sent_log import SentLog
 from hypersum.client.tapfiles import IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.client.transport import Untrusted
-from hypersum.client.unfinished import Unfinished, survey
-from hypersum.errors import HypersumError, NotFound, Refused, Unavailable
+from hypersum.client.unfinished import VANISHED, Unfinished, survey
+from hypersum.errors import Denied, HypersumError, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
 
+T = TypeVar("T")
 SCAN_S = 0.5
 BUSY_SCAN_S = 0.05
 PEEK_S = 0.125
 PAUSE_S = 5.0  # After an outage.
+DENIED_S = 30.0  # A refusal of the token must last this long, since a node may not have heard of it yet.
+CONFIRMED_S = 3.0  # How long the cluster's word allows a file's removal.
 
 
 @dataclass
@@ -35,8 +42,11 @@ class _File:
     stamp: Stamp
     seen_s: float
     state: Literal["new", "acknowledged", "refused"]
+    past: Past
     closed: bool = False
     retry_s: float = 0
+    mark: Mark | None = None  # With this, the cluster can be asked again.
+    confirmed_s: float = -inf  # When the cluster said that it holds all of it.
 
 
 class Watcher:
@@ -51,22 +61,28 @@ class Watcher:
         for folder in folders:
             if not folder.is_dir():
                 raise HypersumError(f"{folder}: --watch needs a folder")
+        on_note = _heedless(sender.on_note, lambda _: None)
+        on_file = _heedless(sender.on_file, lambda error: on_note(f"its output is being lost: {error}"))
+        sender = replace(sender, on_file=on_file, on_note=on_note)
         self._sender, self._folders, self._remove_sent, self._clock = sender, folders, remove_sent, clock
         self._log = SentLog(sender.cluster.config.ca_certificate, sender.tap, folders, sender.on_note)
-        # Nothing is removed on the log's word alone: the cluster acknowledges it again first.
-        self._following = Following(sender, self._log, clock, trusts_log=not remove_sent)
+        self._following = Following(sender, self._log, clock)
         self._files: dict[Path, _File] = {}
         self._unfinished: list[Unfinished] = []
         self._changes: dict[Path, int] = {}
         self._notes: set[str] = set()
         self._changed_s, self._scan_cost_s = clock(), 0.0
         self._finished: set[tuple[str, str]] = set()
+        self._refused_s: dict[tuple[str, str], float] = {}  # When each sign-off was last refused.
+        self._has_scanned, self._stepped_s = False, clock()
+        self._denied_s: float | None = None
 
     def close(self) -> None:
         self._following.close()
         self._log.close()
 
-    def run(self) -> None:
+    def run(self, greeting: str) -> None:
+        self._sender.on_note(greeting)
         with closing(self):
             while True:
                 if failure := self.step():
@@ -88,18 +104,35 @@ class Watcher:
 
     def step(self) -> Exception | None:
         """Scan once, and do what is due. Return the cause, if some of it is left for a later step."""
+        self._mind_clock()
+        denied_s, self._denied_s = self._denied_s, None
         try:
             started_s = time.process_time()
             self._scan()
             self._scan_cost_s = time.process_time() - started_s
             self._follow()
-            for path, file in self._files.items():
+            for path, file in list(self._files.items()):
                 self._remove(path, file)
             self._sign_off()
             self._send()
-        except (Unavailable, Untrusted, NotFound, OSError) as error:  # Also a missing folder.
+            self._log.catch_up()
+        except Denied as error:
+            self._denied_s = self._clock() if denied_s is None else min(denied_s, self._clock())
+            if self._clock() - self._denied_s >= DENIED_S:
+                raise
+            return error
+        except (HypersumError, OSError) as error:  # Also a missing folder.
             return error
         return None
+
+    def _mind_clock(self) -> None:
+        """What waits for a time must not wait for a clock that was set back to reach it again."""
+        if (now_s := self._clock()) < self._stepped_s:
+            self._following.hurry()
+            self._changed_s = now_s
+            for file in self._files.values():
+                file.seen_s, file.retry_s, file.confirmed_s = now_s, 0, -inf
+        self._stepped_s = now_s
 
     def _scan(self) -> None:
         self._changes = tapfiles.changes_of(self._following.folders)
@@ -107,35 +140,60 @@ class Watcher:
         stamps, self._unfinished = survey(captures, dict(skipped), self._sender.tap_of)
         waiting = {item.path: item for item in self._unfinished}
         notes = {f"{path}: skipped: {reason}" for path, reason in skipped if path not in waiting}
-        notes |= {f"sign-offs wait for {path}, which {item.reason}" for path, item in waiting.items()}
+        notes |= {
+            f"sign-offs wait for {path}, which {item.reason}"
+            for path, item in waiting.items()
+            if item.reason != VANISHED
+        }
         for note in sorted(notes - self._notes):
             self._sender.on_note(note)
         self._notes = notes
         before, self._files = self._files, {}
+        inodes = {file.stamp.inode: file for file in before.values()}
         for path, stamp in stamps.items():
-            known = before.get(path)
-            self._files[path] = known if known and known.stamp == stamp else self._meet(path, stamp)
+            if not (file := before.get(path)) or file.stamp != stamp:
+                file = self._meet(path, stamp, inodes.get(stamp.inode))
+            self._files[path] = file
+        self._has_scanned = True
         if before.keys() - self._files.keys():
             self._log.keep_only(self._files)
+        self._ask_writers([path for path, file in self._files.items() if not file.closed])
+
+    def _ask_writers(self, paths: Sequence[Path]) -> None:
         newest: dict[Path, int] = {}
         for path, file in self._files.items():
             newest[path.parent] = max(newest.get(path.parent, 0), file.stamp.modified_ns)
-        for path, file in self._files.items():
-            if not file.closed:
-                file.closed = _is_closed(path, is_newest=file.stamp.modified_ns == newest[path.parent])
+        for path in paths:
+            file = self._files[path]
+            closed = _is_closed(path, is_newest=file.stamp.modified_ns == newest[path.parent])
+            if closed and file.retry_s == inf:
+                file.retry_s = 0
+            file.closed, file.past = closed, Past.REUSED if closed else file.past
 
-    def _meet(self, path: Path, stamp: Stamp) -> _File:
+    def _meet(self, path: Path, stamp: Stamp, earlier: _File | None) -> _File:
+        """`earlier` is what the last scan found in the same inode."""
         self._changed_s = self._clock()
+        # Nothing is removed on the log's word alone: the cluster acknowledges it again first.
         sent = not self._remove_sent and self._log.was_sent(path, stamp)
-        return _File(stamp, self._clock(), "acknowledged" if sent else "new")
+        past = Past.EMPTIED if self._has_scanned else Past.UNKNOWN
+        if earlier and stamp.size >= earlier.stamp.size:
+            past = earlier.past
+        return _File(stamp, self._clock(), "acknowledged" if sent else "new", past)
 
     def _follow(self) -> None:
         unsent = {
-            path: (file.stamp, file.closed) for path, file in self._files.items() if file.state == "new"
+            path: Unsent(file.stamp, file.closed, file.past)
+            for path, file in self._files.items()
+            if file.state == "new"
         }
-        for path in self._following.step(unsent):
-            self._files[path].state = "acknowledged"
-            self._log.record(path, self._files[path].stamp, self._sender.tap_of(path), ())
+        for path, mark in self._following.step(unsent):
+            self._files[path].mark = mark
+            self._acknowledge(path, self._files[path])
+
+    def _acknowledge(self, path: Path, file: _File) -> None:
+        file.state, file.confirmed_s = "acknowledged", self._clock()
+        self._log.record(path, file.stamp)
+        self._remove(path, file)
 
     def _send(self) -> None:
         now_s = self._clock()
@@ -152,75 +210,132 @@ class Watcher:
         originals = set(map(uncompressed_name, due))
         due = [path for path in due if path not in originals]
         for outcome in self._sender.upload(due) if due else ():
-            file = self._files[outcome.path]
-            if isinstance(outcome.result, Vanished):
-                continue
-            self._sender.on_file(outcome.result)
-            if isinstance(outcome.result, Refused):
-                file.state = "refused"
-            elif isinstance(outcome.result, HypersumError):
-                file.retry_s = self._clock() + RETRY_S
-            elif outcome.stamp:
-                self._log.record(outcome.path, outcome.stamp, outcome.tap, outcome.result.days)
-                if outcome.stamp == file.stamp:
-                    file.state = "acknowledged"
-                    self._cover_original(outcome.path, file, outcome.tap)
-                    self._remove(outcome.path, file)
+            if not isinstance(outcome.result, Vanished):
+                self._on_outcome(outcome, self._files[outcome.path])
+                self._sender.on_file(outcome.result)
 
-    def _cover_original(self, path: Path, file: _File, tap: str) -> None:
+    def _on_outcome(self, outcome: Outcome, file: _File) -> None:
+        if isinstance(outcome.result, Refused):
+            file.state = "refused"
+        elif isinstance(outcome.result, HypersumError):
+            file.retry_s = self._clock() + RETRY_S
+        elif outcome.stamp:
+            anew = bool(outcome.result.new_packets) or not self._log.was_sent(outcome.path, outcome.stamp)
+            self._log.note_days(outcome.tap, outcome.result.days, anew=anew)
+            if outcome.was_open:
+                file.closed, file.retry_s = False, inf  # Until it changes, or is closed.
+            elif outcome.stamp == file.stamp:
+                original = self._original_of(outcome.path, file)
+                self._acknowledge(outcome.path, file)
+                if original:
+                    self._acknowledge(original, self._files[original])
+
+    def _original_of(self, path: Path, file: _File) -> Path | None:
         """zstd and lz4 keep their input. It is acknowledged too, if it has the very same bytes."""
         original = uncompressed_name(path)
         if not original or not (kept := self._files.get(original)) or kept.state != "new":
-            return
+            return None
         with suppress(OSError):
-            same = tapfiles.is_compressed_copy(path, of=original)
+            same = not tapfiles.is_being_written(original) and tapfiles.is_compressed_copy(path, of=original)
             if same and (Stamp.of(path.stat()), Stamp.of(original.stat())) == (file.stamp, kept.stamp):
-                self._log.record(original, kept.stamp, tap, ())
-                kept.state = "acknowledged"
-                self._remove(original, kept)
+                return original
+        return None
 
     def _remove(self, path: Path, file: _File) -> None:
+        now_s = self._clock()
         if (
             self._remove_sent
             and file.state == "acknowledged"
             and file.closed
-            and self._clock() >= file.retry_s
+            and now_s >= max(file.retry_s, file.seen_s + SETTLE_S)
             and not any(not f.closed and uncompressed_name(other) == path for other, f in self._files.items())
         ):
+            confirmed = now_s - file.confirmed_s <= CONFIRMED_S
+            if file.mark and not confirmed:
+                confirmed = self._following.is_held(path, file.mark)
             try:
-                tapfiles.remove_sent(path, file.stamp)
+                if tapfiles.remove_sent(path, file.stamp, confirmed=confirmed):
+                    del self._files[path]
+                    self._forget(path, file.mark)
+                else:
+                    file.closed = False  # The next scan will tell.
             except HypersumError as error:
                 self._sender.on_file(error)
                 file.retry_s = self._clock() + RETRY_S
+
+    def _forget(self, path: Path, mark: Mark | None) -> None:
+        """A copy that is spooled later is there to be sent again, as after a loss."""
+        self._log.forget(path)
+        if mark and not any(uncompressed_name(other) == path for other in self._files):
+            self._log.drop_mark(self._sender.tap_of(path), mark.parent.start)
 
     def _sign_off(self) -> None:
         today = day_at(self._clock())
         finished = {pair for pair in self._log.unsigned(before=today) if self._is_finished(*pair, today)}
         # Two scans must agree, since one can miss a file that gzip replaces just then.
         agreed, self._finished = finished & self._finished, finished
-        for tap, day in sorted(agreed):
-            self._sender.sign_off(tap, day)
-            self._log.sign(tap, day)
+        self._finished -= (
+            waiting := {p for p, at_s in self._refused_s.items() if 0 <= self._clock() - at_s < RETRY_S}
+        )
+        if agreed := agreed - waiting:
+            self._ask_writers(list(self._files))  # One may have been opened again, and not yet written.
+        for tap, day in sorted(pair for pair in agreed if self._is_finished(*pair, today)):
+            try:
+                self._sender.sign_off(tap, day)
+            except (Unavailable, Untrusted, Denied):
+                raise
+            except HypersumError as error:
+                if (tap, day) not in self._refused_s:
+                    self._sender.on_note(f"{error}; will keep trying")
+                self._refused_s[tap, day] = self._clock()
+            else:
+                self._log.sign(tap, day)
+                self._refused_s.pop((tap, day), None)
+
+    def _is_being_compressed_into(self, path: Path, file: _File) -> bool:
+        """Whether it is the copy that a compressor is making of an acknowledged file, which takes minutes."""
+        original = uncompressed_name(path)
+        if file.closed or not original or not (source := self._files.get(original)):
+            return False
+        start = source.state == "acknowledged" and source.closed and tapfiles.start_of(original, source.stamp)
+        return bool(start) and start == tapfiles.start_of(path, file.stamp)
 
     def _is_finished(self, tap: str, day: str, today: str) -> bool:
         unsent = [
             Unfinished(path, file.state, tap, file.stamp, abandoned=file.state == "refused" and file.closed)
             for path, file in self._files.items()
             if not (file.state == "acknowledged" and file.closed) and self._sender.tap_of(path) == tap
-            if file.state != "new" or not self._following.speaks_for(path, file.stamp)
+            if not self._following.speaks_for(path, day) and not self._is_being_compressed_into(path, file)
         ]
         if self._following.holds(tap, day):
             return False
-        if any(item.holds(tap, day) for item in (*self._unfinished, *unsent)):
+        if any(item.holds(tap, day, self._clock()) for item in (*self._unfinished, *unsent)):
             return False
         seen_days = self._log.days(tap)
-        seen_days += [
-            tapfiles.first_day(item.path, item.stamp) or "" for item in unsent if not item.abandoned
-        ]
+        openings = (
+            item.stamp and tapfiles.opening_of(item.path, item.stamp) for item in unsent if not item.abandoned
+        )
+        seen_days += [day_at(opening.first_s) for opening in openings if opening]
         # A day that hasn't come yet is a wrong clock's, and proves nothing.
         if any(day < seen <= today for seen in seen_days):
             return True
         return self._clock() - max(self._changed_s, start_s(day) + DAY_S) >= IDLE_S
+
+
+def _heedless(report: Callable[[T], None], on_failure: Callable[[OSError], None]) -> Callable[[T], None]:
+    """Return a report that goes on when its disk is full or its reader has gone, and says so once."""
+    has_failed = False
+
+    def try_to_report(value: T) -> None:
+        nonlocal has_failed
+        try:
+            report(value)
+        except OSError as error:
+            if not has_failed:
+                has_failed = True
+                on_failure(error)
+
+    return try_to_report
 
 
 def _is_closed(path: Path, *, is_newest: bool) -> bool:

@@ -1,0 +1,199 @@
+"""Whether a file is being written, and how much of it is then final.
+
+Most writers only append. But `rsync --inplace` writes over an older capture, and some recorders write into
+room that they have reserved. What lies beyond such a writer is no part of its capture.
+"""
+
+import errno
+import fcntl
+import os
+import signal
+import time
+from contextlib import suppress
+from enum import Enum, auto
+from pathlib import Path
+from typing import NamedTuple
+
+from hypersum.errors import HypersumError
+
+# A lease knows only of writers that come through the same kernel inode. On NFS, SMB and FUSE, others may not.
+LOCAL_FILE_SYSTEMS = {
+    *("ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "bcachefs", "jfs", "reiserfs", "nilfs2"),
+    *("tmpfs", "ramfs", "rootfs", "overlay", "vfat", "exfat", "ntfs3", "ubifs", "jffs2"),
+}
+MOUNTS = Path("/proc/self/mountinfo")
+PROCESSES = Path("/proc")
+HEAD_BYTES = 4096  # They hold timestamps, so another capture has others.
+STILL_S = 2.0  # A busy writer writes again within this time.
+_PCAP_HEADER_BYTES = 24
+_READ_BYTES = 2**20
+
+
+class Overwritten(HypersumError):
+    """A file was replaced in place while it was being read."""
+
+    def __init__(self, message: str = "it was overwritten while it was being sent: send it again") -> None:
+        super().__init__(message)
+
+
+def is_local(descriptor: int) -> bool:
+    # By the mount's id, since the files of btrfs and overlayfs have other devices than their mounts.
+    mount_id = _facts(Path(f"/proc/self/fdinfo/{descriptor}")).get("mnt_id")
+    for mount in MOUNTS.read_text(errors="replace").splitlines():
+        if mount.startswith(f"{mount_id} "):
+            return mount.partition(" - ")[2].split()[0] in LOCAL_FILE_SYSTEMS
+    return False
+
+
+def has_writer(descriptor: int) -> bool | None:
+    """Return whether any process has the file open for writing, or None if the kernel won't say.
+
+    Linux grants a read lease only on a file with no writers, and only to its owner or to root.
+    """
+    if not is_local(descriptor):
+        return None
+    # A writer that opens the file during the lease signals us, by default with a fatal SIGIO.
+    fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+    except OSError as error:
+        return True if error.errno == errno.EAGAIN else None
+    with suppress(BlockingIOError):  # The kernel has taken it back, if this process was paused meanwhile.
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+    return False
+
+
+def _facts(fdinfo: Path) -> dict[str, str]:
+    lines = (line.partition(":") for line in fdinfo.read_text().splitlines())
+    return {name: value.strip() for name, _, value in lines}
+
+
+def _writers_offset(descriptor: int) -> int | None:
+    """Return where the file's writers stand, or None if they are hidden, as other users' processes are."""
+    status, offsets = os.fstat(descriptor), []
+    name = Path(f"/proc/self/fd/{descriptor}").readlink().name
+    for process in filter(str.isdigit, os.listdir(PROCESSES)):  # noqa: PTH208
+        with suppress(OSError), os.scandir(PROCESSES / process / "fd") as links:
+            for link in links:
+                with suppress(OSError, KeyError):
+                    # By name first: asking about a file on a dead mount would hang.
+                    if not os.readlink(link).endswith(name):  # noqa: PTH115
+                        continue
+                    facts = _facts(PROCESSES / process / "fdinfo" / link.name)
+                    flags = int(facts["flags"], 8)
+                    if flags & os.O_ACCMODE != os.O_RDONLY and os.path.samestat(link.stat(), status):
+                        offsets.append(status.st_size if flags & os.O_APPEND else int(facts["pos"]))
+    return min(offsets, default=None)
+
+
+class Past(Enum):
+    """What has been seen of an open file."""
+
+    UNKNOWN = auto()
+    REUSED = auto()  # It may have older bytes beyond its writer.
+    EMPTIED = auto()  # It was new or cut short, so it can have only zeros there.
+    GROWING = auto()  # Its writer is at its end.
+
+
+class _Look(NamedTuple):
+    size: int
+    modified_ns: int
+    head: bytes
+
+
+class Progress:
+    """Follows how far a file's writer has got."""
+
+    def __init__(self, descriptor: int, past: Past = Past.UNKNOWN) -> None:
+        self._descriptor, self._past = descriptor, past
+        self._look, self._final = self._look_now(), -1
+
+    def _look_now(self) -> _Look:
+        status = os.fstat(self._descriptor)
+        head = os.pread(self._descriptor, min(status.st_size, HEAD_BYTES), 0)
+        return _Look(status.st_size, status.st_mtime_ns, head)
+
+    def _look_again(self) -> bool:
+        """Return whether it has changed."""
+        before, self._look = self._look, (now := self._look_now())
+        if now == before:
+            return False
+        if now.size > before.size and now.head.startswith(before.head):
+            self._past = Past.GROWING if before.size > _PCAP_HEADER_BYTES else Past.EMPTIED
+        else:
+            self._past = Past.EMPTIED if now.size < before.size else Past.REUSED
+        self._final = -1
+        return True
+
+    def final_size(self, still_s: float) -> int | None:
+        """Return how many of an open file's bytes its writer has passed, or None if there is no telling.
+
+        With no other sign, a file that hasn't changed for `still_s` is taken to be one that is appended to.
+        """
+        self._look_again()
+        size, modified_ns, head = self._look
+        if self._final == size:
+            return size
+        self._final = -1
+        if self._past is Past.GROWING and size - self._without_zeros(size) < HEAD_BYTES:
+            self._final = size
+        elif (offset := _writers_offset(self._descriptor)) is not None:
+            self._final = min(offset, size)
+        elif self._past in (Past.GROWING, Past.EMPTIED) or (
+            self._past is Past.UNKNOWN and abs(time.time() - modified_ns / 1e9) >= still_s
+        ):
+            self._final = self._without_zeros(size)
+        # All this was said of the capture that the look found.
+        if os.pread(self._descriptor, len(head), 0) != head:
+            self._final = -1
+        return self._final if self._final >= 0 else None
+
+    def watch(self) -> Past:
+        """Wait until a file that has just changed does so again, or has been still for a while."""
+        left_s = STILL_S - abs(time.time() - self._look.modified_ns / 1e9)
+        until_s = time.monotonic() + left_s
+        while self._past in (Past.UNKNOWN, Past.REUSED) and time.monotonic() < until_s:
+            time.sleep(STILL_S / 100)
+            self._look_again()
+        return self._past
+
+    def _without_zeros(self, end: int) -> int:
+        step = HEAD_BYTES
+        while end:
+            start, step = max(0, end - step), _READ_BYTES
+            if data := os.pread(self._descriptor, end - start, start).rstrip(b"\0"):
+                return start + len(data)
+            end = start
+        return 0
+
+
+class State(NamedTuple):
+    """One consistent state of a file: its first `size` bytes, for as long as it begins with `head`."""
+
+    status: os.stat_result
+    size: int
+    head: bytes
+    is_open: bool  # So `size` may leave out bytes that turn out to be its own.
+
+    @classmethod
+    def of(cls, descriptor: int) -> "State":
+        """Raises Overwritten if no part of the file is known to be final."""
+        status = os.fstat(descriptor)
+        head, size = os.pread(descriptor, min(status.st_size, HEAD_BYTES), 0), status.st_size
+        if (writing := has_writer(descriptor)) is not False:
+            progress = Progress(descriptor)
+            final = progress.final_size(STILL_S) if writing else None
+            if final is None:
+                past = progress.watch()
+                final = progress.final_size(0) if writing or past is not Past.UNKNOWN else size
+            if final is None:
+                raise Overwritten("it is being written in place: try again once it is closed")
+            size = min(size, final)
+        state = cls(status, size, head[:size], bool(writing))
+        state.require(descriptor)
+        return state
+
+    def require(self, descriptor: int) -> None:
+        """Call this after reading. The start of one capture and the end of another could pass for a third."""
+        if os.pread(descriptor, len(self.head), 0) != self.head:
+            raise Overwritten

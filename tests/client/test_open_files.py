@@ -1,0 +1,129 @@
+"""Only what an open file's writer has got past is sent: no older capture's end, and no reserved room."""
+
+# ruff: noqa: F811 (the fixture `tap` is imported)
+
+import os
+import threading
+from collections import Counter
+
+import pytest
+
+from hypersum.capture import writers
+from hypersum.client import sending, tapfiles
+from hypersum.client.bodies import stream_body
+from tests.client.commands import write
+from tests.client.spools import NotingCluster, pretend_hidden_writers
+from tests.client.test_live import Capture, tap  # noqa: F401
+
+
+@pytest.fixture(params=["visible", "hidden"])
+def writer(request, monkeypatch, tmp_path):
+    if request.param == "hidden":
+        pretend_hidden_writers(monkeypatch, tmp_path / "east")
+    return request.param
+
+
+@pytest.mark.parametrize("restart", ["no", "with notes", "without notes"])
+def test_a_capture_that_is_copied_over_another_in_place_is_never_joined_to_it(tap, writer, restart):
+    tap.remove_sent = False
+    tap.restart()
+    old, new = Capture(tap.noon_s), Capture(tap.noon_s + 600)  # Their records have the same offsets.
+    tap.follow(old, [600])
+    tap.close()
+    tap.wait()
+    tap.file = (tap.folder / "a.pcap").open("r+b", buffering=0)
+    for count in 200, 400:
+        tap.grow(new.data(count))
+        {"no": tap.names, "with notes": tap.restart, "without notes": tap.lose_notes}[restart]()
+        tap.wait(2 * tapfiles.IDLE_S)
+    tap.grow(new.data())
+    tap.close()
+    tap.wait()
+    assert tap.cells() == old.cells() + new.cells()
+
+
+@pytest.mark.parametrize("spare", [0, 2**20])
+def test_reserved_zeros_never_finish_a_record(tap, writer, spare):
+    capture = Capture(tap.noon_s)
+    capture.packets[-1] = (capture.packets[-1][0], capture.packets[-1][1] + b"payload")
+    tap.wait()
+    tap.open("a.pcap")
+    os.posix_fallocate(tap.file.fileno(), 0, len(capture.data()) + spare)
+    tap.grow(capture.data()[:-3])
+    tap.wait()
+    assert tap.link.sent == [("a.pcap", 0, 599)]
+    tap.grow(capture.data())
+    tap.file.truncate()
+    tap.close()
+    tap.wait()
+    assert (tap.names(), tap.cells()) == ([], capture.cells())
+
+
+def test_a_writer_that_fills_its_room_between_two_reads_leaves_no_hole(tap, writer, monkeypatch):
+    capture, pread = Capture(tap.noon_s), os.pread
+    capture.packets = [(second, frame.ljust(1000, b"U")[:1000]) for second, frame in capture.packets]
+    data = capture.data()
+
+    def read_and_then_write(descriptor, size, offset):
+        chunk = pread(descriptor, size, offset)
+        if offset == 0 and size > 2**16:
+            tap.grow(data)
+        return chunk
+
+    tap.wait()
+    tap.open("a.pcap")
+    os.posix_fallocate(tap.file.fileno(), 0, len(data) + 2**20)
+    tap.grow(data[: 2**17 - 3])  # The first read ends within the same record.
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", read_and_then_write)
+        tap.wait()
+    assert tap.file.tell() == len(data)
+    tap.file.truncate()
+    tap.close()
+    tap.wait()
+    assert (tap.names(), tap.cells().total()) == ([], 600)
+
+
+def test_a_hidden_writers_last_packet_is_sent_though_it_ends_in_zeros(tap, monkeypatch):
+    pretend_hidden_writers(monkeypatch, tap.folder)
+    capture = Capture(tap.noon_s)
+    capture.packets = [(second, frame + bytes(6)) for second, frame in capture.packets]
+    tap.wait()
+    tap.follow(capture, [200, 400])
+    assert tap.cells() == Counter(capture.keys[:400])
+
+
+@pytest.mark.parametrize("size", [20, 600], ids=["tiny", "larger"])
+def test_send_stops_where_the_writer_stands(tmp_path, size):
+    old, new, cluster = Capture(10**9, size), Capture(10**9 + 600, size), NotingCluster()
+    paths = [write(tmp_path / "east/a.pcap", old.data()), write(tmp_path / "east/b.pcap", old.data(3))]
+    with paths[0].open("r+b", buffering=0) as file:
+        file.write(new.data(10))
+        sending.send(sending.Sender(cluster), paths)
+    assert dict(cluster.sent) == {"a.pcap": 10, "b.pcap": 3}
+
+
+def test_send_refuses_a_file_that_a_hidden_writer_changes_in_place(tmp_path, monkeypatch):
+    path, cluster = write(tmp_path / "east/a.pcap", Capture(10**9).data()), NotingCluster()
+    pretend_hidden_writers(monkeypatch, path.parent)
+    watch, new = writers.Progress.watch, Capture(10**9 + 600)
+    with path.open("r+b", buffering=0) as file:
+        file.write(new.data(200))
+        monkeypatch.setattr(writers, "STILL_S", 1e6)
+
+        def write_on(progress):
+            file.write(new.data(400)[file.tell() :])
+            os.utime(path, ns=(0, path.stat().st_mtime_ns + 1))
+            monkeypatch.setattr(writers, "STILL_S", 0.1)
+            return watch(progress)
+
+        monkeypatch.setattr(writers.Progress, "watch", write_on)
+        result = sending.send(sending.Sender(cluster), [path])
+    assert cluster.sent == [] and "written in place" in str(result.failures)
+
+
+def test_a_pipe_that_does_not_block_is_read_to_its_end(tmp_path):
+    reading, writing = os.pipe2(os.O_NONBLOCK)
+    with open(reading, "rb", 0) as pipe, open(writing, "wb", 0) as feed, stream_body(pipe) as body:  # noqa: PTH123
+        threading.Timer(0.2, lambda: (feed.write(b"late"), feed.close())).start()
+        assert list(body.chunks()) == [b"late"]

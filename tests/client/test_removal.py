@@ -1,0 +1,122 @@
+"""`--remove-sent` removes a file only on the cluster's word, and only if it is closed and unchanged."""
+
+# ruff: noqa: F811 (the fixture `tap` is imported)
+
+import os
+
+import pytest
+
+from hypersum.client import sending, tapfiles
+from hypersum.client.sent_log import SentLog
+from hypersum.errors import HypersumError
+from hypersum.protocol import api
+from tests.capture import forms
+from tests.client import test_watch
+from tests.client.commands import Traffic, wait_for, write
+from tests.client.spools import NotingCluster, pretend_mounted
+from tests.client.test_live import Capture, tap  # noqa: F401
+from tests.client.test_watch import MONDAY
+
+
+def delete_day(tap):
+    tap.link.publish(tap.day)
+    tap.link.call(api.Delete(tap.day), busy_s=30)
+
+
+def copy_with_times(path, data):
+    """As `cp -p` does from a file of the same size and age."""
+    before = path.stat()
+
+    def copy():
+        os.utime(write(path, data), ns=(before.st_atime_ns, before.st_mtime_ns))
+        return path.stat().st_ctime_ns != before.st_ctime_ns
+
+    wait_for(copy, "the kernel's clock to tick")
+
+
+@pytest.mark.parametrize("remove_sent", [False, True])
+def test_another_capture_with_a_sent_files_inode_size_and_time_is_sent(tmp_path, remove_sent):
+    spool = test_watch.Tap(tmp_path / "east")
+    spool.restart(remove_sent=remove_sent)
+    spool.add("next.pcap", Capture(spool.now_s, 20).data())
+    os.link(spool.folder / "next.pcap", inode := tmp_path / "inode")
+    while not spool.sent:
+        spool.now_s += 1
+        spool.watcher.step()
+    copy_with_times(inode, Capture(spool.now_s + 60, 20).data())
+    if remove_sent:
+        os.link(inode, spool.folder / "next.pcap")
+    spool.wait()
+    assert spool.sent == [("next.pcap", 20)] * 2
+
+
+def test_a_file_that_is_replaced_with_its_times_kept_after_it_was_read_is_not_removed(tmp_path):
+    path = write(tmp_path / "east/a.pcap", Capture(10**9).data())
+    sender = sending.Sender(
+        NotingCluster(), on_file=lambda _: copy_with_times(path, Capture(11**9 // 2).data())
+    )
+    sending.send(sender, [path], remove_sent=True)
+    assert path.exists()
+
+
+def test_notes_without_change_times_still_save_sending(tmp_path):
+    spool = test_watch.Tap(tmp_path / "east")
+    spool.add("a.pcap", Traffic(MONDAY, 20).pcap())
+    status, log = (spool.folder / "a.pcap").stat(), SentLog("one cluster", None, [spool.folder], print)
+    stamp = f"Stamp(inode={status.st_ino}, size={status.st_size}, modified_ns={status.st_mtime_ns})"
+    with log._db as db:
+        db.execute("INSERT INTO sent VALUES (?, ?)", [bytes(spool.folder / "a.pcap"), stamp])
+    log.close()
+    spool.restart()
+    spool.wait()
+    assert spool.sent == []
+
+
+@pytest.mark.parametrize("kind", ["fuse", "fuse.mergerfs", "virtiofs", "gpfs"])
+def test_nothing_is_removed_where_a_lease_may_not_know_of_the_writer(tmp_path, monkeypatch, kind):
+    os.utime(path := write(tmp_path / "east/a.pcap", Traffic(MONDAY).pcap()), (0, 0))
+    pretend_mounted(monkeypatch, path.parent, kind)
+    result = sending.send(sending.Sender(NotingCluster()), [path], remove_sent=True)
+    assert path.exists() and "on a local file system" in str(result.failures)
+
+
+@pytest.mark.parametrize("remove_sent", [False, True])
+def test_a_followed_file_that_is_spooled_again_after_its_day_was_deleted_is_sent(tap, remove_sent):
+    tap.remove_sent, capture = remove_sent, Capture(tap.noon_s)
+    tap.restart()
+    tap.follow(capture, [200, 600])
+    tap.close()
+    tap.wait()
+    delete_day(tap)
+    write(tap.folder / "from-the-archive.pcap", capture.data())
+    tap.wait()
+    assert tap.cells() == capture.cells() and bool(tap.names()) != remove_sent
+
+
+@pytest.mark.parametrize("codec", [None, "gzip"])
+def test_an_open_file_that_gains_nothing_after_its_day_was_deleted_is_sent_again(tap, codec):
+    capture = Capture(tap.noon_s)
+    tap.open("a.pcap")
+    tap.grow(forms.COMPRESSORS[codec](capture.data()) if codec else capture.data())
+    tap.wait(2 * tapfiles.IDLE_S, steps=40)
+    delete_day(tap)
+    tap.close()
+    tap.wait()
+    assert (tap.names(), tap.cells()) == ([], capture.cells())
+
+
+@pytest.mark.parametrize("followed", [False, True])
+def test_a_removal_that_had_to_wait_needs_the_clusters_word_again(tap, monkeypatch, followed):
+    def refuse(*_, **__):
+        raise HypersumError("read-only file system")
+
+    capture = Capture(tap.noon_s)
+    with monkeypatch.context() as patch:
+        patch.setattr(tapfiles, "remove_sent", refuse)
+        tap.follow(capture, [600]) if followed else write(tap.folder / "a.pcap", capture.data())
+        tap.close()
+        tap.wait(10 * tapfiles.RETRY_S)
+    assert len(tap.link.sent) == 1
+    delete_day(tap)
+    tap.wait(10 * tapfiles.RETRY_S)
+    assert (tap.names(), tap.cells()) == ([], capture.cells())

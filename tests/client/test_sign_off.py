@@ -1,0 +1,104 @@
+"""The watcher signs a day off only when every file that may hold its packets is acknowledged."""
+
+# ruff: noqa: F811 (the fixture `tap` is imported)
+
+import os
+
+import pytest
+
+from hypersum.periods import DAY_S, start_s
+from hypersum.protocol import api
+from tests.capture import forms
+from tests.client import test_watch
+from tests.client.commands import Traffic, write
+from tests.client.test_live import Capture, tap  # noqa: F401
+from tests.client.test_watch import MONDAY, TUESDAY, pcap
+
+
+def packets_at_sign_off(tap):
+    """Run the watcher as fast as it does when it is busy."""
+    for _ in range(200):
+        tap.watcher.step()
+        if tap.link.signed:
+            return tap.link.call(api.GetDay(tap.day)).packets
+        tap.now_s += 0.05
+    return None
+
+
+@pytest.mark.parametrize("compressed", [False, True])
+def test_a_followed_file_that_has_grown_since_it_was_closed_is_sent_first(tap, compressed):
+    tap.remove_sent, capture = False, Capture(tap.noon_s)
+    tap.restart()
+    tap.follow(capture, [200])
+    tap.close()
+    tap.wait()
+    if compressed:
+        write(tap.folder / "a.pcap.gz", forms.COMPRESSORS["gzip"](capture.data()))
+    else:
+        write(tap.folder / "a.pcap", capture.data())
+    tap.now_s += DAY_S
+    write(tap.folder / "b.pcap", Capture(tap.now_s).data())
+    tap.restart()
+    assert packets_at_sign_off(tap) == 600
+
+
+@pytest.mark.parametrize("closed", [False, True])
+def test_late_packets_after_the_next_days_first_are_sent_first(tap, closed):
+    midnight_s = start_s(tap.day) + DAY_S
+    write(tap.folder / "a.pcap", Capture(tap.noon_s).data())
+    tap.wait()
+    tap.now_s, capture = midnight_s + 5, Capture(midnight_s, seed=1)
+    capture.packets[1:4] = [(midnight_s - 1, frame) for _, frame in capture.packets[1:4]]
+    tap.open("b.pcap")
+    tap.grow(capture.data())
+    if closed:
+        tap.close()
+    assert packets_at_sign_off(tap) == 603
+
+
+def test_late_packets_may_be_in_the_buffer_of_a_writer_that_has_stopped_inside_a_record(tap):
+    midnight_s = start_s(tap.day) + DAY_S
+    write(tap.folder / "a.pcap", Capture(tap.noon_s).data())
+    tap.wait()
+    tap.now_s, capture = midnight_s + 5, Capture(midnight_s, seed=1)
+    capture.packets[3] = (midnight_s - 1, capture.packets[3][1])
+    tap.open("b.pcap")
+    tap.grow(capture.data(2)[:-5])
+    assert packets_at_sign_off(tap) is None
+    tap.grow(capture.data())
+    assert packets_at_sign_off(tap) == 601
+
+
+def test_a_day_is_signed_off_again_once_it_has_been_deleted_and_spooled_again(tap):
+    tap.now_s += DAY_S
+    write(tap.folder / "b.pcap", Capture(tap.now_s).data())
+    for _ in range(2):
+        write(tap.folder / "a.pcap", Capture(tap.noon_s).data())
+        tap.wait(10, steps=10)
+        assert "east" in tap.link.publish(tap.day).signed_off
+        tap.link.call(api.Delete(tap.day), busy_s=30)
+
+
+@pytest.mark.parametrize("name", ["bad.pcap", "b.pcap.part"])
+def test_a_time_from_before_a_files_first_packet_does_not_let_its_day_go(tmp_path, name):
+    spool = test_watch.Tap(tmp_path / "east")
+    spool.add("a.pcap", pcap(MONDAY))
+    spool.add("c.pcap", pcap(TUESDAY))
+    os.utime(write(spool.folder / name, Traffic(MONDAY).corrupt()), (start_s(MONDAY) - DAY_S,) * 2)
+    spool.wait(1000)
+    assert spool.signed == []
+    (spool.folder / name).unlink()
+    spool.wait()
+    assert spool.signed == [("east", MONDAY)]
+
+
+def test_a_sent_file_that_is_opened_again_holds_its_day(tmp_path):
+    spool = test_watch.Tap(tmp_path / "east")
+    spool.add("a.pcap", pcap(MONDAY))
+    spool.wait()
+    with (spool.folder / "a.pcap").open("ab"):
+        spool.add("b.pcap", pcap(TUESDAY))
+        spool.wait()
+        assert spool.signed == []
+    spool.wait()
+    assert spool.signed == [("east", MONDAY)]

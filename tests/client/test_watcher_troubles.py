@@ -1,0 +1,120 @@
+"""Only a lasting refusal of its token ends a watcher. Its output, notes and clock may fail."""
+
+# ruff: noqa: F811 (the fixture `tap` is imported)
+
+import errno
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from hypersum.client import sent_log, watch
+from hypersum.client.sending import Sender
+from hypersum.errors import Denied, HypersumError
+from tests.client.test_watch import MONDAY, TUESDAY, pcap, tap  # noqa: F401
+
+
+def fail_with(error):
+    def fail(*_, **__):
+        raise error
+
+    return fail
+
+
+def start(tap, **reports):
+    tap.watcher.close()
+    sender = Sender(tap, **reports)
+    tap.watcher = watch.Watcher(sender, [tap.folder], remove_sent=True, clock=lambda: tap.now_s)
+
+
+def two_days_are_sent_and_one_signed_off(tap):
+    tap.add("a.pcap", pcap(MONDAY))
+    tap.add("b.pcap", pcap(TUESDAY))
+    tap.wait(10)
+    return (tap.names(), tap.signed) == ([], [("east", MONDAY)])
+
+
+def test_a_full_log_stops_nothing(tap):
+    full = fail_with(OSError(errno.ENOSPC, "No space left on device"))
+    start(tap, on_file=full, on_note=full)
+    assert two_days_are_sent_and_one_signed_off(tap)
+
+
+def test_a_broken_output_is_reported_once(tap):
+    start(tap, on_file=fail_with(BrokenPipeError(errno.EPIPE, "Broken pipe")), on_note=(notes := []).append)
+    assert two_days_are_sent_and_one_signed_off(tap)
+    assert sum("Broken pipe" in note for note in notes) == 1
+
+
+def test_a_sign_off_that_is_refused_is_reported_once_and_tried_later(tap, monkeypatch):
+    start(tap, on_note=(notes := []).append)
+    with monkeypatch.context() as patch:
+        patch.setattr(tap, "sign_off", fail_with(HypersumError("it hasn't begun")))
+        two_days_are_sent_and_one_signed_off(tap)
+        tap.add("c.pcap", pcap(TUESDAY, 5))
+        tap.wait(1000)
+    assert (tap.names(), sum("hasn't begun" in note for note in notes)) == ([], 1)
+    tap.wait(1000)
+    assert tap.signed == [("east", MONDAY)]
+
+
+def test_a_clock_that_is_set_back_holds_no_file_up(tap):
+    tap.add("a.pcap", pcap(MONDAY))
+    tap.watcher.step()
+    tap.now_s -= 10**6
+    tap.wait()
+    assert tap.sent == [("a.pcap", 20)]
+
+
+def test_days_are_signed_off_while_the_notes_disk_is_full_and_noted_once_it_is_not(tap, monkeypatch):
+    class Full(sqlite3.Connection):
+        def execute(self, statement, *values):
+            self.require_room(statement)
+            return super().execute(statement, *values)
+
+        def executemany(self, statement, rows):
+            self.require_room(statement)
+            return super().executemany(statement, rows)
+
+        def require_room(self, statement):
+            if is_full and not statement.startswith("SELECT"):
+                raise sqlite3.OperationalError("database or disk is full")
+
+    is_full, connect = True, sqlite3.connect
+    monkeypatch.setattr(sqlite3, "connect", lambda path: connect(path, factory=Full))
+    monkeypatch.setattr(sent_log, "CATCH_UP_S", 0)
+    start(tap, on_note=(notes := []).append)
+    assert two_days_are_sent_and_one_signed_off(tap)
+    assert sum("disk is full" in note for note in notes) == 1
+    is_full = False
+    tap.wait()
+    start(tap)
+    tap.wait(3 * 86400)
+    assert tap.signed == [("east", MONDAY), ("east", TUESDAY)]
+
+
+def test_damaged_notes_are_named_and_replaced(tap):
+    tap.add("old.pcap", pcap(TUESDAY, 5))
+    tap.wait()
+    tap.watcher.close()
+    [path] = sent_log.state_folder().glob("*.sqlite")
+    path.write_bytes(path.read_bytes()[:4096].ljust(path.stat().st_size, b"\xff"))
+    start(tap, on_note=(notes := []).append)
+    assert two_days_are_sent_and_one_signed_off(tap)
+    assert sum(path.name in note for note in notes) == 1
+    with closing(sqlite3.connect(path)) as db:
+        assert db.execute("SELECT day FROM days WHERE signed").fetchall() == [(MONDAY,)]
+
+
+def test_only_a_refusal_that_lasts_is_believed(tap, monkeypatch):
+    for name in "a.pcap", "b.pcap":
+        with monkeypatch.context() as patch:
+            patch.setattr(tap, "upload", fail_with(Denied("the token is unknown or revoked")))
+            tap.add(name, pcap(TUESDAY))
+            tap.wait(25)
+        tap.wait()
+    assert len(tap.sent) == 2
+    monkeypatch.setattr(tap, "upload", fail_with(Denied("the token is unknown or revoked")))
+    tap.add("c.pcap", pcap(TUESDAY))
+    with pytest.raises(Denied):
+        tap.wait(60)
