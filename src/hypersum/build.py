@@ -5,7 +5,7 @@ import fcntl
 import os
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
@@ -23,19 +23,19 @@ from hypersum.errors import HypersumError, NotFound, Refused, Unavailable
 from hypersum.matrix.cells import reuse_memory
 from hypersum.plan.bands import Shape, Worker
 from hypersum.plan.day import Day
-from hypersum.plan.manifest import DayInfo, Part
+from hypersum.plan.manifest import DayInfo
 from hypersum.plan.receipt import CAPTURES, Ack
-from hypersum.store import durable
+from hypersum.store import durable, layout
 from hypersum.store.blobs import DRAFT_SUFFIX, Blobs, new_owner
 from hypersum.store.catalog import HEAD
-from hypersum.store.commits import Commits
-from hypersum.store.folder import CATALOG_FILE, is_old
+from hypersum.store.commits import Commits, Deposed
+from hypersum.store.folder import CATALOG_FILE, Folder, is_old
 from hypersum.store.index import DayIndex
-from hypersum.store.sqlite import SqliteCatalog
+from hypersum.store.sqlite import SqliteCatalog, read_file
 from hypersum.work.band import drive
 from hypersum.work.crew import HERE, Crew, FileCount
+from hypersum.work.folder_intake import take_in
 from hypersum.work.gathering import CapturesMissing, gather
-from hypersum.work.intake import admit
 from hypersum.work.old_folder import migrate_folder
 from hypersum.work.round import Contents, Round, read_contents
 from hypersum.work.site import all_of
@@ -92,15 +92,20 @@ def _is_a_clusters(out: Path) -> bool:
 
 def _is_stored_in(path: Path, out: Path) -> bool:
     """`build . --out store` must not read its own files."""
-    path, out = path.absolute(), out.absolute()
-    return path.is_relative_to(out / "blobs") or (path.parent == out and path.name.startswith(CATALOG_FILE))
+    path, out = Path(os.path.realpath(path)), Path(os.path.realpath(out))
+    in_own_folder = any(path.is_relative_to(out / folder) for folder in ("blobs", "drafts"))
+    return in_own_folder or (path.parent == out and path.name.startswith(CATALOG_FILE))
 
 
 def _is_small(captures: Sequence[Path], out: Path) -> bool:
     """Whether the work would be over before worker processes had started."""
     if (out / CATALOG_FILE).exists() or len(captures) > SMALL_FILES:
         return False
-    return STDIN not in captures and all(path.is_file() and _size(path) < SMALL_BYTES for path in captures)
+    return all(_is_file(path) and _size(path) < SMALL_BYTES for path in captures)
+
+
+def _is_file(path: Path) -> bool:
+    return path != STDIN and os.path.isfile(path)  # noqa: PTH113 (on a dead mount, pathlib's would raise)
 
 
 def _size(path: Path) -> int:
@@ -113,10 +118,16 @@ def _size(path: Path) -> int:
 async def _copy(pipe: Path, spool: IO[bytes]) -> None:
     """A pipe may be idle for good, so its thread is a daemon with no buffer, which holds up no exit."""
 
-    def copy() -> None:
+    def chunks() -> Iterator[bytes]:
         try:
             with FileIO(0, closefd=False) if pipe == STDIN else FileIO(pipe) as stream:
-                spool.writelines(chunks_of(stream, PIPE_BYTES))
+                yield from chunks_of(stream, PIPE_BYTES)
+        except OSError as error:
+            raise Refused(error.strerror) from error
+
+    def copy() -> None:
+        try:
+            spool.writelines(chunks())
             spool.flush()
         except Exception as error:
             done.set_exception(error)
@@ -133,7 +144,6 @@ class _Builder:
 
     def __init__(self, crew: Crew, jobs: int, shape: Shape, result: BuildResult) -> None:
         self.crew, self.out, self.jobs, self.shape, self.result = crew, crew.blobs.root, jobs, shape, result
-        self._written: dict[Part, set[str]] = {}  # The blobs that each new manifest names.
 
     async def run(
         self,
@@ -142,7 +152,7 @@ class _Builder:
         skip_refused: bool,
         on_file: Callable[[Ack | HypersumError], None],
     ) -> BuildResult:
-        migrated = (self.out / CATALOG_FILE).exists() and is_old(self.out / CATALOG_FILE)
+        migrated = await self._mend()
         if migrated:
             await migrate_folder(self.crew, self.result.notices.append)
         catalog = SqliteCatalog(self.out / CATALOG_FILE, shared=False)
@@ -155,52 +165,76 @@ class _Builder:
                 days |= {name for name, day in self.index.days.items() if day.awaited}
                 for day in sorted(days):
                     await self._publish(day)
-                await commits.flush()
-                await self._sweep(set(self.index.days) if migrated else days)
                 self.result.days = [info for day in sorted(days) if (info := self.index.day(day).info())]
+            await commits.flush()
+        except Deposed:
+            if committing.done():
+                await committing  # It knows what is wrong with the catalog.
+            raise
         finally:
             committing.cancel()
             await catalog.close()
+        await self._sweep(self.index.days if migrated else [info.day for info in self.result.days])
         return self.result
+
+    async def _mend(self) -> bool:
+        """Free the room that failed runs took, before any is needed. Return whether the folder is old."""
+        try:
+            if is_old(self.out / CATALOG_FILE):
+                return True
+        except Unavailable:
+            if self.crew.blobs.folders():
+                raise
+            return False  # It is new, or its first run ended before it had made the catalog.
+        await self._sweep(())
+        return False
 
     async def _count_all(
         self, captures: list[Path], tap: str | None, on_file: Callable[[Ack | HypersumError], None]
     ) -> set[str]:
         days: set[str] = set()
         # The largest go first, so that no core is left alone with one at the end.
-        waiting, all_bytes = iter(sorted(captures, key=_size, reverse=True)), sum(map(_size, captures))
+        largest_first, all_bytes = sorted(captures, key=_size, reverse=True), sum(map(_size, captures))
 
-        async def count_file(path: Path, tap: str, name: str) -> Ack:
+        async def count_file(path: Path, tap: str, name: str, *, lasts: bool) -> Ack:
             # A file that is much of the input gets as much of the cores.
             threads = max(1, min(self.jobs, self.jobs * _size(path) // max(1, all_bytes)))
             job = FileCount(path.absolute(), tap, name, self.shape.sample_stride, threads)
             try:
-                ack = await admit(await self.crew.take(job), self.crew, self.index.offer)
+                ack = await take_in(await self.crew.take(job), self.crew, self.index, lasts=lasts)
+            except Deposed:
+                raise
             except (NotFound, Unavailable) as error:
                 raise Refused("it changed while it was read: try again") from error
             await self.index.commits.flush()
             return ack
 
         async def count(path: Path) -> Ack:
-            if path != STDIN and path.is_file():
-                return await count_file(path, tap or names.tap_of(path), names.name_of(path))
+            if _is_file(path):
+                return await count_file(path, tap or names.tap_of(path), names.name_of(path), lasts=True)
             # Settling a capture's identity may take a second reading, which a pipe can't give.
             with NamedTemporaryFile(dir=self.out / "drafts", suffix=DRAFT_SUFFIX) as spool:
                 await _copy(path, spool)
-                return await count_file(Path(spool.name), tap or "stdin", names.name_of(path))
+                return await count_file(Path(spool.name), tap or "stdin", names.name_of(path), lasts=False)
 
-        async def take_turns() -> None:
+        async def take_turns(waiting: Iterator[Path], later: list[Path] | None) -> None:
             for path in waiting:
                 try:
                     days.update((ack := await count(path)).days)
-                except (Refused, PermissionError, FileNotFoundError) as error:
+                except Refused as error:
+                    # The file that it must be compared with may have moved, and be among the others.
+                    if later is not None and isinstance(error.__cause__, NotFound) and _is_file(path):
+                        later.append(path)
+                        continue
                     self.result.refused.append(refusal := Refused(f"{names.text_of(path)}: {error}"))
                     on_file(refusal)
                 else:
                     on_file(replace(ack, file=names.text_of(path)))
 
         # More turns than workers, so that a core counts while other files' commits wait for the disk.
-        await all_of(take_turns() for _ in range(2 * self.jobs + 16))
+        waiting, later = iter(largest_first), list[Path]()
+        await all_of(take_turns(waiting, later) for _ in range(2 * self.jobs + 16))
+        await take_turns(iter(later), None)
         return days
 
     async def _publish(self, name: str) -> None:
@@ -233,23 +267,26 @@ class _Builder:
             lambda band: drive(band, lambda _, order: self.crew.perform(order), down=tuple),
             merge=True,  # A folder has no other rounds.
         )
-        pointer, contents = await round_.write(contents, version=day.last_version + 1)
-        self._written[pointer.manifest] = {ref.blob for ref in contents.refs()}
+        pointer, _ = await round_.write(contents, version=day.last_version + 1)
         self.index.point(day.day, pointer, new.receipts)
         day = self.index.day(day.day)
         self.index.put(day.pruned(time.time(), keep_versions_s=KEEP_VERSIONS_S, keep_snapshots_s=0))
 
-    async def _sweep(self, days: set[str]) -> None:
-        """Delete what the catalog doesn't name. The folder's lock keeps every other writer out."""
-        blobs, live = self.crew.blobs, set[str]()
-        for name, day in self.index.days.items():
-            for receipt in (await self.index.ledger(name)).receipts:
+    async def _sweep(self, published: Iterable[str]) -> None:
+        """Delete what the stored catalog doesn't name. The folder's lock keeps every other writer out.
+
+        Rounds leave garbage only in days that were just `published`, and in those that are still to be.
+        """
+        blobs, live, folder = self.crew.blobs, set[str](), Folder(self.out, lambda *_: b"")
+        days = layout.days(read_file(self.out / CATALOG_FILE, layout.DAYS))
+        swept = {*published, *(name for name, day in days.items() if day.published < day.receipts)}
+        for name, day in days.items():
+            for receipt in folder.receipts(name):
                 pieces = (*receipt.segment.pieces, *receipt.segment.trimmed)
                 live.update(leaf.ref.blob for piece in pieces for leaf in piece.leaves)
-            for snapshot in day.snapshots if name in days else ():
-                named = self._written.get(root := snapshot.manifest)
-                live |= named or {ref.blob for ref in (await read_contents(self.crew, root)).refs()}
-                live.add(root.ref.blob)
-        for folder in CAPTURES, *days:
-            for blob in blobs.inventory(folder).keys() - live:
+            for snapshot in day.snapshots if name in swept else ():
+                live |= {ref.blob for ref in (await read_contents(self.crew, snapshot.manifest)).refs()}
+                live.add(snapshot.manifest.ref.blob)
+        for name in CAPTURES, *swept:
+            for blob in blobs.inventory(name).keys() - live:
                 blobs.delete(blob)

@@ -4,6 +4,7 @@ Most writers only append. But `rsync --inplace` writes over an older capture, an
 room that they have reserved. What lies beyond such a writer is no part of its capture.
 """
 
+import ctypes
 import errno
 import fcntl
 import os
@@ -27,6 +28,7 @@ HEAD_BYTES = 4096  # They hold timestamps, so another capture has others.
 STILL_S = 2.0  # A busy writer writes again within this time.
 _PCAP_HEADER_BYTES = 24
 _READ_BYTES = 2**20
+_AT_EMPTY_PATH, _AT_STATX_FORCE_SYNC, _STATX_BASIC_STATS, _STATX_BYTES = 0x1000, 0x2000, 0x7FF, 256
 
 
 class Overwritten(HypersumError):
@@ -51,6 +53,7 @@ def has_writer(descriptor: int) -> bool | None:
     Linux grants a read lease only on a file with no writers, and only to its owner or to root.
     """
     if not is_local(descriptor):
+        _refresh(descriptor)  # Its callers go by its size and time instead.
         return None
     # A writer that opens the file during the lease signals us, by default with a fatal SIGIO.
     fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
@@ -61,6 +64,12 @@ def has_writer(descriptor: int) -> bool | None:
     with suppress(BlockingIOError):  # The kernel has taken it back, if this process was paused meanwhile.
         fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
     return False
+
+
+def _refresh(descriptor: int) -> None:
+    """FUSE and network file systems otherwise answer `stat` from a cache, which may lack the last packets."""
+    flags, room = _AT_EMPTY_PATH | _AT_STATX_FORCE_SYNC, ctypes.create_string_buffer(_STATX_BYTES)
+    ctypes.CDLL(None).statx(descriptor, b"", flags, _STATX_BASIC_STATS, room)
 
 
 def _facts(fdinfo: Path) -> dict[str, str]:
@@ -178,9 +187,11 @@ class State(NamedTuple):
     @classmethod
     def of(cls, descriptor: int) -> "State":
         """Raises Overwritten if no part of the file is known to be final."""
-        status = os.fstat(descriptor)
+        writing, status = has_writer(descriptor), os.fstat(descriptor)
         head, size = os.pread(descriptor, min(status.st_size, HEAD_BYTES), 0), status.st_size
-        if (writing := has_writer(descriptor)) is not False:
+        if writing is False:
+            writing = has_writer(descriptor)  # One may have come before `head` was read.
+        if writing is not False:
             progress = Progress(descriptor)
             final = progress.final_size(STILL_S) if writing else None
             if final is None:

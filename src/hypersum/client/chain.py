@@ -18,6 +18,7 @@ from xxhash import xxh3_128
 
 from hypersum.capture.appends import WholeRecords
 from hypersum.capture.census import SHARED_START
+from hypersum.capture.compression import codec_of
 from hypersum.capture.writers import HEAD_BYTES, Overwritten, Past, Progress, has_writer
 from hypersum.client.tapfiles import IDLE_S
 from hypersum.errors import InvariantError, Refused
@@ -94,6 +95,8 @@ class Chain:
         """Return the next whole records, if there are new packets. Raises Refused or Overwritten."""
         parent, start = (self.mark.parent, self.mark.offset) if self.mark else (None, 0)
         head, size = self._edges_at(HEAD_BYTES)[0], os.fstat(self._file.fileno()).st_size
+        if codec_of(head):
+            raise Refused("it is compressed")
         self.is_behind = self.is_blocked = False
         writing = has_writer(self._file.fileno())  # Another writer may have opened it since it was closed.
         if not (closed := closed and not writing) and writing is not False:

@@ -60,7 +60,7 @@ class Outcome:
 
 def require_tap_name(tap: str | None) -> None:
     try:
-        msgspec.convert(tap, api.Name | None)
+        msgspec.json.decode(msgspec.json.encode(tap), type=api.Name | None)
     except (msgspec.ValidationError, UnicodeError):
         raise HypersumError(f"{tap!r} can't name a tap: use 1 to 255 characters, and no /") from None
 

@@ -183,6 +183,7 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     comparisons: tuple[Comparison, ...] = ()  # With each relative that came before it.
     trimmed: tuple[Piece, ...] = ()  # Pieces counted again with a skip, so that a close needn't.
     old: OldDigest | None = None
+    in_longer: bool = False  # Its `path` is that of a longer capture, in any form, that begins with it.
 
     @property
     def pieces(self) -> tuple[Piece, ...]:
@@ -332,7 +333,10 @@ class Receipt(Struct, frozen=True, gc=False):
         """Return it with the bytes of a later upload of the same packets. Its labels and facts stay."""
         own = self.segment
         labels = {"tap": own.tap, "name": own.name, "received_s": own.received_s}
-        return replace(self, segment=replace(copy, comparisons=own.comparisons, **labels), resent=True)
+        # An equal capture is never counted with a skip, and a folder may have no bytes to do that later.
+        trimmed = copy.trimmed if copy.stored else own.trimmed
+        segment = replace(copy, comparisons=own.comparisons, trimmed=trimmed, **labels)
+        return replace(self, segment=segment, resent=True)
 
 
 class Ack(Struct, frozen=True):

@@ -2,8 +2,8 @@
 
 import io
 import os
-from collections.abc import Callable, Sequence
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from tempfile import TemporaryFile
 from typing import BinaryIO, cast
@@ -11,10 +11,11 @@ from typing import BinaryIO, cast
 from msgspec.structs import replace
 from xxhash import xxh3_128
 
-from hypersum.capture.census import Leaf
+from hypersum.capture.census import WINDOW_PACKETS, Leaf
+from hypersum.capture.cursor import Cursor
 from hypersum.capture.old_digest import read_prefix
 from hypersum.capture.pieces import count_piece, identities
-from hypersum.errors import NotFound, Refused
+from hypersum.errors import InvariantError, NotFound, Refused
 from hypersum.plan.receipt import Piece, Recount, Segment
 
 NO_SAMPLES = 1 << 40
@@ -23,8 +24,8 @@ NO_SAMPLES = 1 << 40
 class _Start(io.RawIOBase):
     """The first so many bytes of a file."""
 
-    def __init__(self, file: BinaryIO, size: int) -> None:
-        self._file, self._left = file, size
+    def __init__(self, file: BinaryIO, size: int, owns: bool) -> None:
+        self._file, self._left, self._owns = file, size, owns
 
     def readable(self) -> bool:
         return True
@@ -35,21 +36,51 @@ class _Start(io.RawIOBase):
         return size
 
     def close(self) -> None:
-        self._file.close()
+        if self._owns:
+            self._file.close()
         super().close()
 
 
-def open_start(path: Path, size: int, *, may_grow: bool = True) -> BinaryIO:
-    """A plain file is returned as it is unless it `may_grow`, so that its chunks can be read side by side."""
-    file = path.open("rb")
-    return cast(BinaryIO, _Start(file, size)) if may_grow else file
+def start_of(file: BinaryIO, size: int, *, owns: bool = True) -> BinaryIO:
+    """Return so many bytes of a file that stands at its start. It closes the file if it `owns` it."""
+    return cast(BinaryIO, _Start(file, size, owns))
 
 
 def open_original(segment: Segment) -> BinaryIO:
     """Open as much of a file as `build` read. It keeps no copy of its own."""
-    if segment.path is None or not (path := Path(os.fsdecode(segment.path))).is_file():
+    if segment.path is None or not os.path.isfile(path := Path(os.fsdecode(segment.path))):  # noqa: PTH113
         raise NotFound(f"{segment.origin} is no longer where `build` read it")
-    return _open_old(path, segment) if segment.old else open_start(path, segment.pieces[0].size)
+    if segment.in_longer:
+        return _open_beginning(path, segment)
+    return _open_old(path, segment) if segment.old else start_of(path.open("rb"), segment.pieces[0].size)
+
+
+def _open_beginning(path: Path, segment: Segment) -> BinaryIO:
+    """Decompress a longer capture into a file, as far as the segment's last packet."""
+    with ExitStack() as unless_sound, path.open("rb") as file:
+        start, cursor = unless_sound.enter_context(TemporaryFile()), Cursor(file, None, last=True)
+        with suppress(Refused):
+            while (left := segment.end - cursor.window.packets) and cursor.step(min(left, WINDOW_PACKETS)):
+                pass
+        if cursor.window.position.identity != segment.identity:
+            raise _changed(segment)
+        file.seek(0)
+        start.writelines(read_prefix(file, cursor.records.offset))
+        start.seek(0)
+        unless_sound.pop_all()
+        return start
+
+
+@contextmanager
+def _reading(segment: Segment) -> Iterator[BinaryIO]:
+    """Whatever is wrong with a file costs only that file."""
+    try:
+        with open_original(segment) as file:
+            yield file
+    except Refused:
+        raise _changed(segment) from None
+    except OSError as error:
+        raise NotFound(f"{segment.origin} can't be read: {error.strerror}") from error
 
 
 def _open_old(path: Path, segment: Segment) -> BinaryIO:
@@ -75,12 +106,12 @@ def _changed(segment: Segment) -> NotFound:
 def identities_of(segment: Segment, after: Sequence[int]) -> list[bytes]:
     """Raises NotFound unless the file still holds all the segment's packets, and so vouches for these."""
     counts = sorted({*after, segment.end})
-    with open_original(segment) as file:
+    with _reading(segment) as file:
         if segment.old:
             return []
         try:
             found = dict(zip(counts, identities(file, None, last=True, after=counts), strict=True))
-        except (Refused, ValueError):
+        except (InvariantError, ValueError):  # It ends too early.
             raise _changed(segment) from None
     if found[segment.end] != segment.identity:
         raise _changed(segment)
@@ -91,13 +122,10 @@ def count_again(
     job: Recount, on_leaf: Callable[[Leaf], None] = lambda _: None, sample_stride: int = NO_SAMPLES
 ) -> Piece:
     """Return the piece without leaves. Raises NotFound if its file is gone or has changed."""
-    with open_original(job.segment) as file:
-        try:
-            census = count_piece(
-                file, None, last=True, on_leaf=on_leaf, skip=job.skip, sample_stride=sample_stride
-            )
-        except Refused:
-            raise _changed(job.segment) from None
+    with _reading(job.segment) as file:
+        census = count_piece(
+            file, None, last=True, on_leaf=on_leaf, skip=job.skip, sample_stride=sample_stride
+        )
     if census.identity != job.segment.identity and not job.segment.old:
         raise _changed(job.segment)
     return replace(job.segment.pieces[0], census=census, leaves=(), skip=job.skip)

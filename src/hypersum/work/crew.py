@@ -26,7 +26,8 @@ from msgspec.structs import replace
 
 from hypersum.capture.old_digest import digest_all
 from hypersum.capture.pieces import count_piece
-from hypersum.errors import HypersumError, NotFound
+from hypersum.capture.writers import Overwritten, State
+from hypersum.errors import HypersumError, NotFound, Refused
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import CAPTURES, Piece, Ref, Segment, pack
@@ -34,7 +35,7 @@ from hypersum.plan.task import Order, Result
 from hypersum.store import durable
 from hypersum.store.blobs import Blobs, new_owner
 from hypersum.store.format1 import OldReceipt
-from hypersum.store.originals import count_again, identities_of, open_original, open_start
+from hypersum.store.originals import count_again, identities_of, open_original, start_of
 from hypersum.work.adding import perform
 from hypersum.work.pieces import Packer, Recount
 from hypersum.work.site import all_of
@@ -68,7 +69,10 @@ class _WorkerSite:
         return records.checked(part, self.blobs.read(part.ref))
 
     async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
-        self.blobs.put(blob, data, synced=False)
+        try:
+            self.blobs.put(blob, data, synced=False)
+        except OSError as error:  # It mustn't pass for a fault of the file that is being read.
+            raise HypersumError(f"{self.blobs.root}: {error.strerror}") from error
         return Ref(blob, (HERE,), 0, len(data))
 
     async def compute(self, function: Callable[[], T]) -> T:
@@ -81,7 +85,7 @@ class Crew(_WorkerSite):
     def __init__(self, root: Path, processes: int, sample_stride: int) -> None:
         """With no processes, one thread does the work."""
         super().__init__(root)
-        self._sample_stride, self._uploads = sample_stride, set[str]()
+        self._sample_stride = sample_stride
         self._disk = ThreadPoolExecutor()
         self._syncing: list[Future[None]] = []
         self._lifeline = multiprocessing.Pipe(duplex=False)
@@ -95,7 +99,6 @@ class Crew(_WorkerSite):
     async def take(self, job: FileCount) -> Segment:
         """Count a file and store its leaves."""
         segment = await self._run(partial(_read, job))
-        self._uploads.add(segment.upload)
         await self._sync_leaves(segment.pieces)
         return segment
 
@@ -120,8 +123,13 @@ class Crew(_WorkerSite):
             return await asyncio.to_thread(reader, file)
 
     async def is_whole(self, segment: Segment) -> bool:
-        """Only a file that has just been read is known to be there, so its path replaces an older one."""
-        return segment.upload in self._uploads
+        """Whether its leaves are there, and its file still holds it. That takes a reading."""
+        leaves = (leaf for piece in segment.pieces for leaf in piece.leaves)
+        try:
+            await self.identities(segment, 0, ())
+        except NotFound:
+            return False
+        return all(self.blobs.path(leaf.ref.blob).exists() for leaf in leaves)
 
     async def _sync_leaves(self, pieces: Iterable[Piece]) -> None:
         blobs = sorted({leaf.ref.blob for piece in pieces for leaf in piece.leaves})
@@ -184,25 +192,41 @@ def _start_process(root: Path, lifeline: Connection, parents_end: Connection) ->
 
 
 def _read(job: FileCount) -> Segment:
-    async def count(size: int, *, may_grow: bool) -> Segment:
+    async def count(file: BinaryIO, size: int) -> Segment:
         packer = Packer(f"{CAPTURES}/{(upload := new_owner(0))}", partial(_own.site.save, durable=True))
-        with open_start(job.path, size, may_grow=may_grow) as file:
-            census = await asyncio.to_thread(
-                lambda: count_piece(
-                    file,
-                    None,
-                    last=True,
-                    on_leaf=packer.on_leaf,
-                    sample_stride=job.sample_stride,
-                    threads=job.threads,
-                )
+        census = await asyncio.to_thread(
+            lambda: count_piece(
+                file,
+                None,
+                last=True,
+                on_leaf=packer.on_leaf,
+                sample_stride=job.sample_stride,
+                threads=job.threads,
             )
+        )
         piece = Piece(0, size, census, await packer.finish())
         return Segment(upload, job.tap, job.name, time.time(), pack([piece]), path=bytes(job.path))
 
-    segment = asyncio.run(count(size := job.path.stat().st_size, may_grow=False))
-    if size != (size := job.path.stat().st_size):  # Its tap is writing, so say exactly what is counted.
-        return asyncio.run(count(size, may_grow=True))
+    try:
+        with job.path.open("rb") as file:
+            state, segment = State.of(descriptor := file.fileno()), None
+            before = state.status
+            if not state.is_open and state.size == before.st_size:
+                segment = asyncio.run(count(file, state.size))  # Its chunks can be read side by side.
+            if not segment or os.fstat(descriptor).st_size != state.size:
+                os.lseek(descriptor, 0, os.SEEK_SET)  # Its tap is writing, so say exactly what is counted.
+                segment = asyncio.run(count(start_of(file, state.size, owns=False), state.size))
+            state.require(descriptor)
+            after = os.fstat(descriptor)
+    except OSError as error:
+        raise Refused(error.strerror) from error
+    except Overwritten as error:
+        raise Refused("it is being overwritten: try again once it is closed") from error
+    in_place = (
+        after.st_size == before.st_size and after.st_mtime_ns != before.st_mtime_ns
+    ) and not state.is_open
+    if in_place or after.st_size < state.size:
+        raise Refused("it changed while it was read: try again")
     return segment
 
 

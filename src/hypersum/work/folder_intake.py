@@ -1,0 +1,59 @@
+"""Takes a file that `build` has read into a folder, and keeps the folder's paths pointing at its captures."""
+
+from collections.abc import Callable, Sequence
+from typing import BinaryIO, TypeVar
+
+from msgspec.structs import replace
+
+from hypersum.plan.admission import Offer
+from hypersum.plan.receipt import Ack, Piece, Recount, Segment
+from hypersum.store.blobs import new_owner
+from hypersum.store.index import DayIndex
+from hypersum.work.crew import Crew
+from hypersum.work.intake import admit
+
+T = TypeVar("T")
+
+
+async def take_in(segment: Segment, crew: Crew, index: DayIndex, *, lasts: bool) -> Ack:
+    """A pipe's copy doesn't last, so it never takes the place of an earlier reading."""
+    ack = await admit(segment, _Reading(segment, crew, lasts), index.offer)
+    for day in ack.days if lasts else ():
+        await _adopt_beginnings(segment, day, crew, index)
+    return ack
+
+
+class _Reading:
+    """The `Pieces` of a folder, as one new reading sees them."""
+
+    def __init__(self, segment: Segment, crew: Crew, lasts: bool) -> None:
+        self._segment, self._crew, self._lasts = segment, crew, lasts
+
+    async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
+        return await self._crew.count(jobs, prefix)
+
+    async def identities(self, segment: Segment, index: int, after: Sequence[int]) -> list[bytes]:
+        return await self._crew.identities(segment, index, after)
+
+    async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:
+        return await self._crew.read(segment, reader)
+
+    async def is_whole(self, segment: Segment) -> bool:
+        """An earlier reading gives way to one of the same path, and otherwise only if its file has gone."""
+        if segment.upload == self._segment.upload or not self._lasts:
+            return True
+        return segment.path != self._segment.path and await self._crew.is_whole(segment)
+
+
+async def _adopt_beginnings(segment: Segment, day: str, crew: Crew, index: DayIndex) -> None:
+    """What was read while the file grew lies in this one, if it has been moved or compressed since."""
+    ledger = await index.ledger(day)
+    for key, shared in ledger.shared_with(segment.key):
+        at = ledger.index_of(key)
+        assert at is not None
+        early = ledger.receipts[at].segment
+        if shared != early.end or early.old or early.path == segment.path or await crew.is_whole(early):
+            continue
+        moved = replace(early, upload=new_owner(0), path=segment.path, in_longer=True)
+        # It is equal to a receipt, so it isn't compared with those of format 1, and any `old_start` will do.
+        await index.offer(Offer(moved, whole={early.upload: False}, old_start=(b"", 0)))

@@ -1,0 +1,188 @@
+"""One bad input costs `build` only that file, and no failed or repeated run makes a folder worse."""
+
+import errno
+import gzip
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from hypersum.analysis.store import open_source
+from hypersum.build import build
+from hypersum.store.originals import identities_of
+from hypersum.work import crew
+from tests.client.commands import COMMAND, Traffic, cells_of, run, wait_for, write
+
+DAY = "2027-01-04"
+TRAFFIC, OTHER = Traffic(DAY, 600), Traffic(DAY, 200, seed=1)
+
+
+@pytest.fixture
+def spool(tmp_path):
+    return write(tmp_path / "east/a.pcap", TRAFFIC.pcap(200)).parent
+
+
+@pytest.fixture
+def store(tmp_path):
+    return tmp_path / "store"
+
+
+def require_readable(store):
+    for receipt in open_source(store).receipts(DAY):
+        identities_of(receipt.segment, ())
+
+
+def test_what_a_file_has_gained_outlasts_it_however_often_it_was_read(spool, store):
+    build([spool], store)
+    write(spool / "a.pcap", TRAFFIC.pcap())
+    write(spool / "bad.pcap", OTHER.corrupt())
+    for _ in range(2):
+        assert build([spool], store).refused
+    shutil.rmtree(spool)
+    build([write(spool / "b.pcap", OTHER.pcap())], store)
+    assert cells_of(store, DAY) == TRAFFIC.cells() + OTHER.cells()
+
+
+@pytest.mark.parametrize("kept", [0, 5000], ids=["all of it", "its end"])
+def test_a_file_that_is_overwritten_while_it_is_read_is_refused(spool, store, monkeypatch, kept):
+    def count_and_overwrite(*arguments, **options):
+        census = count_piece(*arguments, **options)
+        with (spool / "a.pcap").open("r+b") as file:
+            file.seek(kept)
+            file.write(bytes(100))
+        return census
+
+    count_piece = crew.count_piece
+    os.utime(spool / "a.pcap", (0, 0))
+    monkeypatch.setattr(crew, "count_piece", count_and_overwrite)
+    result = build([spool], store)
+    assert not result.days and "try again" in str(result.refused)
+
+
+def test_an_open_file_is_read_only_as_far_as_its_writer_has_got(spool, store):
+    with (spool / "a.pcap").open("r+b", buffering=0) as file:
+        file.write(OTHER.pcap(150))
+        build([spool], store)
+    assert cells_of(store, DAY) == OTHER.cells(150)
+
+
+def test_a_file_that_has_been_shortened_costs_only_itself(spool, store):
+    build([spool], store)
+    write(spool / "a.pcap", TRAFFIC.pcap(150))
+    write(spool / "b.pcap", OTHER.pcap())
+    [refusal] = build([spool], store, skip_refused=True).refused
+    assert "a.pcap" in str(refusal) and cells_of(store, DAY) == TRAFFIC.cells(200) + OTHER.cells()
+
+
+@pytest.mark.parametrize("method", ["open", "stat"])
+def test_a_file_that_gives_an_io_error_costs_only_itself(spool, store, monkeypatch, method):
+    def fail(path, *arguments, **options):
+        if path == bad:
+            raise OSError(errno.EIO, "Input/output error")
+        return works(path, *arguments, **options)
+
+    bad, works = write(spool / "b.pcap", OTHER.corrupt()), getattr(Path, method)
+    monkeypatch.setattr(Path, method, fail)
+    [refusal] = build([spool / "a.pcap", bad], store, skip_refused=True).refused
+    assert "b.pcap" in str(refusal) and cells_of(store, DAY) == TRAFFIC.cells(200)
+
+
+def test_a_first_run_that_left_an_empty_catalog_is_mended(spool, store):
+    (store / "blobs").mkdir(parents=True)
+    write(store / "catalog.sqlite", b"")
+    build([spool], store)
+    assert cells_of(store, DAY) == TRAFFIC.cells(200)
+
+
+def test_a_folder_that_has_lost_its_catalog_is_not_taken_for_a_new_one(spool, store):
+    build([spool], store)
+    write(store / "catalog.sqlite", b"")
+    blobs = set(store.glob("blobs/*/*"))
+    assert "can't read the catalog" in run("build", spool, "--out", store, code=1).err
+    assert set(store.glob("blobs/*/*")) == blobs
+
+
+def test_runs_that_publish_nothing_take_no_more_room(spool, store):
+    write(spool / "bad.pcap", OTHER.corrupt())
+    counts = [build([spool], store).refused and len(list(store.glob("blobs/*/*"))) for _ in range(3)]
+    assert counts == [1, 1, 1]
+
+
+@pytest.mark.parametrize("piped", [False, True])
+def test_a_passing_copy_does_not_make_the_folder_forget_a_file(spool, store, tmp_path, piped):
+    build([spool], store)
+    copy = write(tmp_path / "passing/a.pcap", TRAFFIC.pcap(200))
+    run("build", "-" if piped else copy, "--out", store, stdin=copy.read_bytes())
+    copy.unlink()
+    require_readable(store)
+
+
+def test_its_own_files_are_not_read_through_a_link(spool, tmp_path):
+    (link := tmp_path / "link").symlink_to(spool)
+    for _ in range(2):
+        assert build([link], spool / "store").refused == []
+
+
+def test_a_file_that_was_read_while_it_grew_is_found_in_its_compressed_self(spool, store):
+    for packets in 200, 400:
+        build([write(spool / "a.pcap", TRAFFIC.pcap(packets))], store)
+    (spool / "a.pcap").unlink()
+    build([write(spool / "a.pcap.gz", gzip.compress(TRAFFIC.pcap()))], store)
+    require_readable(store)
+    assert build([write(spool / "early.pcap", TRAFFIC.pcap(150))], store).refused == []
+    run("verify", DAY, "--deep", "--store", store)
+    assert cells_of(store, DAY) == TRAFFIC.cells()
+
+
+def test_an_early_copy_is_compared_with_a_file_that_has_moved(spool, store, monkeypatch):
+    build([spool], store)
+    moved = spool.rename(spool.with_name("moved"))
+    write(moved / "early.pcap", TRAFFIC.pcap(150))
+    monkeypatch.setattr("hypersum.build._size", lambda path: int(path.name == "early.pcap"))
+    monkeypatch.setattr("hypersum.build.all_of", lambda turns: next(iter(turns)))  # One file at a time.
+    assert build([moved], store).refused == []
+
+
+def test_a_pipe_that_does_not_block_is_read_to_its_end(store):
+    reading, writing = os.pipe()
+    os.set_blocking(reading, False)
+    with subprocess.Popen([*COMMAND, "build", "-", "--out", store, "--jobs", "1"], stdin=reading) as process:
+        with os.fdopen(writing, "wb", 0) as pipe:
+            pipe.write(first := TRAFFIC.pcap(200))
+            wait_for(
+                lambda: process.poll() is not None or any(p.stat().st_size for p in store.glob("drafts/*")),
+                "a read",
+            )
+            pipe.write(TRAFFIC.pcap()[len(first) :])
+        assert process.wait(60) == 0
+    os.close(reading)
+    assert cells_of(store, DAY) == TRAFFIC.cells()
+
+
+def test_ctrl_c_ends_a_run_that_waits_on_an_idle_pipe(store):
+    with subprocess.Popen(
+        [*COMMAND, "build", "-", "--out", store, "--jobs", "1"], stdin=subprocess.PIPE
+    ) as process:
+        wait_for(lambda: list(store.glob("drafts/*")), "the pipe's copy")
+        process.send_signal(signal.SIGINT)
+        assert process.wait(30) == 130
+
+
+def test_a_grown_files_share_of_unaddressed_packets_is_of_all_its_packets(spool, store):
+    traffic = Traffic(DAY, 600)
+    traffic.packets[:300] = [
+        (second, frame[:12] + b"\x08\x06" + bytes(28)) for second, frame in traffic.packets[:300]
+    ]
+    shares = []
+    for packets in 599, 600:
+        said = run("build", write(spool / "a.pcap", traffic.pcap(packets)), "--out", store).err
+        shares += [word for word in said.split() if word.endswith("%")]
+    assert len(shares) == 2 and shares[0] == shares[1]
+
+
+@pytest.mark.parametrize("tap", [os.fsdecode(b"caf\xe9"), "a/b"])
+def test_a_taps_name_is_checked(spool, store, tap):
+    assert "can't name a tap" in run("build", spool, "--out", store, "--tap", tap, code=1).err
