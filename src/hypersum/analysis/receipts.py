@@ -42,11 +42,15 @@ class Receipts:
         receipt = self._current(receipt, since_s=0)
         while True:
             try:
-                if not (receipt.segment.stored or receipt.segment.path):
+                if refusal := receipt.segment.refusal:
+                    raise NotKept(
+                        f"{receipt.segment.origin}: only an earlier release could read it: {refusal}"
+                    )
+                if not receipt.segment.is_readable:
                     raise NotFound(f"{receipt.segment.origin}: the capture is no longer kept")
                 return action(receipt)
             except HypersumError as error:
-                if receipt.stored is None:
+                if receipt.stored is None or receipt.segment.refusal:
                     raise (NotKept(str(error)) if isinstance(error, NotFound) else error) from None
                 current = self._current(receipt, since_s=monotonic())
                 if current.stored == receipt.stored:

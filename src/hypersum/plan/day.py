@@ -49,6 +49,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
     doubtful: bool = False  # Acknowledged captures were lost with their receipts, so none can name them.
     recounted_for: int = 0  # The newest counting rule for which it has been rebuilt unasked.
     rebuilt: int = 0  # The last version that a rebuild made.
+    unkept: int = 0  # The last receipt whose capture format 1 let go, while it kept earlier ones.
     unasked: bool = False  # It is requested only because it fell due.
 
     @property
@@ -71,6 +72,11 @@ class Day(Struct, frozen=True, omit_defaults=True):
     def awaited(self) -> bool:
         """Whether someone is waiting for a publication."""
         return self.requested > self.published or self.rebuild > self.last_version
+
+    @property
+    def keeps_all(self) -> bool:
+        """Whether it keeps every capture, so that its matrix can be made again."""
+        return not (self.expired or self.unkept)
 
     @property
     def is_behind(self) -> bool:
@@ -116,16 +122,15 @@ class Day(Struct, frozen=True, omit_defaults=True):
     def request_rebuild(self, now_s: float) -> "Day":
         """Ask for a version that is counted again from the captures."""
         day = self.request(now_s)
-        if day.expired:
-            raise HypersumError(
-                f"{day.day} can't be rebuilt: {day.expired} of its captures are no longer kept"
-            )
+        if not day.keeps_all:
+            gone = "some" if day.unkept > day.expired else day.expired
+            raise HypersumError(f"{day.day} can't be rebuilt: {gone} of its captures are no longer kept")
         return replace(day, rebuild=day.last_version + 1)
 
     def has_old_rule(self, rule: int) -> bool:
         """Whether an earlier parser counted some of it, and all its captures are kept to count again."""
         older = self.publication and min(self.publication.rules, default=rule) < rule
-        return bool(older) and not self.expired and self.recounted_for < rule
+        return bool(older) and self.keeps_all and self.recounted_for < rule
 
     def signed(self, tap: str, now_s: float) -> "Day":
         if start_s(self.day) > now_s + CLOCK_ALLOWANCE_S:
@@ -193,7 +198,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
     def pruned(self, now_s: float, *, keep_versions_s: float, keep_snapshots_s: float) -> "Day":
         """Forget the snapshots that were replaced longer ago than their grace period."""
         # Without its captures, a version is all that is left until a later one is seen to be redundant.
-        replaceable = self.secured_before(math.inf) if self.expired else math.inf
+        replaceable = math.inf if self.keeps_all else self.secured_before(math.inf)
         kept = [
             snapshot
             for snapshot, successor in zip(self.snapshots, self.snapshots[1:], strict=False)

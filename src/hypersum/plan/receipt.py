@@ -183,6 +183,13 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     comparisons: tuple[Comparison, ...] = ()  # With each relative that came before it.
     trimmed: tuple[Piece, ...] = ()  # Pieces counted again with a skip, so that a close needn't.
     old: OldDigest | None = None
+    refusal: str = ""  # Why today's parser can't read a capture of format 1. Its old leaves stand for it.
+
+    @property
+    def is_readable(self) -> bool:
+        """Whether it is kept, and can be counted again."""
+        return bool(self.stored or self.path) and not self.refusal
+
     in_longer: bool = False  # Its `path` is that of a longer capture, in any form, that begins with it.
 
     @property
@@ -332,7 +339,7 @@ class Receipt(Struct, frozen=True, gc=False):
     def relocated(self, copy: Segment) -> "Receipt":
         """Return it with the bytes of a later upload of the same packets. Its labels and facts stay."""
         own = self.segment
-        labels = {"tap": own.tap, "name": own.name, "received_s": own.received_s}
+        labels = {"tap": own.tap, "name": own.name, "received_s": own.received_s, "old": own.old}
         # An equal capture is never counted with a skip, and a folder may have no bytes to do that later.
         trimmed = copy.trimmed if copy.stored else own.trimmed
         segment = replace(copy, comparisons=own.comparisons, trimmed=trimmed, **labels)

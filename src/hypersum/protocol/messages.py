@@ -261,8 +261,11 @@ class Compact(Call[Segment], frozen=True):
     bytes_per_s: float
 
 
-class ImportCapture(Call[None], frozen=True):
-    """Upload a capture of format 1 again. Each ref has the nodes that hold it now."""
+class ImportCapture(Call[Segment | None], frozen=True):
+    """Upload a capture of format 1 again. Each ref has the nodes that hold it now.
+
+    One that today's parser refuses is only stored, and returned with its `refusal`.
+    """
 
     tap: str
     name: str

@@ -74,8 +74,10 @@ async def gather(
                     counted[key] = None
                 elif again := recounted.get((receipt.segment.upload, *key[1:])):
                     counted[key] = again
-                elif piece and not any(distrusts(leaf.ref) for leaf in piece.leaves):
+                elif piece and piece.leaves and not any(distrusts(leaf.ref) for leaf in piece.leaves):
                     counted[key] = piece
+                elif receipt.segment.refusal:
+                    counted[key] = piece  # No other leaves can be made of it.
                 elif at not in left:
                     jobs[key] = Recount(receipt.segment, *key[1:])
         results = await pieces.count(list(jobs.values()), prefix) if jobs else []

@@ -102,7 +102,7 @@ class Scope(Struct, frozen=True, array_like=True):
 
 def _located(segment: Segment, index: int, *, alone: bool) -> tuple[PieceSource | bytes, tuple[str, ...]]:
     """Return how a job names a piece, and the slots that have its first byte."""
-    if not segment.stored:
+    if not segment.stored or segment.refusal:
         return records.encode(segment) if segment.path else b"", ()
     source = source_of(segment, index, with_earlier=alone)
     stripe, shard, *_ = next(source.stored.spans(*source.stretches[-1][:2]), (source.stored.stripes[-1], 0))
@@ -148,7 +148,7 @@ class Plan(Job[Plans], frozen=True):
             for piece in self.scope.pieces(whole, receipt.tap, segment, site.node_of):
                 if not self.samples:
                     piece = replace(piece, leaves=tuple(replace(leaf, samples=()) for leaf in piece.leaves))
-                team = team_of.get(piece.node, -1) if segment.stored or segment.path else -1
+                team = team_of.get(piece.node, -1) if segment.is_readable else -1
                 dealt[team_of.get(piece.leaves_node, team) if self.by_leaves and team >= 0 else team].append(
                     piece
                 )

@@ -216,7 +216,7 @@ class OfTaps:
         own = (
             receipt.segment for receipt in self.receipts(day) if receipt.hours and receipt.tap in self._taps
         )
-        return all(segment.stored or segment.path for segment in own)
+        return all(segment.is_readable for segment in own)
 
     def narrowed(self, manifest: Manifest) -> Manifest:
         taps = {tap: seen for tap, seen in manifest.taps.items() if tap in self._taps}
