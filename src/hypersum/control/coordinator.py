@@ -25,7 +25,7 @@ from hypersum.control.rounds import Rounds
 from hypersum.control.slots import Slots
 from hypersum.control.state import LINEAGE, MIGRATING
 from hypersum.control.term import Term
-from hypersum.errors import Busy, HypersumError
+from hypersum.errors import Busy, HypersumError, Stale
 from hypersum.node.storage import Storage
 from hypersum.node.transport import outcome
 from hypersum.plan import records
@@ -274,8 +274,9 @@ class Coordinator:
                 raise Busy("the upload was given up on while its nodes were silent: send the file again")
             self._admin.require_grant(call.grant)
             # A sender that is still there starts afresh. One that has gone may have been long overtaken.
-            if any(epoch_of(segment.upload) + 1 < self.index.day(day).deleted for day in segment.days):
-                raise Busy("one of its days was deleted during the upload: send the file again")
+            began, refusal = (epoch_of(segment.upload), Busy) if call.began is None else (call.began, Stale)
+            if any(began + 1 < self.index.day(day).deleted for day in segment.days):
+                raise refusal("one of its days was deleted during the upload: send the file again")
 
         self._admin.heard(segment.tap)
         if (verdict := await self.index.offer(call.offer, check, self.term.now_s())).ack:

@@ -22,6 +22,7 @@ class Ticket(Struct, frozen=True, array_like=True):
     upload: str
     tap: str
     grant: bytes = b""  # The digest of the token that asked for it.
+    began: int | None = None  # Where a node acts as the sender, the commit at which it took the file.
 
 
 class Kept(Struct, frozen=True, array_like=True):

@@ -129,6 +129,7 @@ class Admit(Call[Admitted], frozen=True):
     node: str
     offer: Offer
     grant: bytes = b""  # The digest of the sender's token.
+    began: int | None = None  # As in the upload's ticket.
 
 
 class Lead(Call[bytes], frozen=True):
