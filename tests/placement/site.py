@@ -70,9 +70,9 @@ class _Disk(Blobs):
         if self.machine.read_only:
             raise OSError(errno.EROFS, "Read-only file system")
 
-    def draft(self, cached_bytes=0):
+    def draft(self, *given, **named):
         self._require_writable()
-        return super().draft(cached_bytes)
+        return super().draft(*given, **named)
 
     def _remove(self, name, destination):
         self._require_writable()

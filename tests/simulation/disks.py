@@ -72,6 +72,7 @@ class _Payload(io.BytesIO):
         self.size = len(data)
         self.at = lambda offset, size: data[offset : offset + size]
         self.direct = lambda offset, size: memoryview(self.at(offset, size))
+        self.from_disk = lambda offset, size: (data + trailer(checksum))[offset : offset + size]
         self.recorded_trailer = lambda: trailer(checksum)
 
 
@@ -109,8 +110,11 @@ class MemoryBlobs(Blobs):
     def prepare(self):
         self.root.lose(f".{PARTIAL}-")
 
-    def draft(self, cached_bytes=0):
+    def draft(self, purpose=None, size=0, cached_bytes=0):
         return nullcontext(_Draft(self.root))
+
+    def probe(self):
+        pass
 
     def open(self, name):
         if name not in self.root.blobs:

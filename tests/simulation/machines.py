@@ -10,7 +10,6 @@ from unittest.mock import patch
 from hypersum.node import label
 from hypersum.node.captures import Captures
 from hypersum.node.receiving import read_blocks
-from hypersum.node.storage import receive
 from hypersum.plan import records
 from hypersum.protocol.uploads import PutShard
 from hypersum.server import node
@@ -85,8 +84,6 @@ class Running(Host):
             return records.encode(
                 (200, await own.ingest.shards.keep(PutShard.parse(name), partial(read_blocks, chunks())))
             )
-        with own.blobs.draft() as draft:
-            await receive(draft, chunks())
-            own.storage.require_room_for(name, draft.size)
+        async with own.storage.receiving(name, chunks()) as draft:
             await asyncio.to_thread(draft.commit, name)
         return records.encode((200, None))

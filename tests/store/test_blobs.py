@@ -1,8 +1,6 @@
 """A disk's blobs: what is set aside, and what is never deleted."""
 
-import errno
 import math
-import os
 
 import pytest
 
@@ -23,19 +21,16 @@ def test_tidying_spares_a_users_own_files(tmp_path):
         assert sorted(path for path in tmp_path.rglob("*") if path.is_file()) == own
 
 
-def test_a_blob_on_a_bad_sector_is_set_aside(tmp_path, monkeypatch):
-    def failing_read(*_):
-        raise OSError(errno.EIO, "Input/output error")
-
+def test_a_damaged_blob_is_set_aside_and_takes_room_until_it_goes(tmp_path):
     blobs, name = Blobs(tmp_path), f"{DAY}/{new_owner(0)}.tile"
     blobs.prepare()
     blobs.put(name, b"cells")
-    monkeypatch.setattr(os, "preadv", failing_read)
+    blobs.path(name).write_bytes(damaged := b"C" + blobs.path(name).read_bytes()[1:])
     with pytest.raises(Corrupt):
         blobs.verify(name)
-    assert (blobs.inventory(DAY), blobs.damaged) == ({}, 1)
+    assert (blobs.inventory(DAY), blobs.damaged, blobs.used_bytes) == ({}, 1, len(damaged))
     blobs.empty_quarantine(math.inf)
-    assert not any((tmp_path / "quarantine").iterdir())
+    assert not any((tmp_path / "quarantine").iterdir()) and not blobs.used_bytes
 
 
 def test_a_start_drops_partials_since_they_were_never_synced(tmp_path):

@@ -187,8 +187,15 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
     lost = [m for m in status.roster.members if m.id in status.roster.down and not m.drained]
     if lost:
         level = Severity.CRITICAL if sum(m.state == "in" for m in lost) >= status.copies else Severity.WARNING
-        message = f"no heartbeat from {_some([m.id for m in lost])}: start again, or `cluster drain` for good"
-        yield Reason(level, "lost-node", message)
+        if hung := [m.id for m in lost if m.id in status.reports and status.reports[m.id].hung]:
+            message = f"the disk of {_some(hung)} hangs, so it counts as down: check it, and restart the node"
+            yield Reason(level, "hung-disk", message)
+        if silent := [m.id for m in lost if m.id not in hung]:
+            message = f"no heartbeat from {_some(silent)}: start again, or `cluster drain` for good"
+            yield Reason(level, "lost-node", message)
+    if stalled := [node for node, report in _live_reports(status).items() if report.stalled]:
+        message = f"a process of {_some(stalled)} has stopped answering: restart the node if that lasts"
+        yield Reason(Severity.WARNING, "stalled-process", message)
     if failing := [node for node, report in _live_reports(status).items() if report.failing]:
         message = f"the disk of {_some(failing)} can't be written, so its copies move to others: replace it"
         yield Reason(Severity.WARNING, "failing-disk", message)

@@ -78,11 +78,23 @@ class Election:
         finally:
             await self._catalog.close()
 
+    def _is_unfit(self) -> bool:
+        """Whether another control node should coordinate, since any call on this one's disk may never end."""
+        return self._storage.blobs.is_hung and self._storage.follower.control_count > 1
+
+    async def _resign_when_unfit(self) -> None:
+        while not self._is_unfit():
+            await asyncio.sleep(HEARTBEAT_S)
+        raise Unavailable(f"the disk of node {self._me} hangs")
+
     async def _vacancy(self) -> bytes | None:
         """Return the head once its writer seems to be gone."""
         seen, changed_s, reads = b"", monotonic(), 0
         follower, told = self._storage.follower, None
         while True:
+            while self._is_unfit():
+                told, reads = None, 0
+                await asyncio.sleep(POLL_S)
             # A heartbeat follows a commit. Reading the head as well would cost each member a tenth of a core.
             beat, heard_s = follower.heartbeat, follower.heard_s
             if beat and beat.coordinator != follower.me.address and monotonic() - heard_s < TOLD_S:
@@ -123,6 +135,7 @@ class Election:
         try:
             async with asyncio.TaskGroup() as group:
                 group.create_task(commits.run())
+                group.create_task(self._resign_when_unfit())
                 await move_aside(commits)
                 if restored:
                     await restored.write(commits)

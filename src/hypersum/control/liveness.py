@@ -37,7 +37,15 @@ class Liveness:
         if not before or _condition(before) != _condition(report):
             yield Recheck([node])
         (self.full.add if report.full or report.failing else self.full.discard)(node)
-        yield from self.on_heard(node, steady_s)
+        if not report.hung:
+            yield from self.on_heard(node, steady_s)
+            return
+        # It is taken for paused, and not for failing, which would cost a slow disk its slots at once.
+        self.misses[node] += 1
+        self.quiet.add(node)
+        if node not in self.down:
+            self.down.add(node)
+            yield from (Log(WARNING, f"node {node} is down, since its disk hangs"), Recheck([node]))
 
     def on_heard(self, node: str, steady_s: float) -> Iterator[Effect]:
         self.heard_s[node], self.misses[node] = steady_s, 0

@@ -190,7 +190,7 @@ class State:
             self._unaware.add(node)
         self.clock.heard(node, echo.report.clock_s, steady_s)
         yield from self._liveness.on_report(node, echo.report, steady_s)
-        if member.state == "out":
+        if member.state == "out" and not echo.report.hung:
             yield from self._tables.put_member(replace(member, state="in"))
 
     def _on_join(self, joined: events.Joined, steady_s: float) -> Iterator[Effect]:

@@ -11,12 +11,14 @@ from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
 from typing import Any
 
+from msgspec.structs import replace
+
 from hypersum.capture.census import PieceCensus
 from hypersum.capture.pieces import count_piece
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.node.counting import Counting
 from hypersum.node.ingest import Ingest
-from hypersum.node.seals import Counted, Kept, Ticket
+from hypersum.node.seals import Counted, Kept
 from hypersum.plan import records
 from hypersum.plan.receipt import CAPTURES, Ack, Piece, Ref, shard_name
 from hypersum.protocol.messages import KeepCopies
@@ -33,12 +35,11 @@ class Bundles:
 
     async def on_keep_copies(self, call: KeepCopies) -> list[bytes]:
         me, began_s, blobs, replies = self._follower.me, time.time(), {}, []
-        self._storage.require_room()
         for upload, data in call.files.items():
             blobs[blob := shard_name(stripe_blob(upload, 0, 1), checksum := records.digest(data))] = data
             kept = Kept(blob, me.id, me.disk, len(data), checksum, b"", began_s)
             replies.append(self._seals.seal(kept, upload))
-        await asyncio.to_thread(self._storage.blobs.put_all, blobs)
+        await asyncio.to_thread(self._storage.blobs.put_all, blobs, "upload")
         return replies
 
     async def _keep(self, node: str, files: dict[str, bytes]) -> list[bytes]:
@@ -67,7 +68,7 @@ class Bundles:
         for upload, census in censuses.items():
             piece = Piece(0, len(files[upload]), census, await packers[upload].finish())
             counts[upload] = self._seals.seal(Counted(records.digest(files[upload]), b"", b"", piece), upload)
-        await asyncio.to_thread(self._storage.blobs.put_all, leaves)
+        await asyncio.to_thread(self._storage.blobs.put_all, leaves, "count")
         return counts
 
     async def on_send_bundle(self, call: SendBundle) -> list[Ack | None]:
@@ -85,7 +86,7 @@ class Bundles:
             lease = stack.enter_context(ingest.shards.working_on(call.ticket))
             # With the lease's epoch, they are taken to know no newer placement than it did.
             files = {new_owner(epoch_of(lease.upload)): data for _, data in call.files}
-            tickets = {upload: self._seals.seal(Ticket(upload, lease.tap)) for upload in files}
+            tickets = {upload: self._seals.seal(replace(lease, upload=upload)) for upload in files}
             for ticket in tickets.values():
                 stack.enter_context(ingest.shards.working_on(ticket))
             work: list[Any] = [self._count(files), *(self._keep(one.node, files) for one in call.targets)]

@@ -14,6 +14,7 @@ from hypersum.protocol import stripes
 from hypersum.protocol.api import Member
 from hypersum.protocol.uploads import MAX_SHARD_BYTES
 from hypersum.store.blobs import CHUNK_BYTES, DIRECT_BYTES, Draft, Payload, trailer, whole_of
+from hypersum.store.room import Purpose
 from hypersum.work.site import all_of
 
 EARLY_LOADS = 2  # Pieces that are in memory while they wait for their carries.
@@ -65,20 +66,21 @@ class Captures:
                 yield chunk
 
     async def _copy(
-        self, stack: AsyncExitStack, stripe: Stripe, index: int, verified: bool = True
+        self, stack: AsyncExitStack, stripe: Stripe, index: int, purpose: Purpose, verified: bool = True
     ) -> Payload:
         """Return a shard as some node has it. NotFound means that all who might have been asked."""
         ref, checksum = stripe.ref(index), _checksum(stripe, index)
         with suppress(NotFound, Corrupt):
             if not verified:
-                return stack.enter_context(await asyncio.to_thread(self._blobs.open, ref.blob))
+                with suppress(OSError):  # The check below finds out what that means.
+                    return stack.enter_context(await asyncio.to_thread(self._blobs.open, ref.blob))
             return stack.enter_context(await asyncio.to_thread(self.open_local, ref.blob, checksum, ref.size))
         failure: HypersumError = NotFound(f"no node has {ref.blob}")
         me, down = self._follower.me.id, self._follower.down
         sources = [member for member in self._follower.layout.candidates(ref, down) if member.id != me]
         for source in sorted(sources, key=lambda member: member.id in self._follower.quiet):
             async with AsyncExitStack() as attempt:
-                draft = attempt.enter_context(self._blobs.draft(ref.size))
+                draft = attempt.enter_context(self._blobs.draft(purpose, cached_bytes=ref.size))
                 try:
                     if source.id in down:
                         raise Unavailable(f"node {source.id}, which may have {ref.blob}, is down")
@@ -98,7 +100,9 @@ class Captures:
         member = self._follower.layout.member("".join(stripe.holders[index : index + 1]))
         return member is None or member.id in self._follower.down or member.id in self._follower.quiet
 
-    async def _decoded(self, stack: AsyncExitStack, stripe: Stripe, index: int, absent: bool) -> Payload:
+    async def _decoded(
+        self, stack: AsyncExitStack, stripe: Stripe, index: int, purpose: Purpose, absent: bool
+    ) -> Payload:
         """Make a shard from four others. `absent` says that its own node didn't answer."""
         known: dict[int, Payload] = {}
         others = iter(sorted(set(range(len(stripe.holders))) - {index}, key=partial(self._is_away, stripe)))
@@ -107,12 +111,12 @@ class Captures:
             nonlocal absent
             for other in others:
                 try:
-                    known[other] = await self._copy(scratch, stripe, other)
+                    known[other] = await self._copy(scratch, stripe, other, purpose)
                     return
                 except (NotFound, Unavailable) as error:
                     absent |= isinstance(error, Unavailable)
 
-        draft = stack.enter_context(self._blobs.draft(max(stripe.sizes)))
+        draft = stack.enter_context(self._blobs.draft(purpose, cached_bytes=max(stripe.sizes)))
         async with AsyncExitStack() as scratch:
             await all_of(fetch_one() for _ in stripe.sizes)
             if len(known) < len(stripe.sizes):
@@ -126,11 +130,11 @@ class Captures:
 
     @asynccontextmanager
     async def open_shard(
-        self, stripe: Stripe, index: int, *, verified: bool = True
+        self, stripe: Stripe, index: int, *, verified: bool = True, purpose: Purpose = "round"
     ) -> AsyncIterator[Payload]:
         """Raises NotFound if it is gone for good, and Unavailable if it may yet come back.
 
-        Unless it is `verified`, the caller must check its checksum.
+        Unless it is `verified`, the caller must check its checksum. `purpose` is that of any copy made here.
         """
         shape = len(stripe.sizes), len(stripe.holders), len(stripe.checksums)
         if shape != (stripes.DATA_SHARDS, stripes.SHARDS, stripes.SHARDS) and not (
@@ -141,13 +145,13 @@ class Captures:
             payload = None
             if len(stripe.sizes) > 1 and self._is_away(stripe, index):
                 with suppress(NotFound, Unavailable):  # Quicker than finding that nobody has a copy.
-                    payload = await self._decoded(stack, stripe, index, absent=True)
+                    payload = await self._decoded(stack, stripe, index, purpose, absent=True)
             try:
-                payload = payload or await self._copy(stack, stripe, index, verified)
+                payload = payload or await self._copy(stack, stripe, index, purpose, verified)
             except (NotFound, Unavailable) as error:
                 if len(stripe.sizes) == 1:
                     raise
-                payload = await self._decoded(stack, stripe, index, isinstance(error, Unavailable))
+                payload = await self._decoded(stack, stripe, index, purpose, isinstance(error, Unavailable))
             yield payload
 
     async def rebuild_shard(self, stripe: Stripe, index: int) -> bytes:

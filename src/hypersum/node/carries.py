@@ -94,7 +94,7 @@ class Carries:
         synced, unsynced = _names(upload, index)
 
         def write() -> None:
-            with self._blobs.draft() as draft:
+            with self._blobs.draft("count", len(carry)) as draft:
                 draft.write(carry)
                 commit_once(self._blobs, draft, synced)
             self._blobs.delete(unsynced)

@@ -56,6 +56,7 @@ class Follower:
         self.me, self.peers = replace(me, disk=self.disk.label(me.id)), peers
         peers.disk = self.me.disk
         self.journal_blobs: Callable[[], Iterable[str]] = list  # Those on its disk.
+        self.is_hung: Callable[[], bool] = lambda: False  # Its disk.
         self.control_count = len(config.control)
         self.layout = Layout([self.me])
         self.down: frozenset[str] = frozenset()
@@ -265,6 +266,9 @@ class Follower:
         )
 
     def _is_adrift(self) -> bool:
+        return self._is_forgotten() and not self.is_hung()  # A join would put it back into service.
+
+    def _is_forgotten(self) -> bool:
         # A change of coordinator mustn't bring a large cluster's every node to the control nodes.
         # Nor must a first heartbeat that is late because many are joining.
         if self._joined_s is None:

@@ -7,13 +7,13 @@ any two machines or one zone, and the coordinator has recorded the segment.
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
 
-from hypersum.client.bodies import SPOOL_MEMORY_BYTES, Spool, shard_chunks
+from hypersum.client.bodies import shard_chunks
 from hypersum.client.link import Link
 from hypersum.client.race import pause_s
 from hypersum.client.spreading import Ask, Job, Put, Reach, Spreading
@@ -23,9 +23,10 @@ from hypersum.node.captures import Captures
 from hypersum.node.compacting import Joined, joined
 from hypersum.node.counting import Counting
 from hypersum.node.funnel import Funnel
-from hypersum.node.receiving import SENDER_SILENCE_S, WRITE_BYTES
+from hypersum.node.receiving import WRITE_BYTES
 from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
 from hypersum.node.shards import Shards
+from hypersum.node.spooling import NodeSpool, ReadBody
 from hypersum.node.storage import Storage
 from hypersum.plan.admission import Offer, Verdict, require_modest
 from hypersum.plan.receipt import CAPTURES, Ack, Parent, Piece, Segment, Stored, pack
@@ -46,7 +47,6 @@ MAX_SETBACKS = 12  # Then the tap had better ask another node.
 TICK_S = 0.5
 FEW_SENDERS, REFERRALS = 12, 3
 
-ReadBody = Callable[[], Awaitable[bytes]]
 Record = Callable[[Segment], Ack]  # Takes a segment instead of the coordinator.
 
 
@@ -143,15 +143,13 @@ class Ingest:
         self, tap: str, name: str, read: ReadBody, size: int | None = None, grant: bytes = b""
     ) -> Ack:
         """Send a whole file on. `read` returns its next bytes, b"" at its end, and raises if it is cut."""
-        self.storage.require_room()
-        with Spool(str(self.storage.blobs.root)) as spool:
+        with NodeSpool(self.storage, size) as spool:
             return await _Relay(self, Spreading(tap, name, size), spool, read, grant=grant).run()
 
     async def upload_small(self, head: uploads.PutFile, read: ReadBody, grant: bytes) -> Ack:
         """The same, but it takes the whole file first, which saves a call to the coordinator."""
-        self.storage.require_room()
-        with Spool(str(self.storage.blobs.root)) as spool:
-            if await _fill(spool, read, head.size + 1, self.storage) != head.size:
+        with NodeSpool(self.storage, head.size) as spool:
+            if await spool.fill(read, head.size + 1) != head.size:
                 raise HypersumError(f"it doesn't have the {head.size:,} bytes that were announced")
             spreading = Spreading(head.tap, head.name, head.size, arrived=head.size, parent=head.parent)
             return await _Relay(self, spreading, spool, read, grant=grant).run()
@@ -179,7 +177,7 @@ class _Relay:
         self,
         ingest: Ingest,
         spreading: Spreading,
-        spool: Spool | Joined,
+        spool: NodeSpool | Joined,
         read: ReadBody | None,
         record: Record | None = None,
         grant: bytes = b"",
@@ -229,8 +227,8 @@ class _Relay:
 
     async def _perform(self, job: Job) -> object:
         if isinstance(job, Reach):
-            assert isinstance(self._spool, Spool) and self._read
-            return await _fill(self._spool, self._read, job.end, self._ingest.storage)
+            assert isinstance(self._spool, NodeSpool) and self._read
+            return await self._spool.fill(self._read, job.end)
         if isinstance(job, Put):
             return await self._ingest.shards.send(job.endpoint, job.head, self._chunks(job))
         if isinstance(job, Ask) and isinstance(job.call, uploads.EndUpload) and self._record:
@@ -252,21 +250,3 @@ class _Relay:
             yield chunk
             if isinstance(self._spool, Joined):
                 await self._spool.pace.wait_for(len(chunk))
-
-
-async def _fill(spool: Spool, read: ReadBody, end: int, storage: Storage) -> int:
-    """Read until the spool has `end` bytes, or the body has no more. Returns how many it has."""
-    while spool.size < end:
-        batch, size = list[bytes](), 0
-        while size < min(WRITE_BYTES, end - spool.size) and all(batch[-1:]):
-            async with asyncio.timeout(SENDER_SILENCE_S):
-                batch.append(await read())
-            size += len(batch[-1])
-        if spool.size + size <= SPOOL_MEMORY_BYTES:
-            spool.extend(batch)
-        else:
-            storage.require_room()
-            await asyncio.to_thread(spool.extend, batch)
-        if not batch[-1]:
-            break
-    return spool.size

@@ -136,7 +136,7 @@ class NodePieces:
             await self._counting.count(stream, carry, None, last=False, skip=2**62, on_carry=made.append)
         log.info("remade a carry", extra={"fields": {"blob": blob}})
         with suppress(OSError, DiskFull):
-            await asyncio.to_thread(self._storage.put_local, blob, made[0], synced=False)
+            await asyncio.to_thread(self._storage.blobs.put, blob, made[0], synced=False)
         return made[0]
 
     async def on_count_stored(self, call: CountStored) -> Piece | None:

@@ -7,6 +7,7 @@ import asyncio
 import logging
 import random
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from time import monotonic
 
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
@@ -14,6 +15,7 @@ from hypersum.node.storage import Storage
 from hypersum.plan.receipt import Stripe
 from hypersum.protocol.repairs import ListSections, Remove, Repair, Stock, Survey, Want
 from hypersum.store.blobs import section_of
+from hypersum.store.room import Purpose
 
 log = logging.getLogger(__name__)
 
@@ -106,18 +108,31 @@ class Repairer:
             rate = share * self._storage.settings.repair_bytes_per_s
             await asyncio.sleep(started_s + size / rate - monotonic())
 
+    async def _verify(self, blob: str) -> None:
+        await asyncio.to_thread(self._blobs.verify, blob, from_disk=True)
+
     async def _provide(self, want: Want) -> int:
         """Return how many bytes that took."""
         try:
-            await asyncio.to_thread(self._blobs.verify, want.blob)
+            await self._verify(want.blob)
         except (NotFound, Corrupt):
-            self._storage.require_room(want.size, "repair" if want.urgent else "upload")
+            purpose: Purpose = "repair" if want.urgent else "spare"
+            self._storage.require_room(want.size, purpose)
             if want.stripe:
                 data = await self._rebuild_shard(want.stripe, want.index)
-                await asyncio.to_thread(self._blobs.put, want.blob, data)
+                await asyncio.to_thread(self._blobs.put, want.blob, data, purpose)
                 return sum(want.stripe.sizes)
-            await self._storage.fetch(want.blob, want.sources)
+            await self._storage.fetch(want.blob, want.sources, purpose)
         return want.size
+
+    async def read_condemned(self) -> None:
+        """A blob that couldn't be read counts again once it can be, since it may be the last copy."""
+        while True:
+            await asyncio.sleep(self._storage.settings.audit_every_s)
+            for blob in list(self._blobs.condemned):
+                with suppress(Corrupt, NotFound, OSError):
+                    await self._verify(blob)
+                await asyncio.sleep(SEEK_BYTES / self._storage.settings.repair_bytes_per_s)
 
     async def scrub(self) -> None:
         """Read every blob again, slowly, starting anywhere so that restarts don't starve the last ones."""
@@ -130,7 +145,7 @@ class Repairer:
                     await asyncio.sleep((SEEK_BYTES + sizes[blob]) / self._storage.settings.scrub_bytes_per_s)
                     await self._hold_back()
                     try:
-                        await asyncio.to_thread(self._blobs.verify, blob)
+                        await self._verify(blob)
                     except (Corrupt, OSError) as error:
                         log.warning("%s", error)
                     except NotFound:

@@ -70,9 +70,8 @@ class Shards:
         me, times = self._follower.me, [time.time()]
         if head.node != me.id:
             raise Unavailable(f"{me.address} is now node {me.id}")
-        self._storage.require_room()
         self._counting.note_moving()
-        with self.working_on(head.ticket) as ticket, self._blobs.draft() as draft:
+        with self.working_on(head.ticket) as ticket, self._blobs.draft("upload", head.size) as draft:
             sketch = Sketch(self._seals.sketch_seed(ticket.upload)) if head.pieces > 1 else None
             blob, size = head.blob(ticket.upload), head.size
             wrong_size = HypersumError(f"{blob} doesn't have the {size:,} bytes that were announced")

@@ -4,13 +4,13 @@ import asyncio
 import random
 import shutil
 from collections import defaultdict, deque
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import aclosing, suppress
+from contextlib import aclosing, asynccontextmanager, suppress
 from functools import partial
 from heapq import nsmallest
 from itertools import chain, islice
-from typing import Literal, TypeVar
+from typing import TypeVar
 
 from xxhash import xxh3_64_intdigest
 
@@ -27,7 +27,8 @@ from hypersum.protocol.api import Member
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Read
 from hypersum.protocol.placement import GROUP_SLOTS, Layout
-from hypersum.store.blobs import JOURNAL, TRAILER_BYTES, Blobs, Draft, folder_of, trailer
+from hypersum.store.blobs import JOURNAL, TRAILER_BYTES, Blobs, Draft, folder_of, purpose_of, trailer
+from hypersum.store.room import Purpose
 
 T = TypeVar("T")
 SLOW_READ_S = 0.7
@@ -37,9 +38,17 @@ GROUP_TRIES = 3
 TINY_CLUSTER = 4  # It has too few nodes left for all copies after the loss of two.
 # Uploads stop this far short of full, which leaves room for repairs, and for the rounds that publish them.
 RESERVE_SHARE, MAX_RESERVE_BYTES = 0.15, 2**32
-Purpose = Literal["upload", "repair", "round", "journal"]  # Nothing is deleted until the journal is written.
-RESERVE_LEFT: dict[Purpose, float] = {"upload": 1, "repair": 0.5, "round": 0.05, "journal": 0}
-CATALOG_RESERVE = 0.25  # Of a control node's, which nothing may take: its catalog stops on a full disk.
+# The share of the reserve that each purpose must leave. An upload also needs all of it free to start.
+RESERVE_LEFT: dict[Purpose, float] = {
+    "spare": 1,
+    "upload": 0.5,
+    "read": 0.5,
+    "repair": 0.5,
+    "count": 0.25,
+    "round": 0.05,
+    "journal": 0,
+}
+CATALOG_RESERVE = 0.25  # Of a control node's, which is kept free: its catalog stops on a full disk.
 
 
 def reserve_bytes(total: int) -> float:
@@ -51,39 +60,52 @@ class Storage:
 
     def __init__(self, blobs: Blobs, follower: Follower, settings: Settings) -> None:
         self.blobs, self.follower, self.settings = blobs, follower, settings
+        blobs.claims.check = self._check_claim
         self.precedence = Precedence()
         self._ranked: dict[str, tuple[Layout, list[str]]] = {}  # By folder.
         self.copier = Copier(follower.peers)
         self.cores = ThreadPoolExecutor(follower.me.cores, "compute")
         self._computing = asyncio.Semaphore(follower.me.cores)
 
-    def _space(self) -> tuple[int, float]:
-        """Return the bytes that blobs may yet take, and how many of those are the reserve."""
-        total, _, free = shutil.disk_usage(self.blobs.root)
+    def _space(self, *, claimed: bool, purpose: Purpose = "upload") -> tuple[int, float]:
+        """Return the bytes that may yet be taken, with or without those `claimed`, and the reserve.
+
+        Nothing is deleted until the journal is written. So it passes a quota, and shares the catalog's room.
+        """
+        (total, _, free), claims = shutil.disk_usage(self.blobs.root), self.blobs.claims
+        is_journal = purpose == "journal"
+        free -= claimed * claims.unwritten_bytes
         if self.follower.me.control:
-            free -= int(CATALOG_RESERVE * reserve_bytes(total))
-        if quota := self.settings.disk_bytes:
-            total, free = min(total, quota), min(free, quota - self.blobs.used_bytes)
-        return max(0, free), reserve_bytes(total)
+            free -= int(CATALOG_RESERVE * reserve_bytes(total) / (1 + is_journal))
+        if (quota := self.settings.disk_bytes) and not is_journal:
+            # In this order, since a draft that is committed is added to one before it leaves the other.
+            taken = claimed * claims.held_bytes + self.blobs.used_bytes
+            total, free = min(total, quota), min(free, quota - taken)
+        return free, reserve_bytes(total)
 
-    def room(self) -> tuple[int, int]:
-        """Return the free bytes, and how many of them uploads may take, which is negative if it is full."""
-        free, reserve = self._space()
-        return free, free - int(reserve)
+    def room(self, *, claimed: bool = False) -> tuple[int, int]:
+        """Return the free bytes, and how many of them uploads may take, which is negative if it is full.
 
-    def require_room(self, size: int = 0, purpose: Purpose = "upload") -> None:
-        free, reserve = self._space()
+        Claims pass within seconds, so a disk isn't called full for them.
+        """
+        free, reserve = self._space(claimed=claimed)
+        return max(0, free), max(0, free) - int(reserve)
+
+    def _check_claim(self, size: int, purpose: Purpose) -> None:
+        free, reserve = self._space(claimed=True, purpose=purpose)
+        if free <= reserve * RESERVE_LEFT[purpose] or (purpose == "upload" and free + size <= reserve):
+            raise self._full()
+
+    def require_room(self, size: int = 0, purpose: Purpose = "spare") -> None:
+        """Refuse early what could not be claimed later. This takes no room."""
+        free, reserve = self._space(claimed=True, purpose=purpose)
         if free - size <= reserve * RESERVE_LEFT[purpose]:
-            raise DiskFull(
-                f"node {self.follower.me.id} is full: add nodes, or free space with `hypersum delete`"
-            )
+            raise self._full()
 
-    def require_room_for(self, blob: str, size: int) -> None:
-        self.require_room(size, "journal" if folder_of(blob) == JOURNAL else "round")
-
-    def put_local(self, blob: str, data: bytes, *, synced: bool = True) -> None:
-        self.require_room_for(blob, len(data))
-        self.blobs.put(blob, data, synced=synced)
+    def _full(self) -> DiskFull:
+        return DiskFull(
+            f"node {self.follower.me.id} is full: add nodes, or free space with `hypersum delete`"
+        )
 
     async def compute(self, function: Callable[[], T]) -> T:
         """Beside a round's tasks, a walk took five times as long. So they queue here, and give way to it."""
@@ -128,12 +150,12 @@ class Storage:
 
         return await first_answer((partial(read, member) for member in self.sources(part.ref)), SLOW_READ_S)
 
-    async def fetch(self, blob: str, nodes: Sequence[str]) -> None:
+    async def fetch(self, blob: str, nodes: Sequence[str], purpose: Purpose) -> None:
         """Copy a whole blob to this disk, from the first of the nodes that has it sound."""
         peers, members = self.follower.peers, self.follower.layout.members
 
         async def fetch_from(member: Member) -> None:
-            with self.blobs.draft() as draft:
+            with self.blobs.draft(purpose) as draft:
                 async with (
                     peers.line(member.endpoint) as line,
                     aclosing(peers.exchange(line, "GET", f"/peer/blobs/{blob}")) as chunks,
@@ -146,6 +168,13 @@ class Storage:
 
         order = sorted(members.keys() & nodes, key=lambda n: (n in self.follower.down, random.random()))
         await first_answer((partial(fetch_from, members[node]) for node in order), None)
+
+    @asynccontextmanager
+    async def receiving(self, blob: str, chunks: AsyncIterator[bytes]) -> AsyncIterator[Draft]:
+        """Yield a copy that another node has sent, for the caller to commit."""
+        with self.blobs.draft(purpose_of(blob)) as draft:
+            await receive(draft, chunks)
+            yield draft
 
     def _slots(self, folder: str, group: str) -> dict[str, Member]:
         """Return a group's slots that are up, best first: here, and then in turn from each other zone.
@@ -204,42 +233,66 @@ class Storage:
         if target.id != self.follower.me.id:
             return False
         try:
-            await asyncio.to_thread(self.put_local, blob, data)
+            await asyncio.to_thread(self.blobs.put, blob, data)
         except OSError as error:  # This disk is failing, which mustn't stop a publication.
             raise Unavailable(f"node {target.id} can't write: {error}") from error
         return True
 
-    def _demands(self, folder: str) -> tuple[int, int]:
+    def _demands(self, folder: str, unable: Set[str] = frozenset()) -> tuple[int, int]:
         """Return how many copies a blob must get now, and how many one zone may take.
 
         Publication goes on with fewer machines or zones than are promised, since tiles can be added up again.
         The journal can't be, so only a tiny cluster writes it with fewer copies. The audits make up the rest.
+        Nodes that are `unable` to write count as absent.
         """
-        layout, down = self.follower.layout, self.follower.down
-        up = [member for member in layout.ring if member.id not in down]
-        strict = folder == JOURNAL and len(layout.ring) > TINY_CLUSTER
+        layout, absent = self.follower.layout, self.follower.down | unable
+        up = [member for member in layout.ring if member.id not in absent]
+        strict = (folder == JOURNAL or unable) and len(layout.ring) > TINY_CLUSTER
         count = layout.copies if strict else max(1, min(layout.copies, len(up)))
         one_zone = all(member.zone == up[0].zone for member in up)
         return count, count if one_zone else layout.zone_limit(layout.copies, striped=False)
 
-    async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
-        if not durable:
-            return Ref(blob, (await self._save_one(blob, data),), 0, len(data))
-        (count, limit), holders = self._demands(folder := folder_of(blob)), list[str]()
+    def _could_be_off(self, nodes: Set[str]) -> bool:
+        """Whether the cluster would run without them. A restore allows only for what it could then write."""
+        follower, absent = self.follower, self.follower.down | nodes
+        serving = sum(m.control and m.id not in absent for m in follower.layout.members.values())
+        return 2 * serving > follower.control_count
+
+    async def _spread(self, blob: str, data: bytes, unable: Set[str]) -> tuple[dict[str, Member], int]:
+        """Return the slots that took a copy, and how many had to."""
+        (count, limit), holders = self._demands(folder := folder_of(blob), unable), dict[str, Member]()
         tries = GROUP_TRIES if len(self.follower.layout.ring) > GROUP_SLOTS else 1
-        for slots in islice(self._groups(folder), tries):
-            holders = await self.copier.spread(
+        for group in islice(self._groups(folder), tries):
+            slots = {slot: member for slot, member in group.items() if member.id not in unable}
+            done = await self.copier.spread(
                 blob, data, slots, count=count, zone_limit=limit, shortcut=partial(self._put, blob, data)
             )
-            if len(holders) == count:
-                return Ref(blob, tuple(holders), 0, len(data))
-        raise Unavailable(f"only {len(holders)} of {count} copies of {blob} could be stored")
+            if len(holders := {slot: slots[slot] for slot in done}) == count:
+                break
+        return holders, count
+
+    async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
+        """A full disk may still take it. One that hasn't must stop no more than a node that is off would."""
+        if not durable:
+            return Ref(blob, (await self._save_one(blob, data),), 0, len(data))
+        holders, count = await self._spread(blob, data, frozenset())
+        unable = self.follower.full - self.follower.down - {member.id for member in holders.values()}
+        if len(holders) < count and unable and self._could_be_off(unable):
+            demands = partial(self._demands, folder_of(blob))
+            if demands(unable) != demands():
+                holders, count = await self._spread(blob, data, unable)
+        if len(holders) == count:
+            return Ref(blob, tuple(holders), 0, len(data))
+        message = f"only {len(holders)} of {count} copies of {blob} could be stored"
+        if unable:
+            raise DiskFull(f"{message}, since disks are full or failing: see `hypersum health`")
+        raise Unavailable(message)
 
     async def _save_one(self, blob: str, data: bytes) -> str:
         """Return the node that took it, which is this one unless its disk is full or failing."""
         me = self.follower.me.id
         with suppress(OSError, DiskFull):
-            await asyncio.to_thread(self.put_local, blob, data, synced=False)
+            await asyncio.to_thread(self.blobs.put, blob, data, synced=False)
             return me
         for slots in islice(self._groups(folder_of(blob)), GROUP_TRIES):
             others = {slot: member for slot, member in slots.items() if member.id != me}

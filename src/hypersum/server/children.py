@@ -24,7 +24,7 @@ from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.node import memory
 from hypersum.node.transport import peer_route
 from hypersum.protocol import api, messages, uploads
-from hypersum.server.links import Child, CountAcknowledged, LinkedFollower, ProcessLink
+from hypersum.server.links import Child, Condemn, CountAcknowledged, LinkedFollower, ProcessLink, SharedBlobs
 from hypersum.server.node import BACKLOG, DISK_THREADS, ROUTINE_S, Node, start
 from hypersum.server.routes import Routes
 from hypersum.store.source import Scanner
@@ -52,11 +52,14 @@ PR_SET_PDEATHSIG = 1
 def fork_children(node: Node, front: ProcessLink, scanner: Scanner) -> list[Child]:
     """Start one for each core. Only the front returns from this."""
     front_pid, children = os.getpid(), [Child(node) for _ in range(node.me.cores)]
-    for child in children:
+    assert isinstance(node.blobs, SharedBlobs)
+    claim_as = node.blobs.share_claims(len(children))
+    for number, child in enumerate(children, 1):
         child.pid = os.fork()
         if not child.pid:
             try:
                 _tether(front_pid)
+                claim_as(number)
                 uvloop.run(_serve(node, front, child, children, scanner))
             except BaseException:
                 log.exception("a child failed")
@@ -81,13 +84,14 @@ async def _serve(
     loop.set_default_executor(ThreadPoolExecutor(DISK_THREADS, "disk"))
     node.me, node.storage.cores = replace(node.me, cores=1), ThreadPoolExecutor(1, "compute")
     node.counting.use_cores(1)
-    assert isinstance(node.follower, LinkedFollower)
+    assert isinstance(node.follower, LinkedFollower) and isinstance(node.blobs, SharedBlobs)
     node.follower.front = front
     fronts = node.handlers.keys() - {*JOBS, *LOCAL, messages.Heartbeat}
     node.handlers.update(dict.fromkeys(fronts, front.ask))
-    public = await start(_ChildRoutes(node, scanner, front, children).application())
+    public = await start(_ChildRoutes(node, scanner, front, children).application(), node.is_hung)
     node.handlers[CountAcknowledged] = lambda _: node.acknowledged_packets()
-    private = await start(Routes(node, scanner).application())  # Unreferenced, it would stop listening.
+    # Unreferenced, it would stop listening.
+    private = await start(Routes(node, scanner).application(), node.is_hung)
     await web.SockSite(private, child.link.listener, backlog=BACKLOG).start()
 
     async def greet(connection: socket.socket) -> None:
@@ -99,6 +103,11 @@ async def _serve(
         for connection in child.take_dealt():
             group.create_task(greet(connection))
 
+    async def hand_over(condemned: frozenset[str]) -> None:
+        node.blobs.condemned -= condemned
+        with suppress(HypersumError):
+            await front.ask(Condemn(condemned))
+
     async with asyncio.TaskGroup() as group:
         loop.add_reader(child.dealt, take)
         group.create_task(node.peers.watch())
@@ -106,6 +115,9 @@ async def _serve(
         group.create_task(memory.give_back())
         while True:
             await asyncio.sleep(ROUTINE_S)
+            node.blobs.tell_if_hung()
+            if condemned := frozenset(node.blobs.condemned):
+                group.create_task(hand_over(condemned))
             with suppress(HypersumError, OSError):  # The front logs the same failure.
                 node.identity.renew_if_due()
 

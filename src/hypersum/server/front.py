@@ -30,6 +30,7 @@ from hypersum.server.links import (
     FOLLOW_S,
     POLL_S,
     Child,
+    Condemn,
     CountAcknowledged,
     LinkedFollower,
     ProcessLink,
@@ -71,7 +72,11 @@ class Front(Node):
     def fork(self, scanner: Scanner) -> None:
         self._children = self.follower.children = fork_children(self, self._link, scanner)
         self.handlers.update(dict.fromkeys(JOBS, self._give))
+        self.handlers[Condemn] = self._on_condemn
         self.handlers[Remember] = lambda call: self.follower.remember(call.witness)
+
+    async def _on_condemn(self, call: Condemn) -> None:
+        self.blobs.condemned |= call.blobs
 
     async def _give(self, call: api.Call[T]) -> T:
         child = min(awake(self._children), key=lambda child: (child.jobs, len(child.uploads)))
@@ -89,6 +94,7 @@ class Front(Node):
             shards=sum(report.shards for report in reports),
             waiting=sum(report.waiting for report in reports),
             damaged=sum(report.damaged for report in reports),
+            stalled=sum(child.stalled for child in self._children),
             memory_bytes=sum(report.memory_bytes for report in reports),
             cpu_s=sum(report.cpu_s for report in reports),
         )

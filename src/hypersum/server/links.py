@@ -8,8 +8,9 @@ import multiprocessing
 import os
 import socket
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from math import inf
 from pathlib import Path
 from time import monotonic
@@ -24,7 +25,7 @@ from hypersum.node.follower import Follower
 from hypersum.node.transport import PROTOCOL_HEADER, Peers
 from hypersum.protocol import api, messages
 from hypersum.protocol.witness import Witness
-from hypersum.server.node import BACKLOG, Node
+from hypersum.server.node import BACKLOG, ROUTINE_S, Node
 from hypersum.store.blobs import Blobs
 
 T = TypeVar("T")
@@ -38,6 +39,12 @@ PASSED_HEADERS = "Authorization", PROTOCOL_HEADER, api.DISK_HEADER
 
 class Remember(api.Call[None], frozen=True):
     witness: Witness
+
+
+class Condemn(api.Call[None], frozen=True):
+    """Tell the front, which makes the inventories, of blobs that a child has found to be no copies."""
+
+    blobs: frozenset[str]
 
 
 class CountAcknowledged(api.Call[int], frozen=True):
@@ -135,9 +142,23 @@ class LinkedFollower(Follower):
 
 class SharedBlobs(Blobs):
     def __init__(self, root: Path) -> None:
-        self._used = _forking.RawValue("q")
+        self._used, self._hung_s = _forking.RawValue("q"), _forking.RawValue("d", -inf)
         super().__init__(root)
         self._lock = _forking.Lock()  # type: ignore[assignment]
+
+    def share_claims(self, children: int) -> Callable[[int], None]:
+        """Return what each child must call with its number, from 1."""
+        self.claims.share(sums := _forking.RawArray("q", 2 * (children + 1)), 0)
+        return partial(self.claims.share, sums)
+
+    def tell_if_hung(self) -> None:
+        """Each child calls this every `ROUTINE_S`, since a call that hangs there is the whole node's."""
+        if self.calls.are_hung:
+            self._hung_s.value = monotonic()
+
+    @property
+    def is_hung(self) -> bool:
+        return self.calls.are_hung or monotonic() - self._hung_s.value < 2 * ROUTINE_S
 
     @property
     def used_bytes(self) -> int:

@@ -1,6 +1,7 @@
 """One node: the same program on every machine. It stores, counts and adds, and may coordinate."""
 
 import asyncio
+import errno
 import fcntl
 import logging
 import os
@@ -24,7 +25,7 @@ from aiohttp import web
 from hypersum.control import coordinator
 from hypersum.control.election import Election
 from hypersum.control.state import shape_of
-from hypersum.errors import HypersumError, Unavailable
+from hypersum.errors import DiskFull, HypersumError, Unavailable
 from hypersum.etcd.member import EtcdMember, open_catalog
 from hypersum.node import memory, relay
 from hypersum.node.bundles import Bundles
@@ -39,7 +40,7 @@ from hypersum.node.readiness import Readiness
 from hypersum.node.recounting import NodePieces
 from hypersum.node.repair import Repairer
 from hypersum.node.storage import Storage
-from hypersum.node.transport import BUFFER_BYTES, Peers
+from hypersum.node.transport import BUFFER_BYTES, IS_HUNG, Peers
 from hypersum.node.usage import Usage
 from hypersum.plan import records
 from hypersum.plan.bands import Band
@@ -48,7 +49,7 @@ from hypersum.protocol import api, messages, repairs, uploads
 from hypersum.protocol.config import ClusterConfig, host_of
 from hypersum.protocol.jobs import JobRunner
 from hypersum.protocol.tls import Identity
-from hypersum.store.blobs import JOURNAL, Blobs
+from hypersum.store.blobs import JOURNAL, PROCESS_ERRORS, Blobs
 from hypersum.work.adding import perform_together
 from hypersum.work.band import Finished, drive
 from hypersum.work.batching import Batching
@@ -70,8 +71,9 @@ def _time_a_probe() -> float:
     return time.monotonic() - started_s
 
 
-async def start(app: web.Application) -> web.AppRunner:
+async def start(app: web.Application, is_hung: Callable[[], bool] = lambda: False) -> web.AppRunner:
     """Return what serves `app` once it is given connections."""
+    app[IS_HUNG] = is_hung
     runner = web.AppRunner(
         app,
         access_log=None,
@@ -111,6 +113,7 @@ class Node:
         self.follower = follower(config, me, folder, self.peers, self.report)
         self.blobs = (blobs or Blobs)(folder)
         self.blobs.prepare()
+        self.follower.is_hung = self.is_hung
         self.follower.journal_blobs = partial(self.blobs.inventory, JOURNAL)
         self.storage = Storage(self.blobs, self.follower, config.settings)
         self.captures = Captures(self.storage)
@@ -174,6 +177,9 @@ class Node:
     def clock_s(self) -> float:
         return time.time()
 
+    def is_hung(self) -> bool:
+        return self.blobs.is_hung
+
     def report(self) -> api.NodeReport:
         (free_bytes, spare_bytes), used = self.storage.room(), resource.getrusage(resource.RUSAGE_SELF)
         return api.NodeReport(
@@ -196,6 +202,7 @@ class Node:
             spare_bytes=spare_bytes,
             clock_s=self.clock_s(),
             failing=self._failing,
+            hung=self.is_hung(),
             repairs=self.repairer.queued,
             settings=self.config.settings.shared() if self.me.control else None,
         )
@@ -229,15 +236,27 @@ class Node:
             self._usage.sample()
             if not self.report().uploads and not self.storage.precedence.is_working:
                 self._probes_s.append(await self.storage.compute(_time_a_probe))
-            failing = not await asyncio.to_thread(self.blobs.is_writable)
-            if failing and not self._failing:
-                log.error("%s can't be written, so its copies move to other nodes", self.blobs.root)
-            self._failing = failing
+            await self._probe_disk()
             try:
                 self.identity.renew_if_due()
                 await asyncio.to_thread(self.blobs.empty_quarantine, time.time() - KEEP_QUARANTINE_S)
             except (HypersumError, OSError) as error:
                 log.warning("%s", error)
+
+    async def _probe_disk(self) -> None:
+        """A disk that takes no blob though it has room is failing, whatever the error."""
+        try:
+            await asyncio.to_thread(self.blobs.probe)
+        except DiskFull:
+            self._failing = False
+        except OSError as error:
+            if error.errno not in PROCESS_ERRORS:
+                failing = error.errno not in (errno.ENOSPC, errno.EDQUOT) or self.storage.room()[1] >= 0
+                if failing and not self._failing:
+                    log.error("%s can't be written, so its copies move to others: %s", self.blobs.root, error)
+                self._failing = failing
+        else:
+            self._failing = False
 
     async def listen(self, runner: web.AppRunner, host: str, port: int) -> asyncio.Server:
         assert runner.server
@@ -246,7 +265,7 @@ class Node:
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         own = [self.peers.watch(), self.follower.run(), self.etcd.run(), self._routine()]
-        own += self.repairer.run(), self.repairer.scrub()
+        own += self.repairer.run(), self.repairer.scrub(), self.repairer.read_condemned()
         return [*own, self.election.run()] if self.election else own
 
     async def run(
@@ -258,7 +277,7 @@ class Node:
         for number in signal.SIGTERM, signal.SIGINT:
             loop.add_signal_handler(number, self.stop.set)
         server = await self.listen(
-            runner := await start(app), listen, int(self.me.address.rpartition(":")[2])
+            runner := await start(app, self.is_hung), listen, int(self.me.address.rpartition(":")[2])
         )
         # Connections inherit these. A sender that lost power would otherwise pin its draft for two hours.
         for listener in server.sockets:

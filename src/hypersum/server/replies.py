@@ -9,7 +9,14 @@ import socket
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractAsyncContextManager, AsyncExitStack, ExitStack, contextmanager, suppress
+from contextlib import (
+    AbstractAsyncContextManager,
+    AsyncExitStack,
+    ExitStack,
+    contextmanager,
+    nullcontext,
+    suppress,
+)
 from dataclasses import dataclass
 from functools import partial
 from math import inf
@@ -71,6 +78,10 @@ class _Reply:
             await response.write(_part_of(piece, at, WRITE_BYTES))
         self.blocked_s = inf
 
+    def cut_off(self) -> None:
+        if transport := self.request.transport:
+            transport.abort()
+
 
 class Replies:
     def __init__(self, storage: Storage, cores: int) -> None:
@@ -125,8 +136,9 @@ class Replies:
         with self._place(reply := _Reply(request)):
             for open_payload, offset, size in parts:
                 async with open_payload() as payload:
-                    await reply.start(response, b"")
-                    await self._send(reply, response, payload.at, offset, size)
+                    with self._borrowing(reply) if payload.is_temporary else nullcontext():
+                        await reply.start(response, b"")
+                        await self._send(reply, response, payload.at, offset, size)
         return response
 
     async def _answer(self, work: Callable[[Slicer], bytes], slicer: Slicer, turn: AsyncExitStack) -> bytes:
@@ -159,6 +171,8 @@ class Replies:
                 stack.enter_context(self._place(reply))
                 read_at: ReadAt = partial(_part_of, answer)
                 if reply.spooled:
+                    stack.enter_context(self._storage.blobs.claim("read", size))
+                    stack.enter_context(self._borrowing(reply))
                     read_at = stack.enter_context(await _on(self._senders, partial(self._spool, answer))).at
                 del answer
             # It states no length, so that a child which passes it on doesn't wait to have it whole.
@@ -172,7 +186,22 @@ class Replies:
             file.write(answer)
             file.flush()
             unless_written.pop_all()
-        return Payload(file, trailer_bytes=0)
+        return Payload(file, self._storage.blobs.calls, trailer_bytes=0)
+
+    @contextmanager
+    def _borrowing(self, reply: _Reply) -> Iterator[None]:
+        """A reader that has stalled keeps a temporary file only while nobody else is short of its room."""
+
+        async def watch() -> None:
+            while monotonic() - reply.blocked_s < STALL_S or self._storage.room(claimed=True)[1] > 0:
+                await asyncio.sleep(STALL_S)
+            reply.cut_off()
+
+        watching = asyncio.create_task(watch())
+        try:
+            yield
+        finally:
+            watching.cancel()
 
     def _rivals(self, reply: _Reply) -> list[_Reply]:
         """Return the replies that leave no room for this one."""
@@ -192,8 +221,7 @@ class Replies:
             if monotonic() - slowest.blocked_s < STALL_S:
                 raise Unavailable(f"node {self._storage.follower.me.id} has too many readers: try again")
             self._under_way.remove(slowest)
-            if transport := slowest.request.transport:
-                transport.abort()
+            slowest.cut_off()
         self._under_way.add(reply)
         try:
             yield

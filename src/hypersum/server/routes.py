@@ -17,7 +17,6 @@ from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Refused, U
 from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.node.follower import token_digest
 from hypersum.node.seals import Ticket
-from hypersum.node.storage import receive
 from hypersum.node.transport import (
     PROTOCOL_HEADER,
     STAYS_POOLED,
@@ -184,10 +183,7 @@ class Routes:
         return await respond(request, partial(handler, call))
 
     async def _put_blob(self, request: web.Request) -> web.StreamResponse:
-        blob, blobs = _blob(request), self._node.blobs
-        with blobs.draft() as draft:
-            await receive(draft, request.content.iter_any())
-            self._node.storage.require_room_for(blob, draft.size)
+        async with self._node.storage.receiving(blob := _blob(request), request.content.iter_any()) as draft:
             return await respond(request, partial(asyncio.to_thread, draft.commit, blob))
 
     async def _get_blob(self, request: web.Request) -> web.StreamResponse:
@@ -274,7 +270,8 @@ class Routes:
         except ValueError:
             raise HypersumError("give offset and size as numbers, or not at all") from None
         parts = stored.spans(offset, size)
-        stretches = [(partial(self._node.captures.open_shard, *part[:2]), *part[2:]) for part in parts]
+        open_shard = partial(self._node.captures.open_shard, purpose="read")
+        stretches = [(partial(open_shard, *part[:2]), *part[2:]) for part in parts]
         return await self._replies.stretches(request, stretches)
 
     async def _recount(self, request: web.Request) -> web.StreamResponse:

@@ -21,7 +21,9 @@ from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.matrix.tile import slice_tile
 from hypersum.plan.receipt import CAPTURES, Ref
 from hypersum.store import durable
-from hypersum.store.direct import aligned, bypassing_cache
+from hypersum.store.calls import Calls, InUse
+from hypersum.store.direct import ALIGNMENT, aligned, bypassing_cache
+from hypersum.store.room import Claim, Claims, Purpose
 
 MAGIC = b"hsblob01"
 TRAILER_BYTES = 16 + len(MAGIC)
@@ -33,6 +35,8 @@ PARTIAL = "partial"  # Starts the part of a blob that has one copy, and lasts on
 SECTION_EPOCHS = 4096  # Half an hour of an idle cluster's commits.
 JOURNAL = "journal"
 SCRATCH = "scratch"  # Readers' passing results. It is no part of `folders`, so nothing audits or moves it.
+PROCESS_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM  # These say nothing of a disk or a blob.
+_PURPOSES: dict[str, Purpose] = {JOURNAL: "journal", CAPTURES: "count", SCRATCH: "spare"}
 _FOLDER = re.compile(rf"[0-9]{{4}}-[0-9]{{2}}-[0-9]{{2}}|{CAPTURES}|{JOURNAL}")
 _NAME = re.compile(f"(?:{_FOLDER.pattern}|{SCRATCH})" r"/[0-9]{1,19}-[0-9a-f]{16}\.[a-z0-9-]{1,40}")
 
@@ -60,6 +64,11 @@ def section_of(blob: str) -> str:
     return capture_section(epoch_of(owner_of(blob))) if folder == CAPTURES else folder
 
 
+def purpose_of(blob: str) -> Purpose:
+    """Return what a blob is written for, unless its writer says otherwise."""
+    return _PURPOSES.get(blob.partition("/")[0], "round")
+
+
 def capture_section(epoch: int) -> str:
     return f"{CAPTURES}/{epoch // SECTION_EPOCHS}"
 
@@ -71,100 +80,134 @@ def trailer(checksum: bytes) -> bytes:
 class Draft:
     """A blob being written. It can be read meanwhile, and has no name until it is committed."""
 
-    def __init__(self, blobs: "Blobs", cached_bytes: int) -> None:
-        self._blobs, self._cached_bytes = blobs, cached_bytes
+    def __init__(self, blobs: "Blobs", claim: Claim, cached_bytes: int) -> None:
+        self._blobs, self._claim, self._cached_bytes = blobs, claim, cached_bytes
         self.path = blobs.root / "drafts" / (os.urandom(8).hex() + DRAFT_SUFFIX)
         self._hash = xxhash.xxh3_128()
         self.size = 0
         self._opened: BinaryIO | None = None
-        self._closed = self._committed = False
+        self._committed = False
+        self._in_use = InUse(blobs.calls, self._release)
 
     @property
     def _file(self) -> BinaryIO:
         """Made by the first write, since a busy file system would keep an event loop waiting."""
         if self._opened is None:
-            self._opened = self.path.open("x+b")
-            if self._closed:  # Abandoned meanwhile, by another thread.
-                self.close()
+            try:
+                self._opened = self.path.open("x+b")
+            except FileNotFoundError:  # Somebody has removed the folder.
+                self.path.parent.mkdir(exist_ok=True)
+                self._opened = self.path.open("x+b")
         return self._opened
 
+    @contextmanager
+    def _growing(self, size: int) -> Iterator[BinaryIO]:
+        with self._in_use:
+            self._claim.cover(self.size + size + TRAILER_BYTES)
+            yield self._file
+            self.size += size
+            self._claim.note_written(self.size)
+
     def write(self, data: bytes | memoryview) -> None:
-        self._file.write(data)
-        self._file.flush()
-        self._hash.update(data)
-        # Start writing back early, so that the fsync after the last byte has little left to do.
-        if (self.size + len(data)) // SYNC_BYTES != self.size // SYNC_BYTES:
-            os.fdatasync(self._file.fileno())
-            # A capture is seldom read again, and filling recycled pages takes a third of the time.
-            if self.size > self._cached_bytes:
-                os.posix_fadvise(
-                    self._file.fileno(), 0, self.size - self._cached_bytes, os.POSIX_FADV_DONTNEED
-                )
-        self.size += len(data)
+        for at in range(0, len(data) or 1, SYNC_BYTES):  # Each part is a call of bounded size.
+            self._write(memoryview(data)[at : at + SYNC_BYTES])
+
+    def _write(self, data: memoryview) -> None:
+        with self._growing(len(data)) as file:
+            file.write(data)
+            file.flush()
+            self._hash.update(data)
+            # Start writing back early, so that the fsync after the last byte has little left to do.
+            if (self.size + len(data)) // SYNC_BYTES != self.size // SYNC_BYTES:
+                os.fdatasync(file.fileno())
+                # A capture is seldom read again, and filling recycled pages takes a third of the time.
+                if self.size > self._cached_bytes:
+                    os.posix_fadvise(file.fileno(), 0, self.size - self._cached_bytes, os.POSIX_FADV_DONTNEED)
 
     def write_direct(self, blocks: memoryview) -> None:
         """Write `aligned` memory past the page cache. No `write` may come before it."""
-        with bypassing_cache(descriptor := self._file.fileno()):
-            done = 0
-            while done < len(blocks):
-                done += os.pwrite(descriptor, blocks[done:], self.size + done)
-        self._hash.update(blocks)
-        self.size = self._file.seek(self.size + done)
+        with self._growing(len(blocks)) as file:
+            with bypassing_cache(descriptor := file.fileno()):
+                done = 0
+                while done < len(blocks):
+                    done += os.pwrite(descriptor, blocks[done:], self.size + done)
+            self._hash.update(blocks)
+            file.seek(self.size + done)
 
     def read(self, offset: int, size: int) -> bytes:
-        return os.pread(self._file.fileno(), max(0, min(size, self.size - offset)), offset)
+        with self._in_use:
+            return os.pread(self._file.fileno(), max(0, min(size, self.size - offset)), offset)
 
     @property
     def checksum(self) -> bytes:
         return self._hash.digest()
 
     def open(self) -> "Payload":
-        self._file.flush()
-        return Payload(self.path.open("rb", buffering=0), trailer_bytes=0)
+        with self._in_use:
+            self._file.flush()
+            return Payload(self.path.open("rb", buffering=0), self._blobs.calls, trailer_bytes=0)
 
     def commit(self, name: str, *, synced: bool = True, alone: bool = True) -> None:
         path = self._blobs.path(name)
-        replaced_bytes = path.stat().st_size if path.exists() else 0  # A repair may race with a retry.
-        self._file.write(trailer(self.checksum))
-        self._blobs.make_folder(path.parent)
-        if synced:
-            durable.settle(self._file, self.path, path, alone=alone)
-        else:
-            self._file.flush()
-            self.path.replace(path)
-        self._committed = True
-        self._blobs.added(name, self.size + TRAILER_BYTES - replaced_bytes)
+        with self._growing(0) as file, self._blobs.writing_in(path.parent):
+            replaced_bytes = path.stat().st_size if path.exists() else 0  # A repair may race with a retry.
+            file.write(trailer(self.checksum))
+            file.flush()
+            durable.settle(file, self.path, path, alone=False) if synced else self.path.replace(path)
+            self._committed = True
+            self._blobs.added(name, self.size + TRAILER_BYTES - replaced_bytes)
+            if synced and alone:
+                self._blobs.sync_names(path.parent, () if replaced_bytes else [name])
+
+    def try_in(self, folder: Path) -> None:
+        """Do all that a commit does, under a name that is no blob's, and leave nothing."""
+        with self._growing(0) as file:
+            durable.settle(file, self.path, path := folder / f"probe{DRAFT_SUFFIX}")
+            path.unlink()
 
     def close(self) -> None:
-        self._closed = True
+        self._in_use.close()
+
+    def _release(self) -> None:
+        # Whatever makes these fail has failed a write, or will fail the next probe.
         if self._opened:
             if not self._committed:
-                self.path.unlink(missing_ok=True)
-            with suppress(OSError):  # A full disk has already failed the write that this would flush.
+                with suppress(OSError):
+                    self.path.unlink()
+            with suppress(OSError):
                 self._opened.close()
+        self._claim.release()
 
 
 class Payload(io.RawIOBase):
     """A blob without its trailer, as a file."""
 
-    def __init__(self, file: BinaryIO, trailer_bytes: int = TRAILER_BYTES) -> None:
-        self._file = file
+    def __init__(self, file: BinaryIO, calls: Calls, trailer_bytes: int = TRAILER_BYTES) -> None:
+        self._file, self._in_use = file, InUse(calls, file.close)
         self.size = os.fstat(file.fileno()).st_size - trailer_bytes
+        self.is_temporary = not trailer_bytes
         self._position = 0
 
     def at(self, offset: int, size: int) -> bytes:
-        return os.pread(self._file.fileno(), max(0, min(size, self.size - offset)), offset)
+        with self._in_use:
+            return os.pread(self._file.fileno(), max(0, min(size, self.size - offset)), offset)
 
     def direct(self, offset: int, size: int) -> memoryview:
-        """The same as `at`, but past the page cache. The offset must be aligned."""
+        """The same as `at`, but past the page cache if the blob is large."""
         if self.size < DIRECT_BYTES:
             return memoryview(self.at(offset, size))
-        room = aligned(size := max(0, min(size, self.size - offset)))
-        with bypassing_cache(descriptor := self._file.fileno()):
-            return room[: min(size, os.preadv(descriptor, [room], offset))]
+        return self.from_disk(offset, max(0, min(size, self.size - offset)))
+
+    def from_disk(self, offset: int, size: int) -> memoryview:
+        """Read the file, trailer and all, past the page cache."""
+        room = aligned((skipped := offset % ALIGNMENT) + size)
+        with self._in_use, bypassing_cache(descriptor := self._file.fileno()):
+            done = os.preadv(descriptor, [room], offset - skipped)
+        return room[skipped : min(skipped + size, done)]
 
     def recorded_trailer(self) -> bytes:
-        return os.pread(self._file.fileno(), TRAILER_BYTES, max(0, self.size))
+        with self._in_use:
+            return os.pread(self._file.fileno(), TRAILER_BYTES, max(0, self.size))
 
     def readable(self) -> bool:
         return True
@@ -174,10 +217,11 @@ class Payload(io.RawIOBase):
         return count
 
     def read_at(self, offset: int, buffer: memoryview) -> int:
-        return os.preadv(self._file.fileno(), [memoryview(buffer)[: max(0, self.size - offset)]], offset)
+        with self._in_use:
+            return os.preadv(self._file.fileno(), [memoryview(buffer)[: max(0, self.size - offset)]], offset)
 
     def close(self) -> None:
-        self._file.close()
+        self._in_use.close()
         super().close()
 
 
@@ -186,7 +230,7 @@ def whole_of(payload: Payload, checksum: bytes, size: int) -> memoryview | None:
     try:
         data = payload.direct(0, size)
     except OSError as error:
-        if error.errno != errno.EIO:
+        if error.errno in PROCESS_ERRORS:
             raise
         return None
     return data if payload.size == size and xxhash.xxh3_128_digest(data) == checksum else None
@@ -194,21 +238,28 @@ def whole_of(payload: Payload, checksum: bytes, size: int) -> memoryview | None:
 
 class Blobs:
     def __init__(self, root: Path) -> None:
-        self.root = root
-        self.used_bytes = 0
+        self.root, self.calls, self.claims = root, Calls(), Claims()
+        self.used_bytes = 0  # With the quarantine's.
         self.damaged = 0
         self._folders: set[Path] = set()
-        self._condemned: set[str] = set()  # Damaged, but can't be moved. They are in no inventory.
+        self._refusing: set[Path] = set()  # Folders in which a commit has failed.
+        # Those that can't be read, or are damaged and can't be moved. They are in no inventory.
+        self.condemned: set[str] = set()
         self._lock = threading.Lock()
+
+    @property
+    def is_hung(self) -> bool:
+        return self.calls.are_hung
 
     def prepare(self) -> None:
         """Take inventory before the first write. Only one process may write to a root."""
         # A partial was never synced, so after a power loss it would pass for damage to the disk.
-        for path in *self.root.glob(f"drafts/*{DRAFT_SUFFIX}"), *self.root.glob(f"blobs/*/*-*.{PARTIAL}-*"):
-            path.unlink()
+        for pattern in f"drafts/*{DRAFT_SUFFIX}", f"blobs/*/*{DRAFT_SUFFIX}", f"blobs/*/*-*.{PARTIAL}-*":
+            for path in list(self.root.glob(pattern)):
+                path.unlink()
         durable.make_folder(self.root / "drafts")
         durable.make_folder(self.root / "blobs")
-        self.used_bytes = sum(sum(self.inventory(folder).values()) for folder in self.folders())
+        self.survey(None)
 
     def path(self, name: str) -> Path:
         if not _NAME.fullmatch(name):
@@ -216,44 +267,74 @@ class Blobs:
         return self.root / "blobs" / name
 
     def make_folder(self, folder: Path) -> None:
-        if folder not in self._folders:
+        if folder not in self._folders or not folder.is_dir():  # Somebody may have removed it.
             durable.make_folder(folder)
             self._folders.add(folder)
 
+    @contextmanager
+    def writing_in(self, folder: Path) -> Iterator[None]:
+        """If the block fails, the probe tries this folder from then on."""
+        try:
+            self.make_folder(folder)
+            yield
+        except OSError:
+            self._refusing.add(folder)
+            raise
+
+    def sync_names(self, folder: Path, new: Collection[str]) -> None:
+        """If that fails the `new` blobs go, since they would pass for copies until a power loss."""
+        try:
+            with self.calls:
+                durable.sync_folder(folder)
+        except OSError:
+            for name in new:
+                self.delete(name)
+            raise
+
     def added(self, name: str, size: int) -> None:
-        self._condemned.discard(name)
+        self.condemned.discard(name)
         self._account(size)
 
     def _account(self, size: int) -> None:
         with self._lock:
             self.used_bytes += size
 
+    def claim(self, purpose: Purpose, size: int = 0) -> Claim:
+        """Take room for a file that is no draft."""
+        return Claim(self.claims, purpose, size)
+
     @contextmanager
-    def draft(self, cached_bytes: int = 0) -> Iterator[Draft]:
-        """Of a large draft, only the last `cached_bytes` are sure to stay in the page cache."""
-        draft = Draft(self, cached_bytes)
+    def draft(self, purpose: Purpose = "round", size: int = 0, *, cached_bytes: int = 0) -> Iterator[Draft]:
+        """It claims room for `size` bytes at once, and for more as it grows.
+
+        Of a large draft, only the last `cached_bytes` are sure to stay in the page cache.
+        """
+        draft = Draft(self, self.claim(purpose, size and size + TRAILER_BYTES), cached_bytes)
         try:
             yield draft
         finally:
             draft.close()
 
-    def put(self, name: str, data: bytes, *, synced: bool = True) -> None:
-        with self.draft() as draft:
+    def put(self, name: str, data: bytes, purpose: Purpose | None = None, *, synced: bool = True) -> None:
+        with self.draft(purpose or purpose_of(name), len(data)) as draft:
             draft.write(data)
             draft.commit(name, synced=synced)
 
-    def put_all(self, blobs: Mapping[str, bytes]) -> None:
+    def put_all(self, blobs: Mapping[str, bytes], purpose: Purpose) -> None:
         """Put them all durably, and sync each folder once."""
+        with self.calls:
+            new = [name for name in blobs if not self.path(name).exists()]
         for name, data in blobs.items():
-            with self.draft() as draft:
+            with self.draft(purpose, len(data)) as draft:
                 draft.write(data)
                 draft.commit(name, alone=False)
         for folder in set(map(folder_of, blobs)):
-            durable.sync_folder(self.root / "blobs" / folder)
+            self.sync_names(self.root / "blobs" / folder, new)
 
     def open(self, name: str) -> Payload:
         try:
-            return Payload(self.path(name).open("rb", buffering=0))
+            with self.calls:
+                return Payload(self.path(name).open("rb", buffering=0), self.calls)
         except FileNotFoundError:
             raise NotFound(
                 f"{name} is not here: its version may have expired, so open the day again"
@@ -261,7 +342,7 @@ class Blobs:
 
     def evict(self, name: str) -> None:
         """Drop a synced blob from the page cache, so that the next write recycles its pages."""
-        with suppress(FileNotFoundError), self.path(name).open("rb", buffering=0) as file:
+        with self.calls, suppress(FileNotFoundError), self.path(name).open("rb", buffering=0) as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def read(self, ref: Ref) -> bytes:
@@ -284,73 +365,127 @@ class Blobs:
             except Corrupt as error:
                 raise Corrupt(f"{ref.blob}: {error}") from error
 
-    def is_sound(self, name: str) -> bool:
-        try:
-            with self.open(name) as payload:
-                digest = xxhash.xxh3_128()
-                while chunk := payload.read(4 * CHUNK_BYTES):
-                    digest.update(chunk)
-                return payload.size >= 0 and payload.recorded_trailer() == trailer(digest.digest())
-        except OSError as error:
-            if error.errno != errno.EIO:
-                raise
-            return False  # A bad sector. Left in the inventory, it would pass for a copy.
+    def is_sound(self, name: str, *, from_disk: bool = False) -> bool:
+        """Only `from_disk` does it check what would be left after a restart, and not the page cache."""
+        with self.open(name) as payload:
+            read, digest, size = (
+                payload.from_disk if from_disk else payload.at,
+                xxhash.xxh3_128(),
+                payload.size,
+            )
+            for offset in range(0, size, step := 4 * CHUNK_BYTES):
+                digest.update(read(offset, min(step, size - offset)))
+            if size < 0:
+                return False
+            recorded = payload.from_disk(size, TRAILER_BYTES) if from_disk else payload.recorded_trailer()
+            return recorded == trailer(digest.digest())
 
-    def verify(self, name: str) -> None:
-        """Raise Corrupt for a damaged blob, and set it aside so that the next audit restores it."""
-        if not self.is_sound(name):
-            self.damaged += 1
-            try:
-                (self.root / "quarantine").mkdir(exist_ok=True)
-                self._remove(name, self.root / "quarantine" / name.replace("/", "_"))
-            except OSError:  # The disk is read-only or full.
-                self._condemned.add(name)
-            raise Corrupt(f"{name} fails its checksum, and has been quarantined")
+    def verify(self, name: str, *, from_disk: bool = False) -> None:
+        """Raise Corrupt for a blob that is no sound copy, and hide it so that the next audit restores it.
+
+        One that can't be read stays where it is, since a wrong owner or a loose cable can be put right.
+        """
+        try:
+            sound = self.is_sound(name, from_disk=from_disk)
+        except NotFound:
+            self.condemned.discard(name)
+            raise
+        except OSError as error:
+            if error.errno in PROCESS_ERRORS:
+                raise
+            self._condemn(name)
+            raise Corrupt(f"{name} can't be read, so it counts as no copy: {error.strerror}") from error
+        if sound:
+            self.condemned.discard(name)
+            return
+        self._condemn(name)
+        with suppress(OSError), self.calls:  # The disk may be read-only or full.
+            (self.root / "quarantine").mkdir(exist_ok=True)
+            self._remove(name, self.root / "quarantine" / name.replace("/", "_"))
+        raise Corrupt(f"{name} fails its checksum, and has been quarantined")
+
+    def _condemn(self, name: str) -> None:
+        self.damaged += name not in self.condemned
+        self.condemned.add(name)
 
     def delete(self, name: str) -> None:
         self._remove(name, None)
 
     def _remove(self, name: str, destination: Path | None) -> None:
         path = self.path(name)
-        with suppress(FileNotFoundError):
-            size = path.stat().st_size
-            path.replace(destination) if destination else path.unlink()
-            self._account(-size)
+        with self.calls, suppress(FileNotFoundError):
+            if destination:
+                path.replace(destination)
+            else:
+                size = path.stat().st_size
+                path.unlink()
+                self._account(-size)
+        self.condemned.discard(name)
 
-    def is_writable(self) -> bool:
-        """Try a small write. A disk that is merely full passes."""
-        try:
-            with self.draft() as draft:
+    def probe(self) -> None:
+        """Raise OSError unless a blob could be committed. A write alone would reach only the page cache."""
+        for folder in self.root / "drafts", *list(self._refusing):
+            with self.draft("journal") as draft:
                 draft.write(MAGIC)
-        except OSError as error:
-            return error.errno not in (errno.EROFS, errno.EIO, errno.EACCES, errno.EPERM)
-        return True
+                with self.calls:
+                    self.make_folder(folder)
+                draft.try_in(folder)
+            self._refusing.discard(folder)
+
+    def _quarantined(self) -> dict[Path, os.stat_result]:
+        found = {}
+        with self.calls:
+            for path in self.root.glob("quarantine/*_*-????????????????.*"):
+                self.calls.note_progress()
+                with suppress(FileNotFoundError):
+                    found[path] = path.stat()
+        return found
 
     def empty_quarantine(self, before_s: float) -> None:
-        for path in self.root.glob("quarantine/*_*-????????????????.*"):
-            if path.stat().st_ctime < before_s:
-                path.unlink()
+        for path, status in self._quarantined().items():
+            if status.st_ctime < before_s:
+                with self.calls:
+                    path.unlink()
+                self._account(-status.st_size)
 
     def folders(self) -> list[str]:
         """Return those that hold anything."""
-        paths = (path for path in self.root.glob("blobs/*") if _FOLDER.fullmatch(path.name))
-        return sorted(path.name for path in paths if any(path.iterdir()))
+
+        def holds_any(path: Path) -> bool:
+            self.calls.note_progress()
+            with suppress(FileNotFoundError), os.scandir(path) as entries:
+                return any(entries)
+            return False
+
+        with self.calls:
+            paths = (path for path in self.root.glob("blobs/*") if _FOLDER.fullmatch(path.name))
+            return sorted(path.name for path in paths if holds_any(path))
 
     def inventory(self, folder: str) -> dict[str, int]:
         """Return the size of each of a folder's blobs."""
         sizes = {}
-        with suppress(FileNotFoundError), os.scandir(self.root / "blobs" / folder) as entries:
+        with self.calls, suppress(FileNotFoundError), os.scandir(self.root / "blobs" / folder) as entries:
             for entry in entries:
+                self.calls.note_progress()
                 with suppress(FileNotFoundError):
-                    if _NAME.fullmatch(name := f"{folder}/{entry.name}") and name not in self._condemned:
+                    if _NAME.fullmatch(name := f"{folder}/{entry.name}") and name not in self.condemned:
                         sizes[name] = entry.stat().st_size
         return sizes
 
     def survey(self, sections: Collection[str] | None) -> dict[str, int]:
         """Return the size of each blob in these sections, or in all."""
-        sizes = {}
+        sizes, before = {}, self.used_bytes
         for folder in self.folders() if sections is None else {s.partition("/")[0] for s in sections}:
             found = self.inventory(folder) if _FOLDER.fullmatch(folder) else {}
             whole = sections is None or folder != CAPTURES
             sizes.update({b: size for b, size in found.items() if whole or section_of(b) in (sections or ())})
+        if sections is None and not self.condemned:
+            self._recount(sum(sizes.values()), before)
         return sizes
+
+    def _recount(self, listed_bytes: int, before: int) -> None:
+        """Somebody may have removed files. The list is believed only if nothing was written meanwhile."""
+        others = *self.inventory(SCRATCH).values(), *(one.st_size for one in self._quarantined().values())
+        with self._lock:
+            if self.used_bytes == before:
+                self.used_bytes = listed_bytes + sum(others)

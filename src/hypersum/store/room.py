@@ -1,0 +1,73 @@
+"""Every byte is claimed before it is written, so writers that come together can't all take the same room.
+
+A claim lasts until its bytes are a blob, which `Blobs.used_bytes` counts, or are gone.
+"""
+
+import threading
+from collections.abc import Callable, MutableSequence
+from typing import Literal, Self
+
+# What bytes are for, which decides how much of a disk they may take: see `node.storage.RESERVE_LEFT`.
+Purpose = Literal["spare", "upload", "read", "repair", "count", "round", "journal"]
+
+
+class Claims:
+    """The sums of one disk's claims."""
+
+    def __init__(self) -> None:
+        # Raises DiskFull if so many bytes, which are already in the sums, should not have been claimed.
+        self.check: Callable[[int, Purpose], None] = lambda size, purpose: None
+        self._lock = threading.Lock()
+        self.share([0, 0], 0)
+
+    def share(self, sums: MutableSequence[int], process: int) -> None:
+        """Keep the sums in memory that has two for each process. So none ever waits for another."""
+        self._sums, self._at = sums, 2 * process
+
+    @property
+    def held_bytes(self) -> int:
+        return sum(self._sums[::2])
+
+    @property
+    def unwritten_bytes(self) -> int:
+        """Those of the held ones that the file system still calls free."""
+        return sum(self._sums[1::2])
+
+    def add(self, held: int, unwritten: int) -> None:
+        with self._lock:
+            self._sums[self._at] += held
+            self._sums[self._at + 1] += unwritten
+
+
+class Claim:
+    """Room for one file. One thread at a time may use it."""
+
+    def __init__(self, claims: Claims, purpose: Purpose, size: int = 0) -> None:
+        self._claims, self._purpose = claims, purpose
+        self._held = self._written = 0
+        self.cover(size)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.release()
+
+    def cover(self, size: int) -> None:
+        """Grow to so many bytes in all, or raise DiskFull. It counts first, so that a rival sees it."""
+        if (more := size - self._held) > 0:
+            self._claims.add(more, more)
+            try:
+                self._claims.check(more, self._purpose)
+            except BaseException:
+                self._claims.add(-more, -more)
+                raise
+            self._held = size
+
+    def note_written(self, size: int) -> None:
+        self._claims.add(0, self._written - size)
+        self._written = size
+
+    def release(self) -> None:
+        self._claims.add(-self._held, self._written - self._held)
+        self._held = self._written = 0

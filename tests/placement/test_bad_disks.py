@@ -1,0 +1,217 @@
+"""Disks that are full, or that refuse writes or reads, stop no more than their own part."""
+
+import asyncio
+import errno
+import os
+import shutil
+from contextlib import suppress
+from pathlib import Path
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.errors import DiskFull, Unavailable
+from hypersum.protocol import api
+from hypersum.store.blobs import Blobs
+from tests.placement.disks import until, until_safe
+from tests.placement.site import STRIPED, capture, day_after, run
+
+DAY = day_after(0)
+
+
+def bytes_on(machine):
+    return sum(
+        path.stat().st_size for part in ("blobs", "drafts") for path in (machine.folder / part).rglob("*.*")
+    )
+
+
+async def upload(site, machine, data):
+    chunks = [data]
+
+    async def read():
+        return chunks.pop() if chunks else b""
+
+    return await site.on(machine, machine.host.node.ingest.upload("tap", "file", read, size=len(data)))
+
+
+def fill_up(machine):
+    machine.foreign_bytes = machine.capacity
+
+
+def make_read_only(machine):
+    machine.read_only = True
+
+
+@pytest.mark.parametrize("zones", ["aaa", "abc", "aaaaab"])
+@pytest.mark.parametrize("fault", [fill_up, make_read_only])
+def test_one_disk_that_takes_nothing_stops_no_more_than_its_node_would(tmp_path, zones, fault):
+    async def scenario(site):
+        machines = await site.found(zones)
+        await site.fill([-1])
+        await site.send(capture(DAY, 0))
+        site.sent[DAY] += 20
+        fault(machines[-1])
+        await asyncio.sleep(4)
+        await site.publish(DAY)
+        await site.ask(api.Delete(day_after(-1)))
+        assert (await site.health()).keys() & {"full-disk", "failing-disk"}
+
+    run(scenario, tmp_path)
+
+
+def test_the_journal_never_rests_on_nodes_that_could_not_run_the_cluster_alone(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        for machine in machines[1:]:
+            fill_up(machine)
+        await asyncio.sleep(4)
+        with pytest.raises(TimeoutError):
+            await site.ask(api.SignOff("tap", DAY), patience_s=20)
+
+    run(scenario, tmp_path)
+
+
+def test_uploads_that_come_together_keep_within_the_quota(tmp_path):
+    quota = 2_000_000
+
+    async def scenario(site):
+        machines, most = await site.found("aaa"), 0
+
+        async def send(stream):
+            with suppress(Unavailable):
+                return await upload(site, machines[stream % 3], capture(DAY, stream, 2000))
+
+        sending = asyncio.gather(*map(send, range(40)))
+        while not sending.done():
+            most = max(most, *map(bytes_on, machines))
+            await asyncio.sleep(0.02)
+        assert 0.7 * quota < most <= quota
+        await site.ask(api.SignOff("other", DAY))
+        assert not any(machine.host.node.blobs.claims.held_bytes for machine in machines)
+
+    run(scenario, tmp_path, disk_bytes=quota)
+
+
+def test_a_cluster_that_is_past_its_quota_can_make_room(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-2, -1])
+        used = min(machine.used_bytes() for machine in machines)
+        site.stop(*machines)
+        site.settings = replace(site.settings, disk_bytes=int(0.9 * used))
+        await site.start(*machines)
+        await site.ask(api.Delete(day_after(-2)))
+
+        async def still_full():
+            return [machine.id for machine in machines if machine.used_bytes() > 0.7 * used]
+
+        await until(still_full, 400)
+
+    run(scenario, tmp_path)
+
+
+def test_a_whole_file_that_its_node_has_no_room_to_hold_is_refused(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaabbbccc")
+        data = capture(DAY, 0, 50_000)
+        assert len(data) > site.settings.disk_bytes
+        with pytest.raises(DiskFull, match="hypersum send"):
+            await upload(site, machines[4], data)
+        chunks = [data[at : at + 2**16] for at in reversed(range(0, len(data), 2**16))]
+
+        async def read():
+            return chunks.pop() if chunks else b""
+
+        with pytest.raises(DiskFull):
+            await site.on(machines[4], machines[4].host.node.ingest.upload("tap", "unannounced", read))
+        assert not machines[4].host.node.blobs.claims.held_bytes
+
+    run(scenario, tmp_path, disk_bytes=2_500_000)
+
+
+@pytest.mark.parametrize(
+    ("function", "number"), [("fsync", errno.EIO), ("open", errno.ENOSPC)], ids=["failed syncs", "no inodes"]
+)
+def test_a_disk_that_has_room_but_takes_no_blob_is_named_and_a_drain_ends(tmp_path, function, number):
+    async def scenario(site):
+        *_, bad, drained = await site.found("aaaaa")
+        await site.fill([-1, 0])
+
+        def sync(descriptor):
+            if Path(f"/proc/self/fd/{descriptor}").readlink().is_relative_to(bad.folder):
+                raise OSError(number, os.strerror(number))
+
+        def create(path, mode="r", *given, real=Path.open, **named):
+            if "x" in mode and path.is_relative_to(bad.folder):
+                raise OSError(number, os.strerror(number))
+            return real(path, mode, *given, **named)
+
+        with patch("os.fsync", sync) if function == "fsync" else patch.object(Path, "open", create):
+            await asyncio.sleep(8)
+            assert f"disk of {bad.id} " in (await site.health())["failing-disk"]
+            await site.drain(drained)
+
+    run(scenario, tmp_path)
+
+
+def test_a_folder_that_is_removed_under_its_node_is_filled_again(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([0])
+        shutil.rmtree(machines[2].folder / "blobs" / "captures")
+        await until_safe(site)
+
+    run(scenario, tmp_path)
+
+
+def test_copies_that_cannot_be_opened_are_named_and_made_again(tmp_path):
+    async def scenario(site):
+        *_, bad = await site.found("aaa")
+        await site.fill([0], sizes=[STRIPED])
+        await until_safe(site)
+        paths = [path for name, path in bad.blobs().items() if ".piece-" in name or ".tile" in name]
+        for path in paths:
+            path.chmod(0o400)  # Root could open even one without this right, so it only marks them.
+
+        def refuse(blobs, name, real=Blobs.open):
+            if (path := blobs.path(name)).exists() and not path.stat().st_mode & 0o200:
+                raise PermissionError(errno.EACCES, "Permission denied")
+            return real(blobs, name)
+
+        async def unreadable():
+            return [path for path in paths if not path.stat().st_mode & 0o200]
+
+        with patch.object(Blobs, "open", refuse):
+            await until(unreadable, 90)
+        assert paths and "damage" in await site.health()
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="C22: the stored copies are only opened")
+def test_a_file_that_is_sent_again_replaces_copies_that_have_rotted_unread(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.send(data := capture(DAY, 0))
+        site.sent[DAY] += 20
+        for path in (path for m in machines for name, path in m.blobs().items() if ".piece-" in name):
+            path.write_bytes(b"\0" + path.read_bytes()[1:])
+        await site.send(data)
+        await site.publish(DAY, api.Rebuild)
+
+    run(scenario, tmp_path, scrub_bytes_per_s=1)
+
+
+def test_last_copies_outlast_reads_that_fail_for_a_while(tmp_path):
+    async def scenario(site):
+        await site.found("aaa")
+        await site.fill([0])
+        with patch("os.preadv", side_effect=OSError(errno.EIO, "Input/output error")):
+            await asyncio.sleep(30)
+            assert "damage" in await site.health()
+        await asyncio.sleep(30)
+        assert (await site.health()).keys() == {"damage"}
+        await site.publish(DAY, api.Rebuild)
+
+    run(scenario, tmp_path)
