@@ -12,9 +12,11 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.errors import DiskFull, Unavailable
+from hypersum.node.ingest import Ingest
 from hypersum.protocol import api
+from hypersum.protocol.uploads import EndUpload
 from hypersum.store.blobs import Blobs
-from tests.placement.disks import until, until_safe
+from tests.placement.disks import at_risk, promised, until, until_safe
 from tests.placement.site import STRIPED, capture, day_after, run
 
 DAY = day_after(0)
@@ -213,5 +215,32 @@ def test_last_copies_outlast_reads_that_fail_for_a_while(tmp_path):
         await asyncio.sleep(30)
         assert (await site.health()).keys() == {"damage"}
         await site.publish(DAY, api.Rebuild)
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("rolled_back", [True, False])
+def test_a_holder_that_restarts_during_an_upload_is_asked_for_its_shard(tmp_path, rolled_back):
+    async def scenario(site):
+        machines, restarted, end = await site.found("aaabbbccc"), [], Ingest.on_end_upload
+
+        async def restart_a_holder(ingest, call, *rest):
+            if not restarted:
+                holders = (m for m in machines[3:] if any(".stripe" in name for name in m.blobs()))
+                restarted.append(holder := next(m for m in holders if m.id != ingest.follower.me.id))
+                site.stop(holder)
+                if rolled_back:
+                    shutil.rmtree(holder.folder / "blobs" / "captures")
+                await site.start(holder)
+            endings.append(await end(ingest, call, *rest))
+            return endings[-1]
+
+        endings = []
+        with patch.object(Ingest, "on_end_upload", restart_a_holder):
+            for machine in machines:
+                machine.host.node.handlers[EndUpload] = machine.host.node.ingest.on_end_upload
+            await site.send(capture(DAY, 0, STRIPED))
+        assert not at_risk(await promised(site), machines)
+        assert endings[0].lost == ({restarted[0].id} if rolled_back else set())
 
     run(scenario, tmp_path)

@@ -29,6 +29,7 @@ from hypersum.errors import Busy, HypersumError, Stale
 from hypersum.node.storage import Storage
 from hypersum.node.transport import outcome
 from hypersum.plan import records
+from hypersum.plan.admission import Verdict
 from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import Admit, Admitted, AllJoined, AskAll, Join, Place, Release, ReserveFrom
@@ -62,6 +63,10 @@ CALLS: tuple[type[api.Call[Any]], ...] = (
     *(api.ListTaps, api.Publish, api.Rebuild, api.SetTap, api.CreateToken, api.ListTokens, api.RevokeToken),
     *(api.Drain, api.Delete, api.Salvage, api.Discard),
 )
+
+
+class _Restarted(Exception):
+    """Carries `Admitted.restarted`."""
 
 
 class Coordinator:
@@ -277,9 +282,17 @@ class Coordinator:
             began, refusal = (epoch_of(segment.upload), Busy) if call.began is None else (call.began, Stale)
             if any(began + 1 < self.index.day(day).deleted for day in segment.days):
                 raise refusal("one of its days was deleted during the upload: send the file again")
+            # The audit that a later restart causes will know of the receipt.
+            boots = ((node, old, self.state.reports.get(node)) for node, old in call.boots)
+            if restarted := frozenset((node, r.boot) for node, old, r in boots if r and r.boot != old):
+                raise _Restarted(restarted)
 
         self._admin.heard(segment.tap)
-        if (verdict := await self.index.offer(call.offer, check, self.term.now_s())).ack:
+        try:
+            verdict = await self.index.offer(call.offer, check, self.term.now_s())
+        except _Restarted as found:
+            return Admitted(Verdict(), self.term.witness, *found.args)
+        if verdict.ack:
             self.term.leases.end(segment.upload)
             self._admin.heard(segment.tap, segment)
             if segment.parent:

@@ -37,7 +37,7 @@ class Bundles:
         me, began_s, blobs, replies = self._follower.me, time.time(), {}, []
         for upload, data in call.files.items():
             blobs[blob := shard_name(stripe_blob(upload, 0, 1), checksum := records.digest(data))] = data
-            kept = Kept(blob, me.id, me.disk, len(data), checksum, b"", began_s)
+            kept = Kept(blob, me.id, me.disk, len(data), checksum, b"", began_s, self._storage.boot)
             replies.append(self._seals.seal(kept, upload))
         await asyncio.to_thread(self._storage.blobs.put_all, blobs, "upload")
         return replies

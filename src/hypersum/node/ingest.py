@@ -23,6 +23,7 @@ from hypersum.node.captures import Captures
 from hypersum.node.compacting import Joined, joined
 from hypersum.node.counting import Counting
 from hypersum.node.funnel import Funnel
+from hypersum.node.holders import Holders, ShardsLost
 from hypersum.node.receiving import WRITE_BYTES
 from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
 from hypersum.node.shards import Shards
@@ -106,7 +107,13 @@ class Ingest:
             segment = Segment(upload, ticket.tap, call.name, max(times_s), packed, stored, parent=call.parent)
             if record:
                 return uploads.Ending(record(segment))
-            ack = await admit(segment, self._pieces, lambda offer: self._offer(offer, ticket.grant))
+            holders = Holders(follower, (kept for pairs in sent for _, kept in pairs))
+            try:
+                ack = await admit(
+                    segment, self._pieces, lambda offer: self._offer(offer, ticket.grant, holders)
+                )
+            except ShardsLost as error:
+                return uploads.Ending(None, error.nodes)
         self.acknowledged_packets += ack.new_packets
         fields = {"tap": ticket.tap, "file": call.name, "receipt": ack.receipt, "upload": upload}
         seconds = {"store_s": began_s - min(times_s), "check_s": checked_s - began_s}
@@ -134,8 +141,13 @@ class Ingest:
             self._counts[stored, parent] = asyncio.ensure_future(count_in_turn())
         return await asyncio.shield(self._counts[stored, parent])
 
-    async def _offer(self, offer: Offer, grant: bytes) -> Verdict:
-        admitted = await self.funnel.ask(Admit(self.follower.me.id, offer, grant), COMMIT_PATIENCE_S)
+    async def _offer(self, offer: Offer, grant: bytes = b"", holders: Holders | None = None) -> Verdict:
+        holders = holders or Holders(self.follower, ())
+        while True:
+            call = Admit(self.follower.me.id, offer, grant, boots=holders.boots)
+            if not (admitted := await self.funnel.ask(call, COMMIT_PATIENCE_S)).restarted:
+                break
+            await holders.confirm(admitted.restarted)
         await self.follower.remember(admitted.witness)
         return admitted.verdict
 

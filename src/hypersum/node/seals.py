@@ -35,6 +35,7 @@ class Kept(Struct, frozen=True, array_like=True):
     checksum: bytes
     sketch: bytes  # Empty for a copy.
     stored_s: float
+    boot: str = ""  # A node that has restarted since may be on an older image of the disk.
 
 
 class Counted(Struct, frozen=True, array_like=True):

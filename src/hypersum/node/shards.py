@@ -105,7 +105,8 @@ class Shards:
             self.kept += head.pieces > 1
             _trace("kept", blob, times, "received_s", "synced_s", size=size)
             return self._seals.seal(
-                Kept(blob, me.id, me.disk, size, draft.checksum, sums, times[0]), ticket.upload
+                Kept(blob, me.id, me.disk, size, draft.checksum, sums, times[0], self._storage.boot),
+                ticket.upload,
             )
 
     @asynccontextmanager

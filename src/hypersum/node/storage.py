@@ -1,6 +1,7 @@
 """A node's disk as part of the cluster's blob store: its own blobs, and other nodes' copies."""
 
 import asyncio
+import os
 import random
 import shutil
 from collections import defaultdict, deque
@@ -61,6 +62,7 @@ class Storage:
     def __init__(self, blobs: Blobs, follower: Follower, settings: Settings) -> None:
         self.blobs, self.follower, self.settings = blobs, follower, settings
         blobs.claims.check = self._check_claim
+        self.boot = os.urandom(8).hex()  # New at each start of the node.
         self.precedence = Precedence()
         self._ranked: dict[str, tuple[Layout, list[str]]] = {}  # By folder.
         self.copier = Copier(follower.peers)

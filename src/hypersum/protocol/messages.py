@@ -120,9 +120,13 @@ class KeepCopies(Call[list[bytes]], frozen=True):
         return True
 
 
+Boots = frozenset[tuple[str, str]]  # Nodes, each with a `NodeReport.boot`.
+
+
 class Admitted(Struct, frozen=True):
     verdict: Verdict
     witness: Witness
+    restarted: Boots = frozenset()  # Holders that run under another boot. If any does, nothing was decided.
 
 
 class Admit(Call[Admitted], frozen=True):
@@ -130,6 +134,7 @@ class Admit(Call[Admitted], frozen=True):
     offer: Offer
     grant: bytes = b""  # The digest of the sender's token.
     began: int | None = None  # As in the upload's ticket.
+    boots: Boots = frozenset()  # Under which each holder is known to have its shards.
 
 
 class Lead(Call[bytes], frozen=True):
@@ -237,6 +242,7 @@ class FindIdentities(Call[list[bytes]], frozen=True):
 
 class HasBlobs(Call[bool], frozen=True):
     blobs: tuple[str, ...]
+    verified: bool = False  # Read them from the disk, and check them.
 
     @property
     def hasty(self) -> bool:

@@ -4,7 +4,6 @@ import asyncio
 import errno
 import fcntl
 import logging
-import os
 import random
 import resource
 import signal
@@ -107,7 +106,6 @@ class Node:
         self._probes_s = deque([_time_a_probe()], maxlen=5)
         self._failing = False
         self.run_job: JobRunner | None = None  # Readers' jobs are of a higher layer, which sets this.
-        self._boot = os.urandom(8).hex()
         self.handlers: dict[type[api.Call[Any]], Callable[[Any], Awaitable[Any]]] = {}
         self.peers = Peers(me.address, config.secret, self.identity.peer_context, self.handlers)
         self.follower = follower(config, me, folder, self.peers, self.report)
@@ -184,7 +182,7 @@ class Node:
         (free_bytes, spare_bytes), used = self.storage.room(), resource.getrusage(resource.RUSAGE_SELF)
         return api.NodeReport(
             disk=self.follower.me.disk,
-            boot=self._boot,
+            boot=self.storage.boot,
             used_bytes=self.blobs.used_bytes,
             free_bytes=free_bytes,
             full=spare_bytes < 0,
