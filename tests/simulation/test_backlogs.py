@@ -36,7 +36,7 @@ class Site:
 
     def lease(self, host):
         return host.process.spawn(
-            host.node.ingest.open_or_refer(OpenUpload("tap", (4,), nonce=os.urandom(16)))
+            host.node.ingest.open_or_refer(OpenUpload("tap", (4,), nonce=os.urandom(16)), b"")
         )
 
     async def crowd(self):
@@ -89,7 +89,7 @@ def test_a_paused_relay_is_passed_over(backlog, most_s):
         host = site.others[0]
         site.cluster.network.hosts[host.node.follower.heartbeat.via].process.paused = True
         async with asyncio.timeout(most_s):
-            ask = host.node.ingest.open(OpenUpload("tap", (4,), nonce=b"once"), patience_s=most_s)
+            ask = host.node.ingest.open(OpenUpload("tap", (4,), nonce=b"once"), b"", patience_s=most_s)
             assert (await host.process.spawn(ask)).upload
 
     simulate(scenario(), 0)

@@ -107,8 +107,8 @@ def test_an_early_copy_is_not_refused_because_its_longer_self_is_deleted_while_t
     async def scenario():
         cluster, offer = Cluster(list(GROWING.values()), "abc", Settings(), judge=LossJudge), Ingest._offer
 
-        async def delete_afterwards(ingest, call):
-            if (verdict := await offer(ingest, call)).relatives:
+        async def delete_afterwards(ingest, call, *rest):
+            if (verdict := await offer(ingest, call, *rest)).relatives:
                 await cluster.ask(api.Delete(DAY))
                 cluster.lose_everywhere(verdict.relatives[0].upload)
             return verdict
@@ -126,11 +126,11 @@ def test_an_upload_counts_whole_if_its_shorter_self_is_deleted_between_its_two_o
     async def scenario():
         cluster, offer = Cluster(list(GROWING.values()), "abc", Settings(), judge=LossJudge), Ingest._offer
 
-        async def delete_first(ingest, call):
+        async def delete_first(ingest, call, *rest):
             if call.segment.comparisons and not cluster.judge.day(DAY).deleted:
                 await cluster.ask(api.Delete(DAY))
                 cluster.judge.acknowledged.clear()
-            return await offer(ingest, call)
+            return await offer(ingest, call, *rest)
 
         await cluster.start_all()
         await cluster.send(GROWING[2])

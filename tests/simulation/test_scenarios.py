@@ -121,8 +121,8 @@ def test_an_upload_that_loses_its_copies_before_a_recount_is_sent_again():
         await cluster.send(FILES[0])
         offer, spoiled = Ingest._offer, []
 
-        async def lose_its_copies_once(ingest, call):
-            verdict = await offer(ingest, call)
+        async def lose_its_copies_once(ingest, call, *rest):
+            verdict = await offer(ingest, call, *rest)
             if verdict.recounts and not spoiled:
                 cluster.lose_everywhere(call.segment.upload)
                 spoiled.append(call.segment.upload)
