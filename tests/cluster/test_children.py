@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from bench.node_memory import with_cores
-from hypersum.client import progress
+from hypersum.client import health, progress
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import find_nodes, has_ended, spawn
@@ -18,6 +18,7 @@ from hypersum.errors import Denied
 from hypersum.protocol import api
 from hypersum.store.blobs import Blobs
 from tests.client.commands import Traffic, wait_for
+from tests.cluster.plain import request
 from tests.ops.days import Day, connect, end
 
 CORES = 3
@@ -130,3 +131,35 @@ def test_a_stalled_child_is_passed_over_until_it_wakes(alone):
             day.check(client)
             assert b"hypersum_acknowledged_packets_total" in client.metrics(node.address)
         os.kill(child, signal.SIGCONT)
+
+
+def test_a_stalled_child_is_reported_and_gets_no_scan(alone):
+    cluster, node = alone
+    os.kill(child := children_of(node)[0], signal.SIGSTOP)
+    try:
+
+        def is_reported():
+            with connect(cluster) as client:
+                return "stalled-process" in {
+                    r.kind for r in health.judge(client.call(api.GetStatus()), [], 0)
+                }
+
+        wait_for(is_reported, "health names the node")
+        for number in range(4 * CORES):  # Each body has its own child.
+            with request(cluster, "POST", "/v1/scan", b"%d" % number) as link:
+                assert link.getresponse().status == 400
+    finally:
+        os.kill(child, signal.SIGCONT)
+
+
+def test_a_read_that_hangs_in_a_child_is_the_whole_nodes(alone):
+    cluster, node = alone
+    path = Path(
+        node.dir, "blobs", blob := "scratch/0-0123456789abcdef.pipe"
+    )  # The front never reads scratch.
+    path.parent.mkdir(exist_ok=True)
+    os.mkfifo(path)
+    with request(cluster, "GET", f"/v1/blobs/{blob}?offset=0&size=1"), connect(cluster) as client:
+        wait_for(lambda: report_of(client).hung, "it is reported")
+        path.open("wb").close()
+        wait_for(lambda: not client.call(api.GetStatus()).roster.down, "it is back")

@@ -11,11 +11,14 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from hypersum.errors import DiskFull, Unavailable
+from hypersum.errors import Corrupt, DiskFull, Unavailable
 from hypersum.node.ingest import Ingest
+from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
+from hypersum.protocol.messages import Read
+from hypersum.protocol.repairs import Survey
 from hypersum.protocol.uploads import EndUpload
-from hypersum.store.blobs import Blobs
+from hypersum.store.blobs import Blobs, Payload
 from tests.placement.disks import at_risk, promised, until, until_safe
 from tests.placement.site import STRIPED, capture, day_after, run
 
@@ -242,5 +245,56 @@ def test_a_holder_that_restarts_during_an_upload_is_asked_for_its_shard(tmp_path
             await site.send(capture(DAY, 0, STRIPED))
         assert not at_risk(await promised(site), machines)
         assert endings[0].lost == ({restarted[0].id} if rolled_back else set())
+
+    run(scenario, tmp_path)
+
+
+def test_one_damaged_copy_has_the_rest_of_its_disk_read_at_once(tmp_path):
+    async def scenario(site):
+        *_, bad = await site.found("aaa")
+        await site.fill(range(-20, 0), sizes=[20])
+        await until_safe(site)
+        pieces = {name: path for name, path in bad.blobs().items() if ".piece-" in name}
+        for path in pieces.values():
+            path.write_bytes(b"\0" + path.read_bytes()[1:])
+        with pytest.raises(Corrupt):
+            await site.on(bad, bad.host.node.storage.on_read(Read(Ref(min(pieces), (), 0, 0), verified=True)))
+        await until_safe(site, patience_s=60)  # A pass at the scrub's own pace would take over ten minutes.
+
+    run(scenario, tmp_path, scrub_bytes_per_s=2**19 / 20)
+
+
+def test_the_scrub_reads_the_disk_and_not_the_page_cache(tmp_path):
+    async def scenario(site):
+        *_, bad = await site.found("aaa")
+        await site.fill([0], sizes=[20])
+
+        def rotten(payload, offset, size, real=Payload.from_disk):
+            is_hit = Path(payload._file.name).is_relative_to(bad.folder)
+            return memoryview(bytes(size)) if is_hit else real(payload, offset, size)
+
+        with patch.object(Payload, "from_disk", rotten):
+            await asyncio.sleep(20)
+        assert f"found on {bad.id}:" in (await site.health())["damage"]
+
+    run(scenario, tmp_path)
+
+
+def test_a_node_that_never_ends_its_survey_holds_up_no_repair_for_long(tmp_path):
+    async def scenario(site):
+        *others, stuck = await site.found("aaaaa")
+        await site.fill(range(-4, 0), sizes=[20])
+        await until_safe(site)
+        emptied = max(others, key=lambda machine: sum(".piece-" in name for name in machine.blobs()))
+        stuck.host.node.handlers[Survey] = lambda _: asyncio.sleep(10**4)
+        taken = {name: path for name, path in emptied.blobs().items() if ".piece-" in name}
+        for path in taken.values():
+            path.unlink()
+
+        async def missing():
+            return taken.keys() - emptied.blobs().keys()
+
+        assert taken
+        await until(missing, 900)
 
     run(scenario, tmp_path)

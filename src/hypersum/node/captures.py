@@ -7,7 +7,7 @@ from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
 from functools import partial
 from typing import Any, BinaryIO, cast
 
-from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.node.storage import Storage, receive
 from hypersum.plan.receipt import Stored, Stripe
 from hypersum.protocol import stripes
@@ -86,6 +86,8 @@ class Captures:
                         raise Unavailable(f"node {source.id}, which may have {ref.blob}, is down")
                     async with aclosing(self.chunks_from(source, ref.blob)) as chunks:
                         await receive(draft, chunks)
+                except DiskFull:
+                    raise
                 except Unavailable as error:
                     failure = error
                 except (NotFound, Corrupt):
@@ -113,6 +115,8 @@ class Captures:
                 try:
                     known[other] = await self._copy(scratch, stripe, other, purpose)
                     return
+                except DiskFull:
+                    raise
                 except (NotFound, Unavailable) as error:
                     absent |= isinstance(error, Unavailable)
 
@@ -149,7 +153,7 @@ class Captures:
             try:
                 payload = payload or await self._copy(stack, stripe, index, purpose, verified)
             except (NotFound, Unavailable) as error:
-                if len(stripe.sizes) == 1:
+                if len(stripe.sizes) == 1 or isinstance(error, DiskFull):
                     raise
                 payload = await self._decoded(stack, stripe, index, purpose, isinstance(error, Unavailable))
             yield payload

@@ -10,20 +10,23 @@ from hypersum.node.follower import Follower
 from hypersum.node.transport import Peers, first_answer, peer_route
 from hypersum.plan import records
 from hypersum.protocol.api import Call
-from hypersum.protocol.messages import Relay
+from hypersum.protocol.messages import CountPieces, HasBlobs, Relay
 from hypersum.store.pacing import paced
 
 T = TypeVar("T")
 RELAY_TRIES = 3
 DECODED_A_TURN = 8
 ENCODED_A_TURN = 50  # A call may list thousands of captures to repair.
+PATIENCE_S = 120.0  # Then a node is taken for absent, so that a crawling disk holds up no other's upkeep.
+_UNBOUNDED = peer_route(CountPieces), peer_route(HasBlobs)  # These read any number of captures.
 
 
 async def pass_on(peers: Peers, relay: Relay) -> list[bytes | None]:
     async def make(address: str, route: str, body: bytes) -> bytes | None:
         try:
-            return bytes(await peers.post(address, route, body))
-        except HypersumError:
+            async with asyncio.timeout(None if route in _UNBOUNDED else PATIENCE_S):
+                return bytes(await peers.post(address, route, body))
+        except (HypersumError, TimeoutError):
             return None
 
     return await asyncio.gather(*(make(*call) for call in relay.calls))

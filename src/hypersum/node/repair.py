@@ -6,7 +6,7 @@ The coordinator decides what. The node decides how fast, so that a close hardly 
 import asyncio
 import logging
 import random
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
 from time import monotonic
 
@@ -134,19 +134,32 @@ class Repairer:
                     await self._verify(blob)
                 await asyncio.sleep(SEEK_BYTES / self._storage.settings.repair_bytes_per_s)
 
-    async def scrub(self) -> None:
-        """Read every blob again, slowly, starting anywhere so that restarts don't starve the last ones."""
+    async def scrub(self, damaged: Callable[[], int]) -> None:
+        """Read every blob again, slowly. `damaged` counts what any of the node's processes has found.
+
+        Damage seldom comes alone, and a copy counts until it is read. So each find starts a quick pass.
+        """
+        settings, known = self._storage.settings, 0
         while True:
             await asyncio.sleep(SCRUB_REST_S)
-            folders = await asyncio.to_thread(self._blobs.folders)
-            for folder in random.sample(folders, len(folders)):
-                sizes = await asyncio.to_thread(self._blobs.inventory, folder)
-                for blob in random.sample(list(sizes), len(sizes)):
-                    await asyncio.sleep((SEEK_BYTES + sizes[blob]) / self._storage.settings.scrub_bytes_per_s)
-                    await self._hold_back()
-                    try:
-                        await self._verify(blob)
-                    except (Corrupt, OSError) as error:
-                        log.warning("%s", error)
-                    except NotFound:
-                        pass
+            is_quick, known = damaged() > known, damaged()
+            rate = max(settings.scrub_bytes_per_s, is_quick * SLOW_SHARE * settings.repair_bytes_per_s)
+            async for blob, size in self._shuffled():
+                await asyncio.sleep((SEEK_BYTES + size) / rate)
+                if not is_quick and damaged() != known:
+                    break
+                await self._hold_back()
+                try:
+                    await self._verify(blob)
+                except (Corrupt, OSError) as error:
+                    log.warning("%s", error)
+                except NotFound:
+                    pass
+
+    async def _shuffled(self) -> AsyncIterator[tuple[str, int]]:
+        """Yield each blob with its size, starting anywhere so that restarts don't starve the last ones."""
+        folders = await asyncio.to_thread(self._blobs.folders)
+        for folder in random.sample(folders, len(folders)):
+            sizes = await asyncio.to_thread(self._blobs.inventory, folder)
+            for blob in random.sample(list(sizes), len(sizes)):
+                yield blob, sizes[blob]

@@ -24,7 +24,15 @@ from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.node import memory
 from hypersum.node.transport import peer_route
 from hypersum.protocol import api, messages, uploads
-from hypersum.server.links import Child, Condemn, CountAcknowledged, LinkedFollower, ProcessLink, SharedBlobs
+from hypersum.server.links import (
+    Child,
+    Condemn,
+    CountAcknowledged,
+    LinkedFollower,
+    ProcessLink,
+    SharedBlobs,
+    awake,
+)
 from hypersum.server.node import BACKLOG, DISK_THREADS, ROUTINE_S, Node, start
 from hypersum.server.routes import Routes
 from hypersum.store.source import Scanner
@@ -141,5 +149,5 @@ class _ChildRoutes(Routes):
 
     async def _scan(self, request: web.Request) -> web.StreamResponse:
         """The same question goes to the same child, which may remember the answer."""
-        body = await self._body(request)
-        return await self._children[zlib.crc32(body) % len(self._children)].link.pass_on(request, body)
+        body, children = await self._body(request), awake(self._children)
+        return await children[zlib.crc32(body) % len(children)].link.pass_on(request, body)

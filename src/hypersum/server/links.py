@@ -95,11 +95,11 @@ class Child:
         self.dealing, self.dealt = socket.socketpair(type=socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         self.pid = self.jobs = self.acknowledged_packets = 0
         self.report: api.NodeReport | None = None
-        self._unanswered_since_s = inf
+        self._unanswered_since_s = _forking.RawValue("d", inf)  # The other children see it too.
 
     @property
     def stalled(self) -> bool:
-        return monotonic() - self._unanswered_since_s > STALL_S
+        return bool(monotonic() - self._unanswered_since_s.value > STALL_S)
 
     @property
     def uploads(self) -> tuple[api.Upload, ...]:
@@ -111,9 +111,9 @@ class Child:
                 yield socket.socket(fileno=descriptors[0])
 
     async def follow(self, heartbeat: messages.Heartbeat) -> None:
-        self._unanswered_since_s = min(self._unanswered_since_s, monotonic())
+        self._unanswered_since_s.value = min(self._unanswered_since_s.value, monotonic())
         with suppress(HypersumError):
-            self.report, self._unanswered_since_s = (await self.link.ask(heartbeat)).report, inf
+            self.report, self._unanswered_since_s.value = (await self.link.ask(heartbeat)).report, inf
 
 
 def awake(children: Sequence[Child]) -> Sequence[Child]:

@@ -263,7 +263,8 @@ class Node:
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         own = [self.peers.watch(), self.follower.run(), self.etcd.run(), self._routine()]
-        own += self.repairer.run(), self.repairer.scrub(), self.repairer.read_condemned()
+        own += self.repairer.run(), self.repairer.scrub(lambda: self.report().damaged)
+        own.append(self.repairer.read_condemned())
         return [*own, self.election.run()] if self.election else own
 
     async def run(

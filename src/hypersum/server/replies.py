@@ -136,7 +136,7 @@ class Replies:
         with self._place(reply := _Reply(request)):
             for open_payload, offset, size in parts:
                 async with open_payload() as payload:
-                    with self._borrowing(reply) if payload.is_temporary else nullcontext():
+                    with self._borrowing(reply, payload.size) if payload.is_temporary else nullcontext():
                         await reply.start(response, b"")
                         await self._send(reply, response, payload.at, offset, size)
         return response
@@ -172,7 +172,7 @@ class Replies:
                 read_at: ReadAt = partial(_part_of, answer)
                 if reply.spooled:
                     stack.enter_context(self._storage.blobs.claim("read", size))
-                    stack.enter_context(self._borrowing(reply))
+                    stack.enter_context(self._borrowing(reply, size))
                     read_at = stack.enter_context(await _on(self._senders, partial(self._spool, answer))).at
                 del answer
             # It states no length, so that a child which passes it on doesn't wait to have it whole.
@@ -189,11 +189,11 @@ class Replies:
         return Payload(file, self._storage.blobs.calls, trailer_bytes=0)
 
     @contextmanager
-    def _borrowing(self, reply: _Reply) -> Iterator[None]:
-        """A reader that has stalled keeps a temporary file only while nobody else is short of its room."""
+    def _borrowing(self, reply: _Reply, size: int) -> Iterator[None]:
+        """A reader that has stalled keeps a temporary file only while there is room for another like it."""
 
         async def watch() -> None:
-            while monotonic() - reply.blocked_s < STALL_S or self._storage.room(claimed=True)[1] > 0:
+            while monotonic() - reply.blocked_s < STALL_S or self._storage.room(claimed=True)[1] > size:
                 await asyncio.sleep(STALL_S)
             reply.cut_off()
 

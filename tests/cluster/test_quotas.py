@@ -1,0 +1,45 @@
+"""What a node keeps only for a while counts against its quota too."""
+
+import json
+import random
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from hypersum.periods import start_s
+from tests.client.commands import wait_for
+from tests.cluster.plain import request
+from tests.faults.captures import FILE_HEADER, record
+from tests.ops.days import connect
+
+DAY, QUOTA = "2027-01-04", 2**26
+
+
+def bytes_in(folder):
+    size = 0
+    for path in *folder.glob("blobs/*/*"), *folder.glob("drafts/*"):
+        with suppress(FileNotFoundError):
+            size += path.stat().st_size
+    return size
+
+
+def test_stalled_downloads_keep_within_the_quota_and_give_way(start_cluster):
+    cluster, rng = start_cluster(6, disk_bytes=QUOTA), random.Random(0)
+    pair, second = ("10.0.0.1", "10.1.0.1"), start_s(DAY) + 600
+    data = FILE_HEADER + b"".join(record(second, n, pair, rng.randbytes(1400)) for n in range(30_000))
+    with connect(cluster) as client:
+        client.upload("tap", "large", data)
+    with request(cluster, "POST", "/v1/list-receipts", json.dumps({"day": DAY})) as link:
+        stored = json.load(link.getresponse())[0]["stored"]
+    folders = [Path(node.dir) for node in cluster.nodes]
+    asked = next(n for n, folder in enumerate(folders) if not any(folder.glob("blobs/*/*.stripe-0-0-*")))
+
+    def download():
+        with request(cluster, "POST", "/v1/captures", json.dumps(stored), asked) as link, suppress(Exception):
+            return link.getresponse().read() == data
+
+    with ExitStack() as stalled:
+        for _ in range(12):
+            link = stalled.enter_context(request(cluster, "POST", "/v1/captures", json.dumps(stored), asked))
+            assert link.getresponse().status in (200, 507)
+            assert bytes_in(folders[asked]) <= QUOTA
+        wait_for(download, "a reader that reads gets the whole file")
