@@ -35,6 +35,8 @@ from hypersum.client.upload import Upload
 from hypersum.deploy import setup
 from hypersum.deploy.addresses import member_at
 from hypersum.errors import HypersumError
+from hypersum.node.ingest import Holders
+from hypersum.node.seals import Ticket
 from hypersum.periods import start_s
 from hypersum.plan.admission import Offer
 from hypersum.protocol import api, messages
@@ -71,7 +73,8 @@ async def send(args: argparse.Namespace, number: int, nodes: list[Node]) -> None
                 await lease(OpenUpload(tap, (), first.ticket))
             await asyncio.sleep(end_s - time.monotonic())
             segment = segment_of(first, tap, FILE_PACKETS, start_s(DAY) // 3600 + hour)
-            assert (await ingest._offer(Offer(segment))).ack
+            offering = ingest._offer(Offer(segment), Ticket(first.upload, tap), Holders(ingest.follower, ()))
+            assert (await offering).ack
 
     async def job() -> None:
         for file in waiting:

@@ -1,12 +1,8 @@
-# C25: A new coordinator takes a tap's sign-off while the tap's upload is under way
+# C25: a new coordinator took a tap's sign-off while the tap's upload was under way
 
-Status: open. Rank 2, wrong answer.
-
-An independent tester of the cluster's core found it, from an earlier tester's lead.
-
-- Promise: API-6 and B5. `sign-off` gets 429 while one of the tap's uploads is under way.
-- Shows: a slow `PUT` of the tap's last file was open, and its sign-off got 429 and was repeated. When the coordinator was killed, the sign-off got 200. The day was published with 3,000 of 6,000 packets and no note.
-  The same upload was then acknowledged, which makes a further version.
-- Cause: `Leases.__init__` (`control/leases.py`) loads each lease with no `asked_s`, so `is_under_way` doesn't count it until its sender renews it. A node that waits for a body's bytes doesn't report the upload either.
-- Suggested fix: count a loaded lease as just asked for, and for long enough that its sender can find the new coordinator.
-- Script: `tests/finds/core/c25_sign_off_passes_upload_after_failover.py`, 25 to 50 s. It kills up to three coordinators. It showed in 3 runs of 3, and the control gave 0.
+- **Found by** an independent tester of the cluster's core.
+- **How it showed:** A slow upload was open, and the coordinator was killed. The next one took the sign-off, and published the day with half of its packets and no note.
+- **Cause:** A lease that was loaded from the catalog did not count as under way until its sender renewed it.
+- **Fix:** It counts for the first 10 s of the term, in which a live sender finds the new coordinator.
+- **Cost:** After a failover, a tap with an abandoned upload waits up to 10 s to sign off.
+- **Test:** `test_a_new_coordinator_takes_an_upload_to_be_under_way_until_its_sender_could_have_asked`, in `tests/upload/test_leases.py`.

@@ -96,25 +96,27 @@ def test_a_late_salvage_does_not_call_a_later_rebuild_off():
     simulate(scenario(), 0)
 
 
-def test_an_upload_that_began_before_its_day_was_deleted_is_not_recorded_after():
+@pytest.mark.parametrize("step", ["open", "_offer"])
+def test_an_upload_that_began_before_its_day_was_deleted_is_not_recorded_after(step):
+    """The node that took the file is cut off, and doesn't hear that the tap has given up."""
+
     async def scenario():
-        cluster, offers, offer = await started(), [], Ingest._offer
+        cluster, held, healed, call = await started(), [], asyncio.Event(), getattr(Ingest, step)
 
         async def hold(*arguments):
-            offers.append(arguments)
-            await asyncio.sleep(3600)
+            held.append(arguments)
+            await healed.wait()
+            return await call(*arguments)
 
-        with patch.object(Ingest, "_offer", hold):
+        with patch.object(Ingest, step, hold):
             sending = asyncio.ensure_future(cluster.send_once(SECOND))
-            while not offers:
+            while not held:
                 await asyncio.sleep(0.1)
         await cluster.publish(api.Publish, DAY)
+        await asyncio.sleep(3)
         await cluster.ask(api.Delete(DAY))
-        with suppress(HypersumError):
-            await cluster.on(
-                cluster.host(cluster.members[int(offers[0][0].follower.me.id)]), offer(*offers[0])
-            )
+        healed.set()
+        assert not await sending
         assert not (await cluster.ask(api.GetDay(DAY))).receipts
-        sending.cancel()
 
     simulate(scenario(), 0)

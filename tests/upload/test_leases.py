@@ -82,3 +82,12 @@ def test_leases_that_nobody_renews_make_no_backlog(clock):
     assert held.backlog
     clock.now_s += LEASE_S
     assert len(held.open_ids()) == leases.BACKLOG_LEASES and not held.backlog
+
+
+def test_a_new_coordinator_takes_an_upload_to_be_under_way_until_its_sender_could_have_asked(clock):
+    opened(Leases(catalog := Catalog(), {}))
+    successor = Leases(catalog, catalog)
+    clock.now_s += 5
+    assert successor.is_under_way("tap", "2027-01-04", [])
+    clock.now_s += 10
+    assert not successor.is_under_way("tap", "2027-01-04", [])

@@ -19,6 +19,7 @@ from hypersum.store.commits import Commits
 LEASES = "state/lease/"
 ENDED_KEPT = 2048
 UNDER_WAY_S = 3.0  # Since its sender last asked for anything.
+FINDING_S = 7.0  # A call that is stuck on the last coordinator fails over within this time.
 BACKLOG_LEASES = 150  # Several times what the taps open together at the end of a day.
 
 
@@ -41,7 +42,8 @@ class Leases:
         self._changed_s = -inf
         for key in (key for key in entries if key.startswith(LEASES)):
             tap, term_s = records.decode(entries[key], tuple[str, float])
-            self._leases[key[len(LEASES) : -1]] = _Lease(tap, monotonic() + term_s, term_s=term_s)
+            asked_s = monotonic() + FINDING_S  # It may be under way, and its sender can't yet say so.
+            self._leases[key[len(LEASES) : -1]] = _Lease(tap, monotonic() + term_s, asked_s, term_s=term_s)
 
     def __contains__(self, upload: str) -> bool:
         return upload in self._leases

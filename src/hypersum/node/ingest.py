@@ -17,7 +17,7 @@ from hypersum.client.bodies import shard_chunks
 from hypersum.client.link import Link
 from hypersum.client.race import pause_s
 from hypersum.client.spreading import Ask, Job, Put, Reach, Spreading
-from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.errors import Corrupt, HypersumError, NotFound, Stale, Unavailable
 from hypersum.node import assembly
 from hypersum.node.captures import Captures
 from hypersum.node.compacting import Joined, joined
@@ -35,6 +35,7 @@ from hypersum.protocol import api, uploads
 from hypersum.protocol.messages import Admit, Compact, Place, Release
 from hypersum.protocol.placement import COPIES, SPARE_CONTROL_FROM
 from hypersum.protocol.stripes import Bytes
+from hypersum.store.blobs import epoch_of
 from hypersum.store.waiting import wait_at_most
 from hypersum.work.intake import admit
 from hypersum.work.pieces import Pieces, first_carry
@@ -46,6 +47,7 @@ LONG_COUNT_BYTES = 2**24
 LONG_COUNTS = 2  # Of large files that can't be cut, so that they leave threads for pieces.
 MAX_SETBACKS = 12  # Then the tap had better ask another node.
 TICK_S = 0.5
+PROMPT_LEASE_S = 2.0
 FEW_SENDERS, REFERRALS = 12, 3
 
 Record = Callable[[Segment], Ack]  # Takes a segment instead of the coordinator.
@@ -64,12 +66,16 @@ class Ingest:
         self._counts: dict[tuple[Stored, Parent | None], asyncio.Future[Piece]] = {}
 
     async def open(
-        self, call: uploads.OpenUpload, grant: bytes, patience_s: float = api.CALL_S - 1
+        self,
+        call: uploads.OpenUpload,
+        grant: bytes,
+        patience_s: float = api.CALL_S - 1,
+        began: int | None = None,
     ) -> uploads.Lease:
         known = self.seals.open(call.ticket, Ticket) if call.ticket else None
         upload = known.upload if known and known.tap == call.tap else ""
         lease = await self.funnel.ask(Place(upload, replace(call, ticket=b"")), patience_s)
-        return replace(lease, ticket=self.seals.seal(Ticket(lease.upload, call.tap, grant)))
+        return replace(lease, ticket=self.seals.seal(Ticket(lease.upload, call.tap, grant, began)))
 
     async def open_or_refer(self, call: uploads.OpenUpload, grant: bytes) -> uploads.Lease:
         """Senders start at the control nodes. In a crowd, each costs those only one prompt reply."""
@@ -109,9 +115,7 @@ class Ingest:
                 return uploads.Ending(record(segment))
             holders = Holders(follower, (kept for pairs in sent for _, kept in pairs))
             try:
-                ack = await admit(
-                    segment, self._pieces, lambda offer: self._offer(offer, ticket.grant, holders)
-                )
+                ack = await admit(segment, self._pieces, lambda offer: self._offer(offer, ticket, holders))
             except ShardsLost as error:
                 return uploads.Ending(None, error.nodes)
         self.acknowledged_packets += ack.new_packets
@@ -141,10 +145,9 @@ class Ingest:
             self._counts[stored, parent] = asyncio.ensure_future(count_in_turn())
         return await asyncio.shield(self._counts[stored, parent])
 
-    async def _offer(self, offer: Offer, grant: bytes = b"", holders: Holders | None = None) -> Verdict:
-        holders = holders or Holders(self.follower, ())
+    async def _offer(self, offer: Offer, ticket: Ticket, holders: Holders) -> Verdict:
         while True:
-            call = Admit(self.follower.me.id, offer, grant, boots=holders.boots)
+            call = Admit(self.follower.me.id, offer, ticket.grant, ticket.began, boots=holders.boots)
             if not (admitted := await self.funnel.ask(call, COMMIT_PATIENCE_S)).restarted:
                 break
             await holders.confirm(admitted.restarted)
@@ -199,6 +202,8 @@ class _Relay:
         spreading.own_node, spreading.link = ingest.follower.me.id, ingest.link
         self._running: dict[Job, asyncio.Task[Any]] = {}
         self._changed = asyncio.Event()
+        self._came = time.monotonic(), ingest.follower.epoch()
+        self._began: int | None = None
 
     async def run(self) -> Ack:
         spreading = self._spreading
@@ -228,6 +233,8 @@ class _Relay:
     def _report(self, job: Job, task: asyncio.Task[Any]) -> None:
         try:
             reply = task.result()
+        except Stale as error:
+            raise Unavailable(str(error)) from None
         except HypersumError as error:
             if not isinstance(job, Put | Ask):
                 raise
@@ -250,7 +257,16 @@ class _Relay:
             return await self._ingest.follower.peers.call(job.endpoint, call)
         if self._spreading.setbacks:
             await asyncio.sleep(pause_s(self._spreading.setbacks))
-        return await self._ingest.open(job, self._grant, COMMIT_PATIENCE_S)
+        return await self._open(job)
+
+    async def _open(self, call: uploads.OpenUpload) -> uploads.Lease:
+        """However often it starts afresh, the file is as old as its request: the tap may have given up."""
+        lease = await self._ingest.open(call, self._grant, COMMIT_PATIENCE_S, self._began)
+        if self._began is None and time.monotonic() > self._came[0] + PROMPT_LEASE_S:
+            self._began = self._came[1]  # A heartbeat's, which may be from just before a deletion.
+            return await self._open(replace(call, ticket=lease.ticket, nonce=b""))
+        self._began = epoch_of(lease.upload) if self._began is None else self._began
+        return lease
 
     async def _chunks(self, put: Put) -> AsyncIterator[Bytes]:
         chunks = map(bytes, shard_chunks(self._spool, put.offset, put.sizes, put.head.index, WRITE_BYTES))

@@ -78,6 +78,17 @@ def require_parent(offer: Offer, ledgers: Mapping[str, Ledger]) -> None:
         raise ChainEnded(f"this append continues nothing that has been acknowledged: {ended}")
 
 
+def _equal(offer: Offer, day: Day, ledger: Ledger, shared: Mapping[str, int]) -> int | None:
+    """Return the index of a receipt with the same packets. One of format 1 must have been compared."""
+    if (index := ledger.index_of(offer.segment.key)) is not None:
+        return index
+    for index in ledger.olds:
+        old = ledger.receipts[index].segment
+        if shared.get(old.key) == old.end == offer.segment.end and (old.stored or index < day.published):
+            return index
+    return None
+
+
 def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: int) -> Decision:
     """Decide on an offer, given each day that it has packets in, with the segment's part in that day."""
     segment, shared = offer.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}
@@ -86,14 +97,16 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: 
     relatives, equals, recounts = dict[str, Segment](), dict[str, Segment](), set[tuple[int, int]]()
     receipts, relocations, added = dict[str, Receipt](), dict[str, tuple[int, Segment]](), list[Receipt]()
     for name, (day, ledger, own) in days.items():
-        if (index := ledger.index_of(segment.key)) is not None:
+        if (index := _equal(offer, day, ledger, shared)) is not None:
             equal = ledger.receipts[index].segment
             if equal.upload == segment.upload:
                 # The answer to this very upload was lost.
                 added += [] if ledger.receipts[index].resent else [ledger.receipts[index]]
-            elif index >= day.expired and equal.upload not in offer.whole:
+            elif index < day.expired or (equal.old and not equal.stored):
+                pass  # Its bytes have been let go.
+            elif equal.upload not in offer.whole:
                 equals[equal.upload] = equal
-            elif index >= day.expired and not offer.whole[equal.upload]:
+            elif not offer.whole[equal.upload]:
                 relocations[name] = index, own
             continue
         related = ledger.relatives(segment) + (
@@ -104,11 +117,6 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: 
             relatives |= {other.key: other for index, other in unseen if index >= day.expired}
             relatives = {other.key: other.expired() for _, other in unseen} | relatives
             continue
-        if any(
-            other.old and at < day.published and shared[other.key] == other.end == segment.end
-            for at, other in others
-        ):
-            continue  # It is equal to a capture of format 1.
         first = ledger.first_new(segment)
         other_days = tuple(other for other in days if other != name)
         receipt = Receipt(own, max(epoch, day.deleted), first, own.census.hours, own.packed.rules, other_days)
