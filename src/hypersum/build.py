@@ -223,10 +223,14 @@ class _Builder:
                     days.update((ack := await count(path)).days)
                 except Refused as error:
                     # The file that it must be compared with may have moved, and be among the others.
-                    if later is not None and isinstance(error.__cause__, NotFound) and _is_file(path):
+                    is_uncompared = isinstance(error.__cause__, NotFound)
+                    if later is not None and is_uncompared and _is_file(path):
                         later.append(path)
                         continue
-                    self.result.refused.append(refusal := Refused(f"{names.text_of(path)}: {error}"))
+                    advice = (
+                        "; if it has other packets, build all the files into a new folder" * is_uncompared
+                    )
+                    self.result.refused.append(refusal := Refused(f"{names.text_of(path)}: {error}{advice}"))
                     on_file(refusal)
                 else:
                     on_file(replace(ack, file=names.text_of(path)))

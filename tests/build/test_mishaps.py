@@ -5,7 +5,9 @@ import gzip
 import os
 import shutil
 import signal
+import sqlite3
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -186,3 +188,24 @@ def test_a_grown_files_share_of_unaddressed_packets_is_of_all_its_packets(spool,
 @pytest.mark.parametrize("tap", [os.fsdecode(b"caf\xe9"), "a/b"])
 def test_a_taps_name_is_checked(spool, store, tap):
     assert "can't name a tap" in run("build", spool, "--out", store, "--tap", tap, code=1).err
+
+
+KILLED_IN_A_COMMIT = """
+import os, sqlite3, sys
+database = sqlite3.connect(sys.argv[1])
+database.execute("PRAGMA cache_size = 1")
+database.execute("UPDATE catalog SET value = zeroblob(1000000)")
+os._exit(0)
+"""
+
+
+def test_a_reader_that_may_not_write_sees_past_a_commit_that_was_killed(spool, store, monkeypatch):
+    def read_only(name, **options):  # SQLite falls back to this where it may not write.
+        return connect(name.replace("mode=rw", "mode=ro") if str(store) in name else name, **options)
+
+    build([spool], store)
+    subprocess.run([sys.executable, "-c", KILLED_IN_A_COMMIT, store / "catalog.sqlite"], check=True)
+    connect = sqlite3.connect
+    monkeypatch.setattr(sqlite3, "connect", read_only)
+    assert cells_of(store, DAY) == TRAFFIC.cells(200)
+    assert (store / "catalog.sqlite-journal").stat().st_size

@@ -62,6 +62,7 @@ def test_a_folder(tmp_path):
     reasons = {name: reason for name, (_, reason) in SKIPPED.items()}
     reasons |= {".sync": "hidden", "pipe.pcap": "not a regular file", "dangling": "a link to nothing"}
     reasons["current.pcap"] = "a link to a file that is read anyway"
+    reasons["loop"] = "a link to a folder that is read anyway"
     assert {path.name: reason for path, reason in skipped} == reasons
 
 

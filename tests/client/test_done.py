@@ -139,3 +139,19 @@ def test_a_tap_with_only_a_half_made_copy_is_named(spool):
     write(spool.parent / "west/.b.pcap.Qx81Lm", TRAFFIC.pcap(9))
     _, signed, failure = send(spool.parent)
     assert signed == [MONDAY] and "west has not signed off" in failure
+
+
+def test_a_copy_holds_the_day_back_though_the_named_files_beside_it_have_been_removed(spool):
+    cluster, _ = NotingCluster(), write(spool / "b.pcap.part", TRAFFIC.pcap(9))
+    result = sending.send(sending.Sender(cluster), [spool / "a.pcap"], done=[MONDAY], remove_sent=True)
+    assert cluster.signed == [] and "b.pcap.part" in str(result.failures)
+
+
+@pytest.mark.parametrize("named", [False, True])
+def test_links_to_what_is_sent_anyway_neither_name_a_tap_nor_hold_it_back(spool, named):
+    (spool.parent / "current").symlink_to(spool)
+    (spool / "latest.pcap").symlink_to("a.pcap")
+    cluster, notes = NotingCluster(), []
+    paths = sorted(spool.parent.iterdir()) if named else [spool.parent]
+    sending.send(sending.Sender(cluster, on_note=notes.append), paths, done=[MONDAY])
+    assert cluster.signed == [("east", MONDAY)] and "current: skipped: a link to a folder" in str(notes)

@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811 (the fixture `tap` is imported)
 
+import mmap
 import os
 
 import pytest
@@ -120,3 +121,19 @@ def test_a_removal_that_had_to_wait_needs_the_clusters_word_again(tap, monkeypat
     delete_day(tap)
     tap.wait(10 * tapfiles.RETRY_S)
     assert (tap.names(), tap.cells()) == ([], capture.cells())
+
+
+def test_a_file_that_was_open_when_it_was_read_is_not_removed(tmp_path):
+    """A store into a mapped page changes neither its size nor its times."""
+    capture = Capture(10**9, 20)
+    path = write(tmp_path / "east/a.pcap", bytes(len(capture.data())))
+    with path.open("r+b") as file:
+        mapped = mmap.mmap(file.fileno(), 0)
+    mapped.write(capture.data(10))
+
+    def finish(_):
+        mapped.write(capture.data()[mapped.tell() :])
+        mapped.close()
+
+    sending.send(sending.Sender(NotingCluster(), on_file=finish), [path], remove_sent=True)
+    assert path.read_bytes() == capture.data()

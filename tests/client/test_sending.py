@@ -5,10 +5,12 @@ import pty
 import shutil
 import signal
 import subprocess
+import threading
 from contextlib import suppress
 
 import pytest
 
+from hypersum.client import sending
 from hypersum.client.bodies import Body
 from hypersum.client.cluster import Cluster
 from hypersum.client.exchange import Exchange
@@ -175,3 +177,32 @@ def test_ctrl_c_ends_a_send_that_is_waiting_for_its_pipe(client, past_day):
         assert (sender.wait(30), sender.stderr.read().strip()) == (130, b"")
     client.call(api.SignOff("piped", past_day))
     assert client.receipts(past_day) == []
+
+
+def test_files_that_wait_for_a_lease_share_one_wait_for_a_cluster_that_is_down(fakes, tmp_path, monkeypatch):
+    paths = [write(tmp_path / f"east/{number}.pcap", bytes(2**20)) for number in range(4)]
+    cluster, asked, waiting = fakes.client(fakes.dead_address(), patience_s=0.2), [], []
+    call, lock = cluster.call, threading.Lock()
+
+    class Leasing:
+        release = lock.release
+
+        def acquire(self, timeout):
+            waiting.append(1)
+            return lock.acquire(timeout=timeout)
+
+    def call_once_all_wait(request, **options):
+        wait_for(lambda: len(waiting) == len(paths), "every file's turn")
+        asked.append(request)
+        return call(request, **options)
+
+    monkeypatch.setattr(cluster, "call", call_once_all_wait)
+    monkeypatch.setattr(cluster._transport, "leasing", Leasing())
+    with pytest.raises(Unavailable, match=r"4 of 4 files not acknowledged.*no node answered"):
+        sending.send(sending.Sender(cluster), paths)
+    assert len(asked) == 1
+
+
+@pytest.mark.parametrize(("timeout", "code"), [("inf", 0), ("9999999999", 0), ("nan", 2)])
+def test_any_timeout_is_taken_or_refused_in_a_line(client, day, tmp_path, timeout, code):
+    run("send", write(tmp_path / "east/a.pcap", Traffic(day).pcap()), "--timeout", timeout, code=code)

@@ -12,6 +12,7 @@ import os
 import re
 import select
 import stat
+from collections import deque
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -48,12 +49,17 @@ def find_captures(paths: Iterable[str | os.PathLike[str]]) -> tuple[list[Path], 
     skipped: list[tuple[Path, str]] = []
     folders: set[Path] = set()
     links: list[Path] = []
-    for path in map(Path, paths):
-        if path != Path("-") and _is_missing(path):
+    # Links to folders come last, so that a tap is named for its real folder.
+    waiting = deque((path, True) for path in sorted(map(Path, paths), key=_is_link_to_folder))
+    while waiting:
+        path, is_named = waiting.popleft()
+        if is_named and path != Path("-") and _is_missing(path):
             raise NotFound(f"{path}: no such file or folder")
         for found, reason in _walk(path, folders) if os.path.isdir(path) else [(path, None)]:
             if reason:
                 skipped.append((found, reason))
+            elif found != path and _is_link_to_folder(found):
+                waiting.append((found, False))
             else:
                 captures[found] = None
                 if found != path and os.path.islink(found):
@@ -66,6 +72,10 @@ def find_captures(paths: Iterable[str | os.PathLike[str]]) -> tuple[list[Path], 
     return list(captures), [(path, reason) for path, reason in skipped if path not in captures]
 
 
+def _is_link_to_folder(path: Path) -> bool:
+    return os.path.islink(path) and os.path.isdir(path)
+
+
 def _is_missing(path: Path) -> bool:
     try:
         return not path.exists()
@@ -74,7 +84,10 @@ def _is_missing(path: Path) -> bool:
 
 
 def _walk(folder: Path, seen: set[Path]) -> Iterator[tuple[Path, str | None]]:
+    """Links to folders are yielded, and not entered."""
     if (real := folder.resolve()) in seen:  # Links may form a loop.
+        if os.path.islink(folder):
+            yield folder, "a link to a folder that is read anyway"
         return
     seen.add(real)
     try:
@@ -86,7 +99,7 @@ def _walk(folder: Path, seen: set[Path]) -> Iterator[tuple[Path, str | None]]:
         return
     for path in paths:
         if os.path.isdir(path) and not path.name.startswith(".") and path.name != "lost+found":
-            yield from _walk(path, seen)
+            yield from [(path, None)] if os.path.islink(path) else _walk(path, seen)
         else:
             yield path, reason_to_skip(path)
 
@@ -123,7 +136,7 @@ def reason_to_skip(path: Path) -> str | None:
 
 def skipped_files(entry: Path, *, deep: bool) -> Iterator[Path]:
     """Yield a skipped entry, or the files in it if it is a hidden folder that can be listed."""
-    if _PAST.fullmatch(entry.name):
+    if _PAST.fullmatch(entry.name) or os.path.islink(entry):
         return
     if not os.path.isdir(entry):
         yield entry
@@ -134,7 +147,7 @@ def skipped_files(entry: Path, *, deep: bool) -> Iterator[Path]:
         yield entry
         return
     for path in paths:
-        if not os.path.isdir(path) or (deep and not os.path.islink(path)):
+        if deep or not os.path.isdir(path):
             yield from skipped_files(path, deep=deep)
 
 

@@ -48,6 +48,7 @@ class _Track:
     chain: Chain
     due_s: float
     closed: bool = False
+    has_waited: bool = False
     read_s: float = 0  # All that the file held at this time is acknowledged.
     sent_s: float = 0
     pause_s: float = 0
@@ -228,6 +229,11 @@ class Following:
 
     def _on_progress(self, track: _Track, read_s: float) -> None:
         chain = track.chain
+        if chain.is_blocked and not track.has_waited:
+            track.has_waited = True
+            self._sender.on_note(
+                f"{track.path}: it waits to grow or be closed, since it may be written in place"
+            )
         mark = chain.finished() if track.closed and not chain.is_behind else chain.mark
         self._log.note_days(track.tap, chain.days)
         self._log.note_days(track.tap, track.new_days, anew=True)

@@ -81,7 +81,7 @@ def skipped_captures(
                 item = _judge(path, tap)
             except OSError as error:
                 reason = VANISHED if error.errno == errno.ENOENT else f"can't be read: {error.strerror}"
-                item = None if os.path.islink(path) else Unfinished(path, reason, tap)  # noqa: PTH114
+                item = Unfinished(path, reason, tap)
             if item:
                 yield item
 

@@ -6,12 +6,14 @@ locks are taken by a worker process in a session of its own, which a signal to t
 
 import asyncio
 import contextlib
+import shutil
 import sqlite3
 import subprocess
 import sys
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import msgspec
 
@@ -24,10 +26,37 @@ from hypersum.store.sqlite_worker import Commit, Reply, Rows, Select
 def read_file(path: Path, prefix: str) -> dict[str, bytes]:
     """Read at once in this process, as a folder's readers do. It needs no permission to write."""
     try:
-        with contextlib.closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)) as database:
-            return dict(unseal(*row) for row in sqlite_worker.perform(database, Select(*key_range(prefix))))
-    except sqlite3.Error as error:
+        while True:
+            try:
+                return _read(path, prefix)
+            except sqlite3.Error as error:
+                if error.sqlite_errorcode != sqlite3.SQLITE_READONLY_ROLLBACK:
+                    raise
+            if (found := _read_copy(path, prefix)) is not None:
+                return found
+    except (sqlite3.Error, OSError) as error:
         raise Unavailable(f"{path}: can't read the catalog: {error}") from error
+
+
+def _read(path: Path, prefix: str) -> dict[str, bytes]:
+    with contextlib.closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)) as database:
+        return dict(unseal(*row) for row in sqlite_worker.perform(database, Select(*key_range(prefix))))
+
+
+def _read_copy(path: Path, prefix: str) -> dict[str, bytes] | None:
+    """Undoing a killed writer's commit takes writing, so do it in a copy. None if a writer came meanwhile."""
+    journal = path.with_name(f"{path.name}-journal")
+    with TemporaryDirectory() as folder:
+        try:
+            before = journal.read_bytes()
+            shutil.copyfile(path, copy := Path(folder, path.name))
+            # Each commit's journal has a random number of its own.
+            if not before or journal.read_bytes() != before:
+                return None
+        except FileNotFoundError:
+            return None
+        Path(folder, journal.name).write_bytes(before)
+        return _read(copy, prefix)
 
 
 class SqliteCatalog:
