@@ -11,7 +11,6 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
 from math import inf
-from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from typing import NamedTuple
 
@@ -28,6 +27,7 @@ from hypersum.client.sending import Sender
 from hypersum.client.sent_log import SentLog
 from hypersum.client.tapfiles import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.client.transport import Untrusted
+from hypersum.client.workers import each
 from hypersum.errors import ChainEnded, Denied, HypersumError, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
 
@@ -180,12 +180,7 @@ class Following:
         if not due:
             return
         now_s, outage = self._clock(), None
-        if len(due) == 1:
-            failures = [self._append(due[0])]
-        else:
-            with ThreadPool(min(self._sender.jobs, len(due))) as pool:
-                failures = pool.map(self._append, due)
-        for track, failure in zip(due, failures, strict=True):
+        for track, failure in list(each(lambda track: (track, self._append(track)), due, self._sender.jobs)):
             if isinstance(failure, Unavailable | Untrusted | Denied):
                 outage = outage if isinstance(outage, Denied) else failure
             elif failure:

@@ -14,7 +14,6 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import cache
 from io import FileIO
-from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from typing import TypeVar
 
@@ -31,12 +30,12 @@ from hypersum.client.progress import is_small
 from hypersum.client.tapfiles import Stamp
 from hypersum.client.transport import Untrusted
 from hypersum.client.unfinished import Unfinished, skipped_captures, survey
+from hypersum.client.workers import each
 from hypersum.errors import Denied, HypersumError, Unavailable
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 
 T = TypeVar("T")
-P = TypeVar("P", Path, list[Path])
 JOBS = 8
 # Large files whose pieces are on their way. Later ones wait, so that their places are chosen when they are
 # needed. With eight at once, some nodes had queues of 40 shards while others idled (journal/backlog.md).
@@ -116,10 +115,10 @@ class Sender:
             return list(done.values())
 
         unsent, left = len(paths), list[Path]()
-        for outcomes in _each(together, bundled(paths, self.tap_of), self.jobs):
+        for outcomes in each(together, bundled(paths, self.tap_of), self.jobs):
             unsent -= len(outcomes)
             yield from outcomes
-        for outcomes in _each(alone, left, self.jobs):
+        for outcomes in each(alone, left, self.jobs):
             unsent -= len(outcomes)
             yield from outcomes
         for error in (*denials.values(), *outages):
@@ -193,12 +192,6 @@ class Sender:
         except OSError as error:
             kind = Vanished if isinstance(error, FileNotFoundError) else HypersumError
             return Outcome(path, tap, stamp, kind(f"{path}: {error.strerror}"))
-
-
-def _each(attempt: Callable[[P], T], paths: Sequence[P], jobs: int) -> Iterator[T]:
-    # Its threads are daemons, so Ctrl-C acts at once, and interrupts none of them half way through a lock.
-    with ThreadPool(max(1, min(jobs, len(paths)))) as pool:
-        yield from pool.imap_unordered(attempt, paths)
 
 
 @dataclass

@@ -1,0 +1,39 @@
+"""Runs a sender's jobs side by side.
+
+The threads are daemons, so Ctrl-C acts at once, and interrupts none of them half way through a lock.
+`multiprocessing`'s pool has such threads too, but can't start when /dev/shm is full, as with a spool there.
+"""
+
+import threading
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future
+from contextlib import suppress
+from queue import SimpleQueue
+from typing import TypeVar
+
+J = TypeVar("J")
+T = TypeVar("T")
+
+
+def each(attempt: Callable[[J], T], jobs: Sequence[J], threads: int) -> Iterator[T]:
+    """Yield the results as they come. Once the caller stops asking, no more jobs are begun."""
+    waiting, done = deque(jobs), SimpleQueue[Future[T]]()
+
+    def work() -> None:
+        with suppress(IndexError):
+            while True:
+                job, outcome = waiting.popleft(), Future[T]()
+                try:
+                    outcome.set_result(attempt(job))
+                except BaseException as error:
+                    outcome.set_exception(error)
+                done.put(outcome)
+
+    try:
+        for _ in range(min(threads, len(jobs))):
+            threading.Thread(target=work, daemon=True).start()
+        for _ in jobs:
+            yield done.get().result()
+    finally:
+        waiting.clear()
