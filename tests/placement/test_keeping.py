@@ -356,3 +356,22 @@ def test_an_idle_scrub_reads_few_tiny_blobs_a_second(tmp_path):
         assert 60 < reads.call_count <= 4 * 60
 
     run(scenario, tmp_path)
+
+
+def test_a_stray_packet_neither_publishes_a_day_before_it_ends_nor_costs_it_a_capture(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.send(capture(day := day_after(5), 0))
+        for machine in machines:
+            machine.host.process.skew_s = 3 * DAY_S
+        await asyncio.sleep(30)
+        assert (await site.ask(api.GetDay(day))).version == 0
+        site.sent[day] = 20
+        await site.publish(day)
+        await asyncio.sleep(30)
+        for machine in machines:
+            machine.host.process.skew_s = 5.5 * DAY_S
+        await asyncio.sleep(30)
+        await site.publish(day, api.Rebuild)
+
+    run(scenario, tmp_path, keep_captures_s=2 * DAY_S)

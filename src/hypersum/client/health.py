@@ -19,6 +19,7 @@ CERTIFICATE_WARNING_DAYS = 21
 CERTIFICATE_CRITICAL_DAYS = 3
 NAMES_SHOWN = 5
 POLL_S = 1.0
+AUDIT_WAIT_S = 8.0
 
 
 class Severity(IntEnum):
@@ -41,7 +42,7 @@ def examine(connect: Callable[[], Cluster]) -> tuple[list[Reason], list[api.Tap]
     """Return what is wrong, worst first, and the taps. A cluster that can't be asked is critical."""
     try:
         cluster = connect()
-        status = cluster.call(api.GetStatus())
+        status = _checked_status(cluster)
         # A halted cluster answers nothing else.
         taps = [] if status.halted else cluster.call(api.ListTaps())
         return judge(status, taps, time.time()), taps
@@ -49,6 +50,16 @@ def examine(connect: Callable[[], Cluster]) -> tuple[list[Reason], list[api.Tap]
         advice = "; most control nodes must be up: start them, or read their logs"
         message = f"{error}{advice}" if isinstance(error, Unavailable) else str(error)
         return [Reason(Severity.CRITICAL, "unreachable", message)], []
+
+
+def _checked_status(cluster: Cluster) -> api.ClusterStatus:
+    """Give audits that are owed a moment, since they may find a loss."""
+    give_up_s = time.monotonic() + AUDIT_WAIT_S
+    while (status := cluster.call(api.GetStatus())).upkeep.unchecked and not status.halted:
+        if time.monotonic() > give_up_s:
+            break
+        time.sleep(POLL_S / 2)
+    return status
 
 
 def wait_for_nodes(cluster: Cluster, nodes: Sequence[str], timeout_s: float) -> None:
@@ -116,6 +127,8 @@ def _days(status: api.ClusterStatus) -> Iterator[Reason]:
 
 def _copies(status: api.ClusterStatus) -> Iterator[Reason]:
     damaged, upkeep = [usage for usage in status.usage if usage.lost], status.upkeep
+    if upkeep.unchecked and not status.halted:
+        yield Reason(Severity.WARNING, "unchecked", f"a loss might not be known yet: {upkeep.unchecked}")
     for usage in damaged[-NAMES_SHOWN:]:
         message = (
             f"{usage.day} has too few copies to restore {_some(usage.lost)}: "
@@ -229,7 +242,8 @@ def _disks(status: api.ClusterStatus) -> Iterator[Reason]:
     remedy = "add nodes, or `delete` old days"
     if full := [node for node, report in reports.items() if report.full]:
         level = Severity.CRITICAL if len(reports) - len(full) < status.copies else Severity.WARNING
-        yield Reason(level, "full-disk", f"no room for uploads on {_some(full)}: {remedy}")
+        why = f"; no capture is deleted early: {why}" if (why := status.upkeep.kept_though_full) else ""
+        yield Reason(level, "full-disk", f"no room for uploads on {_some(full)}: {remedy}{why}")
     if filling := [
         node
         for node, report in reports.items()

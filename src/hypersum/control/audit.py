@@ -42,6 +42,7 @@ class Audit:
         self.wants: dict[str, list[Want]] = defaultdict(list)  # By node, as are the removals.
         self.removals: dict[str, list[str]] = defaultdict(list)
         self.strays: dict[str, set[str]] = defaultdict(set)  # By group, other nodes that have its blobs.
+        self.thin_groups: set[str] = set()  # In which a stripe has too few places, and so has full copies.
         self.unclaimed: dict[str, list[str]] = defaultdict(list)  # By blob, the nodes that have it.
         self._layout, self._stocks, self._failing = layout, stocks, failing
         self._plans: dict[tuple[tuple[str, ...], int], tuple[Homes, bool]] = {}
@@ -71,6 +72,8 @@ class Audit:
         stripe, blobs = kept.stripe, kept.blobs
         if not (plan := self._plans.get(key := (stripe.holders, len(stripe.sizes)))):
             plan = self._plans[key] = (homes := homes_of(stripe, self._layout)), self._is_safe(stripe, homes)
+            if len(homes) > 1 and any(len(home) > 1 for home in homes):
+                self.thin_groups.add(kept.group)
         homes, sound = plan
         unclaimed = self.unclaimed
         have = [[*unclaimed.get(b, ())] if b in kept.shared else unclaimed.pop(b, []) for b in blobs]

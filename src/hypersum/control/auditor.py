@@ -55,7 +55,9 @@ class Auditor:
         call = Survey(
             self._term.commits.head.term_id, self._ticket, None if sections is None else tuple(sections)
         )
-        return await ask_each(self._term.follower, dict.fromkeys(set(nodes) - state.down, call))
+        stocks = await ask_each(self._term.follower, dict.fromkeys(set(nodes) - state.down, call))
+        self._redundancy.holders.update(node for node, stock in stocks.items() if stock.sizes)
+        return stocks
 
     async def _remove(self, removals: Mapping[str, Sequence[str]]) -> None:
         """Whatever made these blobs needless must outlast a loss of the catalog first."""
@@ -71,10 +73,12 @@ class Auditor:
             calls = {node: Remove(term_id, self._ticket, tuple(blobs)) for node, blobs in removals.items()}
             await ask_each(self._term.follower, calls)
 
-    async def audit_sections(self, sections: Sequence[str], watermark: Watermark) -> tuple[int, set[str]]:
+    async def audit_sections(
+        self, sections: Sequence[str], watermark: Watermark
+    ) -> tuple[int, dict[str, Counter[str]]]:
         """Delete garbage, and owe an audit of each group that has something wrong.
 
-        Returns how many blobs there were, and the sections with some that may yet become garbage.
+        Returns how many blobs there were, and by section and node the bytes that were or may yet be garbage.
         """
         state, holdings, redundancy = self._state, self._holdings, self._redundancy
         stocks = await self._survey(state.members, sections)
@@ -87,7 +91,7 @@ class Auditor:
             async for kept in paced(holdings.kept([section], None), self._rest_s):
                 sizes[section].update(dict.fromkeys(kept.days, audit.add(kept)))
                 spared.note_named(kept.stripe.blob)
-        garbage, pending = defaultdict[str, list[str]](list), set[str]()
+        garbage, litter = defaultdict[str, list[str]](list), defaultdict[str, Counter[str]](Counter)
         unlisted = self._reader.unread_snapshots.keys() | (
             {CAPTURES} if self._reader.unread_ledgers else set()
         )
@@ -97,18 +101,20 @@ class Auditor:
                 sizes[section_of(blob)].update(dict.fromkeys(days, size))
             elif record := spared.keeping(blob):
                 unexplained[section_of(blob)][record] += size
-            elif folder_of(blob) not in unlisted and watermark.is_aborted(owner_of(blob)):
-                for node in nodes:
-                    garbage[node].append(blob)
+            elif folder_of(blob) in unlisted:
+                litter[section_of(blob)].update(())  # It is looked at again, but can't be counted on.
             else:
-                pending.add(section_of(blob))
+                litter[section_of(blob)].update({node: stocks[node].sizes[blob] for node in nodes})
+                for node in nodes if watermark.is_aborted(owner_of(blob)) else ():
+                    garbage[node].append(blob)
         await self._remove(garbage)
         self._term.handle(events.StraysFound(audit.strays))
         redundancy.note_troubles(audit.troubles)
+        redundancy.thin_groups |= audit.thin_groups
         for section in sections:
             redundancy.record_section(section, sizes[section])
             spared.record_section(section, unexplained[section])
-        return count, pending
+        return count, litter
 
     async def find_strays(self, nodes: Collection[str]) -> None:
         """Look on some nodes for copies that belong to groups in which they have no slot."""
@@ -137,6 +143,7 @@ class Auditor:
             audit.take_stock(node, blobs)
         async for one in paced(kept, self._rest_s):
             audit.add(one)
+        self._redundancy.thin_groups = self._redundancy.thin_groups.difference(names) | audit.thin_groups
         # A slot that has moved meanwhile may have come back to a node whose copies seemed surplus.
         if any(state.groups[group.id].nodes != group.nodes for group in groups) or state.halted:
             audit.removals.clear()

@@ -42,6 +42,8 @@ class Days:
         self._index.put(day.withdrawn(call.tap))
 
     async def publish(self, call: api.Publish) -> api.Goal:
+        if (day := self._index.day(call.day)).published == day.receipts:  # No round would look at it.
+            await self._rounds.require_copies(day)
         self._rounds.ask(day := self._index.day(call.day).request(self._term.now_s()))
         return api.Goal(day.requested, version=1, life=day.deleted)
 
@@ -105,4 +107,5 @@ class Days:
             doubtful=self.doubt.covers(day),
             life=day.deleted,
             rebuilt=day.rebuilt,
+            called_off=day.called_off,
         )

@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
+from hypersum.periods import start_s
 from hypersum.plan.day import Day
 from hypersum.protocol.config import Settings
 
@@ -16,15 +17,40 @@ MILESTONES = 8  # Captures outstay their time by at most an eighth.
 SHORT_GRACE_S = 3.0  # What a replaced version gets when disks are full.
 
 
-def pruned(days: Collection[Day], now_s: float, settings: Settings, *, short_of_room: bool) -> list[Day]:
+def pruned(
+    days: Collection[Day], now_s: float, settings: Settings, is_redundant: Callable[[Day], bool]
+) -> list[Day]:
     """Return the days that have a snapshot to forget, without it."""
-    most_s = SHORT_GRACE_S if short_of_room else math.inf
-    versions_s, snapshots_s = min(most_s, settings.keep_versions_s), min(most_s, settings.keep_snapshots_s)
+    versions_s, snapshots_s = settings.keep_versions_s, settings.keep_snapshots_s
     return [
         less
         for day in days
         if len(day.snapshots) > 1
+        # The notes of audits go by cutoff, so they can't tell the newest version from the one before.
+        if not (day.expired and day.snapshots[-2].cutoff == day.included) or is_redundant(day)
         if (less := day.pruned(now_s, keep_versions_s=versions_s, keep_snapshots_s=snapshots_s)) != day
+    ]
+
+
+def hastened(settings: Settings, *, versions: bool) -> Settings:
+    """Return the settings by which replaced snapshots, and perhaps `versions`, go when room is short."""
+    versions_s = min(SHORT_GRACE_S if versions else math.inf, settings.keep_versions_s)
+    return replace(
+        settings, keep_versions_s=versions_s, keep_snapshots_s=min(SHORT_GRACE_S, settings.keep_snapshots_s)
+    )
+
+
+def dated(days: Collection[Day], now_s: float) -> list[Day]:
+    """Return the days with a snapshot that was made before the clocks agreed, with this time for it."""
+    return [
+        replace(
+            day,
+            snapshots=tuple(
+                replace(s, committed_s=now_s) if math.isinf(s.committed_s) else s for s in day.snapshots
+            ),
+        )
+        for day in days
+        if any(math.isinf(snapshot.committed_s) for snapshot in day.snapshots)
     ]
 
 
@@ -40,10 +66,14 @@ def secured(
 
 
 def expired(days: Collection[Day], before_s: float, is_redundant: Callable[[Day], bool]) -> list[Day]:
-    """Return the days with captures that were secured before a time, without those, oldest first."""
+    """Return the days with captures that were secured before a time, without those, oldest first.
+
+    A day that was published before it began keeps its stray captures, or its real ones could not be rebuilt.
+    """
     return [
         replace(day, expired=count)
         for day in sorted((day for day in days if day.expired < day.receipts), key=lambda day: day.day)
         if (count := day.secured_before(before_s)) > day.expired
+        if start_s(day.day) <= before_s
         if day.rebuild <= day.last_version and is_redundant(day)
     ]

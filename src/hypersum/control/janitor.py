@@ -16,7 +16,7 @@ from time import monotonic
 
 from msgspec.structs import replace
 
-from hypersum.control import events, expiry
+from hypersum.control import crowding, events, expiry
 from hypersum.control.audit import Trouble
 from hypersum.control.auditor import Auditor
 from hypersum.control.balancer import Balancer
@@ -31,6 +31,7 @@ from hypersum.control.upkeep import upkeep
 from hypersum.errors import HypersumError
 from hypersum.node.relay import ask_each
 from hypersum.node.transport import as_error
+from hypersum.plan.day import Day
 from hypersum.protocol import api
 from hypersum.protocol.repairs import ListSections
 from hypersum.protocol.watermark import Watermark
@@ -46,7 +47,8 @@ REST_FACTOR = 10  # Routine audits take at most a tenth of a large cluster's coo
 LARGE_RECEIPTS = 2000  # Rebuilding so many takes the coordinator seconds of CPU.
 MAX_BACKOFF_S = 3.0
 YIELD_S = 30.0  # To a close or a backlog.
-CROWDED_S = 10.0  # Captures go early only if pruning and the deletion of garbage make no room in this time.
+CROWDED_S = 10.0  # Captures go early only if the disks stay full this long after all else has gone.
+OVERDUE_S = 300.0  # For a routine pass.
 BATCH_BLOBS, BATCH_SECTIONS, BATCH_GROUPS, BATCH_NODES = 50_000, 64, 64, 48
 GROUPS_A_TURN = 100  # With more than this waiting, each is looked at less often.
 BATCHES_A_PASS = 16  # So that a newer and more urgent audit is never far back in the queue.
@@ -78,7 +80,9 @@ class Janitor:
         self._moved_at: dict[str, int] = {}  # By group, a commit by which every node knew its placement.
         self._runs: dict[str, tuple[str, int]] = {}  # How each node was when last searched for strays.
         self._rotation: deque[str] = deque()
-        self._pending: set[str] = set()  # Sections with blobs that may yet become garbage.
+        self._litter: dict[
+            str, Counter[str]
+        ] = {}  # By section and node, bytes that are or may become garbage.
         self._sections_due: list[str] = []
         self._batch_sections = 1
         self._routine_s = self._swept_s = self._passed_s = self._roomy_s = monotonic()
@@ -86,7 +90,15 @@ class Janitor:
 
     def upkeep(self) -> api.Upkeep:
         found = upkeep(self._state, self.redundancy.troubles, monotonic())
-        return replace(found, unexplained=self._term.spared.report())
+        unchecked = self.redundancy.unchecked()
+        if monotonic() > self._routine_s + OVERDUE_S:
+            unchecked = "no audit has ended for minutes, and the coordinator's log says why"
+        return replace(
+            found,
+            unexplained=self._term.spared.report(),
+            unchecked=unchecked,
+            kept_though_full=self._why_captures_stay() if self._state.crowded else "",
+        )
 
     async def discard(self, call: api.Discard) -> None:
         self.redundancy.owed_sections.update(self._term.spared.sections())
@@ -117,6 +129,8 @@ class Janitor:
             rebuilt = [day for day in self._index.days.values() if day.rebuild > day.last_version]
             large = any(day.receipts >= LARGE_RECEIPTS for day in rebuilt)
             self._term.handle(events.CloseAwaited(self._rounds.closing, bool(rebuilt), large))
+            if not self._state.crowded or self._why_captures_stay():
+                self._roomy_s = monotonic()
             await asyncio.sleep(TICK_S)
 
     async def _raise_watermark(self) -> None:
@@ -130,20 +144,18 @@ class Janitor:
         state, redundancy, started_s = self._state, self.redundancy, time.process_time()
         await self._take_disturbances()
         urgent, redundancy.urgent = redundancy.urgent, set()
-        if not state.crowded:
-            self._roomy_s = monotonic()
         routine = monotonic() > min(self._routine_s, self._swept_s + 1 if state.short_of_room else inf)
         due = [group for group, waiting in self._waiting.items() if self._is_due(group, waiting)]
         if not (routine or urgent or due or self._sections_due or not redundancy.is_current):
             return
         if routine and redundancy.has_seen_all:  # What no audit has seen named might pass for unexplained.
             self._prune()
-        watermark, changed = state.watermark, set[str]()
-        try:
-            await self._reader.catch_up(changed, retry=bool(routine or urgent or redundancy.owed_nodes))
-            changed |= self._holdings.put_journal(self._journal.refs())
-        finally:
-            redundancy.owed_sections |= changed
+        if routine and state.crowded:  # Their extra copies may have expired.
+            redundancy.owed_groups |= redundancy.thin_groups
+        # A day must not count as read before its audit is owed, so the reader adds to that very set.
+        watermark, owed = state.watermark, redundancy.owed_sections
+        await self._reader.catch_up(owed, retry=bool(routine or urgent or redundancy.owed_nodes))
+        owed |= self._holdings.put_journal(self._journal.refs())
         if routine or urgent:
             extra = await self._routine_sections() if routine else set()
             self._sections_due = sorted({*self._sections_due, *redundancy.owed_sections, *extra, *urgent})
@@ -152,6 +164,7 @@ class Janitor:
             with suppress(HypersumError):  # Its receipts tell which lost captures it needs.
                 await self._index.ledger(name)
         self._let_go()
+        await self._make_room()
         if routine:
             rest_s = REST_FACTOR * (time.process_time() - started_s) if len(state.members) > 32 else 0
             self._swept_s = monotonic() + rest_s
@@ -170,11 +183,13 @@ class Janitor:
             changed = (node for node, run in runs.items() if self._runs.get(node) != run)
             redundancy.owed_nodes.update(node for node in changed if state.reports[node].used_bytes)
             self._runs |= {node: run for node, run in runs.items() if node not in state.down}
-            redundancy.owed_groups |= {
+            owed = {
                 group.id
                 for group in state.groups.values()
                 if (small and nodes) or not nodes.isdisjoint((*group.nodes, *group.leaving))
             }
+            redundancy.owed_groups |= owed
+            redundancy.suspect_groups.update(owed if nodes & redundancy.holders else ())
         else:
             groups |= {group.id for group in state.groups.values() if group.leaving}
         redundancy.owed_groups |= groups
@@ -214,7 +229,8 @@ class Janitor:
             state.watermark.floor or commit,
         )
         failing = (name for name in self._index.days if self._rounds.failure(name).reason)
-        return {*turn, *self._pending, *map(capture_section, epochs), *failing}
+        ended, self._rounds.ended = self._rounds.ended, set()
+        return {*turn, *self._litter, *map(capture_section, epochs), *failing, *ended}
 
     def _group_batches(self, names: list[str]) -> Iterator[list[str]]:
         """Groups on the same nodes share one survey of them."""
@@ -235,9 +251,9 @@ class Janitor:
             if not (sections := self._sections_due[-self._batch_sections :]):
                 break
             redundancy.has_begun = True
-            count, pending = await self._auditor.audit_sections(sections, watermark)
+            count, litter = await self._auditor.audit_sections(sections, watermark)
             del self._sections_due[-len(sections) :]
-            self._pending = self._pending.difference(sections) | pending
+            self._litter = {name: by for name, by in self._litter.items() if name not in sections} | litter
             fitting = len(sections) * BATCH_BLOBS // max(1, count)
             self._batch_sections = max(1, min(BATCH_SECTIONS, 4 * self._batch_sections, fitting))
         redundancy.has_seen_all |= redundancy.has_begun and not self._sections_due
@@ -276,10 +292,12 @@ class Janitor:
     def _prune(self) -> None:
         state, index = self._state, self._index
         if self._may_expire:
-            short = state.short_of_room
-            for day in expiry.pruned(
-                index.days.values(), self._term.now_s(), state.settings, short_of_room=short
-            ):
+            now_s, settings = self._term.now_s(), state.settings
+            if state.short_of_room:
+                settings = expiry.hastened(settings, versions=not crowding.fault(state, self.redundancy))
+            for day in expiry.dated(index.days.values(), now_s):
+                index.put(day)
+            for day in expiry.pruned(index.days.values(), now_s, settings, self.redundancy.is_redundant):
                 index.put(day)
                 self._roomy_s = monotonic()
         for name in filter(index.is_loaded, index.days):
@@ -300,11 +318,42 @@ class Janitor:
         now_s, days = self._term.now_s(), index.days.values()
         for day in expiry.secured(days, now_s, state.settings, is_redundant):
             index.put(day)
-        due = expiry.expired(days, now_s - state.settings.keep_captures_s, is_redundant)
-        if not due and state.crowded and monotonic() > self._roomy_s + CROWDED_S:
-            for day in (due := expiry.expired(days, inf, is_redundant)[:1]):
+        for day in expiry.expired(days, now_s - state.settings.keep_captures_s, is_redundant):
+            self._expire(day)
+
+    def _expire(self, day: Day) -> None:
+        self._index.put(day)
+        self.redundancy.hurry(day.day)
+        self._roomy_s = monotonic()
+
+    def _why_captures_stay(self) -> str:
+        """On full disks, return why no published capture may go early, if none may."""
+        state, redundancy, days = self._state, self.redundancy, self._index.days.values()
+        if not self._may_expire:
+            return "the catalog is halted, or the nodes disagree on the time or the settings"
+        if fault := crowding.fault(state, redundancy):
+            return fault
+        if self._reader.unread_ledgers:
+            return f"the receipts of {min(self._reader.unread_ledgers)} can't be read"
+        if not self._rounds.is_idle or self._rounds.ended:
+            return "a day is being added up"
+        if self._index.has_superseded or expiry.pruned(days, inf, state.settings, redundancy.is_redundant):
+            return "replaced snapshots and appends go first"
+        if crowding.would_make_room(state, sum(self._litter.values(), Counter[str]())):
+            return "garbage goes first"
+        size = sum(redundancy.capture_bytes(day.day) for day in expiry.expired(days, inf, lambda _: True))
+        if not crowding.would_make_room(state, crowding.shares(state, size)):
+            return "that might make no room, as when `disk_bytes` is below what the disks hold"
+        return ""
+
+    async def _make_room(self) -> None:
+        """Let the oldest published captures go, one day at a time."""
+        if monotonic() > self._roomy_s + CROWDED_S and self._state.crowded:
+            await self._journal.secure()  # Without it, nothing would be deleted.
+        redundancy = self.redundancy
+        if monotonic() <= self._roomy_s + CROWDED_S or not self._state.crowded:
+            return
+        if not (redundancy.owed_sections or self._sections_due or self._why_captures_stay()):
+            for day in expiry.expired(self._index.days.values(), inf, redundancy.is_redundant)[:1]:
                 log.warning("the disks are full, so the published captures of %s go early", day.day)
-        for day in due:
-            index.put(day)
-            self.redundancy.hurry(day.day)
-            self._roomy_s = monotonic()
+                self._expire(day)

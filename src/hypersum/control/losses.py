@@ -5,7 +5,6 @@ A lost capture keeps its receipt, so the day waits for it and names it until it 
 """
 
 import logging
-import math
 
 from msgspec.structs import replace
 
@@ -71,10 +70,8 @@ class Losses:
                 f"{day.day} has captures that are not yet published: run `hypersum publish {day.day}` first, "
                 f"or `hypersum salvage {day.day}` if some are lost"
             )
-        # Captures are what a matrix is restored from, so they wait until that is seen to be redundant.
-        if call.captures_only and max(day.expired, day.secured_before(math.inf)) < day.receipts:
-            self._redundancy.hurry(day.day)
-            raise Busy(f"the matrix of {day.day} has not yet been seen at full redundancy")
+        if call.captures_only and day.expired < day.receipts:
+            await self._require_redundant(day)
         usage = self._redundancy.usage(day)
         if not call.dry_run:
             self._rounds.forget(day.day)
@@ -92,14 +89,32 @@ class Losses:
         if not loss.receipts and (day.published < day.receipts or day.awaited):
             if not day.awaited:
                 raise HypersumError(f"{name} may yet be published: run `hypersum publish {name}` first")
-            # Other failures prove little: after the loss of a tile one round fails, and the next heals it.
-            if not self._rounds.failure(name).missing or not (self._lacks(day, loss) or loss.snapshot):
+            if not self._lacks(day, loss):
                 raise Busy(f"{name} may yet be published")
 
     def _lacks(self, day: Day, loss: Loss) -> bool:
-        """Whether a lost capture is in no snapshot. If only a rebuild needs it, `salvage` calls that off."""
+        """Whether a capture that a round has missed is gone by the audits too, and is in no sound snapshot.
+
+        If only a rebuild needs it, `salvage` calls that off.
+        """
         receipts = ledger.receipts if (ledger := self._index.loaded(day.day)) else []
-        left_out = day.newest.left_out if day.newest else ()
+        left_out, missing = day.newest.left_out if day.newest else (), self._rounds.missing(day.day)
         return any(
-            r.id in loss.captures for n, r in enumerate(receipts, 1) if n > day.included or n in left_out
+            receipt.id in missing and (receipt.id in loss.captures or number <= day.expired)
+            for number, receipt in enumerate(receipts, 1)
+            if loss.snapshot or number > day.included or number in left_out
         )
+
+    async def _require_redundant(self, day: Day) -> None:
+        """Captures are what a matrix is restored from, so they go only while that has all its copies."""
+        if (loss := self._redundancy.loss(day.day)) and loss.snapshot:
+            raise HypersumError(
+                f"a part of the matrix of {day.day} is lost, and only its captures can make it again: "
+                "see `hypersum health`"
+            )
+        if self._redundancy.is_redundant(day):
+            await self._rounds.require_copies(day, all_copies=True)
+        # The audits' findings, and the day itself, may have changed meanwhile.
+        if not self._redundancy.is_redundant(day) or self._index.day(day.day) != day:
+            self._redundancy.hurry(day.day)
+            raise Busy(f"the matrix of {day.day} has not yet been seen at full redundancy")

@@ -58,7 +58,12 @@ class Redundancy:
         self.troubles: dict[str, Trouble] = {}  # By group.
         self.owed_sections: set[str] = set()
         self.owed_groups: set[str] = set()
+        self.suspect_groups: set[str] = (
+            set()
+        )  # Those of them that may have lost a copy, and not only moved one.
+        self.holders = set(term.state.members)  # Without the new nodes that have had no blob to lose.
         self.owed_nodes: set[str] = set()  # They may have come back with copies of other groups.
+        self.thin_groups: set[str] = set()  # As in `Audit`.
         self.urgent: set[str] = set()  # Days for which an operator is waiting.
         self.has_begun = self.has_seen_all = False  # In this term, some section or each has had an audit.
         self._sizes: dict[str, Mapping[str, int]] = {}  # By section and day.
@@ -69,6 +74,7 @@ class Redundancy:
 
     def record_group(self, group: str, trouble: Trouble | None) -> None:
         self.owed_groups.discard(group)
+        self.suspect_groups.discard(group)
         if trouble:
             self.troubles[group] = trouble
         else:
@@ -86,6 +92,8 @@ class Redundancy:
                 known.missing |= trouble.missing
             else:
                 self.owed_groups.add(group)
+                if not known and (trouble.lost or trouble.missing):
+                    self.suspect_groups.add(group)
         # What was lost may have been let go since, or sent again.
         self.owed_groups.update(group for group, trouble in self.troubles.items() if trouble.lost)
 
@@ -104,6 +112,19 @@ class Redundancy:
     @property
     def has_unread(self) -> bool:
         return bool(self._reader.unread)
+
+    def unchecked(self) -> str:
+        """Return what the findings don't speak for, so that no loss there would be known."""
+        if not self.has_seen_all:
+            return "this coordinator has not yet counted the copies"
+        if self._term.disturbed_nodes & self.holders or self.suspect_groups:
+            return "the copies have not been counted since a node came or went"
+        if unread := sorted(self._reader.unread - self._totals.lost.keys()):
+            return f"the records of {unread[0]} can't be read, so its copies can't be counted"
+        return ""
+
+    def capture_bytes(self, day: str) -> int:
+        return self._totals.capture_bytes[day]
 
     def is_audited(self, day: Day) -> bool:
         """Whether the findings speak for the day as it is now."""

@@ -1,36 +1,65 @@
 """Which days get a round now, and how much each adds. No I/O.
 
-Someone who waits comes first, and then the day with most to add. So thousands of stray days, from a tap
-with a wrong clock, take their turns without ever standing before a real one.
+Stray days, which a tap with a wrong clock makes by the thousand, never stand before a real one. Among days of
+one standing the longest wait goes first, so that no small day starves behind large ones.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
+from enum import IntEnum
 from typing import NamedTuple
 
+from hypersum.periods import DAY_S, start_s
+from hypersum.plan.day import Day
 from hypersum.plan.receipt import Receipt
 
-MAX_ROUNDS = 4
+MAX_ROUNDS, OVERDUE_ROUNDS = 4, 2
+HEAD_START_S = 10.0  # Of a day that somebody waits for. Any real day that has waited so long is overdue.
+RECENT_S = 7 * DAY_S
+STRAY_SPAN = 4  # Days in one file.
 # A backlog is added in steps, each a round of its own, so that a failure or a new coordinator loses only one.
 STEP_TILES = 8  # For each core, a step has as many packets as these have cells: about 4 s of its work.
 STEP_RECEIPTS = 1500  # Or about 20,000 leaves, which bounds the coordinator's planning.
 
 
-class Need(NamedTuple):
-    """The greater is the more urgent."""
+class Standing(IntEnum):
+    STRAY = 0  # It came with many others in one file.
+    UNKNOWN = 1
+    REAL = 2  # It is recent, or somebody has asked for it, or it has been published.
 
+
+class Need(NamedTuple):
+    standing: Standing
     asked: bool  # By an operator or by the taps' sign-offs, and not merely by the time.
     packets: int  # That its newest snapshot lacks.
+    since_s: float  # When its round could first have started.
     day: str
 
 
-def choose(ready: Iterable[Need], running: Collection[Need]) -> list[str]:
-    """Return the days to start. Past the limit, only one that is more urgent than all that run may."""
+def spans(days: Iterable[Day]) -> Counter[float]:
+    """Count the days by when their first and last files came. Those of one file have the same instant."""
+    return Counter(at_s for day in days for at_s in {day.first_received_s, day.last_received_s})
+
+
+def standing(day: Day, spanned: Counter[float], now_s: float, *, asked: bool) -> Standing:
+    if asked or day.signed_off or now_s - RECENT_S < start_s(day.day) < now_s + DAY_S:
+        return Standing.REAL
+    if min(spanned[day.first_received_s], spanned[day.last_received_s]) >= STRAY_SPAN:
+        return Standing.STRAY
+    return Standing.REAL if day.publication else Standing.UNKNOWN
+
+
+def choose(ready: Iterable[Need], running: Collection[Need], now_s: float) -> list[str]:
+    """Return the days to start. Past the limit, only one that is overdue, or outweighs all that run, may."""
     chosen, running = list[str](), list(running)
-    for need in sorted(ready, reverse=True):
-        if len(running) >= MAX_ROUNDS and (need < max(running) or len(running) >= 2 * MAX_ROUNDS):
+    for need in sorted(ready, key=lambda n: (-n.standing, n.since_s - HEAD_START_S * n.asked, -n.packets)):
+        if len(running) >= 2 * MAX_ROUNDS:
             break
-        chosen.append(need.day)
-        running.append(need)
+        overdue = need.standing == Standing.REAL and now_s - need.since_s > HEAD_START_S
+        room = len(running) < MAX_ROUNDS + OVERDUE_ROUNDS * overdue
+        if room or (need.standing and need[:3] > max(running)[:3]):
+            chosen.append(need.day)
+            running.append(need)
     return chosen
 
 

@@ -10,10 +10,10 @@ from time import monotonic
 from msgspec.structs import replace
 
 from hypersum.capture.census import COUNTING_RULE
-from hypersum.control.round_order import STEP_TILES, Need, choose
+from hypersum.control.round_order import STEP_TILES, Need, choose, spans, standing
 from hypersum.control.running import Failure, Runner, Running
 from hypersum.control.term import Term
-from hypersum.errors import InvariantError
+from hypersum.errors import Busy, Corrupt, DiskFull, InvariantError, NotFound, Unavailable
 from hypersum.node.transport import as_error
 from hypersum.plan.day import Day
 from hypersum.store.index import DayIndex
@@ -35,7 +35,13 @@ CLOSING_S = 60.0  # No tile is merged for this long after a sign-off.
 # large rounds cost less than many small ones (journal/backlog.md).
 MAX_REST_S = 120.0
 RETRY_S = 1.0
+# After so many failures in a row, a day rests for twice as long as its last try took, and is no close.
+QUICK_TRIES, MAX_RETRY_S = 3, 30.0
 SETTLE_S = 10.0  # Once a day has had no receipt for this long, its bare pages get their summaries.
+
+
+def _behind(day: Day) -> int:
+    return day.packets - (day.newest.packets if day.newest else 0)
 
 
 class Rounds:
@@ -47,13 +53,22 @@ class Rounds:
         self.runner = Runner(term, index, pieces, self._failures)
         self.compactor = self.runner.compactor
         self._running: dict[str, Running] = {}
+        self.ended: set[str] = set()  # Days whose folders may have gained garbage, for the janitor to take.
         self._asked: set[str] = set()
+        self._unfit: set[str] = set()  # Days whose rebuilds this term has called off.
+        self._ready_s: dict[str, float] = {}  # Since when each day has waited for its turn.
+        self._failed_s = -inf
         self._due_s: dict[str, float] = {}  # When each day's next background round may start.
         self._signed_s: dict[str, float] = {}  # Of each day's latest sign-off, while that counts.
 
     @property
     def closing(self) -> bool:
-        return any((one.awaited or one.is_step) and one.need.asked for one in self._running.values())
+        hopeful = (one for name, one in self._running.items() if self.failure(name).tries < QUICK_TRIES)
+        return any((one.awaited or one.is_step) and one.need.asked for one in hopeful)
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._running
 
     def is_running(self, day: str) -> bool:
         return day in self._running
@@ -61,13 +76,28 @@ class Rounds:
     def failure(self, day: str) -> Failure:
         return self._failures.get(day) or Failure()
 
+    def missing(self, day: str) -> frozenset[str]:
+        """Return the receipts that the day's rounds can't read, unless a node has come back since."""
+        failure = self.failure(day)
+        return failure.missing if failure.absent <= self._state.down else frozenset()
+
     def ask(self, day: Day) -> None:
         """Record an operator's request, which also has a round tried again after an alarm."""
         self._index.put(day)
         self._asked.add(day.day)
         if self.failure(day.day).alarm:
             del self._failures[day.day]
+        elif failure := self._failures.get(day.day):
+            failure.tries, failure.retry_s = 0, min(failure.retry_s, monotonic() + RETRY_S)
         self.wake.set()
+
+    async def require_copies(self, day: Day, *, all_copies: bool = False) -> None:
+        """For an operator who counts on the day's newest snapshot."""
+        try:
+            await self.runner.require_copies(day, self._state.layout.copies if all_copies else 1)
+        except (Unavailable, NotFound, Corrupt) as error:
+            self.ended.add(day.day)  # Its next audit tells whether it must be made again.
+            raise Busy(f"{day.day} is not whole: {error}") from error
 
     def on_sign_off(self, day: str) -> None:
         recent = {name: at_s for name, at_s in self._signed_s.items() if at_s > monotonic() - CLOSING_S}
@@ -92,62 +122,92 @@ class Rounds:
         """Have the day's next snapshot leave out the lost captures, though a publication waits for them."""
         if (failure := self._failures[day]).salvage != lost:
             self.cancel(day)
-            failure.salvage, failure.retry_s = lost, 0
+            failure.salvage, failure.tries, failure.retry_s = lost, 0, 0
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             while True:
                 self.wake.clear()
                 days = [] if self._state.halted else [*self._index.days.values()]
-                ready = {need.day: need for day in days if (need := self._consider(day))}
-                for name in choose(ready.values(), [running.need for running in self._running.values()]):
+                ready = self._needs([day.day for day in days if self._consider(day)])
+                for name in choose(ready.values(), [one.need for one in self._running.values()], monotonic()):
+                    del self._ready_s[name]
                     day, salvage = self._index.day(name), self.failure(name).salvage is not None
                     task, awaited = group.create_task(self._attempt(name)), day.awaited and not salvage
                     closing = (now_s := monotonic()) < self._signed_s.get(name, -inf) + CLOSING_S
                     self._running[name] = Running(task, day, ready[name], awaited, salvage, now_s, closing)
                 await wait_at_most(self.wake, TICK_S)
 
-    def _consider(self, day: Day) -> Need | None:
-        """Return how urgent a day's round is, if one may start now."""
+    def _needs(self, names: list[str]) -> dict[str, Need]:
+        steady_s, now_s, needs = monotonic(), self._term.now_s(), {}
+        self._ready_s = {name: self._ready_s.get(name, steady_s) for name in names}
+        spanned = spans(self._index.days.values() if names else ())
+        for day in map(self._index.day, names):
+            asked = day.awaited and (day.day in self._asked or bool(day.signed_off))
+            rank = standing(day, spanned, now_s, asked=asked)
+            needs[day.day] = Need(rank, asked, _behind(day), self._ready_s[day.day], day.day)
+        return needs
+
+    def _end_unfit_rebuild(self, day: Day, failure: Failure) -> Day:
+        """Each try would fill the disks again, and so stop the uploads. The version before stays."""
+        state = self._state
+        # With a node down, that may be why it failed, and the next try may fit.
+        is_cause = failure.full or not state.down or failure.tries >= QUICK_TRIES
+        if day.rebuild > day.last_version and failure.tries and state.short_of_room and is_cause:
+            reason = "the disks had no room for it: add nodes, or free space with `hypersum delete`"
+            log.warning("the rebuild of %s is called off, since %s", day.day, reason)
+            self._index.put(day := replace(day, rebuild=0, recounted_for=0, called_off=reason))
+            self._unfit.add(day.day)
+            self.forget(day.day)
+        return day
+
+    def _consider(self, day: Day) -> bool:
+        """Return whether a day's round may start now."""
         state, name = self._state, day.day
-        if day.has_old_rule(COUNTING_RULE):
+        if name in self._failures and name not in self._running:
+            day = self._end_unfit_rebuild(day, self._failures[name])
+        if day.has_old_rule(COUNTING_RULE) and name not in self._unfit:
             self._index.put(
                 day := replace(day.request_rebuild(self._term.now_s()), recounted_for=COUNTING_RULE)
             )
         if day.published == day.receipts and not day.awaited and name not in self._failures:
             self._asked.discard(name)
-            return None
+            return False
         failure, now_s = self.failure(name), monotonic()
         agreed_s = self._term.now_s() if state.clock.agreed else -inf
         if day.is_due(state.listed_taps, agreed_s, state.settings.publish_after_s):
             self._index.put(day := day.request(self._term.now_s(), unasked=True))
         if running := self._running.get(name):
             if running.salvage or running.awaited or running.is_step or not day.awaited:
-                return None
+                return False
             running.awaited = running.day.receipts >= day.requested and not running.is_quick
             if running.awaited or (now_s - running.started_s > KEEP_AFTER_S and not running.is_quick):
-                return None
+                return False
             self._running.pop(name).task.cancel()
-        if now_s < failure.retry_s:
-            return None
-        behind = day.packets - (day.newest.packets if day.newest else 0)
+        if failure.tries and not failure.alarm and not failure.absent <= state.down:
+            failure.tries, failure.retry_s = 0, 0  # A node has come back.
+        # On full disks all that fail rest together, so that their garbage goes and room can be made.
+        if now_s < failure.retry_s or (
+            failure.tries and state.crowded and now_s < self._failed_s + MAX_RETRY_S
+        ):
+            return False
+        behind = _behind(day)
         if not day.awaited and failure.salvage is None:
             unsettled = self.runner.is_bare(name) and self._term.now_s() - day.last_received_s > SETTLE_S
             if not (day.is_behind or failure.damaged or unsettled or self.compactor.has_ready(name)):
-                return None
+                return False
             # Progress reports aren't worth the room that a full cluster keeps for publishing.
             if now_s < self._due_s.setdefault(name, now_s + GATHER_S) or (
                 state.crowded and not day.publication
             ):
-                return None
+                return False
             if now_s < min(self._signed_s.get(name, -inf), self._due_s[name] + SIGNING_S) + SIGNING_S:
                 cores = sum(member.cores for member in state.layout.ring)
                 if behind < 2 * state.settings.tile_cells * cores:
-                    return None
+                    return False
             if not failure.damaged and now_s < self._due_s[name] + MAX_REST_S and self._rests(behind):
-                return None
-        asked = day.awaited and (name in self._asked or bool(day.signed_off))
-        return Need(asked, behind, name)
+                return False
+        return True
 
     def _rests(self, behind: int) -> bool:
         """Whether a day that lacks so many packets is in a backlog that needs every core."""
@@ -158,7 +218,7 @@ class Rounds:
         return 1 / 2 <= tiles < STEP_TILES and self._term.saturation.has_lasted(0, monotonic())
 
     async def _attempt(self, name: str) -> None:
-        running = self._running[name]
+        running, absent = self._running[name], frozenset(self._state.down)
         self._due_s.pop(name, None)
         try:
             with ExitStack() as owners:
@@ -170,14 +230,12 @@ class Rounds:
             self._failures.pop(name, None)
         except Exception as error:
             failure = self._failures[name]
-            failure.alarm, failure.missing = (
-                isinstance(error, InvariantError),
-                isinstance(error, CapturesMissing),
-            )
-            failure.reason, failure.retry_s = (
-                str(as_error(error)),
-                inf if failure.alarm else monotonic() + RETRY_S,
-            )
+            failure.alarm, failure.full = isinstance(error, InvariantError), isinstance(error, DiskFull)
+            failure.missing = error.ids if isinstance(error, CapturesMissing) else failure.missing
+            failure.reason, self._failed_s = str(as_error(error)), monotonic()
+            failure.tries, failure.absent = failure.tries + 1, absent.union(self._state.down)
+            rest_s = min(MAX_RETRY_S, 2 * (monotonic() - running.started_s)) * (failure.tries >= QUICK_TRIES)
+            failure.retry_s = inf if failure.alarm else monotonic() + max(RETRY_S, rest_s)
             log.log(
                 logging.CRITICAL if failure.alarm else logging.WARNING,
                 "a round of %s failed: %s",
@@ -185,6 +243,7 @@ class Rounds:
                 failure.reason,
             )
         finally:
+            self.ended.add(name)
             if self._running.get(name) is running:
                 del self._running[name]
                 self.wake.set()

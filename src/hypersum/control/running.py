@@ -3,19 +3,22 @@
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
+from math import inf
 
 from msgspec.structs import replace
 
 from hypersum.control import events
 from hypersum.control.compactor import Compactor
+from hypersum.control.readable import require_copies
 from hypersum.control.round_order import Need, step_of
 from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.state import shape_of
 from hypersum.control.term import Term
-from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
 from hypersum.node.own_sums import OwnSums
 from hypersum.node.transport import first_answer
 from hypersum.periods import WHOLE_DAY
@@ -51,11 +54,14 @@ class Failure:
 
     reason: str = ""
     alarm: bool = False  # A count didn't add up. The same round would fail again, so an operator must ask.
-    missing: bool = False  # A capture that it needs can't be read.
+    missing: frozenset[str] = frozenset()  # The ids of receipts whose captures it needs, and couldn't read.
+    absent: frozenset[str] = frozenset()  # The nodes that were down at its start or its end.
+    full: bool = False  # A disk had no room for it.
     afresh: bool = False  # A tile is lost, so start from the leaves.
     damaged: bool = False  # An audit found the newest snapshot incomplete, so a round is owed.
     salvage: frozenset[str] | None = None  # Leave out these captures, if they can't be read.
     lost_leaves: set[tuple[str, ...]] = field(default_factory=set)  # By holder.
+    tries: int = 0  # In a row, since somebody last asked.
     retry_s: float = 0
 
 
@@ -110,9 +116,29 @@ class Runner:
     def forget(self, day: str) -> None:
         self._contents.pop(day, None)
 
+    async def require_copies(self, day: Day, copies: int = 1) -> None:
+        """Raise unless the nodes have so many of each blob of the day's newest snapshot."""
+        if day.newest:
+            refs = [day.newest.manifest.ref, *(await self._base(day)).refs()]
+            await require_copies(self._term, day.day, refs, copies)
+
+    @contextmanager
+    def _or_afresh(self, day: str, *, afresh: bool) -> Iterator[None]:
+        """If a snapshot can't be read, have the next try take the other way."""
+        try:
+            yield
+        except (Unavailable, NotFound, Corrupt):
+            self._failures[day].afresh = not afresh
+            raise
+
     async def run(self, running: Running, new_id: Callable[[], str]) -> None:
-        """Return once the day points at a new snapshot."""
+        """Return once the day points at a new snapshot, or the one that seemed damaged is found whole."""
         state, index, name = self._state, self._index, running.day.day
+        failure = self._failures.get(name) or Failure()
+        if failure.damaged and not (failure.afresh or running.day.is_behind or running.day.awaited):
+            with self._or_afresh(name, afresh=False):
+                return await self.require_copies(running.day)
+        afresh = failure.afresh or running.day.rebuild > running.day.last_version
         round_, new, contents = await self._add(running, new_id)
         ledger = await index.ledger(name)
         sent_since = {receipt.tap for receipt in ledger.receipts[contents.cutoff :]}
@@ -131,6 +157,9 @@ class Runner:
             signed_off=sorted(taps.difference(unsigned)),
             now_s=self._term.now_s(),
         )
+        if publishes or failure.damaged or running.salvage:  # No task has read the tiles that gain no cells.
+            with self._or_afresh(name, afresh=afresh):
+                await require_copies(self._term, name, [pointer.manifest.ref, *contents.refs()])
         await index.ledger(name)
         if state.halted:
             raise Unavailable(state.halted)
@@ -148,7 +177,9 @@ class Runner:
                 ref for ref in refs if owner_of(ref.blob) in (round_.id, *round_.resumes)
             )
         self.compactor.take(name, running.compactions)
-        index.point(name, pointer, round_.listed, running.compactions)
+        if not state.clock.agreed:  # One slow clock would cut short the time of the snapshot before.
+            pointer = replace(pointer, committed_s=inf)
+        index.point(name, pointer, round_.listed, running.compactions, self._term.now_s())
         self._contents.pop(name, None)
         self._contents[name] = pointer.manifest, contents
         if len(self._contents) > CACHED_DAYS:
@@ -172,11 +203,8 @@ class Runner:
         ledger, rebuild = await self._index.ledger(day.day), day.rebuild > day.last_version
         # Trying each way in turn covers both a tile that is gone and nodes that come back.
         afresh, failure.afresh = rebuild or failure.afresh, False
-        try:
+        with self._or_afresh(day.day, afresh=afresh):
             base = Contents() if afresh else await self._base(day)
-        except (Unavailable, NotFound, Corrupt):
-            self._failures[day.day].afresh = True
-            raise
         shape, cores = shape_of(state.settings), sum(member.cores for member in state.layout.ring)
         # What stands in for a missing capture may come much later.
         if not (afresh or running.salvage or base.left_out or failure.missing):
@@ -212,7 +240,9 @@ class Runner:
                 is_lost=partial(self.is_lost, day.day),
                 may_leave_out=failure.salvage if running.salvage else None,
                 recounted=recounted,
+                suspects=failure.missing,
             )
+            failure.missing -= {receipt.id for receipt in new.receipts} if failure.missing else set()
             round_.note("counted")
             if len(fewer := await sums.fewer(new.leaves, round_.id)) < len(new.leaves):
                 new = Gathered(new.receipts, fewer, new.left_out)
@@ -247,7 +277,7 @@ class Runner:
                         for key, piece in recounted.items()
                         if all(leaf.ref.holders != holders for leaf in piece.leaves)
                     }
-                if len(round_.resumes) + 1 == TRIES_AT_ONCE:
+                if len(round_.resumes) + 1 == TRIES_AT_ONCE or isinstance(error, DiskFull):
                     raise
                 log.warning("a round of %s goes on after a failure: %s", day.day, error)
 

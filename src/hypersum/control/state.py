@@ -75,7 +75,7 @@ class State:
         (self.settings,) = under(entries, SETTINGS, Settings) or [own_settings]
         self.settings_agreed = SETTINGS in entries  # Until then they are this node's, and nothing expires.
         self.clock = Clock(wall_s, steady_s)
-        self.short_of_room = False  # A third of the disks are full, or so many that uploads have stopped.
+        self.short_of_room = False  # Several disks are full: a third, or so many that uploads have stopped.
         self.crowded = False  # Most are, and the others can't take an upload between them.
         self.closing = False  # Someone is waiting for a publication.
         self.rebuilding = self.rebuilding_much = False  # Any day, and a large one.
@@ -224,7 +224,8 @@ class State:
         ring, full = self.layout.ring, {node for node in self.full if self.reports[node].full}
         roomy = [member for member in ring if member.id not in full]
         stopped = len(roomy) < len(ring) and not self.layout.is_safe(roomy)
-        self.short_of_room = stopped or 3 * len(roomy) <= 2 * len(ring)
+        several = len(ring) - len(roomy) >= min(2, len(ring))  # No one machine has anything deleted.
+        self.short_of_room = several and (stopped or 3 * len(roomy) <= 2 * len(ring))
         self.crowded = stopped and 2 * len(roomy) < len(ring)
         self.clock.settle([node for node, member in self.members.items() if member.state == "in"])
         if self.halted:

@@ -87,6 +87,10 @@ class Term:
     def disturbed(self) -> bool:
         return bool(self._nodes or self._groups)
 
+    @property
+    def disturbed_nodes(self) -> frozenset[str]:
+        return frozenset(self._nodes)
+
     def take_disturbed(self) -> tuple[set[str], set[str]]:
         """Return the nodes and the groups whose copies may have changed since the last call."""
         found, self._nodes, self._groups = (self._nodes, self._groups), set(), set()

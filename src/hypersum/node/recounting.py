@@ -46,6 +46,7 @@ ASK_S = 0.3  # How often a slow node offers a neighbour a piece.
 STUCK_S = 2.0  # A node that has finished no piece for this long offers even those that it has begun.
 SLOW_S = 0.8  # For a piece, which usually takes 0.1 to 0.25 s.
 TRIES = 3  # Nodes that are asked for one piece. Any of them can fetch it, or make it from parity.
+FAILED_CARRY_S = 3.0
 
 
 class NodePieces:
@@ -120,10 +121,15 @@ class NodePieces:
         """Each piece is walked once, however many later ones ask. So the work outlasts a caller."""
         if (blob := _remade_name(call.source)) not in self._remaking:
             self._remaking[blob] = asyncio.ensure_future(self._remake(call.source, blob))
-            self._remaking[blob].add_done_callback(lambda _: self._remaking.pop(blob))
-            # If every caller has gone, its failure is nobody's to log.
-            self._remaking[blob].add_done_callback(lambda task: task.cancelled() or task.exception())
+            self._remaking[blob].add_done_callback(partial(self._on_remade, blob))
         return await asyncio.shield(self._remaking[blob])
+
+    def _on_remade(self, blob: str, task: asyncio.Future[bytes]) -> None:
+        """Remember a failure, or the several tries for each carry would multiply from piece to piece."""
+        if task.cancelled() or not task.exception():
+            del self._remaking[blob]
+        else:
+            asyncio.get_running_loop().call_later(FAILED_CARRY_S, self._remaking.pop, blob)
 
     async def _remake(self, source: PieceSource, blob: str) -> bytes:
         with suppress(NotFound, Corrupt):

@@ -19,7 +19,7 @@ class Snapshot(Struct, frozen=True, omit_defaults=True):
     version: int  # 0 if it isn't a publication.
     cutoff: int
     packets: int
-    committed_s: float
+    committed_s: float  # Infinite until most nodes have agreed on the time.
     rules: tuple[int, ...] = ()
     left_out: tuple[int, ...] = ()
     withdrawn: tuple[
@@ -50,6 +50,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
     recounted_for: int = 0  # The newest counting rule for which it has been rebuilt unasked.
     rebuilt: int = 0  # The last version that a rebuild made.
     unkept: int = 0  # The last receipt whose capture format 1 let go, while it kept earlier ones.
+    called_off: str = ""  # Why its last rebuild ended without a version, unless an operator ended it.
     unasked: bool = False  # It is requested only because it fell due.
 
     @property
@@ -125,7 +126,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
         if not day.keeps_all:
             gone = "some" if day.unkept > day.expired else day.expired
             raise HypersumError(f"{day.day} can't be rebuilt: {gone} of its captures are no longer kept")
-        return replace(day, rebuild=day.last_version + 1)
+        return replace(day, rebuild=day.last_version + 1, called_off="")
 
     def has_old_rule(self, rule: int) -> bool:
         """Whether an earlier parser counted some of it, and all its captures are kept to count again."""
@@ -159,10 +160,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
             return False
         if listed_taps and set(listed_taps) <= set(self.signed_off):
             return True
-        # A day that is sent late gets its time too, and one far in the future doesn't wait for years.
-        first_s = self.first_received_s
-        ends_s = min(max(start_s(self.day) + DAY_S, first_s), first_s + 2 * DAY_S)
-        return now_s >= ends_s + publish_after_s
+        # A day that is sent late gets its time too.
+        return now_s >= max(start_s(self.day) + DAY_S, self.first_received_s) + publish_after_s
 
     def unsigned(
         self, listed_taps: Iterable[str], *, at_cutoff: "Day", sent_since: Collection[str]

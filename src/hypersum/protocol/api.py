@@ -201,6 +201,7 @@ class DayStatus(Struct, frozen=True):
     doubtful: bool = False  # Records were lost, so it may lack captures that were acknowledged.
     life: int = 0  # It changes when the day is deleted, after which the numbers of receipts start again.
     rebuilt: int = 0  # The last version that a rebuild made.
+    called_off: str = ""  # Why the cluster has ended its last rebuild without a version; or empty.
 
 
 class Found(Part, frozen=True):
@@ -263,6 +264,8 @@ class Upkeep(Struct, frozen=True):
     clocks_agree: bool = True  # Otherwise nothing expires.
     other_settings: tuple[str, ...] = ()  # Control nodes whose cluster.toml differs from the catalog.
     unexplained: tuple[Unexplained, ...] = ()
+    unchecked: str = ""  # Why a loss might not be known yet; or empty.
+    kept_though_full: str = ""  # Why no capture goes early, although the disks have stopped the uploads.
 
 
 class ClusterStatus(Struct, frozen=True):
@@ -311,6 +314,8 @@ class Goal(Struct, frozen=True):
         """Return why it will never be reached, if that is so."""
         if self.life not in (None, status.life):
             return f"{status.day} has been deleted meanwhile"
+        if status.rebuilt < self.rebuilt and status.called_off:
+            return f"the rebuild of {status.day} has been called off, since {status.called_off}"
         if status.rebuilt < self.rebuilt and not status.requested:
             return f"the rebuild of {status.day} has been called off by `hypersum salvage`"
         return ""

@@ -105,6 +105,10 @@ class DayIndex:
         superseded = (receipt for _, run in self._superseded.get(name, ()) for receipt in run)
         return [*(receipt for receipt in receipts if receipt is not VOID), *superseded]
 
+    @property
+    def has_superseded(self) -> bool:
+        return any(self._superseded.values())
+
     def release(self, *, before_s: float) -> None:
         """Let go of the appends that were compacted before a time."""
         for name, runs in self._superseded.items():
@@ -155,7 +159,12 @@ class DayIndex:
         )
 
     def point(
-        self, name: str, snapshot: Snapshot, added: Sequence[Receipt], compactions: Sequence[Compaction] = ()
+        self,
+        name: str,
+        snapshot: Snapshot,
+        added: Sequence[Receipt],
+        compactions: Sequence[Compaction] = (),
+        now_s: float = 0,
     ) -> None:
         """Swap a day's pointer. `added` are the snapshot's last receipts, and the ledger must be loaded."""
         before, ledger = self.day(name), self._ledgers[name]
@@ -172,7 +181,7 @@ class DayIndex:
                 receipts[index] = receipt
         for one in compactions:
             run = [receipts[index] for index in one.indexes]
-            self._superseded.setdefault(name, []).append((snapshot.committed_s, run))
+            self._superseded.setdefault(name, []).append((now_s or snapshot.committed_s, run))
             ledger.compact(one.indexes, one.receipt)
             self.edits[name] += 1
         self.put(day, [layout.resent_key(name, one.indexes[-1] + 1) for one in compactions])

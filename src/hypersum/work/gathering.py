@@ -20,6 +20,7 @@ RECEIPTS_A_TURN = 40  # Each has about 16 pieces.
 
 class CapturesMissing(Unavailable):
     def __init__(self, receipts: Sequence[Receipt]) -> None:
+        self.ids = frozenset(receipt.id for receipt in receipts)
         names = [f"{r.tap}/{r.name} (receipt {r.id})" for r in receipts[:NAMED_CAPTURES]]
         more = f" and {len(receipts) - len(names)} more" if len(receipts) > len(names) else ""
         super().__init__(
@@ -47,6 +48,7 @@ async def gather(
     owed: Sequence[int] = (),
     may_leave_out: Collection[str] | None = None,
     recounted: dict[tuple[str, int, int], Piece] | None = None,
+    suspects: Collection[str] = (),
 ) -> Gathered:
     """Gather the day's receipts after the first `start`. Leaves that it `distrusts` are made again.
 
@@ -55,13 +57,14 @@ async def gather(
     again, and the receipts with the given ids.
     `recounted` has the pieces that were made again for an earlier try, and gains those of this one. It goes
     by upload, since a re-send may have given a receipt other bytes since, which are cut in other places.
+    The receipts whose ids are `suspects` are counted first, so that little is wasted if one is missing.
     """
     recounted = {} if recounted is None else recounted
     indexes = [*owed, *range(start, day.receipts)]
     receipts = {at: receipt for at in indexes if (receipt := ledger.receipts[at]) is not VOID}
     salvages = may_leave_out is not None
     counted: dict[tuple[int, int, int], Piece | None] = {}  # By receipt, piece and skip. None if lost.
-    lost: set[int] = set()
+    lost, probing = set[int](), bool(suspects) and not salvages
     while True:
         firsts = ledger.share_out(start, day.receipts, lost, adds_last=not salvages, owed=owed)
         left = ledger.with_appends(lost, day.receipts) if salvages else set()
@@ -78,7 +81,7 @@ async def gather(
                     counted[key] = piece
                 elif receipt.segment.refusal:
                     counted[key] = piece  # No other leaves can be made of it.
-                elif at not in left:
+                elif at not in left and (not probing or receipt.id in suspects):
                     jobs[key] = Recount(receipt.segment, *key[1:])
         results = await pieces.count(list(jobs.values()), prefix) if jobs else []
         async for (key, job), piece in paced(zip(jobs.items(), results, strict=True)):
@@ -86,8 +89,13 @@ async def gather(
             if again := counted[key]:
                 recounted[job.segment.upload, job.index, job.skip] = again
         missing = {
-            at for at, keys in wanted.items() if keys and (at in left or not all(map(counted.get, keys)))
+            at
+            for at, keys in wanted.items()
+            if keys and (at in left or not all(counted.get(key, probing) for key in keys))
         }
+        if probing and not missing:
+            probing = False
+            continue
         if missing <= lost | left:
             break
         kept = (receipts[at] for at in sorted(missing - lost) if at >= day.expired and not salvages)

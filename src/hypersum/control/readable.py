@@ -1,0 +1,57 @@
+"""Asks the nodes whether they have a snapshot's blobs now. What an audit or a round saw may be old."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Iterable
+
+from hypersum.control.term import Term
+from hypersum.errors import Unavailable
+from hypersum.node.relay import ask_each
+from hypersum.plan.receipt import Ref
+from hypersum.protocol.messages import Inventory
+from hypersum.store.blobs import TRAILER_BYTES
+from hypersum.store.pacing import paced
+
+
+class Unreadable(Unavailable):
+    """Too few copies of a part of a snapshot are on nodes that answer."""
+
+
+async def require_copies(term: Term, day: str, refs: Iterable[Ref], copies: int = 1) -> None:
+    """Return as soon as enough of each have been seen, so that no slow node is waited for in vain."""
+    layout, wanted = term.state.layout, dict[str, Ref]()
+    async for ref in paced(refs, stride=2000):
+        if (known := wanted.get(ref.blob)) is None or known.offset + known.size < ref.offset + ref.size:
+            wanted[ref.blob] = ref
+    seen, asked = Counter[str](), set[str]()
+
+    async def ask(nodes: set[str]) -> None:
+        teams = layout.teams(nodes - asked)
+        asked.update(nodes)
+        batches = teams if len(layout.teams(layout.members)) > 1 else [[n] for team in teams for n in team]
+        calls = (dict.fromkeys(batch, Inventory(day)) for batch in batches)
+        tasks = [asyncio.ensure_future(ask_each(term.follower, some)) for some in calls]
+        try:
+            for task in asyncio.as_completed(tasks):
+                for sizes in (await task).values():
+                    for blob in wanted.keys() & sizes.keys():
+                        seen[blob] += sizes[blob] >= wanted[blob].offset + wanted[blob].size + TRAILER_BYTES
+                        if seen[blob] >= copies:
+                            del wanted[blob]
+                if not wanted:
+                    return
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    slots = {slot for holders in {ref.holders for ref in wanted.values()} for slot in holders}
+    await ask({member.id for member in map(layout.member, slots) if member})
+    elsewhere = {ref.holders: ref for ref in wanted.values()}.values()
+    await ask({member.id for ref in elsewhere for member in layout.candidates(ref, ())})
+    if wanted:
+        more = f" and {len(wanted) - 1} more" if len(wanted) > 1 else ""
+        amount = "no copy" if copies == 1 else f"fewer than {copies} copies"
+        raise Unreadable(
+            f"the matrix of {day} has {amount} of {min(wanted)}{more} on the nodes that answer: "
+            "see `hypersum health`"
+        )

@@ -1,0 +1,151 @@
+"""Data goes early only when the disks stay full, with every machine in its place and all else gone."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.control.running import Runner
+from hypersum.periods import start_s
+from hypersum.protocol import api
+from tests.faults.captures import FILE_HEADER, record
+from tests.placement.disks import kept_captures, until
+from tests.placement.site import STRIPED, capture, day_after, run
+
+DAY = day_after(-1)
+
+
+def fill_to(share, machines):
+    used = max(machine.used_bytes() for machine in machines)
+    for machine in machines:
+        machine.capacity = int(used / share)
+
+
+async def expired(site):
+    days = (await site.coordinator()).host.node.election.coordinator.index.days
+    return [name for name, day in days.items() if day.expired]
+
+
+@pytest.mark.parametrize("fault", ["off", "read-only", "lone zone"])
+def test_one_machine_costs_no_capture(tmp_path, fault):
+    async def scenario(site):
+        machines = await site.found("aaaaaa" if fault == "lone zone" else "abcabc")
+        await site.fill(range(-6, 0), sizes=[STRIPED])
+        await asyncio.sleep(15)
+        fill_to(0.78, machines)
+        if fault == "read-only":
+            machines[5].read_only = True
+        else:
+            site.stop(machines[5])
+        if fault == "lone zone":
+            machines[5].zone = "x"
+            await site.start(machines[5])
+        await asyncio.sleep(180)
+        assert not await expired(site)
+        assert "no capture is deleted early" in (await site.health())["full-disk"]
+
+    run(scenario, tmp_path)
+
+
+def test_the_room_that_a_long_rebuild_takes_costs_no_capture(tmp_path):
+    lead = Runner._lead
+
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-2, -1], sizes=[STRIPED])
+        await asyncio.sleep(15)
+        fill_to(0.7, machines)
+
+        async def long_and_large(runner, band):
+            for machine in machines:
+                blob = f"{DAY}/{band.round_id}.partial-sum"
+                machine.host.node.blobs.put(blob, bytes(machine.capacity // 6))
+            await asyncio.sleep(20)
+            return await lead(runner, band)
+
+        with patch.object(Runner, "_lead", long_and_large):
+            await site.publish(DAY, api.Rebuild)
+        await asyncio.sleep(60)
+        assert not await expired(site) and "full-disk" not in await site.health()
+
+    run(scenario, tmp_path)
+
+
+async def restart_with_quota(site, machines, disk_bytes):
+    site.stop(*machines)
+    for machine in machines:
+        machine.settings = replace(site.settings, disk_bytes=disk_bytes)
+    await site.start(*machines)
+
+
+@pytest.mark.parametrize("share", [0.98, 0.01])
+def test_a_quota_below_what_the_disks_hold_costs_no_capture_and_an_operator_can_make_room(tmp_path, share):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill(range(-5, 0), sizes=[STRIPED])
+        await asyncio.sleep(15)
+        before = kept_captures(site)
+        await restart_with_quota(site, machines, int(share * min(m.used_bytes() for m in machines)))
+        await asyncio.sleep(120)
+        assert not await expired(site) and "`disk_bytes` is below" in (await site.health())["full-disk"]
+        await site.ask(api.Delete(DAY, captures_only=True))
+        await asyncio.sleep(15)
+        assert kept_captures(site) < before
+
+    run(scenario, tmp_path)
+
+
+def test_one_small_quota_costs_no_replaced_version(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-1, -1], sizes=[20])
+        await restart_with_quota(site, machines[2:], 4000)
+        await asyncio.sleep(30)
+        await site.ask(api.FindManifest(DAY, version=1))
+
+    run(scenario, tmp_path)
+
+
+def test_a_rebuild_that_cannot_fit_ends_with_its_reason_and_uploads_go_on(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        pairs = ((f"10.0.{n // 200}.{n % 200}", "10.1.0.1") for n in range(900))
+        await site.send(FILE_HEADER + b"".join(record(start_s(DAY), *pair) for pair in enumerate(pairs)))
+        site.sent[DAY] = 900
+        await site.publish(DAY)
+        await asyncio.sleep(30)
+        before, version = kept_captures(site), (await site.ask(api.GetDay(DAY))).version
+        fill_to(0.8, machines)
+        goal = await site.ask(api.Rebuild(DAY))
+
+        async def goes_on():
+            return not goal.obstacle(await site.ask(api.GetDay(DAY)))
+
+        await until(goes_on, 60)
+        assert "no room" in goal.obstacle(status := await site.ask(api.GetDay(DAY)))
+        await site.send(capture(day_after(0), 0, 1))
+        assert status.version == version and kept_captures(site) > before
+
+    run(scenario, tmp_path, tile_cells=16, keep_snapshots_s=0, keep_versions_s=0)
+
+
+def test_a_rebuild_that_waits_for_one_capture_does_not_count_the_others_again_and_again(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-1], sizes=[20])
+        (lost,) = kept_captures(site)
+        await site.fill([-1], sizes=[STRIPED])
+        for machine in machines:
+            machine.blobs()[lost].unlink()
+        await site.ask(api.Rebuild(DAY))
+        await asyncio.sleep(30)
+        before = {name for machine in machines for name in machine.blobs()}
+        for _ in range(10):
+            await asyncio.sleep(1)
+            assert not [name for m in machines for name in m.blobs().keys() - before if DAY in name]
+        assert "no copy can be reached" in (await site.ask(api.GetDay(DAY))).waiting_for
+        await site.send(capture(DAY, 0, 20))
+        await site.publish(DAY, api.Rebuild)
+
+    run(scenario, tmp_path)

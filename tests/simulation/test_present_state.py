@@ -1,0 +1,183 @@
+"""Versions, deletions and `health` rest on what the nodes have now, and not on an earlier finding."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.client import health
+from hypersum.control.running import Runner
+from hypersum.errors import Busy, HypersumError, Unavailable
+from hypersum.node.captures import Captures
+from hypersum.plan.receipt import CAPTURES
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.test_lost_data import FILES, failing_rounds, lose
+from tests.simulation.whole_nodes import Cluster
+
+
+async def added_up(zones="abc", audit_every_s=1, **settings):
+    cluster = Cluster(FILES, zones, Settings(audit_every_s=audit_every_s, **settings))
+    await cluster.start_all()
+    for file in FILES:
+        await cluster.send(file)
+    while cluster.judge.day(DAY).included < len(FILES):
+        await asyncio.sleep(1)
+    return cluster
+
+
+async def published(**settings):
+    cluster = await added_up(**settings)
+    await cluster.publish(api.Publish, DAY)
+    await asyncio.sleep(40)
+    return cluster
+
+
+def last_upload(cluster):
+    return cluster.judge.receipts(DAY)[-1].segment.upload
+
+
+def is_readable(cluster):
+    held = {name for disk in cluster.disks.values() for name in disk.blobs}
+    return cluster.judge.blobs_of(cluster.judge.day(DAY).newest) <= held
+
+
+async def is_refused(cluster, call, text):
+    for _ in range(10):
+        with pytest.raises(HypersumError) as refusal:
+            await cluster.ask_once(call)
+        await asyncio.sleep(1)
+    refusal.match(text)
+
+
+@pytest.mark.parametrize("lost", [".tile", ".pages", ".receipts"])
+def test_a_version_names_no_lost_blob(lost):
+    async def scenario():
+        cluster = await added_up(audit_every_s=3600)
+        cluster.lose_everywhere(lost)
+        await cluster.publish(api.Publish, DAY)
+        assert is_readable(cluster) and cluster.judge.day(DAY).last_version == 1
+
+    simulate(scenario(), 0)
+
+
+def test_publish_of_a_published_day_returns_only_when_it_can_be_read():
+    async def scenario():
+        cluster = await published(audit_every_s=20)
+        cluster.lose_everywhere(".tile")
+        with pytest.raises(Busy, match="has no copy of"):
+            await cluster.ask_once(api.Publish(DAY))
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 60)
+        assert is_readable(cluster)
+
+    simulate(scenario(), 0)
+
+
+def test_a_day_that_cannot_be_mended_gains_no_version_until_it_can():
+    async def scenario():
+        cluster = await published(audit_every_s=5)
+        cluster.lose_everywhere(".tile", last_upload(cluster))
+        await asyncio.sleep(60)
+        assert cluster.judge.day(DAY).last_version == 1
+        await cluster.send(FILES[-1])
+        await asyncio.sleep(60)
+        assert cluster.judge.day(DAY).last_version == 2 and is_readable(cluster)
+
+    simulate(scenario(), 0)
+
+
+def test_a_day_is_not_given_up_while_a_resend_is_healing_it():
+    lead = Runner._lead
+
+    async def slow(runner, band):
+        await asyncio.sleep(15)
+        return await lead(runner, band)
+
+    async def scenario():
+        cluster = await added_up()
+        with failing_rounds():
+            cluster.lose_everywhere(".tile")
+            await lose(cluster, last_upload(cluster))
+            await cluster.ask(api.Publish(DAY))
+            await asyncio.sleep(10)
+        await cluster.ask(api.Delete(DAY, dry_run=True, give_up=True))
+        with patch.object(Runner, "_lead", slow):
+            await cluster.send(FILES[-1])
+            await is_refused(cluster, api.Delete(DAY, give_up=True), "may yet be published")
+            await cluster.publish(api.Publish, DAY)
+        assert is_readable(cluster)
+
+    simulate(scenario(), 0)
+
+
+def test_a_day_with_lost_tiles_is_not_given_up_for_captures_that_are_only_out_of_reach():
+    async def scenario():
+        cluster = await added_up()
+        with patch.object(Captures, "open_shard", side_effect=Unavailable("no holder answers")):
+            cluster.lose_everywhere(".leaves-")
+            await lose(cluster, ".tile")
+            await cluster.ask(api.Publish(DAY))
+            await asyncio.sleep(5)
+            await is_refused(cluster, api.Delete(DAY, give_up=True), "may yet be published")
+        await cluster.publish(api.Publish, DAY)
+        assert is_readable(cluster)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("audit_every_s", [1, 30])
+def test_the_captures_of_a_lost_matrix_are_not_deleted(audit_every_s):
+    async def scenario():
+        cluster = await published(audit_every_s=audit_every_s)
+        cluster.lose_everywhere(".tile", last_upload(cluster))
+        await is_refused(cluster, api.Delete(DAY, captures_only=True), "matrix of")
+        await cluster.send(FILES[-1])
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
+        assert is_readable(cluster)
+
+    simulate(scenario(), 0)
+
+
+def test_captures_are_not_deleted_for_what_an_audit_saw_of_the_version_before():
+    async def scenario():
+        cluster = await published()
+        cluster.host(off := cluster.members[2]).kill(silent=False)
+        await asyncio.sleep(10)
+        await cluster.publish(api.Rebuild, DAY)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(cluster.ask(api.Delete(DAY, captures_only=True)), 30)
+        cluster.start(off)
+        await asyncio.wait_for(cluster.ask(api.Delete(DAY, captures_only=True)), 60)
+
+    simulate(scenario(), 0)
+
+
+def test_health_is_never_ok_with_lost_data_after_a_change_of_coordinator():
+    async def scenario():
+        cluster = await published()
+        await lose(cluster, CAPTURES)
+        await cluster.blackout(None, 1)
+        for _ in range(500):
+            status = await cluster.ask(api.GetStatus())
+            assert {"lost-data", "unchecked"} & {reason.kind for reason in health.judge(status, [], 0)}
+            await asyncio.sleep(0.02)
+        assert not status.upkeep.unchecked
+
+    simulate(scenario(), 0)
+
+
+def test_one_slow_clock_does_not_shorten_the_time_of_a_replaced_version():
+    async def scenario():
+        cluster = await published(keep_versions_s=100)
+        cluster.host(leader := await cluster.coordinator()).kill(silent=False)
+        cluster.host(next(member for member in cluster.members if member != leader)).process.skew_s = -7200
+        await cluster.publish(api.Rebuild, DAY)
+        cluster.start(leader)
+        await asyncio.sleep(30)
+        await cluster.ask(api.FindManifest(DAY, version=1))
+        await asyncio.sleep(120)
+        with pytest.raises(HypersumError, match="has expired"):
+            await cluster.ask(api.FindManifest(DAY, version=1))
+
+    simulate(scenario(), 0)
