@@ -32,6 +32,10 @@ def under(entries: Mapping[str, bytes], prefix: str, kind: type[T]) -> list[T]:
     return [records.decode(entries[key], kind) for key in sorted(entries) if key.startswith(prefix)]
 
 
+def token_key(name: str) -> str:
+    return f"{TOKENS}{name}/"  # With the slash, deleting the prefix deletes one token.
+
+
 def revoked_key(digest: bytes) -> str:
     return REVOKED + digest.hex()
 
@@ -50,6 +54,7 @@ class Tables:
         self._places = {p: m.id for m in self.members.values() if not m.drained for p in _places(m)}
         # Each heartbeat commits at least once and makes at most one view, so no earlier one is this high.
         self._term_id, self._number = start.term_id, start.commit + 1
+        self._remembered_admins: tuple[Grant, ...] = ()
         self._view: View | None = None
         self._layout: Layout | None = None
 
@@ -58,9 +63,22 @@ class Tables:
         self._layout = self._layout or Layout(self.members.values(), self.groups.values())
         return self._layout
 
+    @property
+    def honoured(self) -> tuple[Grant, ...]:
+        """The tokens that nodes take. The admins of a catalog that has gone backwards may be revoked ones."""
+        if not self._remembered_admins:
+            return tuple(self.grants.values())
+        # All that an emptied catalog has is the token of cluster.toml, which can always restore it.
+        kept = (g for g in self.grants.values() if g.token.role != "admin" or len(self.grants) == 1)
+        return *kept, *self._remembered_admins
+
+    def honour_admins(self, admins: tuple[Grant, ...]) -> None:
+        if admins != self._remembered_admins:
+            self._remembered_admins, self._view = admins, None
+
     def view(self, lineage: Lineage) -> View:
         if self._view is None:
-            tables = tuple(self.members.values()), tuple(self.groups.values()), tuple(self.grants.values())
+            tables = tuple(self.members.values()), tuple(self.groups.values()), self.honoured
             self._view = View(self._term_id, self._number, *tables, lineage).sealed()
             self._number += 1
         return self._view
@@ -129,8 +147,8 @@ class Tables:
             raise HypersumError("a token with this secret has been revoked: create one with a new secret")
         if (before := self.grants.get(name := grant.token.name)) and before.digest != grant.digest:
             raise HypersumError(f"there is already a token {name!r}: revoke it, or choose another name")
-        self.grants[name], self._view = grant, None
-        yield Stage({f"{TOKENS}{name}/": grant})  # With the slash, deleting the prefix deletes one token.
+        self.grants[name], self._view = replace(grant, term_id=self._term_id), None
+        yield Stage({token_key(name): self.grants[name]})
 
     def on_revoke(self, name: str) -> Iterator[Effect]:
         if name not in self.grants:
@@ -138,12 +156,13 @@ class Tables:
         if [other for other, grant in self.grants.items() if grant.token.role == "admin"] == [name]:
             raise HypersumError(f"{name!r} is the last admin token: create another before revoking it")
         self._revoked.add(key := revoked_key(self.grants[name].digest))
-        yield from self.drop_token(name, {key: name})
+        # The term shows a restore whether two histories have each revoked it, or did so before they parted.
+        yield from self.drop_token(name, {key: (name, self._term_id)})
 
     def drop_token(self, name: str, puts: Mapping[str, object] | None = None) -> Iterator[Effect]:
         del self.grants[name]
         self._view = None
-        yield Stage(puts or {}, [f"{TOKENS}{name}/"])
+        yield Stage(puts or {}, [token_key(name)])
 
     def on_tap_heard(self, heard: events.TapHeard, now_s: float) -> Iterator[Effect]:
         tap = self.taps.get(heard.name, api.Tap(heard.name, listed=False, last_heard_s=0))

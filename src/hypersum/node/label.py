@@ -1,15 +1,17 @@
 """A disk's label: which cluster the disk belongs to, which node it is, and the last commit that it saw."""
 
 import os
+import re
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
-from xxhash import xxh32_hexdigest
+from xxhash import xxh3_64_hexdigest, xxh32_hexdigest
 
 from hypersum.errors import HypersumError
 from hypersum.plan.records import Versioned
+from hypersum.protocol.view import Tokens
 from hypersum.protocol.witness import Witness
 from hypersum.store import durable
 from hypersum.store.blobs import Blobs
@@ -17,6 +19,7 @@ from hypersum.store.folder import CATALOG_FILE
 
 DISK_FORMAT = 2
 LABEL_FILE = "disk.json"
+_CHECKSUM = re.compile(rb'(.*),"checksum":"(.{16})"}', re.DOTALL)  # Of all before it. Old labels have none.
 
 
 class Disk(Struct, frozen=True):
@@ -25,7 +28,8 @@ class Disk(Struct, frozen=True):
     witness: Witness = Witness("", 0)
     journalled: int = 0  # How far the journal then reached, which a restore must too.
     down: frozenset[str] = frozenset()  # The nodes that then were, and so took no later part of the journal.
-    in_service: int = 0  # How many nodes then were, which paces this one's joins.
+    in_service: int = 0  # How many nodes then were, which paces joins and tells a restore.
+    tokens: Tokens | None = None
     copy_of: str = ""  # A node that was found running on another copy of this disk.
     format: int = DISK_FORMAT
 
@@ -47,8 +51,10 @@ def copy_refusal(folder: Path, node: str) -> HypersumError:
 
 def read_label(folder: Path, cluster: str) -> Disk:
     try:
-        # The format is read first, since a newer label may have other fields and would pass for damaged.
         label = (folder / LABEL_FILE).read_bytes()
+        if (sealed := _CHECKSUM.fullmatch(label)) and sealed[2] != _checksum(sealed[1]):
+            raise ValueError("a flipped bit could halt the cluster, or mislead a restore")
+        # The format is read first, since a newer label may have other fields and would pass for damaged.
         if (found := msgspec.json.decode(label, type=Versioned).format) > DISK_FORMAT:
             raise HypersumError(f"{folder} has format {found}, from a newer hypersum: upgrade this one")
         disk = msgspec.json.decode(label, type=Disk)
@@ -65,6 +71,11 @@ def read_label(folder: Path, cluster: str) -> Disk:
     return replace(disk, format=DISK_FORMAT)
 
 
+def _checksum(fields: bytes) -> bytes:
+    return xxh3_64_hexdigest(fields).encode()
+
+
 def write_label(folder: Path, disk: Disk) -> None:
+    fields = msgspec.json.encode(disk).removesuffix(b"}")
     with durable.writing(folder / LABEL_FILE) as file:
-        file.write(msgspec.json.encode(disk))
+        file.write(b'%s,"checksum":"%s"}' % (fields, _checksum(fields)))

@@ -97,6 +97,11 @@ class ClusterConfig(Struct, frozen=True, forbid_unknown_fields=True):
     def etcd_members(self) -> tuple[Control, ...]:
         return tuple(control for control in self.control if self.catalog == "etcd" and control.etcd_peer_port)
 
+    @property
+    def quorum(self) -> int:
+        """How many control nodes the catalog needs."""
+        return len(self.etcd_members) // 2 + 1
+
 
 class ClientConfig(Struct, frozen=True, forbid_unknown_fields=True):
     addresses: tuple[str, ...]  # host:port of some nodes; usually the control nodes.

@@ -20,11 +20,29 @@ from hypersum.protocol.api import Group, Member, Token
 from hypersum.protocol.witness import Lineage
 
 E = TypeVar("E", Member, Group)
+MARK_BYTES = 6
 
 
 class Grant(Struct, frozen=True):
     token: Token
     digest: bytes  # SHA-256 of its secret.
+    term_id: str = ""  # The term that made it, unless that release left no tombstone of a revoked token.
+
+
+class Tokens(Struct, frozen=True):
+    """What a disk remembers of the tokens, so that a revocation outlasts the loss of its record."""
+
+    admins: tuple[Grant, ...]
+    marks: bytes  # The start of every token's digest.
+
+    @classmethod
+    def of(cls, grants: Sequence[Grant]) -> "Tokens":
+        admins = tuple(grant for grant in grants if grant.token.role == "admin")
+        return cls(admins, b"".join(grant.digest[:MARK_BYTES] for grant in grants))
+
+    def has(self, grant: Grant) -> bool:
+        starts = range(0, len(self.marks), MARK_BYTES)
+        return any(self.marks.startswith(grant.digest[:MARK_BYTES], start) for start in starts)
 
 
 class View(Struct, frozen=True):
