@@ -54,6 +54,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [live-on-eight-nodes](live-on-eight-nodes.md) | Appends cross the network less often, compaction yields to rounds, and rounds on a large live day read no kept tile. Eight nodes then keep `--so-far` fresh |
 | [lost-captures](lost-captures.md) | `salvage` adds up the rest of a day that has lost a capture, and never publishes it. One lost file no longer costs the whole day |
 | [merge-growth](merge-growth.md) | Every level of a round is cut into key ranges, so the largest task stays under 100 MB where one tree's reaches 4.4 GB |
+| [migration-room](migration-room.md) | The migration deletes each old capture once its copy is journalled, and calls nothing lost that an unheard node may have |
 | [node-cores](node-cores.md) | A node forks a process for each core, which made uploads to an 8-core node 2.5 times as fast |
 | [node-memory](node-memory.md) | Large replies are sent from files, so 500 readers no longer take a node past its limit of memory |
 | [old-disks](old-disks.md) | Labels are saved at each heartbeat with the nodes that are down, so a restore tells a lagging disk from an old one. A small cluster's restart waits for all its control nodes |

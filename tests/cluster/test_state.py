@@ -114,6 +114,8 @@ def test_a_node_that_answers_again_is_not_replaced():
 
 def test_a_catalog_found_to_be_old_stays_halted_and_unchanged_when_its_migration_ends():
     driven = Driven(catalog={HALTED: records.encode(MIGRATING)})
+    driven.apply(events.Remembered(()))
+    driven.apply(events.BeatDue(b"seed"))
     driven.apply(echo(2, 0, ahead=99))
     driven.apply(events.BeatEnded(3))
     name = next(iter(driven.state.groups))

@@ -39,21 +39,30 @@ def captures():
     }
 
 
-def write_archive(out):
+@contextlib.contextmanager
+def start_old_cluster(nodes):
     from hypersum.cluster.deploy import local, setup  # Where release 0.4.0 had them.
     from msgspec.structs import replace
 
-    from tests.releases.stores import ADMIN_TOKEN, CAPTURES, NAME, SETTINGS
+    from tests.releases.stores import ADMIN_TOKEN, NAME, SETTINGS
 
     directory = Path("cluster")
-    config = local.up(directory, NODES, "sqlite", SETTINGS).config
+    config = local.up(directory, nodes, "sqlite", SETTINGS).config
     local.down(directory)
     setup.save(directory, replace(config, name=NAME, admin_token=ADMIN_TOKEN), ADMIN_TOKEN)
     shutil.rmtree(directory / "nodes")
     for path in directory.glob("catalog.sqlite*"):
         path.unlink()
-    store = "--store", local.up(directory, NODES).client_file
     try:
+        yield "--store", local.up(directory, nodes).client_file
+    finally:
+        local.down(directory)
+
+
+def write_archive(out):
+    from tests.releases.stores import CAPTURES
+
+    with start_old_cluster(NODES) as store:
         for name, data in captures().items():
             run("send", write(Path("captures", name), data), *store)
             if "expired" in name or name[2:-5] in ("start", "relayed", "recompressed"):
@@ -63,10 +72,12 @@ def write_archive(out):
         run("delete", EXPIRED, "--captures", *store)
         run("delete", DELETED, *store)
         time.sleep(45)
-    finally:
-        local.down(directory)
-    kept = ["build/blobs", "build/catalog.sqlite", "cluster/catalog.sqlite"]
-    kept += [f"cluster/nodes/{node}/{name}" for node in range(NODES) for name in ("blobs", "disk.json")]
+    archive_cluster(out, NODES, "build/blobs", "build/catalog.sqlite")
+
+
+def archive_cluster(out, nodes, *more):
+    kept = [*more, "cluster/catalog.sqlite"]
+    kept += [f"cluster/nodes/{node}/{name}" for node in range(nodes) for name in ("blobs", "disk.json")]
     with tarfile.open(out, "x:xz") as archive:
         for name in kept:
             archive.add(

@@ -48,8 +48,9 @@ class Balancer:
         while True:
             # Planning looks at every node, so a larger cluster does it less often.
             await asyncio.sleep(TICK_S * (1 + len(self._state.members) / NODES_A_TICK))
-            if not self._state.halted:
+            if self._state.is_trusted:  # A migration needs places for its copies too.
                 await self._mend()
+            if not self._state.halted:
                 await self._even_out()
 
     def _disks(self) -> dict[str, Space]:

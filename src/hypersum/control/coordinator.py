@@ -123,7 +123,7 @@ class Coordinator:
             api.CreateToken: admin.create_token,
             api.ListTokens: admin.list_tokens,
             api.RevokeToken: admin.revoke_token,
-            api.Drain: self.janitor.drain,
+            api.Drain: self._drain,
             api.Delete: losses.delete,
             api.Salvage: losses.salvage,
             api.Discard: self.janitor.discard,
@@ -228,8 +228,8 @@ class Coordinator:
             return cast(T, await self._answer_all(call))
         if not isinstance(call, ALWAYS):
             await self._await_proof()
-            if self.state.halted and not self._is_import(call):
-                raise Busy(self.state.halted)
+            if self.state.halted and not self._serves_migration(call):
+                raise Busy(self._halt())
         try:
             if isinstance(call, api.Change):
                 return cast(T, await self._change(call))
@@ -248,6 +248,20 @@ class Coordinator:
         if isinstance(call, api.CreateToken | api.RevokeToken):
             await self.heartbeats.fresh()  # The nodes have heard of it, also when this is a repeat.
         return reply
+
+    def _halt(self) -> str:
+        waits_for = self._migration.waits_for * (self.state.halted == MIGRATING)
+        return (
+            f"the data of format 1 is being migrated, which waits: {waits_for}"
+            if waits_for
+            else self.state.halted
+        )
+
+    def _serves_migration(self, call: api.Call[Any]) -> bool:
+        return self._is_import(call) or (isinstance(call, api.Drain) and self.state.halted == MIGRATING)
+
+    async def _drain(self, call: api.Drain) -> bool:
+        return await (self._migration.give_up if self.state.halted else self.janitor.drain)(call)
 
     def _is_import(self, call: api.Call[Any]) -> bool:
         tap = (
@@ -321,7 +335,7 @@ class Coordinator:
             copies=state.layout.copies,
             days=tuple(map(self._days.status, days)),
             usage=tuple(map(self.janitor.redundancy.usage, days)),
-            halted=state.halted or (waiting_text(unheard) if unheard else ""),
+            halted=self._halt() or (waiting_text(unheard) if unheard else ""),
             upkeep=self.janitor.upkeep(),
         )
 

@@ -42,6 +42,12 @@ class Joined(Struct, frozen=True):
     replaces: Sequence[str] = ()  # Silent members that had its address or disk.
 
 
+class Remembered(Struct, frozen=True):
+    """Members of format 1 that have yet to join."""
+
+    members: Sequence[api.Member]
+
+
 class DrainAsked(Struct, frozen=True):
     node: str
 
@@ -103,7 +109,7 @@ class BandsCut(Struct, frozen=True):
 
 
 Event = (
-    (BeatDue | Echoed | Missed | Late | BeatEnded | Joined | DrainAsked | Emptied)
+    (BeatDue | Echoed | Missed | Late | BeatEnded | Joined | Remembered | DrainAsked | Emptied)
     | (SlotsPlanned | StraysFound | GroupAudited | OwnersListed)
     | (TapHeard | api.SetTap | TokenMade | api.RevokeToken | Resumed | CloseAwaited | BandsCut)
 )

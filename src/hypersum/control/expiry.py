@@ -27,7 +27,7 @@ def pruned(
         for day in days
         if len(day.snapshots) > 1
         # The notes of audits go by cutoff, so they can't tell the newest version from the one before.
-        if not (day.expired and day.snapshots[-2].cutoff == day.included) or is_redundant(day)
+        if day.keeps_all or day.snapshots[-2].cutoff != day.included or is_redundant(day)
         if (less := day.pruned(now_s, keep_versions_s=versions_s, keep_snapshots_s=snapshots_s)) != day
     ]
 

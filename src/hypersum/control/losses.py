@@ -47,7 +47,7 @@ class Losses:
             self._rounds.forget(name)
             self._index.put(day := replace(day, rebuild=0))
         if day.publication:  # Every later snapshot would be a publication, so it stays as it is.
-            if loss.snapshot and (loss.captures or day.expired):
+            if loss.snapshot and (loss.captures or not day.keeps_all):
                 raise HypersumError(f"the matrix of {name} is lost, with captures that it needs")
             left_out = [r for r in receipts[day.published :] if r.id in loss.captures and r.hours]
         elif day.newest and day.included == day.receipts and not loss.snapshot:
@@ -100,7 +100,8 @@ class Losses:
         receipts = ledger.receipts if (ledger := self._index.loaded(day.day)) else []
         left_out, missing = day.newest.left_out if day.newest else (), self._rounds.missing(day.day)
         return any(
-            receipt.id in missing and (receipt.id in loss.captures or number <= day.expired)
+            receipt.id in missing
+            and (receipt.id in loss.captures or number <= day.expired or not receipt.stored)
             for number, receipt in enumerate(receipts, 1)
             if loss.snapshot or number > day.included or number in left_out
         )

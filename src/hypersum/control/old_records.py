@@ -1,5 +1,6 @@
 """A day of format 1 whose catalog was lost before it could be migrated, put together from its blobs."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 
@@ -13,7 +14,7 @@ from hypersum.errors import Corrupt, NotFound
 from hypersum.plan import records
 from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Page, Part
-from hypersum.plan.receipt import Ref
+from hypersum.plan.receipt import Ref, Segment
 from hypersum.store import layout
 from hypersum.store.blobs import epoch_of, owner_of
 from hypersum.store.format1 import OldCensus, OldDay, OldManifest, OldReceipt, OldStored
@@ -31,6 +32,23 @@ class _Note(Struct, frozen=True):
     stored: OldStored
 
 
+class Noted:
+    """The captures that uploads' notes describe, by day."""
+
+    def __init__(self) -> None:
+        self.receipts = defaultdict[str, list[OldReceipt]](list)
+        # Those that are lost or refused, by their blobs. Each is under the day that it begins in.
+        self.uncounted = defaultdict[str, dict[str, Segment | None]](dict)
+
+    def left_out(self, day: OldDay, receipts: Iterable[OldReceipt]) -> list[Segment | None]:
+        """Return those that a day may have acknowledged, and that nothing else records."""
+        recorded = {receipt.stored.whole.blob for receipt in receipts if receipt.stored}
+        found = self.uncounted[day.day].items()
+        return [
+            one for blob, one in found if blob not in recorded and epoch_of(owner_of(blob)) >= day.deleted
+        ]
+
+
 async def _each(disks: OldDisks, day: str, kind: str, since: int) -> list[tuple[Ref, bytes]]:
     """Return a day's readable blobs of one kind, the newest first."""
     found, refs = [], (await disks.folder(day)).values()
@@ -41,24 +59,22 @@ async def _each(disks: OldDisks, day: str, kind: str, since: int) -> list[tuple[
     return found
 
 
-async def noted_receipts(
-    disks: OldDisks, pieces: Pieces, folders: Iterable[str]
-) -> dict[str, list[OldReceipt]]:
-    """Return, by day, a receipt for each capture that an upload's note describes and that can be read."""
-    days: dict[str, list[OldReceipt]] = {}
+async def noted_receipts(disks: OldDisks, pieces: Pieces, folders: Iterable[str]) -> Noted:
+    noted = Noted()
     for folder in folders:
         for _, data in reversed(await _each(disks, folder, "noted", 0)):
             size = int.from_bytes(data[-NOTE_SIZE_BYTES:])
             note = records.decode(data[-NOTE_SIZE_BYTES - size : -NOTE_SIZE_BYTES], _Note)
             unknown = OldCensus(b"", 0, b"", 0, False, 0, (), {})
             receipt = OldReceipt(note.tap, note.name, note.received_s, unknown, (), note.stored)
-            if segment := await disks.capture(receipt):
-                digest = await pieces.read(segment, digest_all)
-                for day in segment.days:
-                    hours = segment.within(day).census.hours
-                    census = OldCensus(*digest, segment.end, segment.cut_short, 0, hours, {})
-                    days.setdefault(day, []).append(replace(receipt, census=census, days=segment.days))
-    return days
+            if not (segment := await disks.capture(receipt)) or segment.refusal:
+                noted.uncounted[folder][note.stored.whole.blob] = segment
+                continue
+            digest = await pieces.read(segment, digest_all)
+            for day, part in segment.by_day():
+                census = OldCensus(*digest, segment.end, segment.cut_short, 0, part.census.hours, {})
+                noted.receipts[day].append(replace(receipt, census=census, days=segment.days))
+    return noted
 
 
 async def recovered_day(

@@ -151,7 +151,8 @@ class Redundancy:
         if (ids := {kept.receipt for kept in lost} - {""}) and (ledger := self._index.loaded(day)):
             receipts = ledger.receipts
             gone = [index for index, receipt in enumerate(receipts) if receipt.id in ids]
-            expired = range(self._index.day(day).expired)
+            unkept = (index for index, receipt in enumerate(receipts) if not receipt.segment.is_readable)
+            expired = *range(self._index.day(day).expired), *unkept
             firsts = ledger.share_out(0, len(receipts), {*gone, *expired}, adds_last=False)
             ids = {receipts[index].id for index in gone if firsts[index] < receipts[index].segment.end}
         return {kept: copies for kept, copies in lost.items() if not kept.receipt or kept.receipt in ids}

@@ -115,7 +115,7 @@ class Rounds:
 
     def on_damage(self, day: str) -> None:
         """The newest snapshot has lost a blob. Make it again, if all its captures are kept."""
-        if not self._index.day(day).expired:
+        if self._index.day(day).keeps_all:
             self._failures[day].damaged = self._failures[day].afresh = True
 
     def salvage(self, day: str, lost: frozenset[str]) -> None:

@@ -81,6 +81,7 @@ class State:
         self.rebuilding = self.rebuilding_much = False  # Any day, and a large one.
         self.bands: tuple[tuple[str, tuple[bytes, ...]], ...] = ()  # As in `Heartbeat`.
         self._grown: Layout | None = None
+        self._knows_all = self.halted != MIGRATING  # Or the first to join would get all the slots.
 
     @property
     def layout(self) -> Layout:
@@ -149,13 +150,15 @@ class State:
                 return self._on_beat_end(event.control_count, steady_s)
             case events.Joined():
                 return self._on_join(event, steady_s)
+            case events.Remembered():
+                return self._on_remembered(event)
             case events.DrainAsked():
                 return tables.on_drain(event.node)
             case events.Emptied():
                 return tables.put_member(replace(self.members[event.node], drained=True))
             # What is worked out from a halted catalog may lead to deleting the last copy of something.
             case events.SlotsPlanned():
-                return () if self.halted else tables.on_slots(event)
+                return tables.on_slots(event) if self.is_trusted else ()
             case events.StraysFound():
                 return () if self.halted else tables.on_strays(event)
             case events.GroupAudited():
@@ -205,9 +208,15 @@ class State:
         for old in replaced:
             yield from self._tables.replace_member(old, member.id)
 
+    def _on_remembered(self, remembered: events.Remembered) -> Iterator[Effect]:
+        self._knows_all = True
+        for member in remembered.members:
+            if not self.forerunners(member):  # Otherwise a new machine has taken its address.
+                yield from self._tables.put_member(member)
+
     def _grow(self, random: Random) -> Iterator[Effect]:
         """Before a heartbeat, so that a node which has had one has somewhere to write."""
-        if self.layout is not self._grown and self.is_trusted:
+        if self.layout is not self._grown and self.is_trusted and self._knows_all:
             for group in grown(self.layout, lambda: random.randbytes(5).hex()):
                 yield from self._tables.put_group(group)
             self._grown = self.layout

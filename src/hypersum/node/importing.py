@@ -2,19 +2,25 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import suppress
 from functools import partial
 
 import xxhash
+from msgspec.structs import replace
 
-from hypersum.errors import Corrupt, NotFound
+from hypersum.errors import Corrupt, NotFound, Refused
 from hypersum.node.ingest import Ingest
 from hypersum.node.transport import first_answer
-from hypersum.plan.receipt import Ref
+from hypersum.plan import records
+from hypersum.plan.receipt import VOID, Ref, Segment, Stored, Stripe, shard_name
 from hypersum.protocol import stripes
 from hypersum.protocol.messages import CopyOldBlob, DropOldBlobs, ImportCapture, Read
+from hypersum.protocol.uploads import stripe_blob
+from hypersum.store.blobs import new_owner
 
 UNIT_BYTES = 2**18  # A row of the file was one unit for each data stripe. The last stripe has their XOR.
 ROWS_A_READ = 8
+UNCOUNTED_PIECE_BYTES = 2**24
 
 
 class Importer:
@@ -34,20 +40,43 @@ class Importer:
         for blob in call.blobs:
             await asyncio.to_thread(self._storage.blobs.delete, blob)
 
-    async def on_import_capture(self, call: ImportCapture) -> None:
+    async def on_import_capture(self, call: ImportCapture) -> Segment | None:
         """Send it to the cluster from each whole copy in turn, and then from its stripes."""
         sources: list[Callable[[], AsyncIterator[bytes]]] = [
             partial(self._whole, call.whole, node) for node in call.whole.holders
         ]
         sources += (partial(self._joined, call, left_out) for left_out in reversed(range(len(call.stripes))))
         for source in sources:
-            chunks = _checked(source(), call.whole, call.checksum)
-            try:
-                await self._ingest.upload(call.tap, call.name, partial(anext, chunks, b""), call.whole.size)
-                return
-            except (NotFound, Corrupt):
-                continue
+            with suppress(NotFound, Corrupt):
+                return await self._import(call, partial(_checked, source, call))
         raise NotFound(f"too little is left of {call.whole.blob}")
+
+    async def _import(self, call: ImportCapture, read: Callable[[], AsyncIterator[bytes]]) -> Segment | None:
+        try:
+            await self._ingest.upload(call.tap, call.name, partial(anext, read(), b""), call.whole.size)
+            return None
+        except Refused as refusal:
+            async for _ in read():  # The parser may have met damage, which only the checksum tells.
+                pass
+            upload = new_owner(self._follower.epoch())
+            stored = await self._store(upload, read())
+            return replace(VOID.segment, upload=upload, name=call.name, stored=stored, refusal=str(refusal))
+
+    async def _store(self, upload: str, chunks: AsyncIterator[bytes]) -> Stored:
+        kept, piece = list[Stripe](), bytearray()
+
+        async def keep() -> None:
+            stem, checksum = stripe_blob(upload, len(kept), 1), records.digest(data := bytes(piece))
+            ref = await self._storage.save(shard_name(stem, checksum), data, durable=True)
+            kept.append(Stripe(stem, ref.holders, (ref.size,), (checksum,)))
+            piece.clear()
+
+        async for chunk in chunks:
+            if len(piece) >= UNCOUNTED_PIECE_BYTES:
+                await keep()
+            piece += chunk
+        await keep()
+        return Stored(tuple(kept))
 
     async def _whole(self, whole: Ref, node: str) -> AsyncIterator[bytes]:
         for offset in range(0, whole.size, step := ROWS_A_READ * UNIT_BYTES):
@@ -67,11 +96,11 @@ class Importer:
             left, offset = left - data_stripes * UNIT_BYTES, offset + UNIT_BYTES
 
 
-async def _checked(chunks: AsyncIterator[bytes], whole: Ref, checksum: bytes) -> AsyncIterator[bytes]:
+async def _checked(source: Callable[[], AsyncIterator[bytes]], call: ImportCapture) -> AsyncIterator[bytes]:
     """Withhold the last chunk unless all of them are the capture."""
-    digest, size = xxhash.xxh3_128(), 0
-    async for chunk in chunks:
+    whole, digest, size = call.whole, xxhash.xxh3_128(), 0
+    async for chunk in source():
         digest.update(chunk)
-        if not chunk or ((size := size + len(chunk)) >= whole.size and digest.digest() != checksum):
+        if not chunk or ((size := size + len(chunk)) >= whole.size and digest.digest() != call.checksum):
             raise Corrupt(f"{whole.blob} doesn't match its checksum")
         yield chunk

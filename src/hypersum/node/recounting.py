@@ -219,7 +219,7 @@ class NodePieces:
 
     async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
         results: list[Piece | None] = [None] * len(jobs)
-        left = [at for at, job in enumerate(jobs) if job.segment.stored]
+        left = [at for at, job in enumerate(jobs) if job.segment.stored and job.segment.is_readable]
         for attempt in range(TRIES + 1):
             found = await self._ask_to_count(jobs, left, prefix, attempt)
             async for at in paced(left):  # In the jobs' order, so that each segment is unpacked once.

@@ -5,9 +5,12 @@ been counted again, and are compared with each other by today's rule. If that gi
 the snapshot stands. If not, format 1 miscounted, and the day is asked to be published again.
 """
 
-from collections.abc import Sequence
+import asyncio
+import os
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import count
 from typing import Protocol
 
 from msgspec.structs import asdict, replace
@@ -20,7 +23,7 @@ from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Page, Part, ReceiptList
 from hypersum.plan.receipt import CAPTURES, Comparison, OldDigest, Receipt, Ref, Segment, Stored, Stripe, pack
 from hypersum.store import layout
-from hypersum.store.blobs import epoch_of, new_owner
+from hypersum.store.blobs import epoch_of
 from hypersum.store.format1 import OldDay, OldManifest, OldReceipt, converted
 from hypersum.store.index import ARCHIVE_RECEIPTS
 from hypersum.work.comparing import compare
@@ -35,7 +38,10 @@ class OldStore(Protocol):
         """Raises NotFound or Corrupt if it is lost."""
 
     async def capture(self, receipt: OldReceipt) -> Segment | None:
-        """Store and count a capture anew. Returns None if it is no longer to be had."""
+        """Store and count a capture anew. Returns None if it is no longer to be had.
+
+        One with a `refusal` is only stored.
+        """
 
     async def adopt(self, ref: Ref, prefix: str) -> Ref:
         """Return where a tile or a leaf is from now on. A copy's name starts with `prefix`."""
@@ -49,6 +55,7 @@ class Migrated:
     day: Day
     receipts: Sequence[Receipt]
     notice: str  # What an operator should know, if anything.
+    is_whole: bool = False  # All of its newest snapshot has been copied, and is right.
 
     def entries(self) -> dict[str, object]:
         """Return the catalog's records, with the day's own last."""
@@ -70,6 +77,10 @@ class _Snapshots:
         self._old, self._store, self._site, self._prefix = old, store, site, prefix
         self._tiles: dict[Ref, Ref] = {}
 
+    @property
+    def has_all(self) -> bool:
+        return all(copy.blob != tile.blob for tile, copy in self._tiles.items())
+
     async def read(self, before: Snapshot) -> tuple[OldManifest, dict[int, Page]] | None:
         with suppress(NotFound, Corrupt):
             manifest = records.decode(await self._store.part(before.manifest), OldManifest)
@@ -88,7 +99,7 @@ class _Snapshots:
         listed: Sequence[Receipt] | None,
     ) -> Snapshot:
         """`listed` is None if its receipts are lost."""
-        prefix, number, tiles = self._prefix, self._old.snapshots.index(before), self._tiles
+        prefix, number, tiles = self._prefix, os.urandom(6).hex(), self._tiles  # Each try has the same owner.
         refs = list({tile.ref for page in pages.values() for tile in page.tiles} - tiles.keys())
         tiles.update(zip(refs, await all_of(self._store.adopt(ref, prefix) for ref in refs), strict=True))
         moved = [
@@ -138,13 +149,15 @@ async def migrate_day(
     pieces: Pieces,
     owner: str,
     now_s: float,
+    let_go: int = 0,
 ) -> Migrated:
+    """The first `let_go` captures are taken as expired, if they are published."""
     name, prefix = old.day, f"{old.day}/{owner}"
     published = max((found.cutoff for found in old.snapshots if found.version), default=0)
-    gone = [number for number, r in enumerate(olds[:published], 1) if not (r.stored or r.path)]
-    expired = max(gone, default=0)
-    ledger = await _identified(old, olds, store, pieces, owner, expired)
-    day = replace(_record_of(old), expired=expired)
+    gone = {at for at, r in enumerate(olds[:published]) if at < let_go or not (r.stored or r.path)}
+    expired = next(at for at in count() if at not in gone)
+    ledger = await _identified(old, olds, store, pieces, owner, gone)
+    day = replace(_record_of(old), expired=expired, unkept=max(gone) + 1 if len(gone) > expired else 0)
     receipts, right = list(ledger.receipts), None
     if not any(receipt.segment.old and receipt.segment.old.head for receipt in receipts):
         with suppress(CapturesMissing):
@@ -155,7 +168,7 @@ async def migrate_day(
     for before in old.snapshots:
         if not (found := await copies.read(before)):
             sound = False
-            if expired and before is old.snapshots[-1]:  # It can't be made again, so it must be missed.
+            if gone and before is old.snapshots[-1]:  # It can't be made again, so it must be missed.
                 snapshots.append(replace(before, manifest=copies.lost("manifest")))
                 included = receipts[: before.cutoff]
             continue
@@ -184,50 +197,70 @@ async def migrate_day(
         notice = f"{name} has lost its newest matrix, and captures that it needs"
     elif not right and _repeats(ledger):
         notice = f"{name} counts some packets twice, and can't be mended, since not all its captures are kept"
-    return Migrated(day, receipts, notice)
+    refused = [
+        f"{name} keeps {one.origin} as it was first counted, since this release can't read it: {one.refusal}"
+        for one in (receipt.segment for receipt in receipts)
+        if one.refusal
+    ]
+    return Migrated(day, receipts, "; ".join(filter(None, [notice, *refused])), sound and copies.has_all)
 
 
 async def _identified(
-    old: OldDay, olds: Sequence[OldReceipt], store: OldStore, pieces: Pieces, owner: str, expired: int
+    old: OldDay,
+    olds: Sequence[OldReceipt],
+    store: OldStore,
+    pieces: Pieces,
+    owner: str,
+    gone: Collection[int],
 ) -> Ledger:
     """Return the receipts as they added, but each with today's identity if its capture could be read."""
-    segments = [None] * expired + await all_of(map(store.capture, olds[expired:]))
+    kept = [at for at in range(len(olds)) if at not in gone]
+    # Each runs to its end, since one that was cut off would leave blobs that nothing deletes for now.
+    taken = await asyncio.gather(*(store.capture(olds[at]) for at in kept), return_exceptions=True)
+    segments = dict[int, Segment | None]()
+    for at, outcome in zip(kept, taken, strict=True):
+        if isinstance(outcome, BaseException):
+            raise outcome
+        segments[at] = outcome
     ledger, keys = Ledger(), dict[str, str]()
-    for index, (receipt, segment) in enumerate(zip(converted(old, olds), segments, strict=True)):
-        before = receipt.segment
+    for index, receipt in enumerate(converted(old, olds)):
+        before, segment = receipt.segment, segments.get(index)
         facts = [Comparison(keys[fact.other], fact.shared) for fact in before.comparisons]
-        if segment and ledger.index_of(segment.key) is not None:
+        if not segment or segment.refusal:
+            own = replace(before, comparisons=tuple(facts))
+            segment = (
+                own.expired() if index in gone else await _uncounted(own, olds[index], segment, store, owner)
+            )
+        elif ledger.index_of(segment.key) is not None:
             # It is another form of an earlier capture, so it needs no bytes, and no upload need meet it.
             twin = OldDigest(before.identity, 0, b"")
             segment = replace(before.expired(), old=twin, comparisons=(Comparison(segment.key, before.end),))
-        elif segment:
+        else:
             relatives = [ledger.receipts[at].segment for at in ledger.relatives(segment)]
             compared = await compare(pieces, segment, relatives)
             facts = [fact for fact in facts if fact.other not in {other.key for other in relatives}]
             labels = {"tap": before.tap, "name": before.name, "received_s": before.received_s}
             segment = replace(segment.within(old.day), comparisons=(*facts, *compared), **labels)
-        else:
-            segment = replace(before, comparisons=tuple(facts))
-            segment = (
-                segment.expired()
-                if index < expired
-                else await _without_bytes(segment, olds[index], store, owner)
-            )
         keys[before.key] = segment.key
         ledger.append(replace(receipt, segment=segment))
     return ledger
 
 
-async def _without_bytes(before: Segment, old: OldReceipt, store: OldStore, owner: str) -> Segment:
-    """Its leaves can still be added. In a cluster it counts as a lost upload, which a salvage leaves out."""
-    [piece], upload = before.pieces, new_owner(epoch_of(owner))
-    prefix, stored = f"{CAPTURES}/{upload}", None
+async def _uncounted(
+    before: Segment, old: OldReceipt, kept: Segment | None, store: OldStore, owner: str
+) -> Segment:
+    """Its leaves can still be added. Unless its bytes are `kept`, a cluster reports it as a lost upload."""
+    [piece], same_each_try = before.pieces, records.digest(owner.encode() + before.identity)[:8].hex()
+    upload = kept.upload if kept else f"{epoch_of(owner)}-{same_each_try}"
+    prefix, stored = f"{CAPTURES}/{upload}", kept.stored if kept else None
     leaves = [replace(leaf, ref=await store.adopt(leaf.ref, prefix)) for leaf in piece.leaves]
-    if old.stored:
+    if old.stored and not stored:
         lost = store.lost(Ref(f"{prefix}.lost-capture", (), 0, old.stored.whole.size))
         stored = Stored((Stripe(lost.blob, lost.holders, (lost.size,), (old.stored.checksum,)),))
-        piece = replace(piece, size=lost.size)
-    return replace(before, upload=upload, packed=pack([replace(piece, leaves=tuple(leaves))]), stored=stored)
+    piece = replace(piece, size=stored.size if stored else 0, leaves=tuple(leaves))
+    return replace(
+        before, upload=upload, packed=pack([piece]), stored=stored, refusal=kept.refusal if kept else ""
+    )
 
 
 def _adds_up(pages: dict[int, Page], receipts: Sequence[Receipt]) -> bool:

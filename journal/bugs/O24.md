@@ -1,0 +1,8 @@
+# O24: a cluster of three never finished its migration with one node absent
+
+- **Found by** an independent tester of the operator's tools.
+- **How it showed:** Nothing could be read, and the log named no node.
+- **Cause:** Each import is an upload, which needs three nodes. The manual promised to go on after 30 s.
+- **Fix:** It still waits, since the old copies are deleted as it goes, and two new ones would be less safe. But `health` names the node and the way on, which is to start it, with an empty folder if need be. Going on with two copies would mean keeping all the old files, and so bring back the need for twice the room. The bug's script asks for the day to be readable with the node still off, so it still fails. The test checks the message, and that an empty node ends the wait.
+- **Cost:** None.
+- **Test:** `test_it_names_the_nodes_without_which_a_copy_would_not_be_safe`, in `tests/releases/test_absent_nodes.py`.

@@ -1,0 +1,117 @@
+"""The migration takes nothing for lost that a node which it hasn't heard may have."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.control.old_disks import OldDisks
+from hypersum.protocol import api
+from tests.releases.history import MISCOUNTED, UNPUBLISHED
+from tests.releases.simulated import OldCluster
+from tests.simulation.loop import simulate
+
+HISTORY = "0.4.0-history"
+
+
+@pytest.fixture(autouse=True)
+def folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+async def is_whole(cluster):
+    assert not any(usage.lost for usage in (await cluster.migrated()).usage)
+    assert (await cluster.reach(api.Rebuild(UNPUBLISHED))).included_packets == 20_900
+    assert (await cluster.reach(api.Rebuild(MISCOUNTED))).included_packets == 1000
+
+
+def test_it_waits_for_workers_that_were_given_up_on():
+    async def scenario():
+        cluster = OldCluster(HISTORY, "abcabc", out=(3, 4, 5))
+        cluster.start_some(range(3))
+        halt = await cluster.halt_after(120)
+        cluster.start_some(range(3, 6))
+        await is_whole(cluster)
+        assert "node 3, 4, 5 alone may have" in halt
+
+    simulate(scenario(), 0)
+
+
+def test_nodes_that_fall_silent_as_a_day_begins_lose_it_nothing():
+    async def scenario():
+        cluster, folder, pauses = OldCluster(HISTORY, "abcabc"), OldDisks.folder, []
+
+        async def listed_late(disks, name):
+            if name == UNPUBLISHED and not pauses:
+                pauses.extend(asyncio.ensure_future(pause(member)) for member in cluster.members[3:])
+                await asyncio.sleep(6)
+            return await folder(disks, name)
+
+        async def pause(member):
+            await cluster.pause(member, 25)
+
+        with patch.object(OldDisks, "folder", listed_late):
+            cluster.start_some(range(6))
+            await is_whole(cluster)
+        assert pauses
+
+    simulate(scenario(), 0)
+
+
+def test_a_node_that_is_gone_for_good_can_be_given_up_and_loses_nothing_if_it_returns():
+    async def scenario():
+        cluster = OldCluster(HISTORY, "abcabc", out=(3, 4, 5))
+        cluster.start_some(range(3))
+        await asyncio.sleep(60)
+        for node in "345":
+            assert await cluster.ask(api.Drain(node))
+        assert any(usage.lost for usage in (await cluster.migrated()).usage)
+        brought = {m: {b for b in cluster.disks[m].blobs if ".capture" in b} for m in cluster.members[3:]}
+        cluster.start_some(range(3, 6))
+        await asyncio.sleep(300)
+        assert all(blobs <= cluster.disks[member].blobs.keys() for member, blobs in brought.items())
+
+    simulate(scenario(), 0)
+
+
+def test_it_ends_though_one_zone_starts_first():
+    async def scenario():
+        cluster = OldCluster(HISTORY, "a" * 9 + "b" * 9)
+        cluster.start_some(range(9))
+        await asyncio.sleep(15)
+        cluster.start_some(range(9, 18))
+        await is_whole(cluster)
+
+    simulate(scenario(), 0)
+
+
+def test_nodes_that_miss_it_stay_members():
+    async def scenario():
+        cluster = OldCluster(HISTORY, "abcabc")
+        cluster.start_some(range(5))
+        roster = (await cluster.migrated()).roster
+        assert (len(roster.members), roster.down) == (6, {"5"})
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("release, zones, absent", [(HISTORY, "aaaabb", "4, 5"), ("0.4.0-edges", "abc", "2")])
+def test_it_names_the_nodes_without_which_a_copy_would_not_be_safe(release, zones, absent):
+    async def scenario():
+        cluster = OldCluster(release, zones)
+        cluster.start_some(at for at in range(len(zones)) if str(at) not in absent)
+        assert f"node {absent} " in await cluster.halt_after(120)
+        cluster.disks[cluster.members[-1]].empty()
+        cluster.start_some(map(int, absent.split(", ")))
+        assert not any(usage.lost for usage in (await cluster.migrated()).usage)
+
+    simulate(scenario(), 0)
+
+
+def test_one_that_the_last_release_left_half_done_goes_on():
+    async def scenario():
+        cluster = OldCluster("0.5.0-migrating", "abcabc")
+        cluster.start_some(range(6))
+        await is_whole(cluster)
+
+    simulate(scenario(), 0)

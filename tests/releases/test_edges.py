@@ -1,0 +1,129 @@
+"""The migration keeps every capture that it has room for, whether or not it can read it."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+import xxhash
+
+from hypersum.errors import HypersumError, Refused
+from hypersum.node.importing import Importer
+from hypersum.plan.receipt import Ref
+from hypersum.protocol import api
+from hypersum.protocol.messages import ImportCapture
+from tests.client.commands import Traffic
+from tests.releases import edges
+from tests.releases.edges import AFTER, AMBIGUOUS, EARLY, FILES, LARGE, LATE, PACKETS
+from tests.releases.simulated import OldCluster
+from tests.simulation.loop import simulate
+
+EDGES = "0.4.0-edges"
+
+
+@pytest.fixture(autouse=True)
+def folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def with_disks_used(share):
+    sizes = OldCluster(EDGES, "abc").disks.values()
+    used = max(sum(len(data) for data, _ in disk.blobs.values()) for disk in sizes)
+    cluster = OldCluster(EDGES, "abc", disk_bytes=int(used / share))
+    cluster.start_some(range(3))
+    return cluster
+
+
+async def send(cluster, name, data):
+    chunks, host = [b"", data], cluster.host(cluster.members[0])
+
+    async def read():
+        return chunks.pop() if chunks else b""
+
+    return await cluster.on(host, host.node.ingest.upload("a", name, read, len(data)))
+
+
+def test_it_needs_room_for_a_few_files_and_not_for_a_day():
+    async def scenario():
+        await (cluster := with_disks_used(0.68)).migrated()
+        assert [await cluster.kept(day) for day in (EARLY, LARGE, LATE)] == [[True] * FILES] * 3
+
+    simulate(scenario(), 0)
+
+
+def test_full_disks_cost_only_the_oldest_published_captures():
+    async def scenario():
+        await (cluster := with_disks_used(0.92)).migrated()
+        assert [sum(await cluster.kept(day)) for day in (EARLY, LARGE, LATE)] == [0, FILES, FILES]
+        for request in api.Publish(EARLY), api.Rebuild(LARGE), api.Rebuild(LATE):
+            assert (await cluster.reach(request)).included_packets == FILES * PACKETS
+
+    simulate(scenario(), 0)
+
+
+def test_a_capture_that_expired_out_of_turn_takes_no_other_with_it():
+    async def scenario():
+        await (cluster := with_disks_used(0.1)).migrated()
+        await asyncio.sleep(60)
+        assert await cluster.kept(AFTER) == [True, False, True]
+        assert not any(usage.lost for usage in (await cluster.migrated()).usage)
+        with pytest.raises(HypersumError, match="no longer kept"):
+            await cluster.ask(api.Rebuild(AFTER))
+        await send(cluster, "late.pcap", Traffic(AFTER, seed=2).pcap())
+        assert (await cluster.reach(api.Publish(AFTER))).included_packets == 910
+
+    simulate(scenario(), 0)
+
+
+def test_a_capture_that_this_release_refuses_is_kept_and_counts_as_it_did():
+    async def scenario():
+        await (cluster := with_disks_used(0.1)).migrated()
+        with pytest.raises(Refused):
+            await send(cluster, "again.pcap", edges.ambiguous())
+        await cluster.crash(cluster.members[2], 1, cluster.disks[cluster.members[2]].empty)
+        await asyncio.sleep(120)
+        assert cluster.copies_of(edges.ambiguous()) == 3
+        assert not any(usage.lost for usage in (await cluster.migrated()).usage)
+        assert (await cluster.reach(api.Rebuild(AMBIGUOUS))).included_packets == 201
+
+    simulate(scenario(), 0)
+
+
+def test_a_capture_that_was_lost_before_it_is_healed_by_its_tap():
+    async def scenario():
+        cluster, data = OldCluster(EDGES, "abc"), edges.padded(EARLY, 3)
+        for disk in cluster.disks.values():
+            disk.swap({name: blob for name, blob in disk.blobs.items() if blob[0] != data})
+        cluster.start_some(range(3))
+        assert [usage.day for usage in (await cluster.migrated()).usage if usage.lost] == [EARLY]
+        assert (await send(cluster, "again.pcap", data)).duplicate
+        await cluster.crash(await cluster.coordinator(), 5)
+        await asyncio.sleep(60)
+        assert cluster.copies_of(data) == 3
+        assert not any(usage.lost for usage in (await cluster.migrated()).usage)
+        assert (await cluster.reach(api.Rebuild(EARLY))).included_packets == FILES * PACKETS
+
+    simulate(scenario(), 0)
+
+
+def test_a_copy_whose_damage_the_parser_meets_first_gives_way_to_the_next():
+    sound, taken = bytes(range(256)) * 20_000, []
+    copies = {"0": b"damage" + sound[6:], "1": sound}
+
+    async def upload(_tap, _name, read, _size):
+        chunks = [await read()]
+        if chunks[0].startswith(b"damage"):
+            raise Refused("a record's lengths make no sense")
+        while chunks[-1]:
+            chunks.append(await read())
+        taken.append(b"".join(chunks))
+
+    async def read(nodes, call):
+        return copies[nodes[0]][call.ref.offset :][: call.ref.size]
+
+    importer = Importer(SimpleNamespace(upload=upload, storage=None, follower=None))
+    importer._read = read
+    call = ImportCapture(
+        "", "", Ref("day/1-a.capture", ("0", "1"), 0, len(sound)), (), xxhash.xxh3_128_digest(sound)
+    )
+    assert asyncio.run(importer.on_import_capture(call)) is None
+    assert taken == [sound]
