@@ -42,13 +42,14 @@ def test_nodes_that_fall_silent_as_a_day_begins_lose_it_nothing():
         cluster, folder, pauses = OldCluster(HISTORY, "abcabc"), OldDisks.folder, []
 
         async def listed_late(disks, name):
-            if name == UNPUBLISHED and not pauses:
+            if name == MISCOUNTED and not pauses:
                 pauses.extend(asyncio.ensure_future(pause(member)) for member in cluster.members[3:])
-                await asyncio.sleep(6)
+                pauses.append(asyncio.ensure_future(asyncio.sleep(6)))  # Until they are down.
+            await asyncio.gather(*pauses[3:])
             return await folder(disks, name)
 
         async def pause(member):
-            await cluster.pause(member, 25)
+            await cluster.pause(member, 60)
 
         with patch.object(OldDisks, "folder", listed_late):
             cluster.start_some(range(6))
