@@ -1,6 +1,6 @@
 # O33: `health` and the metric count at most 20 of a day's lost captures
 
-Status: open. Rank 3, wrong answer.
+Status: open. Rank 2, wrong answer.
 
 An independent tester of the operator's tools found it.
 
