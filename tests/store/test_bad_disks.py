@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import math
 import os
 import shutil
 import threading
@@ -156,6 +157,16 @@ def test_a_blob_that_cannot_be_read_is_no_copy_but_is_kept(blobs, monkeypatch, o
     assert (blobs.inventory(DAY), blobs.damaged) == ({}, 1)
     blobs.verify(NAME)
     assert NAME in blobs.inventory(DAY)
+
+
+def test_a_sound_blob_that_was_misread_comes_back_from_the_quarantine(blobs, monkeypatch):
+    blobs.put(NAME, b"cells")
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", lambda _, size, __: bytes(size))
+        with pytest.raises(Corrupt):
+            blobs.verify(NAME)
+    blobs.empty_quarantine(math.inf)
+    assert blobs.is_sound(NAME) and blobs.inventory(DAY) == {NAME: blobs.used_bytes}
 
 
 def test_a_process_without_descriptors_blames_no_blob(blobs, monkeypatch):

@@ -236,6 +236,16 @@ def whole_of(payload: Payload, checksum: bytes, size: int) -> memoryview | None:
     return data if payload.size == size and xxhash.xxh3_128_digest(data) == checksum else None
 
 
+def _is_sound(payload: Payload, from_disk: bool) -> bool:
+    if (size := payload.size) < 0:
+        return False
+    read, digest = payload.from_disk if from_disk else payload.at, xxhash.xxh3_128()
+    for offset in range(0, size, step := 4 * CHUNK_BYTES):
+        digest.update(read(offset, min(step, size - offset)))
+    recorded = payload.from_disk(size, TRAILER_BYTES) if from_disk else payload.recorded_trailer()
+    return recorded == trailer(digest.digest())
+
+
 class Blobs:
     def __init__(self, root: Path) -> None:
         self.root, self.calls, self.claims = root, Calls(), Claims()
@@ -331,10 +341,13 @@ class Blobs:
         for folder in set(map(folder_of, blobs)):
             self.sync_names(self.root / "blobs" / folder, new)
 
+    def _open(self, path: Path) -> Payload:
+        with self.calls:
+            return Payload(path.open("rb", buffering=0), self.calls)
+
     def open(self, name: str) -> Payload:
         try:
-            with self.calls:
-                return Payload(self.path(name).open("rb", buffering=0), self.calls)
+            return self._open(self.path(name))
         except FileNotFoundError:
             raise NotFound(
                 f"{name} is not here: its version may have expired, so open the day again"
@@ -368,17 +381,7 @@ class Blobs:
     def is_sound(self, name: str, *, from_disk: bool = False) -> bool:
         """Only `from_disk` does it check what would be left after a restart, and not the page cache."""
         with self.open(name) as payload:
-            read, digest, size = (
-                payload.from_disk if from_disk else payload.at,
-                xxhash.xxh3_128(),
-                payload.size,
-            )
-            for offset in range(0, size, step := 4 * CHUNK_BYTES):
-                digest.update(read(offset, min(step, size - offset)))
-            if size < 0:
-                return False
-            recorded = payload.from_disk(size, TRAILER_BYTES) if from_disk else payload.recorded_trailer()
-            return recorded == trailer(digest.digest())
+            return _is_sound(payload, from_disk)
 
     def verify(self, name: str, *, from_disk: bool = False) -> None:
         """Raise Corrupt for a blob that is no sound copy, and hide it so that the next audit restores it.
@@ -442,11 +445,19 @@ class Blobs:
         return found
 
     def empty_quarantine(self, before_s: float) -> None:
+        """One that is sound after all goes back, since only its read was damaged and it may be the last."""
         for path, status in self._quarantined().items():
             if status.st_ctime < before_s:
+                name, sound = path.name.replace("_", "/", 1), False
+                with suppress(OSError), self._open(path) as payload:
+                    sound = _is_sound(payload, from_disk=True)
                 with self.calls:
-                    path.unlink()
-                self._account(-status.st_size)
+                    if sound and _NAME.fullmatch(name) and not self.path(name).exists():
+                        self.make_folder(self.path(name).parent)
+                        path.replace(self.path(name))
+                    else:
+                        path.unlink()
+                        self._account(-status.st_size)
 
     def folders(self) -> list[str]:
         """Return those that hold anything."""
