@@ -194,7 +194,6 @@ def test_copies_that_cannot_be_opened_are_named_and_made_again(tmp_path):
     run(scenario, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, reason="C22: the stored copies are only opened")
 def test_a_file_that_is_sent_again_replaces_copies_that_have_rotted_unread(tmp_path):
     async def scenario(site):
         machines = await site.found("aaa")

@@ -265,9 +265,12 @@ class NodePieces:
 
     async def on_has_blobs(self, call: HasBlobs) -> bool:
         def has_all() -> bool:
-            with suppress(NotFound):
+            with suppress(NotFound, Corrupt):
                 for blob in call.blobs:
-                    self._storage.blobs.open(blob).close()
+                    if call.verified:
+                        self._storage.blobs.verify(blob, from_disk=True)
+                    else:
+                        self._storage.blobs.open(blob).close()
                 return True
             return False
 
@@ -277,7 +280,8 @@ class NodePieces:
         blobs = defaultdict[str, list[str]](list)
         for node, blob in self._homes(segment.stored or Stored(())):
             blobs[node].append(blob)
-        replies = await ask_each(self._follower, {node: HasBlobs(tuple(own)) for node, own in blobs.items()})
+        calls = {node: HasBlobs(tuple(own), verified=True) for node, own in blobs.items()}
+        replies = await ask_each(self._follower, calls)
         return bool(blobs) and all(replies.get(node) for node in blobs)
 
     def _homes(self, stored: Stored) -> Iterator[tuple[str, str]]:

@@ -1,0 +1,9 @@
+# J32: a backlog has sound nodes called down
+
+Status: open.
+
+- **Found by** a review of the project's own records.
+- **How it showed:** In the [benchmarks](../../docs/benchmarks.md), a backlog with no fault had one sound node called down, on 36 machines and on 120. It cost time, and no answer was wrong.
+- **Cause:** Not traced. A node's event loop still opens and removes some files itself, which a busy disk could hold up, but that is a guess.
+- **Fix:** None. It has been seen only on saturated machines of their own, and no such machines were at hand to trace it or to show that a change ends it.
+- **Test:** None, for the same reason.
