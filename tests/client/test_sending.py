@@ -206,3 +206,11 @@ def test_files_that_wait_for_a_lease_share_one_wait_for_a_cluster_that_is_down(f
 @pytest.mark.parametrize(("timeout", "code"), [("inf", 0), ("9999999999", 0), ("nan", 2)])
 def test_any_timeout_is_taken_or_refused_in_a_line(client, day, tmp_path, timeout, code):
     run("send", write(tmp_path / "east/a.pcap", Traffic(day).pcap()), "--timeout", timeout, code=code)
+
+
+def test_a_closed_standard_input_is_refused_and_a_closed_output_stops_nothing(client, day, tmp_path):
+    assert (
+        "Bad file descriptor" in run("send", "-", "--tap", "east", code=1, preexec_fn=lambda: os.close(0)).err
+    )
+    run("send", write(tmp_path / "east/a.pcap", Traffic(day).pcap()), preexec_fn=lambda: os.close(1))
+    assert client.call(api.GetDay(day)).packets == 300

@@ -2,15 +2,17 @@
 
 # ruff: noqa: F811 (the fixture `tap` is imported)
 
+import errno
 import os
 
 import pytest
 
+from hypersum.client import tapfiles
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
 from tests.capture import forms
 from tests.client import test_watch
-from tests.client.commands import Traffic, write
+from tests.client.commands import Traffic, run, write
 from tests.client.test_live import Capture, tap  # noqa: F401
 from tests.client.test_watch import MONDAY, TUESDAY, pcap
 
@@ -102,3 +104,27 @@ def test_a_sent_file_that_is_opened_again_holds_its_day(tmp_path):
         assert spool.signed == []
     spool.wait()
     assert spool.signed == [("east", MONDAY)]
+
+
+def test_a_file_that_could_not_be_read_for_a_moment_is_not_taken_for_closed(tmp_path, monkeypatch):
+    def fail(_):
+        raise PermissionError(errno.EACCES, "Permission denied")
+
+    spool = test_watch.Tap(tmp_path / "east")
+    spool.add("b.pcap", pcap(TUESDAY))
+    with spool.open("a.pcap", pcap(MONDAY)):
+        with monkeypatch.context() as patch:
+            patch.setattr(tapfiles, "is_being_written", fail)
+            spool.wait(100)
+            assert spool.signed == []
+        spool.wait(100)
+        assert spool.signed == []
+    spool.wait()
+    assert spool.signed == [("east", MONDAY)]
+
+
+def test_a_file_that_is_sent_again_as_it_grows_counts_as_one(tap):
+    tap.follow(Capture(tap.noon_s), [30, 60, 200, 400])
+    tap.link.publish(tap.day)
+    assert len(tap.link.sent) >= 3 and tap.link.manifest(tap.day).files == 1
+    run("verify", tap.day, "--store", tap.store)

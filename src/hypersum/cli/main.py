@@ -91,7 +91,17 @@ def make_app(command: str | None = None) -> typer.Typer:
     return app
 
 
+def _fill_closed_streams() -> None:
+    """A socket or a file would otherwise take a closed one's number, and be read or written in its place."""
+    for name, mode in ("stdin", "r"), ("stdout", "w"), ("stderr", "w"):
+        if getattr(sys, name) is None:
+            # It gets the lowest free number. It can only be written, so a closed input isn't an empty one.
+            os.set_inheritable(descriptor := os.open(os.devnull, os.O_WRONLY), True)
+            setattr(sys, name, os.fdopen(descriptor, mode))
+
+
 def main() -> None:
+    _fill_closed_streams()
     # Nothing here multiplies dense matrices, and OpenBLAS would start a thread for each core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # The last collection would walk every imported object: a quarter of a small query's time.

@@ -44,6 +44,7 @@ class _File:
     state: Literal["new", "acknowledged", "refused"]
     past: Past
     closed: bool = False
+    is_unreadable: bool = False  # That has been reported.
     retry_s: float = 0
     mark: Mark | None = None  # With this, the cluster can be asked again.
     confirmed_s: float = -inf  # When the cluster said that it holds all of it.
@@ -165,7 +166,15 @@ class Watcher:
             newest[path.parent] = max(newest.get(path.parent, 0), file.stamp.modified_ns)
         for path in paths:
             file = self._files[path]
-            closed = _is_closed(path, is_newest=file.stamp.modified_ns == newest[path.parent])
+            try:
+                writing = tapfiles.is_being_written(path)
+            except OSError as error:
+                if not (file.is_unreadable or isinstance(error, FileNotFoundError)):
+                    self._sender.on_note(f"sign-offs wait for {path}, which can't be read: {error.strerror}")
+                file.closed, file.is_unreadable = False, True
+                continue
+            # Without the kernel's word: tcpdump closes one file before it opens the next.
+            closed = file.stamp.modified_ns < newest[path.parent] if writing is None else not writing
             if closed and file.retry_s == inf:
                 file.retry_s = 0
             file.closed, file.past = closed, Past.REUSED if closed else file.past
@@ -336,12 +345,3 @@ def _heedless(report: Callable[[T], None], on_failure: Callable[[OSError], None]
                 on_failure(error)
 
     return try_to_report
-
-
-def _is_closed(path: Path, *, is_newest: bool) -> bool:
-    try:
-        writing = tapfiles.is_being_written(path)
-    except OSError:
-        return True  # Trying to send it will report the cause.
-    # Without the kernel's word: tcpdump closes one file before it opens the next.
-    return not is_newest if writing is None else not writing

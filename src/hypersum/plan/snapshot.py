@@ -1,7 +1,7 @@
 """Join the bands' tiles into pages, and refuse a snapshot that doesn't add up to its receipts."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -82,11 +82,20 @@ def check(
                 )
 
 
+def has_tap_hours(taps: Mapping[str, TapHours], receipts: Sequence[Receipt]) -> bool:
+    """Releases before 0.6.0 counted a file for each longer copy too, and later rounds add to that."""
+    own, most = tap_hours(receipts), Counter(r.tap for r in receipts if r.segment.parent is None)
+    return own.keys() == taps.keys() and all(
+        own[tap].packets == hours.packets and own[tap].files <= hours.files <= most[tap]
+        for tap, hours in taps.items()
+    )
+
+
 def tap_hours(receipts: Iterable[Receipt], base: Mapping[str, TapHours] = {}) -> dict[str, TapHours]:
     packets = defaultdict(lambda: [0] * 24, {tap: list(hours.packets) for tap, hours in base.items()})
     files = Counter({tap: hours.files for tap, hours in base.items()})
     for receipt in (receipt for receipt in receipts if receipt is not VOID):
-        files[receipt.tap] += receipt.segment.parent is None
+        files[receipt.tap] += receipt.segment.parent is None and not receipt.first  # Or it continues one.
         hours = packets[receipt.tap]
         for hour in receipt.hours:
             hours[hour.epoch_hour % 24] += hour.packets

@@ -46,7 +46,7 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
         report.problems += _check_tiles(source, manifest, pages)
         # The hours' receipts add up to the day's, so this also proves that the hours add up to the day.
         snapshot.check(day, pages, receipts)
-        if snapshot.tap_hours(receipts) != manifest.taps:
+        if not snapshot.has_tap_hours(manifest.taps, receipts):
             report.problems.append(f"{day}: the manifest's packets by tap differ from the receipts'")
         if deep:
             _recount_all(getattr(source, "all_taps", source), listed, receipts, report)
