@@ -310,3 +310,40 @@ def test_a_copy_that_has_rotted_unread_is_not_called_sound(tmp_path):
         assert await site.health()
 
     run(scenario, tmp_path, scrub_bytes_per_s=1)
+
+
+def test_a_large_file_can_be_sent_again_while_a_zone_is_away(tmp_path):
+    async def scenario(site):
+        machines = await site.found("abc" * 3)
+        await site.send(data := capture(DAY, 0, STRIPED))
+        site.stop(*(machine for machine in machines if machine.zone == "c"))
+        await asyncio.sleep(10)
+        assert (await site.send(data)).duplicate
+
+    run(scenario, tmp_path, give_up_node_s=1000)
+
+
+@pytest.mark.parametrize("zones", ["aaa", "aaaa"])
+def test_a_damaged_inode_costs_only_its_own_copy(tmp_path, zones):
+    async def scenario(site):
+        machines = await site.found(zones)
+        await site.fill([-1], sizes=[20])
+        bad, path = next((m, p) for m in machines[::-1] for name, p in m.blobs().items() if ".piece-" in name)
+        site.stop(bad)
+        path.unlink()
+        path.symlink_to(path)  # Like a damaged inode, it is listed, but can't be looked at.
+
+        def rename(source, target, real=Path.replace):
+            if target == path:
+                raise OSError(errno.EUCLEAN, "Structure needs cleaning")
+            return real(source, target)
+
+        # The check of the copies couldn't read it either.
+        with patch.object(Path, "replace", rename), patch.object(bad, "blobs", dict):
+            await site.start(bad)
+            if len(machines) > 3:
+                await until_safe(site)
+        await site.fill([0], sizes=[20])
+        assert "damage" in await site.health()
+
+    run(scenario, tmp_path)

@@ -35,6 +35,9 @@ class Holders:
                 return await self._follower.peers.call(member.endpoint, call)
         return False
 
+    async def have_all(self) -> bool:
+        return all(await all_of(map(self._has_all, self._shards)))
+
     async def confirm(self, restarted: Boots) -> None:
         """Take on their new boots, or raise ShardsLost."""
         nodes = sorted(node for node, _ in restarted)

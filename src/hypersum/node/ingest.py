@@ -115,7 +115,9 @@ class Ingest:
                 return uploads.Ending(record(segment))
             holders = Holders(follower, (kept for pairs in sent for _, kept in pairs))
             try:
-                ack = await admit(segment, self._pieces, lambda offer: self._offer(offer, ticket, holders))
+                ack = await admit(
+                    segment, self._pieces, lambda offer: self._offer(offer, ticket, holders), holders.have_all
+                )
             except ShardsLost as error:
                 return uploads.Ending(None, error.nodes)
         self.acknowledged_packets += ack.new_packets

@@ -8,7 +8,9 @@ import logging
 import random
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from time import monotonic
+from typing import TypeVar
 
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node.storage import Storage
@@ -17,6 +19,7 @@ from hypersum.protocol.repairs import ListSections, Remove, Repair, Stock, Surve
 from hypersum.store.blobs import section_of
 from hypersum.store.room import Purpose
 
+T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 SLOW_SHARE = 0.25  # Of the repair rate: what a move gets, and what a repair gets during a close.
@@ -158,8 +161,16 @@ class Repairer:
 
     async def _shuffled(self) -> AsyncIterator[tuple[str, int]]:
         """Yield each blob with its size, starting anywhere so that restarts don't starve the last ones."""
-        folders = await asyncio.to_thread(self._blobs.folders)
+        folders = await self._listed(self._blobs.folders, list[str]())
         for folder in random.sample(folders, len(folders)):
-            sizes = await asyncio.to_thread(self._blobs.inventory, folder)
+            sizes = await self._listed(partial(self._blobs.inventory, folder), dict[str, int]())
             for blob in random.sample(list(sizes), len(sizes)):
                 yield blob, sizes[blob]
+
+    async def _listed(self, listing: Callable[[], T], nothing: T) -> T:
+        """A folder that can't be listed mustn't end the node. Its surveys fail too, so audits notice."""
+        try:
+            return await asyncio.to_thread(listing)
+        except OSError as error:
+            log.warning("%s", error)
+            return nothing

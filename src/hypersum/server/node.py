@@ -47,6 +47,7 @@ from hypersum.plan.task import Order, Result
 from hypersum.protocol import api, messages, repairs, uploads
 from hypersum.protocol.config import ClusterConfig, host_of
 from hypersum.protocol.jobs import JobRunner
+from hypersum.protocol.placement import COPIES
 from hypersum.protocol.tls import Identity
 from hypersum.store.blobs import JOURNAL, PROCESS_ERRORS, Blobs
 from hypersum.work.adding import perform_together
@@ -254,7 +255,8 @@ class Node:
                     log.error("%s can't be written, so its copies move to others: %s", self.blobs.root, error)
                 self._failing = failing
         else:
-            self._failing = False
+            # Such a copy can be made again only elsewhere, which the smallest cluster doesn't have.
+            self._failing = self.blobs.has_stuck_names and len(self.follower.layout.members) > COPIES
 
     async def listen(self, runner: web.AppRunner, host: str, port: int) -> asyncio.Server:
         assert runner.server

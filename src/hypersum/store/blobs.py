@@ -252,6 +252,7 @@ class Blobs:
         self.used_bytes = 0  # With the quarantine's.
         self.damaged = 0
         self._folders: set[Path] = set()
+        self._stuck: dict[str, set[str]] = {}  # By folder, the names whose inodes are damaged.
         self._refusing: set[Path] = set()  # Folders in which a commit has failed.
         # Those that can't be read, or are damaged and can't be moved. They are in no inventory.
         self.condemned: set[str] = set()
@@ -474,14 +475,28 @@ class Blobs:
 
     def inventory(self, folder: str) -> dict[str, int]:
         """Return the size of each of a folder's blobs."""
-        sizes = {}
+        sizes, stuck = {}, set[str]()
         with self.calls, suppress(FileNotFoundError), os.scandir(self.root / "blobs" / folder) as entries:
             for entry in entries:
                 self.calls.note_progress()
-                with suppress(FileNotFoundError):
-                    if _NAME.fullmatch(name := f"{folder}/{entry.name}") and name not in self.condemned:
-                        sizes[name] = entry.stat().st_size
+                if _NAME.fullmatch(name := f"{folder}/{entry.name}"):
+                    try:
+                        size = entry.stat().st_size
+                    except OSError as error:
+                        if error.errno in PROCESS_ERRORS:
+                            raise
+                        stuck.update([name] if error.errno != errno.ENOENT else ())
+                    else:
+                        if name not in self.condemned:
+                            sizes[name] = size
+        self.damaged += len(stuck.difference(self._stuck.get(folder, ())))
+        self._stuck[folder] = stuck
         return sizes
+
+    @property
+    def has_stuck_names(self) -> bool:
+        """Whether some blob can't even be looked at, and so can't be replaced on this disk either."""
+        return any(list(self._stuck.values()))
 
     def survey(self, sections: Collection[str] | None) -> dict[str, int]:
         """Return the size of each blob in these sections, or in all."""

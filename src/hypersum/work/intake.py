@@ -13,8 +13,16 @@ from hypersum.work.pieces import Pieces, Recount
 from hypersum.work.site import all_of
 
 
-async def admit(segment: Segment, pieces: Pieces, offer: Callable[[Offer], Awaitable[Verdict]]) -> Ack:
-    """Offer a segment, and find out whatever its days ask, until they have taken it."""
+async def admit(
+    segment: Segment,
+    pieces: Pieces,
+    offer: Callable[[Offer], Awaitable[Verdict]],
+    is_kept: Callable[[], Awaitable[bool]] | None = None,
+) -> Ack:
+    """Offer a segment, and find out whatever its days ask, until they have taken it.
+
+    `is_kept` asks the nodes that took a new upload. With a zone away, those aren't its shards' homes.
+    """
     whole, old_start = dict[str, bool](), None
     unreadable: tuple[Segment, ...] = ()
     lost = Unavailable("the upload has lost some of its pieces: send it again")
@@ -24,7 +32,7 @@ async def admit(segment: Segment, pieces: Pieces, offer: Callable[[Offer], Await
         found = await all_of(map(pieces.is_whole, verdict.equals))
         whole = whole | dict(zip((equal.upload for equal in verdict.equals), found, strict=True))
         # Its bytes will stand in for theirs, and an upload that was held up may have lost its own.
-        if not all(found) and not await pieces.is_whole(segment):
+        if not all(found) and not await (is_kept() if is_kept else pieces.is_whole(segment)):
             raise lost
         try:
             facts = await compare(pieces, segment, verdict.relatives)
