@@ -22,7 +22,7 @@ from bench.made_up import FILE_PACKETS
 from bench.stand_ins import Fleet
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
-from hypersum.protocol.messages import AllJoined, Join
+from hypersum.protocol.messages import FoundCatalog, Join
 from tests.simulation.loop import DAY, Loop, process_of, simulate
 from tests.simulation.network import CATALOG, Network
 
@@ -138,7 +138,7 @@ async def measure(meter: Meter, nodes: int, files: int) -> None:
     await fleet.elect()
     with step("All nodes join, in 5 s"):
         await spread(nodes, 5, lambda n: fleet.ask(fleet.workers[n], Join(fleet.workers[n], True)))
-        await ask(AllJoined())
+        await ask(FoundCatalog())
         await asyncio.sleep(15)
     with step("Heartbeats"):
         await asyncio.sleep(5)

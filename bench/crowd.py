@@ -32,7 +32,7 @@ from bench.made_up import FILE_PACKETS, runs_of, segment_of
 from hypersum.client.cluster import Cluster
 from hypersum.client.sending import JOBS
 from hypersum.client.upload import Upload
-from hypersum.deploy import setup
+from hypersum.deploy import founding, setup
 from hypersum.deploy.addresses import member_at
 from hypersum.errors import HypersumError
 from hypersum.node.ingest import Holders
@@ -91,6 +91,7 @@ async def send(args: argparse.Namespace, number: int, nodes: list[Node]) -> None
 def report(args: argparse.Namespace) -> None:
     """Print how far the day has got, until it is whole."""
     cluster, wanted = Cluster(args.config / setup.CLIENT_FILE), args.files // args.nodes * args.nodes
+    founding.found(args.config, args.timeout)
     time.sleep(max(0, args.at - 3 - time.time()))
     before, files = cluster.call(api.GetStatus()), 0
     print(f"{len(before.roster.members)} nodes, {len(before.roster.down)} down, led by {before.coordinator}")

@@ -5,7 +5,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from itertools import chain, pairwise
 from pathlib import Path
 
@@ -141,6 +141,10 @@ class Run:
         self._report_file.unlink(missing_ok=True)
         self._restart()
         if self._machine.is_client:
+            with suppress(ImportError):  # The earlier releases are driven too, and need no founding.
+                from hypersum.deploy.founding import found
+
+                found(self._machine.config, self._timeout_s)
             with self._cluster() as cluster:
                 for tap in self._job.taps:
                     cluster.call(api.SetTap(self._job.last_file(tap, "equal", 0).file.tap, listed=True))

@@ -162,6 +162,7 @@ def test_machines_set_up_by_init_form_a_cluster_and_grow_to_five_control_nodes(t
 
     try:
         start_machines(hosts[:4])
+        run("cluster", "found", "--dir", made)
         with Cluster(made / "client.toml", patience_s=120) as client:
             wait_for(lambda: len(client.call(api.GetStatus()).reports) == 4, "all four join")
             day = Day("2027-01-04")

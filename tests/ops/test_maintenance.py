@@ -11,7 +11,7 @@ import pytest
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import spawn
-from hypersum.errors import Denied
+from hypersum.errors import Denied, Unavailable
 from hypersum.protocol import api, tls
 from hypersum.protocol.placement import Layout
 from tests.client.commands import run, wait_for
@@ -147,7 +147,8 @@ def test_a_lost_catalog_comes_back_from_a_backup_and_the_nodes(start_cluster, tm
 
     lose_catalog(cluster)
     assert "gone backwards" in run("health", *store, code=2).out
-    assert "lost with the catalog" in run("days", "--store", tmp_path / "analyst.toml", code=1).err
+    with Cluster(tmp_path / "analyst.toml") as analyst, pytest.raises(Unavailable, match="lost with the"):
+        analyst.call(api.ListDays(), patience_s=2)
     assert "is kept" in run("cluster", "backup", backup, *store, code=1).err
     assert unpublished.day in run("cluster", "restore", backup, *store).out
 

@@ -48,7 +48,7 @@ def _answer_before_journal():
 
 
 def _restore_takes_the_old_catalog():
-    return [patch("hypersum.control.recovery.merge", lambda found: merging.merge(found[-1:]))]
+    return [patch("hypersum.control.recovery.merge", lambda found, commit: merging.merge(found[-1:], commit))]
 
 
 def _false_parity():

@@ -13,7 +13,7 @@ from hypersum.control.state import HALTED
 from hypersum.errors import HypersumError, InvariantError
 from hypersum.plan import records
 from hypersum.protocol import api
-from hypersum.protocol.config import Settings
+from hypersum.protocol.config import ClusterConfig, Settings
 from hypersum.store import layout
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import decode_head
@@ -72,6 +72,8 @@ class RestoreJudge(LossJudge):
 class Restored(Operated):
     def __init__(self, *arguments, judge=RestoreJudge, **options):
         super().__init__(*arguments, judge=judge, **options)
+        # The simulated catalog stands for three members of etcd.
+        asyncio.get_running_loop().patches.enter_context(patch.object(ClusterConfig, "quorum", 2))
         logging.getLogger("hypersum.control.heartbeat").addFilter(_is_unexpected)
         self.may_be_absent = 0
         self.deleted = Counter()  # The least tombstone that each day must have, by the operator's knowledge.

@@ -115,7 +115,7 @@ def test_a_restart_with_one_node_off_needs_an_operator_only_if_that_is_a_control
     async def scenario():
         await publish(cluster := await started(zones), FILES[:1], DAY)
         await stop(cluster, cluster.members, 5)
-        cluster.members.pop(off)
+        absent = cluster.members.pop(off)
         for member in cluster.members:
             cluster.start(member)
         await asyncio.sleep(20)
@@ -123,6 +123,9 @@ def test_a_restart_with_one_node_off_needs_an_operator_only_if_that_is_a_control
         if zones == "abc":
             await cluster.ask(api.Restore(without=1))
         status = await cluster.ask(api.GetDay(DAY))
-        assert (status.version, status.doubtful) == (1, False)
+        assert (status.version, status.doubtful) == (1, zones == "abc")
+        cluster.start(absent)
+        await asyncio.sleep(10)
+        assert not (await cluster.ask(api.GetDay(DAY))).doubtful
 
     simulate(scenario(), 0)

@@ -8,7 +8,7 @@ from unittest.mock import patch
 from hypersum.errors import HypersumError, InvariantError, Refused, Unavailable
 from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig, Control, Settings
-from hypersum.protocol.messages import AllJoined, ReserveFrom
+from hypersum.protocol.messages import FoundCatalog, ReserveFrom
 from tests.simulation.captures import FORMS, draw_files, draw_forks
 from tests.simulation.disks import Disk
 from tests.simulation.judge import Judge, now_s
@@ -194,7 +194,7 @@ class Cluster:
             self.start(member)
         while len((await self.ask(api.GetStatus())).reports) < len(self.members):
             await asyncio.sleep(0.5)
-        await self.ask(AllJoined())
+        await self.ask(FoundCatalog())
         await asyncio.sleep(1)
 
     async def storm(self, *, beyond):

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from hypersum.cli.common import Json, Store, connect, note, print_json, print_table, require_folder_for
-from hypersum.errors import HypersumError, Unavailable
+from hypersum.errors import Denied, HypersumError, Unavailable
 
 if TYPE_CHECKING:
     from hypersum.deploy.local import LocalCluster
@@ -25,6 +25,11 @@ RESTORE_PATIENCE_S = 600.0
 class Backend(StrEnum):
     SQLITE = "sqlite"
     ETCD = "etcd"
+
+
+class Founding(StrEnum):
+    CATALOG = "catalog"
+    DISKS = "disks"
 
 
 Directory = Annotated[Path, typer.Option("--dir", help="The cluster's folder.")]
@@ -114,7 +119,20 @@ def init(
     note(f"Copy cluster.toml, ca.pem and ca.key from {directory} to /etc/hypersum on every machine, and run:")
     note(f"  hypersum node --config /etc/hypersum/cluster.toml --dir /var/lib/hypersum --address HOST:{port}")
     note(f"or install {setup.UNIT_FILE}, which runs {program}.")
+    note(f"Once the control nodes run, start the cluster with `hypersum cluster found --dir {directory}`.")
     note(f"Keep {setup.CLIENT_FILE}: it holds the admin token.")
+
+
+def found(
+    directory: Annotated[Path, typer.Option("--dir", help="The folder that `cluster init` wrote.")],
+    timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait for the control nodes.")] = 600,
+) -> None:
+    """Have a new cluster start to serve. This is done once: an empty catalog may be one that was lost."""
+    from hypersum.deploy.founding import found_once
+
+    if halted := found_once(directory, timeout).halted:
+        raise HypersumError(f"the cluster is not a new one: {halted}")
+    note("The cluster is founded.")
 
 
 def grow(
@@ -157,6 +175,9 @@ def wait(
                     f"No node {node} has joined yet. If one should have, spell it as `hypersum status` does."
                 )
         wait_for_nodes(cluster, nodes or (), timeout)
+        with suppress(Unavailable):
+            if halted := cluster.call(api.GetStatus(), patience_s=POLL_S).halted:
+                note(f"The cluster is halted: {halted}")
 
 
 def drain(
@@ -192,11 +213,10 @@ def backup(
 
     require_folder_for(out)
     with connect(store) as cluster:
+        if halted := cluster.call(api.GetStatus()).halted:
+            fate = "is kept" if out.exists() else "is not written"
+            raise HypersumError(f"{out}: {fate}, since the catalog is halted: {halted}")
         records = cluster.call(api.Backup())
-        if out.exists() and cluster.call(api.GetStatus()).halted:
-            raise HypersumError(
-                f"{out}: is kept, since the catalog is halted; run `hypersum cluster restore`"
-            )
         backups.write(out, records, cluster.config.ca_certificate)
     note(f"Saved {len(records):,} records in {out}.")
 
@@ -209,6 +229,9 @@ def restore(
     without: Annotated[
         int, typer.Option(min=0, help="Give up this many absent nodes, and whatever only they hold.")
     ] = 0,
+    prefer: Annotated[
+        Founding | None, typer.Option(help="Which stands, if the cluster has been founded twice.")
+    ] = None,
     as_json: Json = False,
 ) -> None:
     """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
@@ -222,7 +245,11 @@ def restore(
         while not (status := cluster.call(api.GetStatus())).halted and time.monotonic() < deadline:
             time.sleep(POLL_S)
         if status.halted:
-            days = cluster.call(api.Restore(records, without), busy_s=RESTORE_PATIENCE_S)
+            call = api.Restore(records, without, prefer.value if prefer else None)
+            try:
+                days = cluster.call(call, busy_s=RESTORE_PATIENCE_S)
+            except Denied:  # A halted catalog denies nobody.
+                return note("Restored, and this token is revoked again. Run `hypersum health` with another.")
             doubt = " Some days may be incomplete, and their readers will say so."
             note("Restored." + doubt * any(day.doubtful for day in days))
         else:
@@ -237,6 +264,6 @@ def restore(
 
 def register(app: typer.Typer) -> None:
     group = typer.Typer(no_args_is_help=True, help="Start, stop, set up and recover a cluster.")
-    for command in (up, down, init, grow, wait, drain, backup, restore):
+    for command in (up, down, init, found, grow, wait, drain, backup, restore):
         group.command()(command)
     app.add_typer(group, name="cluster")

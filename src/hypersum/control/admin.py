@@ -20,7 +20,7 @@ class Admin:
 
     def require_grant(self, digest: bytes) -> None:
         """The node that took the request checked its token, but that may be long ago."""
-        if digest and all(grant.digest != digest for grant in self._state.grants.values()):
+        if digest and all(grant.digest != digest for grant in self._state.honoured):
             raise Denied("the token was revoked while the request was under way")
 
     def heard(self, name: str, acknowledged: Segment | None = None) -> None:

@@ -11,16 +11,18 @@ from functools import partial
 from time import monotonic
 from typing import Any, TypeVar, cast
 
-from hypersum.control import events
 from hypersum.control.admin import Admin
 from hypersum.control.days import Days
 from hypersum.control.decisions import DECIDED, Decisions
+from hypersum.control.doubts import DOUBT, Doubts
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.janitor import Janitor
 from hypersum.control.losses import Losses
 from hypersum.control.migration import Migration
-from hypersum.control.proving import FOUNDING_S, UNPROVEN, unheard_witnesses, waiting_text
-from hypersum.control.recovery import DOUBT, RESTORING, Doubt, Restored, finish_restore, plan_restore
+from hypersum.control.opening import Opening
+from hypersum.control.orphans import Orphans
+from hypersum.control.recovery import RESTORING
+from hypersum.control.restoring import Restoring
 from hypersum.control.rounds import Rounds
 from hypersum.control.slots import Slots
 from hypersum.control.state import LINEAGE, MIGRATING
@@ -32,7 +34,16 @@ from hypersum.plan import records
 from hypersum.plan.admission import Verdict
 from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
-from hypersum.protocol.messages import Admit, Admitted, AllJoined, AskAll, Join, Place, Release, ReserveFrom
+from hypersum.protocol.messages import (
+    Admit,
+    Admitted,
+    AskAll,
+    FoundCatalog,
+    Join,
+    Place,
+    Release,
+    ReserveFrom,
+)
 from hypersum.protocol.placement import COPIES
 from hypersum.protocol.uploads import Lease
 from hypersum.protocol.witness import journal_blob
@@ -40,19 +51,17 @@ from hypersum.store.blobs import epoch_of
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex
 from hypersum.store.journal import Journal
-from hypersum.store.waiting import wait_at_most
 from hypersum.work.pieces import Pieces
 
 T = TypeVar("T")
 Handler = Callable[[Any], Awaitable[Any]]
 
-RESTORE_WAIT_S = 3.0
 FILLING_S = 3600  # Since a day's last file.
 OFFERS_AT_ONCE = 200  # Two commits' worth. Each heartbeat waits for all that has been staged before it.
 CALLS_A_TURN = 16  # The loop accepts only one connection in each turn, so turns must be short.
 
 # These must work while the catalog is halted, or before the first heartbeat has shown that it isn't.
-ALWAYS = (Join, AllJoined, api.GetStatus, api.GetStamp, api.Backup, api.Restore)
+ALWAYS = (Join, FoundCatalog, api.GetStatus, api.GetStamp, api.Restore)
 ADVISORY = (ReserveFrom, Place, Release)  # Their answers rest on nothing in the catalog.
 BATCHED: dict[str, type[api.Call[Any]]] = {kind.__name__: kind for kind in (Place, Release, Admit)}
 CALLS: tuple[type[api.Call[Any]], ...] = (
@@ -61,7 +70,7 @@ CALLS: tuple[type[api.Call[Any]], ...] = (
     AskAll,
     *(Admit, api.SignOff, api.WithdrawSignOff, api.ListDays, api.GetDay, api.FindManifest, api.ListReceipts),
     *(api.ListTaps, api.Publish, api.Rebuild, api.SetTap, api.CreateToken, api.ListTokens, api.RevokeToken),
-    *(api.Drain, api.Delete, api.Salvage, api.Discard),
+    *(api.Backup, api.Drain, api.Delete, api.Salvage, api.Discard),
 )
 
 
@@ -76,7 +85,7 @@ class Coordinator:
         index: DayIndex,
         journal: Journal,
         pieces: Pieces,
-        doubt: Doubt,
+        doubts: Doubts,
         decisions: Decisions,
         admin_token: str,
     ) -> None:
@@ -90,25 +99,25 @@ class Coordinator:
         self.janitor = Janitor(term, self.heartbeats, index, journal, self.rounds)
         self._admin = admin = Admin(term, admin_token)
         self._decisions = decisions
-        self._days = days = Days(term, index, self.rounds, doubt)
+        self._days = days = Days(term, index, self.rounds, doubts)
         losses = Losses(index, self.rounds, self.janitor.redundancy)
         self._migration = Migration(term, self.heartbeats, index, journal, pieces)
-        self._serving, self._asked, self._all_joined = asyncio.Event(), asyncio.Event(), False
-        self._unheard = self._given_up = 0
+        self._opening = Opening(term, self.heartbeats, doubts)
+        orphans = Orphans(term, index, pieces)
+        self._restoring = Restoring(term, self.heartbeats, self._opening, orphans, admin_token)
         self._starting = {kind: asyncio.Semaphore(CALLS_A_TURN) for kind in BATCHED}
         self._offers = asyncio.Semaphore(OFFERS_AT_ONCE)
-        self._restoring: asyncio.Task[None] | None = None
-        self.restored: asyncio.Future[Restored] = asyncio.get_running_loop().create_future()
+        self.restored = self._restoring.restored
         self._handlers: dict[type[api.Call[Any]], Handler] = {
             Join: self.heartbeats.join,
-            AllJoined: self._on_all_joined,
+            FoundCatalog: self._opening.found,
             Admit: self._admit,
             ReserveFrom: self._reserve,
             Place: self._place,
             Release: self._release,
             api.GetStatus: self._status,
             api.GetStamp: self._decisions.stamp,
-            api.Backup: self._backup,
+            api.Backup: self._restoring.backup,
             api.Restore: self._restore,
             api.SignOff: self._sign_off,
             api.WithdrawSignOff: days.withdraw_sign_off,
@@ -138,33 +147,26 @@ class Coordinator:
         term, index = await asyncio.gather(
             Term.load(storage, commits, absent), DayIndex.load(commits, storage.part)
         )
-        stored = (await commits.catalog.read(DOUBT)).get(DOUBT)
-        doubt = records.decode(stored, Doubt) if stored else Doubt()
+        doubts = Doubts(term, await commits.catalog.read(DOUBT))
         decisions = Decisions(term, await commits.catalog.read(DECIDED))
-        return cls(term, index, journal, pieces, doubt, decisions, admin_token)
+        return cls(term, index, journal, pieces, doubts, decisions, admin_token)
 
     async def run(self) -> None:
         """Raises Restored to have the next term start from another catalog."""
         async with asyncio.TaskGroup() as group:
             group.create_task(self.heartbeats.run())
             group.create_task(self._load_filling_day())
-            await self.heartbeats.reach(1)
-            if unproven := await self.term.commits.catalog.read(UNPROVEN):
-                await self._prove(new=records.decode(unproven[UNPROVEN], bool))
-            self._serving.set()
+            await self._opening.run()
             if self.state.halted == RESTORING:
-                await self._finish_restore()
+                await self._restoring.finish(migration_owed=await self._migration.is_owed())
+            group.create_task(self._opening.lift_doubts())
             group.create_task(self.journal.run(self._save_to_journal))
             if self.state.halted == MIGRATING:
                 group.create_task(self._migration.run())
             group.create_task(self.rounds.run())
             group.create_task(self.rounds.compactor.run())
             group.create_task(self.janitor.run())
-            try:
-                raise await self.restored
-            finally:
-                if self._restoring:
-                    self._restoring.cancel()
+            await self._restoring.end_term()
 
     async def _load_filling_day(self) -> None:
         """The first offer will need its receipts. They are read while the first heartbeat is out."""
@@ -172,33 +174,6 @@ class Coordinator:
         if day and not self.state.halted and self.term.now_s() - day.last_received_s < FILLING_S:
             with suppress(HypersumError):
                 await self.index.ledger(day.day)
-
-    async def _finish_restore(self) -> None:
-        self._days.doubt = await finish_restore(self.term, self.index, self._pieces, self._days.doubt)
-        owed = await self._migration.is_owed()
-        # For the operator's next call, which may be their token's last.
-        await wait_at_most(self._asked, RESTORE_WAIT_S)
-        self.term.handle(events.Resumed(RESTORING, owed))
-
-    async def _prove(self, *, new: bool) -> None:
-        state, founded_s = self.state, monotonic() + FOUNDING_S * new
-        while not state.halted:
-            self._unheard = unheard_witnesses(state.members.values(), state.reports)
-            if self._unheard <= self._given_up and (self._all_joined or monotonic() >= founded_s):
-                break
-            await asyncio.sleep(0.02)
-        self._unheard = 0
-        await self.heartbeats.fresh()
-        self.term.commits.stage({}, [UNPROVEN])
-
-    async def _await_proof(self) -> None:
-        while not self._serving.is_set():
-            await wait_at_most(self._serving, 1)
-            if self._unheard:
-                raise Busy(waiting_text(self._unheard))
-
-    async def _on_all_joined(self, _: AllJoined) -> None:
-        self._all_joined = True
 
     async def _save_to_journal(self, part: str, data: bytes) -> Ref:
         if not self.state.is_trusted:  # A history that is known to be false leaves no trace.
@@ -227,11 +202,11 @@ class Coordinator:
         if isinstance(call, AskAll):
             return cast(T, await self._answer_all(call))
         if not isinstance(call, ALWAYS):
-            await self._await_proof()
+            await self._opening.wait()
             if self.state.halted and not self._serves_migration(call):
                 raise Busy(self._halt())
         try:
-            if isinstance(call, api.Change):
+            if isinstance(call, api.Change) and not isinstance(call, api.Restore):
                 return cast(T, await self._change(call))
             return await self._handlers[type(call)](call)  # type: ignore[no-any-return]
         finally:
@@ -325,8 +300,6 @@ class Coordinator:
 
     async def _status(self, _: api.GetStatus) -> api.ClusterStatus:
         state, roster, days = self.state, self.state.present(), self._days.present()
-        # Counted again, since the last node may have reported after `_prove` last looked.
-        unheard = self._unheard and unheard_witnesses(state.members.values(), state.reports)
         return api.ClusterStatus(
             coordinator=self.term.follower.me.id,
             term=self.term.commits.head.term,
@@ -335,35 +308,14 @@ class Coordinator:
             copies=state.layout.copies,
             days=tuple(map(self._days.status, days)),
             usage=tuple(map(self.janitor.redundancy.usage, days)),
-            halted=self._halt() or (waiting_text(unheard) if unheard else ""),
+            halted=self._restoring.obstacle or self._halt(),
             upkeep=self.janitor.upkeep(),
         )
 
-    async def _backup(self, _: api.Backup) -> dict[str, bytes]:
-        await self.term.commits.flush()
-        return await self.term.commits.catalog.read("")
-
     async def _restore(self, call: api.Restore) -> list[api.DayStatus]:
-        """The work outlasts the calls that ask for it, and the next term gives the answer."""
-        self._given_up = max(self._given_up, call.without)
-        await self._await_proof()
-        self._asked.set()
-        give_up_s = monotonic() + RESTORE_WAIT_S
-        while self.state.halted == RESTORING and monotonic() < give_up_s:
-            await self.heartbeats.fresh()
-        if not self.state.halted:
-            await self.heartbeats.fresh()
-            await self.journal.secure()
-            return list(map(self._days.status, self._days.present()))
-        if self.state.halted not in (RESTORING, MIGRATING):
-            work = self._restoring = self._restoring or asyncio.create_task(self._plan_restore(call))
-            if (await asyncio.wait([work], timeout=RESTORE_WAIT_S))[0]:
-                self._restoring = None
-                work.result()
-        raise Busy(RESTORING)
-
-    async def _plan_restore(self, call: api.Restore) -> None:
-        try:
-            self.restored.set_result(await plan_restore(self.term, self.heartbeats, call))
-        except HypersumError as error:
-            raise HypersumError(f"the catalog is not recovered: {error}") from error
+        """Its outcome isn't recorded: it can be repeated, and spans terms."""
+        self._decisions.require_current(call)
+        self._admin.require_grant(call.grant)
+        await self._restoring.restore(call)
+        await self.journal.secure()
+        return list(map(self._days.status, self._days.present()))

@@ -6,7 +6,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from hypersum.control.recovery import Doubt
+from hypersum.control.doubts import Doubts
 from hypersum.control.rounds import Rounds
 from hypersum.control.term import Term
 from hypersum.errors import NotFound, Stale
@@ -23,8 +23,8 @@ RECEIPTS_PAGE = 2000
 
 
 class Days:
-    def __init__(self, term: Term, index: DayIndex, rounds: Rounds, doubt: Doubt) -> None:
-        self.doubt = doubt
+    def __init__(self, term: Term, index: DayIndex, rounds: Rounds, doubts: Doubts) -> None:
+        self._doubts = doubts
         self._term, self._state, self._index, self._rounds = term, term.state, index, rounds
 
     def present(self) -> list[Day]:
@@ -60,7 +60,7 @@ class Days:
     async def find_manifest(self, call: api.FindManifest) -> api.Found:
         day = self._index.day(call.day)
         found = day.find(version=call.version, so_far=call.so_far)
-        return api.Found(found.manifest.ref, found.manifest.digest, self.doubt.covers(day), found.withdrawn)
+        return api.Found(found.manifest.ref, found.manifest.digest, self._doubts.covers(day), found.withdrawn)
 
     async def list_receipts(self, call: api.ListReceipts) -> list[api.Listed]:
         has_more = call.start + call.after < self._index.day(call.day).receipts
@@ -104,7 +104,7 @@ class Days:
             waiting_for=failure.reason,
             alarm=failure.alarm,
             left_out=day.newest.left_out if day.newest else (),
-            doubtful=self.doubt.covers(day),
+            doubtful=self._doubts.covers(day),
             life=day.deleted,
             rebuilt=day.rebuilt,
             called_off=day.called_off,

@@ -40,6 +40,12 @@ class Decided(Struct, frozen=True, array_like=True, gc=False):
     outcome: bytes  # The reply, or the refusal's message.
 
 
+def _stamp_of(call: api.Change[T]) -> api.Stamp:
+    if not call.stamp:
+        raise Stale("the call has no stamp")
+    return call.stamp
+
+
 class Decisions:
     def __init__(self, term: Term, entries: Mapping[str, bytes]) -> None:
         self._term = term
@@ -55,8 +61,7 @@ class Decisions:
 
     async def once(self, call: api.Change[T], handler: Callable[[], Awaitable[T]]) -> T:
         """A handler that waits after making its change may be run again, if the term ends meanwhile."""
-        if not (stamp := call.stamp):
-            raise Stale("the call has no stamp")
+        stamp = _stamp_of(call)
         digest = records.digest(records.encode((call.route(), replace(call, stamp=None, grant=b""))))
         async with self._turns.setdefault(call.subject[:2], asyncio.Lock()):
             # Another caller's equal call serves as well, if it was decided while this one was under way.
@@ -65,7 +70,7 @@ class Decisions:
                     if one.status != 200:
                         raise from_status(one.status, one.outcome.decode())
                     return records.decode(one.outcome, call.reply())
-            self._require_current(stamp, call.subject)
+            self.require_current(call)
             try:
                 reply = await handler()
             except HypersumError as error:
@@ -75,7 +80,8 @@ class Decisions:
             self._keep(stamp, digest, call.subject, 200, records.encode(reply))
             return reply
 
-    def _require_current(self, stamp: api.Stamp, subject: tuple[str, ...]) -> None:
+    def require_current(self, call: api.Change[T]) -> None:
+        stamp, subject = _stamp_of(call), call.subject
         is_old = monotonic() - stamp.at_s > api.STAMP_S or stamp.commit < self._forgotten
         if stamp.term_id != self._term.witness.term_id or is_old:
             raise Stale("the call's stamp is too old: repeat it with a new one")

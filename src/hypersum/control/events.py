@@ -90,6 +90,14 @@ class TokenMade(Struct, frozen=True):
     grant: Grant
 
 
+class Founded(Struct, frozen=True):
+    """An operator has said that an empty catalog is a new one."""
+
+
+class Proven(Struct, frozen=True):
+    """Enough nodes have been heard to know whether the catalog is an old one."""
+
+
 class Resumed(Struct, frozen=True):
     """A restore or a migration has ended."""
 
@@ -112,6 +120,7 @@ Event = (
     (BeatDue | Echoed | Missed | Late | BeatEnded | Joined | Remembered | DrainAsked | Emptied)
     | (SlotsPlanned | StraysFound | GroupAudited | OwnersListed)
     | (TapHeard | api.SetTap | TokenMade | api.RevokeToken | Resumed | CloseAwaited | BandsCut)
+    | (Founded | Proven)
 )
 
 

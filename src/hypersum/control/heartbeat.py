@@ -102,6 +102,7 @@ class Heartbeats:
         state, me = self._state, self._term.follower.me
         self._term.handle(events.BeatDue(os.urandom(16)))
         view, layout, halted = state.view(), state.layout, state.halted
+        trusted = state.is_trusted and not state.unproven
         backlog = self._term.leases.backlog
         self._term.leases.save()
         reports = (state.reports.get(member.id) for member in layout.ring)
@@ -124,6 +125,7 @@ class Heartbeats:
             backlog * min(MAX_PAUSE_S, len(layout.members) / TEAM / BATCHES_A_SECOND),
             backlog or state.rebuilding_much,
             state.rebuilding,
+            trusted=trusted,
         )
         self._term.handle(events.Echoed(me.id, await self._term.follower.on_heartbeat(beat)))
         # A node that has been given up on says so itself when it is back.

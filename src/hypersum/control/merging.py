@@ -1,77 +1,92 @@
-"""The catalog that a restore makes of the journal, a backup and what is left of the old one. No I/O.
+"""The days and other records that a restore makes of its histories. No I/O.
 
-Each of those is a state of some history. Usually one history holds all the others. If a catalog went
-backwards and was used before anyone noticed, there are two, and their days are joined: the later deletion
-wins, and a receipt that only the other history has is offered again by the ordinary rules.
+The first history stands. Another adds the deletions, sign-offs, withdrawals and revocations that it made
+since they parted, and its receipts are offered again by the ordinary rules (`orphans.py`).
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 
 from msgspec.structs import replace
 
+from hypersum.control.doubts import DOUBT, UNHEARD, Doubt
+from hypersum.control.histories import History
+from hypersum.control.migration import OLD
+from hypersum.control.orphans import orphan_key
+from hypersum.control.spared import spared_entries
 from hypersum.control.tables import TOKENS
 from hypersum.plan import records
-from hypersum.plan.changes import Changes
 from hypersum.plan.day import Day
-from hypersum.protocol.witness import Lineage, Witness
+from hypersum.plan.receipt import Segment
 from hypersum.store import layout
-from hypersum.store.journal import Batch
+from hypersum.store.blobs import epoch_of, owner_of
 
-ORPHANS = "orphan/"  # Before the key of a day's record that lost to another history's.
 OF_DAYS = (layout.DAYS, layout.RECEIPTS, layout.RESENT)
+OUTDATED = (OLD, UNHEARD)  # What another history has of these, a whole first one has done with.
 
 
 @dataclass(frozen=True)
-class History:
+class _Version:
+    """One history's records of a day."""
+
+    name: str
+    history: History
     entries: Mapping[str, bytes]
-    whole: bool  # No batch is missing between its checkpoint and its end.
-    told: bool = (
-        True  # It has answered somebody since it parted from the first, and so has batches of its own.
-    )
+
+    @cached_property
+    def day(self) -> Day:
+        stored = self.entries.get(layout.day_key(self.name))
+        return records.decode(stored, Day) if stored else Day(self.name)
+
+    @cached_property
+    def sound(self) -> bool:
+        """A history with a gap may have a day without some of its receipts, which then can't be numbered."""
+        numbers = range(self.day.archived + 1, self.day.receipts + 1)
+        keys = layout.day_key(self.name), *(layout.receipt_key(self.name, number) for number in numbers)
+        return all(key in self.entries for key in keys)
+
+    def parted_from(self, other: "_Version") -> int | None:
+        return self.history.parted_from(other.history)
+
+    def has_deleted(self, other: "_Version") -> bool:
+        """Whether it has deleted the day since they parted."""
+        parted = self.parted_from(other)
+        return self.day.deleted != other.day.deleted and self.day.deleted > (
+            other.day.deleted if parted is None else parted
+        )
+
+    def has_added_up(self, other: "_Version") -> bool:
+        """Whether its newest snapshot is from after they parted."""
+        newest = self.day.newest
+        return bool(newest and epoch_of(owner_of(newest.manifest.ref.blob)) > (self.parted_from(other) or 0))
+
+    def is_unique(self, other: "_Version") -> bool:
+        """Whether it has a matrix that the other lacks, and that can't be added up again."""
+        made = self.has_added_up(other) and self.day.newest not in other.day.snapshots
+        return bool(self.day.expired) and made
 
 
-def _includes(head: Batch, batch: Batch) -> bool:
-    lineage = records.decode(head.lineage, Lineage)
-    return batch.through <= head.through and lineage.includes(
-        Witness(batch.term_id, batch.through), head.term_id
-    )
+def joined(found: Sequence[History]) -> list[History]:
+    """Leave out a catalog that has only gone backwards, unless it may fill a gap."""
+    return [found[0], *(other for other in found[1:] if other.told or not found[0].whole)]
 
 
-def histories(current: Batch, batches: Sequence[Batch]) -> list[History]:
-    """Return the longest first. The catalog that went backwards comes last, however far it has idled on."""
-    heads = [current]
-    for batch in sorted(batches, key=lambda batch: -batch.through):
-        if not any(_includes(head, batch) for head in heads):
-            heads.append(batch)
-    lost = [_replay([batch for batch in batches if _includes(head, batch)]) for head in heads[1:]]
-    told = any(_includes(current, b) and not any(_includes(head, b) for head in heads[1:]) for b in batches)
-    return [*lost, History(current.changes.puts, whole=True, told=told)]
-
-
-def _replay(batches: Sequence[Batch]) -> History:
-    checkpoints = [batch for batch in batches if not batch.after]
-    base = max(checkpoints, key=lambda batch: batch.through, default=None)
-    state, reached, whole = (base.changes, base.through, True) if base else (Changes(), 0, False)
-    for batch in sorted(batches, key=lambda batch: (batch.through, batch.after)):
-        if batch.through > reached:
-            whole &= batch.after <= reached
-            state, reached = state.then(batch.changes), batch.through
-    return History(state.puts, whole)
-
-
-def merge(found: Sequence[History]) -> dict[str, bytes]:
-    """The first history has the last word on nodes, taps and settings, and the only one on tokens."""
-    found = [found[0], *(other for other in found[1:] if other.told or not found[0].whole)]
-    merged = {
-        key: value
-        for history in reversed(found)
-        for key, value in history.entries.items()
-        if not key.startswith(OF_DAYS) and (history is found[0] or not key.startswith(TOKENS))
-    }
-    versions = [_by_day(history.entries) for history in found]
-    for name in {name for days in versions for name in days}:
-        merged |= _merge_day(name, [days[name] for days in versions if name in days])
+def merge(found: Sequence[History], commit: int) -> dict[str, bytes]:
+    """Return all but the tokens. `commit` is above every commit of every history."""
+    first, merged = found[0], dict[str, bytes]()
+    for history in reversed(found):
+        left_out = (*OF_DAYS, TOKENS, *(OUTDATED if history is not first and first.whole else ()))
+        merged |= {key: value for key, value in history.entries.items() if not key.startswith(left_out)}
+    doubts = [records.decode(history.entries[DOUBT], Doubt) for history in found if DOUBT in history.entries]
+    if doubts and (latest := max(doubts, key=lambda doubt: doubt.at_s)) is not doubts[0]:
+        merged[DOUBT] = records.encode(replace(latest, epoch=commit))
+    days: dict[str, list[_Version]] = {}
+    for history in found:
+        for name, entries in _by_day(history.entries).items():
+            days.setdefault(name, []).append(_Version(name, history, entries))
+    for versions in days.values():
+        merged |= _merge_day(versions, commit)
     return merged
 
 
@@ -83,33 +98,62 @@ def _by_day(entries: Mapping[str, bytes]) -> dict[str, dict[str, bytes]]:
     return days
 
 
-def _merge_day(name: str, versions: Sequence[Mapping[str, bytes]]) -> dict[str, bytes]:
-    key = layout.day_key(name)
-    days = [records.decode(entries[key], Day) if key in entries else Day(name) for entries in versions]
-    # A history with a gap may have a day without some of its receipts, which then can't be numbered.
-    sound = [
-        all(
-            layout.receipt_key(name, number) in entries
-            for number in range(day.archived + 1, day.receipts + 1)
-        )
-        for day, entries in zip(days, versions, strict=True)
-    ]
-    best = max(
-        range(len(days)),
-        key=lambda at: (days[at].deleted, sound[at], days[at].last_version, days[at].receipts),
+def _base(versions: Sequence[_Version]) -> _Version:
+    """Return the first that is sound or published, unless another has deleted what both of them knew."""
+    base, *others = versions
+    for other in others:
+        ends_it = other.has_deleted(base) and other.parted_from(base) != 0 and not base.is_unique(other)
+        is_better = other.sound and not base.sound and not base.day.publication
+        if (ends_it or is_better) and not base.has_deleted(other):
+            base = other
+    return base
+
+
+def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
+    base = _base(versions)
+    day, merged = (base.day, dict(base.entries)) if base.sound else (_start_of(base.day), {})
+    alive = [version for version in versions if not base.has_deleted(version)]
+    for version in versions:
+        if version is not base or not base.sound:
+            merged |= _orphans(version, base)
+        if version is not base and version.is_unique(base) and version.history.told:
+            merged |= spared_entries(f"a matrix of {day.day} that a restore has replaced", below=commit)
+    signed = {tap for version in alive for tap in version.day.signed_off}
+    withdrawals = {tap for version in alive for tap in version.day.withdrawals}
+    # Which of a sign-off and a withdrawal came last can't be told. A day that waits for a tap is the safer.
+    for version in (version for version in alive if version.history.told or version is base):
+        signed -= set(version.day.withdrawals) - set(version.day.signed_off)
+    day = replace(
+        day,
+        last_version=max(version.day.last_version for version in versions),
+        signed_off=tuple(sorted(signed)),
+        withdrawals=tuple(sorted(withdrawals)),
+        doubtful=any(version.day.doubtful for version in alive),
     )
-    day, kept = (days[best], versions[best]) if sound[best] else (_start_of(days[best]), {})
-    others = {tap for other in days if other.deleted == day.deleted for tap in other.signed_off}
-    signed = tuple(sorted(others.difference(day.withdrawals).union(day.signed_off)))
-    day = replace(day, last_version=max(other.last_version for other in days), signed_off=signed)
-    losers = ((k, value) for entries in versions for k, value in entries.items() if kept.get(k) != value)
-    orphans = {f"{ORPHANS}{k}/{records.digest(value).hex()}": value for k, value in losers}
-    return {**kept, **orphans, key: records.encode(day)}
+    return merged | {layout.day_key(day.day): records.encode(day)}
+
+
+def _orphans(loser: _Version, base: _Version) -> Iterator[tuple[str, bytes]]:
+    """Yield the records that may have receipts which the base neither has nor has deleted."""
+    parted, deleted = loser.parted_from(base), base.has_deleted(loser)
+    knows_past = base.sound and loser.history.left_first(base.history)
+    since = base.day.deleted * deleted if parted is None else (parted + 1) * (deleted or knows_past)
+    for key, value in loser.entries.items():
+        if base.sound and base.entries.get(key) == value:
+            continue
+        if key.startswith(layout.RESENT):  # An upload may have begun before they parted, and ended after.
+            wanted = not deleted or epoch_of(records.decode(value, Segment).upload) >= since
+        elif key.startswith(layout.DAYS) and since:
+            wanted = not deleted if parted is None else loser.has_added_up(base)
+        else:
+            wanted = True
+        if wanted:
+            yield orphan_key(key, value, since), value
 
 
 def _start_of(day: Day) -> Day:
     """Return as much of a day as needs none of the catalog's receipts."""
-    if day.archived and day.newest:
+    if (day.archived or day.publication) and day.newest:  # A snapshot lists its receipts.
         cutoff = day.newest.cutoff
         return replace(day, receipts=cutoff, archived=cutoff, packets=day.newest.packets, requested=0)
     return Day(day.day, signed_off=day.signed_off, deleted=day.deleted)

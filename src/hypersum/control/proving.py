@@ -2,18 +2,24 @@
 
 Every node remembers the last commit that it saw, and says so if the catalog lacks it. So a catalog is
 believed once enough nodes have been heard without objecting. A standby that takes over has itself just
-followed the last coordinator, and needs no more proof than that one had.
+followed the last coordinator, and needs no more proof than that one had. An empty catalog knows no nodes
+to wait for, so it is believed only when an operator says that the cluster is new.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 
 from hypersum.etcd.gate import ABSENT_S
 from hypersum.node.storage import TINY_CLUSTER
 from hypersum.protocol.api import Member
+from hypersum.protocol.messages import Echo
 from hypersum.protocol.placement import COPIES
 
-UNPROVEN = "state/unproven"  # Put by a coordinator that has followed none. True if the catalog is new.
-FOUNDING_S = 8.0  # A new catalog knows no nodes. Running ones ask to join within half of this.
+UNPROVEN = "state/unproven"  # Put by a coordinator that has followed none. True until it is founded.
+UNFOUNDED = (
+    "the catalog is empty. If it has been lost, start every node and run `hypersum cluster restore`. "
+    "If the cluster is new, run `hypersum cluster found`"
+)
+NAMES_SHOWN = 5
 FOLLOWED_S = ABSENT_S - 3  # After a longer gap, etcd may have gone on without its best member.
 
 
@@ -31,20 +37,33 @@ def is_tolerated(absent: Collection[Member], members: Collection[Member], *, may
     return not absent or (one_zone and not may_run)
 
 
-def unheard_witnesses(members: Iterable[Member], heard: Collection[str]) -> int:
-    """Return how many nodes are unheard, or 0 if those that are heard would know of any lost change."""
+def newest(echoes: Collection[Echo]) -> Echo | None:
+    """Return that of the objecting node which saw the most."""
+    return max(echoes, key=lambda echo: (echo.journalled, echo.ahead), default=None)
+
+
+def unheard_witnesses(members: Iterable[Member], heard: Collection[str]) -> list[str]:
+    """Return the nodes that are unheard, or none if those that are heard would know of any lost change."""
     members = [member for member in members if not member.drained]
     if len(members) < COPIES + 2:
         # Two control nodes may have made the last change by themselves, and one's disk may be old.
-        return sum(member.control and member.id not in heard for member in members)
+        return [member.id for member in members if member.control and member.id not in heard]
     serving = [member for member in members if member.state == "in"]
     unheard = [member for member in serving if member.id not in heard]
-    return 0 if is_tolerated(unheard, serving) or 2 * len(unheard) < len(serving) else len(unheard)
+    enough = is_tolerated(unheard, serving) or 2 * len(unheard) < len(serving)
+    return [] if enough else [member.id for member in unheard]
 
 
-def waiting_text(unheard: int) -> str:
-    who, them = ("1 node has", "it") if unheard == 1 else (f"{unheard} nodes have", "them")
+def names_text(names: Sequence[str], count: int = 0) -> str:
+    """Name the first few of `count`, or of all."""
+    more = (count or len(names)) - len(shown := names[:NAMES_SHOWN])
+    return ", ".join(shown) + f" and {more} more" * bool(more)
+
+
+def waiting_text(unheard: Sequence[str]) -> str:
+    who, them = ("1 node has", "it") if len(unheard) == 1 else (f"{len(unheard)} nodes have", "them")
     return (
-        f"{who} not been heard since the catalog started, so that may be an old one: "
-        f"start {them}, or go on without {them} with `hypersum cluster restore --without {unheard}`"
+        f"{who} not been heard since the catalog started, so that may be an old one: start node "
+        f"{names_text(unheard)} or go on without {them} with `hypersum cluster restore --without "
+        f"{len(unheard)}`, which marks every day as possibly incomplete until enough nodes are back"
     )

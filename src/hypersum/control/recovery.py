@@ -6,62 +6,46 @@ No count, version or deletion is decided again.
 """
 
 import asyncio
-import logging
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from time import monotonic
 
-from msgspec import Struct
-from msgspec.structs import replace
-
+from hypersum.control.absence import Absence, absence, falls_short
+from hypersum.control.doubts import DOUBT, Doubt
 from hypersum.control.heartbeat import Heartbeats
+from hypersum.control.histories import History, histories
 from hypersum.control.listing import list_blobs, list_folders
-from hypersum.control.merging import ORPHANS, histories, merge
+from hypersum.control.merging import joined, merge
 from hypersum.control.migration import OLD, old_catalog
-from hypersum.control.proving import is_tolerated
-from hypersum.control.state import HALTED, INTERIM, LINEAGE, WATERMARK
-from hypersum.control.tables import MEMBERS, TOKENS
+from hypersum.control.orphans import ORPHANS
+from hypersum.control.proving import names_text, newest
+from hypersum.control.restored_tokens import interim_tokens, restored_tokens
+from hypersum.control.spared import SPARED, spared_entries
+from hypersum.control.state import HALTED, LINEAGE, WATERMARK, speaks_truly
+from hypersum.control.tables import MEMBERS, REVOKED, TAPS, TOKENS, under
 from hypersum.control.term import Term
-from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
-from hypersum.periods import start_s
+from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.node.joining import ASKS_A_SECOND
 from hypersum.plan import records
-from hypersum.plan.day import Day
-from hypersum.plan.receipt import Receipt, Ref, Segment
+from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
-from hypersum.protocol.messages import Read
-from hypersum.protocol.placement import SPARE_CONTROL_FROM
+from hypersum.protocol.messages import Echo, Read
+from hypersum.protocol.view import Grant
 from hypersum.protocol.watermark import Watermark
-from hypersum.protocol.witness import Lineage
+from hypersum.protocol.witness import KEPT_TERMS, Lineage, Witness, witness_of
 from hypersum.store import layout
-from hypersum.store.blobs import JOURNAL, epoch_of
+from hypersum.store.blobs import JOURNAL
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits
-from hypersum.store.index import DayIndex, read_lists
 from hypersum.store.journal import PENDING, UNJOURNALLED, Batch
-from hypersum.work.intake import admit
-from hypersum.work.pieces import Pieces
 from hypersum.work.site import all_of
 
-log = logging.getLogger(__name__)
-
 RESTORING = "the catalog is being restored"
-DOUBT = "doubt"
 COMMIT_MARGIN = 10**6  # Past any commit that only an absent node saw.
-JOIN_S = 8.0  # For the nodes that have yet to find the new coordinator.
-ORPHAN_TRIES = 10
+JOIN_S = 8.0  # For the nodes that have yet to find the new coordinator. A crowd of them gets longer.
+POLL_S = 0.5
 READERS = 8
-
-
-class Doubt(Struct, frozen=True):
-    """A restore went on without proof that it had everything, so what was there then may be incomplete."""
-
-    at_s: float = 0
-    epoch: int = 0
-
-    def covers(self, day: Day) -> bool:
-        existed = start_s(day.day) <= self.at_s or 0 < day.first_received_s <= self.at_s
-        return day.doubtful or (existed and day.deleted < self.epoch)
 
 
 @dataclass
@@ -70,13 +54,14 @@ class Restored(Exception):
 
     entries: dict[str, bytes]
     commit: int  # Above every commit of every history.
+    lineage: Lineage
 
     async def write(self, commits: Commits) -> None:
         """If this is cut short the catalog stays halted, and the restore can be run again."""
         commits.jump_past(self.commit)
         old = await commits.catalog.read("")
         # What only the old catalog has goes in before anything of it is replaced.
-        for key in sorted(self.entries, key=lambda key: not key.startswith(ORPHANS)):
+        for key in sorted(self.entries, key=lambda key: not key.startswith((ORPHANS, SPARED, REVOKED))):
             if old.get(key) != self.entries[key]:
                 commits.stage_encoded({key: self.entries[key]})
         stale = [
@@ -84,77 +69,167 @@ class Restored(Exception):
             for key in old.keys() - self.entries.keys()
             if key != HEAD and not key.startswith(UNJOURNALLED)
         ]
+        # Each is taken for a prefix, and so may be that of a key which stays.
         for at in range(0, len(stale), 1000):
-            commits.stage({}, stale[at : at + 1000])
+            commits.stage({}, prefixes := stale[at : at + 1000])
+            for key in (key for key in self.entries if key.startswith(tuple(prefixes))):
+                commits.stage_encoded({key: self.entries[key]})
         # A lost history may have aborted any earlier id, and deleted its blobs.
-        forgotten = {LINEAGE: Lineage(forgotten=self.commit), WATERMARK: Watermark(floor=self.commit)}
+        forgotten = {LINEAGE: self.lineage, WATERMARK: Watermark(floor=self.commit)}
         commits.stage({HALTED: RESTORING, **forgotten}, [PENDING])
         await commits.flush()
 
 
-async def plan_restore(term: Term, heartbeats: Heartbeats, call: api.Restore) -> Restored:
+class _Unlisted(Unavailable):
+    """A node didn't say what its disk has of format 1."""
+
+
+@dataclass(frozen=True)
+class _Findings:
+    """What the nodes that answer have, and what it would make."""
+
+    found: Sequence[History]  # The one that stands comes first.
+    entries: dict[str, bytes]  # Without the tokens.
+    commit: int
+    reached: int  # A node that knows more of the journal than this will object.
+    last: Echo | None
+    absence: Absence
+    gap: bool
+    unrecorded: Sequence[str]  # Days that have blobs, and would have no record.
+
+    @property
+    def is_whole(self) -> bool:
+        return not self.gap and self.absence.tolerated
+
+
+async def plan_restore(term: Term, heartbeats: Heartbeats, call: api.Restore, first_admin: Grant) -> Restored:
     """Raises unless the journal is known to be whole, or the operator has given up what it lacks."""
-    backups = [Batch.of_catalog(call.backup, call.backup[LINEAGE])] if HEAD in call.backup else []
-    give_up_s, read = monotonic() + JOIN_S, dict[str, Batch]()
+    if not speaks_truly(call.backup):
+        raise HypersumError("the backup is of a catalog that was halted: give an earlier one, or none")
+    began_s, read = monotonic(), dict[str, Batch]()
     while True:
         await heartbeats.fresh()
-        listing = await list_blobs(term, JOURNAL)
-        listed, answered = listing.found, listing.answered
-        read |= await _read_journal(term, [ref for ref in listed.values() if ref.blob not in read])
-        entries = await term.commits.catalog.read("")
-        batches = [*read.values(), *backups]
-        current = Batch.of_catalog(entries, entries[LINEAGE])
-        found = await asyncio.to_thread(histories, current, batches)
-        merged = await asyncio.to_thread(merge, found)
         try:
-            merged |= (old := {} if batches else await old_catalog(term, call.backup))
-        except Unavailable:
-            if monotonic() > give_up_s:
+            findings = await _survey(term, call, read)
+        except _Unlisted:  # A node that has just joined is asked only once a heartbeat has named it.
+            if monotonic() > began_s + JOIN_S:
                 raise
-            continue  # A node that has just joined is asked only once a heartbeat has named it.
-        expected = _holders(merged)
-        bad = [member for member in expected if member.id not in answered - term.state.unaware]
-        last = max(term.state.ahead.values(), key=lambda echo: (echo.journalled, echo.ahead), default=None)
-        reached = max((batch.through for batch in batches), default=0)
-        gap = not found[0].whole or (not (batches or old) and bool((await list_folders(term)).found))
-        gap |= reached < (last.journalled if last else 0)
-        # Those that were down at the end have only lagged. If a batch of theirs is gone, that is a gap.
-        lagged = answered & last.down if last else set()
-        many = not is_tolerated([member for member in bad if member.id not in lagged], expected)
-        if not (gap or many) or call.without >= max(1, len(bad)):
-            break
-        if monotonic() > give_up_s:
-            lacks = "the journal on the others has a gap" if gap else "they may hold the journal's end"
-            raise HypersumError(
-                f"{len(bad)} of the cluster's {len(expected)} nodes are absent, or have new or old disks, "
-                f"and {lacks}: start them, or give up for good whatever only they hold "
-                f"with --without {max(1, len(bad))}"
-            )
-        await asyncio.sleep(0.5)
-    commit = (
-        max(reached, current.through, *(echo.ahead for echo in term.state.ahead.values())) + COMMIT_MARGIN
+        else:
+            absent = findings.absence
+            # A running node waits for up to two turns of the whole crowd before it asks to join again.
+            late = monotonic() > began_s + JOIN_S + 2 * len(absent.holders) / ASKS_A_SECOND
+            given_up = call.without >= max(1, len(absent.bad))
+            if findings.is_whole or (given_up and (late or (findings.last and not absent.silent))):
+                return _restored(term, findings, first_admin)
+            if late:
+                raise HypersumError(_refusal(findings))
+        await asyncio.sleep(POLL_S)
+
+
+async def _survey(term: Term, call: api.Restore, read: dict[str, Batch]) -> _Findings:
+    """`read` keeps the journal's blobs from one survey to the next."""
+    state, listing, folders = term.state, await list_blobs(term, JOURNAL), await list_folders(term)
+    read |= await _read_journal(term, [ref for ref in listing.found.values() if ref.blob not in read])
+    backups = [Batch.of_catalog(call.backup, call.backup[LINEAGE])] if HEAD in call.backup else []
+    stored, batches, ahead = await term.commits.catalog.read(""), [*read.values(), *backups], {**state.ahead}
+    current, seen = Batch.of_catalog(stored, stored[LINEAGE]), [echo.witness for echo in ahead.values()]
+    found = await asyncio.to_thread(histories, current, batches, seen)
+    reached = max((batch.through for batch in batches), default=0)
+    commit = max(reached, current.through, *(one.commit for one in seen)) + COMMIT_MARGIN
+    entries = dict[str, bytes]()
+    if rivals := _rivals(found, call.prefer):
+        found = [history for history in found if not any(history is rival for rival in rivals)]
+        foreign = {term_id for rival in rivals for term_id in rival.past.ends}
+        ahead = {node: echo for node, echo in ahead.items() if echo.term_id not in foreign}
+        entries |= spared_entries("the data of another founding of the cluster", below=commit)
+    # A disk of format 1 has seen no journal, so neither a backup nor a catalog can vouch for what it holds.
+    unjournalled = [echo.witness for echo in ahead.values() if not echo.journalled]
+    is_old = any(not any(history.past.includes(one) for history in found) for one in unjournalled)
+    try:
+        old = await old_catalog(term, {} if backups else call.backup) if is_old or not batches else {}
+    except Unavailable as error:
+        raise _Unlisted(str(error)) from error
+    gap = not found[0].whole or falls_short(found, reached, ahead.values())
+    gap |= not (batches or old) and bool(folders.found)
+    gap |= not (ahead or rivals or state.halted)  # No node knows of any catalog but this empty one.
+    entries |= await asyncio.to_thread(merge, found := joined(found), commit)
+    gap |= bool(old and layout.days(entries))  # The migration would pass over what the disks have of those.
+    if any(key.startswith(TOKENS) for key in old):  # That release left no tombstones, so they stand alone.
+        found = [replace(found[0], entries=old), *found[1:]]
+    entries |= {key: value for key, value in old.items() if not key.startswith(TOKENS)}
+    # One that can't give a blob which is newer than all the others is no better than an absent one.
+    unread = (ref for blob, ref in listing.found.items() if blob not in read)
+    mute = {node for ref in unread if witness_of(ref.blob).commit > reached for node in ref.holders}
+    recorded = {m.id: m for kind in (OLD + MEMBERS, MEMBERS) for m in under(entries, kind, api.Member)}
+    absent = absence(
+        () if rivals and not ahead else ({**state.members, **recorded} if gap or old else recorded).values(),
+        all_recorded=not (gap or old),
+        joined=state.members,
+        answered=(listing.answered & folders.answered) - mute,
+        ahead=ahead,
+        unaware=state.unaware,
+        quorum=term.follower.quorum,
     )
-    if gap or many:
-        merged[DOUBT] = records.encode(Doubt(term.now_s(), commit))
-    for grant in term.state.grants.values():
-        if grant.token.role == "admin":
-            name = INTERIM + grant.token.name.removeprefix(INTERIM)
-            merged[f"{TOKENS}{name}/"] = records.encode(replace(grant, token=replace(grant.token, name=name)))
-    return Restored(merged, commit)
+    if old:  # The migration then waits for the nodes that are here now, and for no others.
+        entries = {key: value for key, value in entries.items() if not key.startswith(OLD + MEMBERS)}
+        entries |= {OLD + MEMBERS + node: records.encode(state.members[node]) for node in folders.answered}
+    days = () if old else (name for name in folders.found if name[:1].isdigit())
+    unrecorded = sorted(name for name in days if layout.day_key(name) not in entries)
+    reached = commit if rivals else max([reached, *(echo.journalled for echo in ahead.values())])
+    return _Findings(found, entries, commit, reached, newest(ahead.values()), absent, gap, unrecorded)
 
 
-def _holders(entries: Mapping[str, bytes]) -> list[api.Member]:
-    """Return the nodes that a catalog would write its journal to."""
-    prefix = OLD + MEMBERS if any(key.startswith(OLD + MEMBERS) for key in entries) else MEMBERS
-    members = [records.decode(value, api.Member) for key, value in entries.items() if key.startswith(prefix)]
-    members = [member for member in members if member.state != "out" and not member.drained]
-    if len(members) >= SPARE_CONTROL_FROM:
-        members = [member for member in members if not member.control]
-    return members
+def _rivals(found: Sequence[History], prefer: str | None) -> list[History]:
+    """Return the histories to leave out. No evidence says which of two foundings is the real one."""
+    *lost, live = found
+    foreign = [history for history in lost if history.is_foreign_to(live)]
+    used = any(key.startswith((layout.DAYS, TAPS)) for key in live.entries)
+    if not foreign or not live.told or not (used or len(under(live.entries, TOKENS, Grant)) > 1):
+        return []
+    if not prefer:
+        sizes = [len(layout.days(history.entries)) for history in (live, foreign[0])]
+        raise HypersumError(
+            f"the cluster has been founded twice. The present catalog has {sizes[0]} days, and the one on "
+            f"the objecting nodes' disks {sizes[1]}. With `--prefer catalog` the other is left out, and its "
+            "data is kept uncounted. With `--prefer disks` the other stands, and takes in the present one's "
+            "captures but not its tokens"
+        )
+    return foreign if prefer == "catalog" else []
 
 
-async def _read_journal(term: Term, refs: Sequence[Ref]) -> dict[str, Batch]:
-    """A blob that can't be read is left out, and shows as a gap if it mattered."""
+def _refusal(findings: _Findings) -> str:
+    absent, days = findings.absence, findings.unrecorded
+    if not findings.last:
+        cause = "no node that remembers the lost catalog has been heard: start them"
+    elif findings.gap:
+        cause = f"{absent}, and the journal on the others has a gap: start them, or give a newer backup"
+    else:
+        cause = f"{absent}, and they may hold the journal's end: start them"
+    cost = "That gives up the changes that only they hold, and marks every day as possibly incomplete"
+    if days:
+        cost += (
+            f". It also leaves {names_text(days)} with no record: "
+            "their data stays on the disks, but they must be sent again to be read"
+        )
+    return f"{cause}. If they are gone for good, add --without {max(1, len(absent.bad))}. {cost}"
+
+
+def _restored(term: Term, findings: _Findings, first_admin: Grant) -> Restored:
+    entries, commit, last, found = findings.entries, findings.commit, findings.last, findings.found
+    remembered = None
+    if not findings.is_whole:
+        entries[DOUBT] = records.encode(Doubt(term.now_s(), commit))
+        entries |= spared_entries("data whose records a restore went on without", below=commit)
+        if last and (findings.gap or not found[0].past.includes(last.witness)):
+            remembered = last.tokens
+    entries |= restored_tokens(found, remembered, first_admin) | interim_tokens(term.state.honoured)
+    ends = (Witness(*end) for history in reversed(found) for end in history.past.ends.items())
+    skipped = findings.reached if findings.is_whole else commit, commit
+    return Restored(entries, commit, Lineage(tuple(ends)[-KEPT_TERMS:], commit, skipped))
+
+
+async def _read_journal(term: Term, refs: Sequence[Ref]) -> Mapping[str, Batch]:
+    """A blob that can't be read is left out."""
     batches, waiting = dict[str, Batch](), iter(refs)
 
     async def read() -> None:
@@ -169,55 +244,3 @@ async def _read_journal(term: Term, refs: Sequence[Ref]) -> dict[str, Batch]:
 
     await all_of(read() for _ in range(READERS))
     return batches
-
-
-async def finish_restore(term: Term, index: DayIndex, pieces: Pieces, doubt: Doubt) -> Doubt:
-    """Offer the receipts of side histories. Returns the doubt that is left."""
-    left_out = []
-    # In the order of their keys, an append comes after its parent, and a re-send after what it heals.
-    for key, value in sorted((await term.commits.catalog.read(ORPHANS)).items()):
-        try:
-            segments = await _segments_in(term, index, key.removeprefix(ORPHANS), value)
-            left_out += [one.origin for one in segments if not await _take_in(index, pieces, one)]
-        except (NotFound, Corrupt, Unavailable):
-            left_out.append(f"the receipts of {key.split('/')[2]}")
-    if left_out:
-        log.error("%d can't be compared or read, and are left out, such as %s", len(left_out), left_out[0])
-        term.commits.stage({DOUBT: (doubt := Doubt(term.now_s(), term.commits.head.commit))})
-    for day in list(index.days.values()):
-        if day.publication and day.published < day.receipts:
-            index.put(day.request(term.now_s()))
-    term.commits.stage({}, [ORPHANS])
-    return doubt
-
-
-async def _segments_in(term: Term, index: DayIndex, key: str, value: bytes) -> list[Segment]:
-    """Return those that one of a day's records holds or names, unless the day has been deleted since."""
-    deleted, receipts = index.day(key.split("/")[1]).deleted, list[Receipt]()
-    if key.startswith(layout.RESENT):
-        return [copy] if epoch_of((copy := records.decode(value, Segment)).upload) >= deleted else []
-    if key.startswith(layout.RECEIPTS):
-        receipts.append(records.decode(value, Receipt))
-    elif (day := records.decode(value, Day)).deleted == deleted:
-        receipts += (
-            r for data in await read_lists(day, term.storage.part) for r in records.each_listed(data)
-        )
-    # Void receipts have no day, nor have those of format 1 that added nothing.
-    return [receipt.segment for receipt in receipts if receipt.epoch >= deleted and receipt.segment.days]
-
-
-async def _take_in(index: DayIndex, pieces: Pieces, segment: Segment) -> bool:
-    [day] = segment.days
-    for _ in range(ORPHAN_TRIES):
-        try:
-            at = (ledger := await index.ledger(day)).index_of(segment.key)
-            # One that the day has already may have healed a loss, so its bytes must not be dropped.
-            other_bytes = at is not None and ledger.receipts[at].segment.upload != segment.upload
-            if at is None or (other_bytes and await pieces.is_whole(segment)):
-                await admit(segment, pieces, lambda offer: index.offer(replace(offer, restored=True)))
-            return True
-        except (Refused, NotFound, Corrupt):
-            break
-        except Unavailable:
-            await asyncio.sleep(1)
-    return False

@@ -16,6 +16,7 @@ from hypersum.control.balance import grown
 from hypersum.control.clock import Clock
 from hypersum.control.events import Effect, Event, Stage
 from hypersum.control.liveness import Liveness
+from hypersum.control.proving import UNPROVEN, newest
 from hypersum.control.tables import Tables, under
 from hypersum.errors import Unavailable
 from hypersum.plan.bands import Shape
@@ -32,6 +33,11 @@ LINEAGE, WATERMARK, HALTED, SETTINGS = "state/lineage", "state/watermark", "stat
 MIGRATING = "the data of format 1 is being migrated. If that waits for a node, the coordinator's log says so"
 # The operator's token may be one that a restored catalog lacks. It lasts under this name until the end.
 INTERIM = "restoring/"
+
+
+def speaks_truly(entries: Mapping[str, bytes]) -> bool:
+    """Whether a saved catalog was proven, and not known to be an old one."""
+    return UNPROVEN not in entries and set(under(entries, HALTED, str)) <= {"", MIGRATING}
 
 
 def shape_of(settings: Settings) -> Shape:
@@ -67,8 +73,10 @@ class State:
 
         self._ahead: dict[str, Echo] = {}
         self.ahead: Mapping[str, Echo] = self._ahead  # Of the nodes that saw commits which the catalog lacks.
-        self._unaware: set[str] = set()
-        self.unaware: Set[str] = self._unaware  # Those whose disks, as of their last echo, saw none.
+        self._unaware: dict[str, str] = {}
+        # Those whose disks, as of their last echo, saw none. Each has its `Echo.term_id`.
+        self.unaware: Mapping[str, str] = self._unaware
+        self.unproven, self.founded = UNPROVEN in entries, under(entries, UNPROVEN, bool) != [True]
         (self.lineage,) = under(entries, LINEAGE, Lineage) or [Lineage()]
         (self.watermark,) = under(entries, WATERMARK, Watermark) or [Watermark()]
         (self.halted,) = under(entries, HALTED, str) or [""]
@@ -86,6 +94,10 @@ class State:
     @property
     def layout(self) -> Layout:
         return self._tables.layout
+
+    @property
+    def honoured(self) -> tuple[Grant, ...]:
+        return self._tables.honoured
 
     @property
     def listed_taps(self) -> list[str]:
@@ -171,6 +183,14 @@ class State:
                 return tables.on_token(event.grant)
             case api.RevokeToken():
                 return tables.on_revoke(event.name)
+            case events.Founded() if not self.founded:
+                self.founded = True
+                return [Stage({UNPROVEN: False})]
+            case events.Founded():
+                pass
+            case events.Proven():
+                self.unproven, self.founded = False, True
+                return [Stage({}, [UNPROVEN])]
             case events.Resumed():
                 return self._on_resume(event) if self.halted == event.reason else ()
             case events.CloseAwaited():
@@ -186,11 +206,11 @@ class State:
     def _on_echo(self, node: str, echo: Echo, steady_s: float) -> Iterator[Effect]:
         if echo.report.disk != (member := self.members[node]).disk:
             return  # Another disk has taken its id since this heartbeat left.
-        if echo.ahead > self.lineage.forgotten:
+        if echo.ahead > self.lineage.forgotten or self.lineage.has_skipped(echo.witness, echo.journalled):
             self._ahead[node] = echo
-            self._unaware.discard(node)
+            self._unaware.pop(node, None)
         else:
-            self._unaware.add(node)
+            self._unaware[node] = echo.term_id
         self.clock.heard(node, echo.report.clock_s, steady_s)
         yield from self._liveness.on_report(node, echo.report, steady_s)
         if member.state == "out" and not echo.report.hung:
@@ -230,6 +250,8 @@ class State:
                 "Start every node that can be started, then run `hypersum cluster restore`"
             )
             yield Stage({HALTED: self.halted})
+        if (last := newest(self.ahead.values())) and last.tokens:
+            self._tables.honour_admins(last.tokens.admins)
         ring, full = self.layout.ring, {node for node in self.full if self.reports[node].full}
         roomy = [member for member in ring if member.id not in full]
         stopped = len(roomy) < len(ring) and not self.layout.is_safe(roomy)

@@ -8,9 +8,9 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No coordinator can be scraped: control nodes are down, or the catalog is lost. Run hypersum health."}
       - alert: HypersumHalted
-        expr: hypersum_halted == 1
+        expr: max(hypersum_halted) == 1
         labels: {severity: critical}
-        annotations: {summary: "The catalog has gone backwards. Start every node, then run hypersum cluster restore."}
+        annotations: {summary: "The catalog is halted. hypersum health, with the first client.toml, says why and what to do."}
       - alert: HypersumLatePublication
         expr: hypersum_late_days > 0
         labels: {severity: critical}

@@ -1,13 +1,20 @@
 """The file that `cluster backup` writes. One that is damaged, or from another cluster, is refused."""
 
+from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 import zstandard
 from msgspec import Struct
 
-from hypersum.errors import HypersumError
+from hypersum.control.histories import Past
+from hypersum.control.state import LINEAGE, speaks_truly
+from hypersum.errors import Corrupt, HypersumError
 from hypersum.protocol.config import save_secret
+from hypersum.store import layout
+from hypersum.store.catalog import HEAD
+from hypersum.store.journal import Batch
 
 MAGIC = b"hypersum backup "
 VERSION = b"1"
@@ -19,12 +26,37 @@ class BackupFile(Struct):
 
 
 def write(path: Path, records: dict[str, bytes], authority: str) -> None:
-    if path.is_file():
+    if path.exists() and not path.is_file():
+        raise HypersumError(f"{path}: exists, and isn't a plain file; name another")
+    if path.exists() and path.stat().st_size:
         with path.open("rb") as file:  # It may be the client file, or the only copy of the cluster's key.
-            if file.read(len(MAGIC)) not in (MAGIC, b""):
+            if file.read(len(MAGIC)) != MAGIC:
                 raise HypersumError(f"{path}: exists, and isn't a backup; name another file")
+        with suppress(Corrupt):
+            if not _continues(records, read(path, authority)):
+                raise HypersumError(
+                    f"{path}: is kept, since it has changes that the catalog lacks; "
+                    "restore the catalog from it, or name another file"
+                )
     body = msgspec.msgpack.encode(BackupFile(authority, records))
-    save_secret(path, MAGIC + VERSION + b"\n" + zstandard.ZstdCompressor(write_checksum=True).compress(body))
+    packed = zstandard.ZstdCompressor(write_checksum=True).compress(body)
+    save_secret(path.resolve(), MAGIC + VERSION + b"\n" + packed)  # A link stays one.
+
+
+def _continues(new: Mapping[str, bytes], old: Mapping[str, bytes]) -> bool:
+    """Whether a catalog has all that an earlier one had. A day's record outlasts even its deletion."""
+    if not speaks_truly(old):
+        return True
+    if any(key.startswith(layout.DAYS) and key not in new for key in old):
+        return False
+    if HEAD not in old:  # It has format 1, which says no more that can be compared.
+        return True
+    days, (past, earlier) = layout.days(new), (Past.of(Batch.of_catalog(r, r[LINEAGE])) for r in (new, old))
+    # A restore that gave nodes up has forgotten the earlier commits, whether or not it found them.
+    return past.includes(earlier.head) and all(
+        (days[name].deleted, days[name].receipts) >= (day.deleted, day.receipts)
+        for name, day in layout.days(old).items()
+    )
 
 
 def read(path: Path, authority: str) -> dict[str, bytes]:
@@ -37,7 +69,7 @@ def read(path: Path, authority: str) -> dict[str, bytes]:
             body = zstandard.ZstdDecompressor().decompressobj().decompress(file.read())
             backup = msgspec.msgpack.decode(body, type=BackupFile)
         except (zstandard.ZstdError, msgspec.DecodeError) as error:
-            raise HypersumError(f"{path}: is damaged ({error}); use another backup, or none") from error
+            raise Corrupt(f"{path}: is damaged ({error}); use another backup, or none") from error
     if backup.authority.split() != authority.split():
         raise HypersumError(f"{path}: is a backup of another cluster")
     return backup.records

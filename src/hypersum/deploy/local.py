@@ -2,10 +2,8 @@
 
 import contextlib
 import fcntl
-import http.client
 import os
 import socket
-import ssl
 import sys
 import time
 from collections.abc import Iterator, Sequence
@@ -16,6 +14,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.deploy import setup
+from hypersum.deploy.founding import OwnCalls
 from hypersum.deploy.local_processes import (
     HOST,
     POLL_S,
@@ -26,10 +25,8 @@ from hypersum.deploy.local_processes import (
     stop,
 )
 from hypersum.deploy.setup import CLIENT_FILE, CONFIG_FILE
-from hypersum.errors import HypersumError, from_status
+from hypersum.errors import HypersumError
 from hypersum.etcd import process as etcd_process
-from hypersum.node.transport import peer_route
-from hypersum.plan import records
 from hypersum.protocol import api
 from hypersum.protocol.config import (
     DEFAULT_CONTROL,
@@ -40,7 +37,6 @@ from hypersum.protocol.config import (
     load,
     save_secret,
 )
-from hypersum.protocol.messages import AllJoined
 from hypersum.protocol.tls import Identity
 from hypersum.store import durable
 
@@ -115,7 +111,7 @@ def up(
                     started.append(pid := spawn(node.command, node.log))
                 listed[i] = replace(node, pid=pid)
             _write_nodes(directory, listed)
-            return LocalCluster(directory, config, tuple(listed), _wait_until_up(directory, config, listed))
+            return LocalCluster(directory, config, tuple(listed), _wait_until_up(directory, listed))
         except BaseException:
             stop(started)
             raise
@@ -221,9 +217,8 @@ def _describe(directory: Path, index: int, addresses: Sequence[str], config: Clu
     return LocalNode(str(index), 0, addresses[index], data, index < len(config.control), command)
 
 
-def _wait_until_up(directory: Path, config: ClusterConfig, nodes: Sequence[LocalNode]) -> api.ClusterStatus:
-    context = ssl.create_default_context(cafile=directory / config.ca_certificate)
-    fewest, deadline = len(nodes) + 1, 0.0
+def _wait_until_up(directory: Path, nodes: Sequence[LocalNode]) -> api.ClusterStatus:
+    calls, fewest, deadline = OwnCalls(directory), len(nodes) + 1, 0.0
     while True:
         for node in nodes:
             if has_ended(node.pid):
@@ -233,15 +228,13 @@ def _wait_until_up(directory: Path, config: ClusterConfig, nodes: Sequence[Local
         cause = "isn't listening"
         if not missing:
             try:
-                status = _get_status(config, context)
+                status = calls.status()
                 heard = {member.id for member in status.roster.members} & status.reports.keys()
                 missing = [node for node in nodes if node.id not in heard or node.id in status.roster.down]
-                if not missing:
-                    [address] = (node.address for node in nodes if node.id == status.coordinator)
-                    _post(config, context, address, peer_route(AllJoined), records.encode(AllJoined()))
-                    return status
+                if not missing:  # So no node is left that could know of a lost catalog.
+                    return calls.found(status)
                 cause = "isn't in the roster"
-            except (HypersumError, OSError, http.client.HTTPException) as error:
+            except HypersumError as error:
                 missing, cause = list(nodes), f"has no coordinator: {error}"
         if len(missing) < fewest:
             fewest, deadline = len(missing), time.monotonic() + STALLED_S
@@ -262,19 +255,3 @@ def _listens(address: str) -> bool:
     with socket.socket() as probe:
         probe.settimeout(1)
         return probe.connect_ex((HOST, int(address.rpartition(":")[2]))) == 0
-
-
-def _get_status(config: ClusterConfig, context: ssl.SSLContext) -> api.ClusterStatus:
-    body = _post(config, context, config.control[0].address, api.GetStatus.route(), b"{}")
-    return msgspec.json.decode(body, type=api.ClusterStatus)
-
-
-def _post(config: ClusterConfig, context: ssl.SSLContext, address: str, route: str, request: bytes) -> bytes:
-    connection = http.client.HTTPSConnection(address, context=context, timeout=2 * api.CALL_S)
-    with contextlib.closing(connection):
-        connection.request("POST", route, request, {"Authorization": f"Bearer {config.secret}"})
-        response = connection.getresponse()
-        body = response.read()
-    if response.status != 200:
-        raise from_status(response.status, body.decode(errors="replace"))
-    return body

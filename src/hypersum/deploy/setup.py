@@ -26,6 +26,7 @@ from hypersum.store import durable
 CONFIG_FILE = "cluster.toml"
 CLIENT_FILE = "client.toml"
 UNIT_FILE = "hypersum.service"
+UNFOUNDED_FILE = "unfounded"
 ALERTS = Path(__file__).with_name("alerts.yml")
 
 
@@ -83,6 +84,7 @@ def init(
     ipv6 = all(entry.address.startswith("[") for entry in control)
     (directory / UNIT_FILE).write_text(service.unit(program, port, ipv6=ipv6))
     shutil.copy(ALERTS, directory)
+    (directory / UNFOUNDED_FILE).write_text("`hypersum cluster found` needs this file, and removes it.\n")
     save(directory, config, config.admin_token)
     return config
 

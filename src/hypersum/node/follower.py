@@ -22,7 +22,7 @@ from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig
 from hypersum.protocol.messages import Echo, GetView, Heartbeat, HeartbeatTeam, Join, Refusal
 from hypersum.protocol.placement import Layout
-from hypersum.protocol.view import View
+from hypersum.protocol.view import Tokens, View
 from hypersum.protocol.witness import Witness, witness_of
 from hypersum.work.site import all_of
 
@@ -57,7 +57,7 @@ class Follower:
         peers.disk = self.me.disk
         self.journal_blobs: Callable[[], Iterable[str]] = list  # Those on its disk.
         self.is_hung: Callable[[], bool] = lambda: False  # Its disk.
-        self.control_count = len(config.control)
+        self.control_count, self.quorum = len(config.control), config.quorum
         self.layout = Layout([self.me])
         self.down: frozenset[str] = frozenset()
         self.quiet: frozenset[str] = frozenset()  # Worth asking only when no other node will do.
@@ -71,6 +71,9 @@ class Follower:
         self._saving, self._save_now = asyncio.Lock(), asyncio.Event()
         self._joined_s: float | None = None
         self._warn_s = 0.0
+        self._mislisted = False
+        self._noted: View | None = None  # The last one of a trusted catalog, which the label is taken from.
+        self._checked_term = ""  # The last that its journal blobs were compared with.
         self._late: dict[str, asyncio.Task[Echo | None]] = {}  # Heartbeats that it has passed on.
         self._crowds: dict[str, int] = {}  # How many nodes each control node last said were asking.
         self._stagger = random.uniform(1, 2)  # All nodes lose the heartbeats at the same moment.
@@ -92,15 +95,23 @@ class Follower:
         self.require_view()
         return self.heartbeat.witness.commit if self.heartbeat else 0
 
-    def token(self, secret: str, role: api.Role = "read") -> api.Token:
+    @property
+    def is_trusting(self) -> bool:
+        """Whether the catalog that it follows is proven, and not known to be an old one."""
+        return bool(self.heartbeat and self.heartbeat.trusted)
+
+    @property
+    def follows_lost_catalog(self) -> bool:
+        return bool(self.is_following and self.heartbeat and self.heartbeat.halted and not self.is_trusting)
+
+    def token(self, secret: str) -> api.Token:
         self.require_view()
         if token := self._grants.get(token_digest(secret)):
             return token
-        if self.heartbeat and self.heartbeat.halted:
-            # A tap that is denied stops for good, and a restore may bring its token back.
-            raise (Unavailable if role == "tap" else Denied)(
-                "the token is revoked, or was lost with the catalog, which is halted: "
-                "an operator must run `hypersum cluster restore` with the cluster's first client.toml"
+        if not self.is_trusting:  # A tap that is denied stops for good, and its token may yet come back.
+            raise Unavailable(
+                "the token is revoked, or was lost with the catalog, which is halted or waits for its nodes: "
+                "an operator must run `hypersum health` with the cluster's first client.toml"
             )
         raise Denied("the token is unknown or revoked: ask an admin for one (`hypersum token create`)")
 
@@ -125,31 +136,42 @@ class Follower:
 
     async def on_heartbeat(self, heartbeat: Heartbeat) -> Echo:
         view, witness = await self._fetch_view(heartbeat), heartbeat.witness
-        if witness.term_id != self.disk.witness.term_id:
-            written = map(witness_of, self.journal_blobs())
-            lost = [one for one in written if not view.lineage.includes(one, witness.term_id)]
-            self.disk = replace(
-                self.disk, witness=max([self.disk.witness, *lost], key=lambda one: one.commit)
-            )
-        seen = self.disk.witness
+        if witness.term_id not in (self.disk.witness.term_id, self._checked_term):
+            known = self.disk.witness, *map(witness_of, self.journal_blobs())
+            if lost := [one for one in known if not view.lineage.includes(one, witness.term_id)]:
+                self.disk = replace(self.disk, witness=max(lost, key=lambda one: one.commit))
+            self._checked_term = witness.term_id
         # A deposed coordinator looks the same as a catalog that has gone backwards. It finds out
         # which it is when it tries to commit the halt.
-        ahead = not view.lineage.includes(seen, witness.term_id)
-        if not ahead and (witness.term_id != seen.term_id or witness.commit > seen.commit):
-            self.disk = replace(self.disk, witness=witness, journalled=heartbeat.journalled)
-            self._save_now.set()  # Or after a crash, a restore would take this disk for an old one.
-        if not ahead or heartbeat.halted:
-            self._follow(heartbeat, view, ahead=ahead)
+        disk, ahead = self.disk, not view.lineage.includes(self.disk.witness, witness.term_id)
+        ahead |= view.lineage.has_skipped(disk.witness, disk.journalled)
+        if not ahead or (heartbeat.halted and not heartbeat.trusted):
+            self._follow(heartbeat, view)
         if ahead:
-            return Echo(self._report(), seen.commit, self.disk.journalled, self.disk.down)
-        self.disk = replace(self.disk, down=self.down)
+            remembered = disk.journalled, disk.down, disk.in_service, disk.tokens, disk.witness.term_id
+            return Echo(self._report(), disk.witness.commit, *remembered)
+        if not heartbeat.trusted:  # It tells nobody anything, and mustn't make an old disk a witness.
+            return Echo(self._report(), 0, term_id=self._noted.term_id if self._noted else "")
+        self._note(heartbeat, view)
         return Echo(self._report(), 0)
 
-    def _follow(self, heartbeat: Heartbeat, view: View, *, ahead: bool) -> None:
+    def _note(self, heartbeat: Heartbeat, view: View) -> None:
+        """Have the label remember what a restore will ask."""
+        if view is not self._noted:
+            holders = {m.id for m in view.members if m.state != "out" and not m.drained}
+            in_service, self._noted = len(holders) if self.me.id in holders else 0, view
+            self.disk = replace(self.disk, in_service=in_service, tokens=Tokens.of(view.grants))
+        witness, seen = heartbeat.witness, self.disk.witness
+        self.disk = replace(self.disk, down=self.down)
+        if witness.term_id != seen.term_id or witness.commit > seen.commit:
+            self.disk = replace(self.disk, witness=witness, journalled=heartbeat.journalled)
+            self._save_now.set()  # Or after a crash, a restore would take this disk for an old one.
+
+    def _follow(self, heartbeat: Heartbeat, view: View) -> None:
         if view is not self.view:
-            if not ahead:
-                holders = {m.id for m in view.members if m.state != "out" and not m.drained}
-                self.disk = replace(self.disk, in_service=len(holders) if self.me.id in holders else 0)
+            # A restore brings back what the node said of itself before, such as its old zone.
+            own = next((member for member in view.members if member.id == self.me.id), self.me)
+            self._mislisted = replace(own, state="in", drained=False, changed=0) != self.me
             self.layout = Layout(view.members, view.groups)
             self._grants = {grant.digest: grant.token for grant in view.grants}
         if view is not self.view or not self.heartbeat or heartbeat.liveness != self.heartbeat.liveness:
@@ -271,7 +293,7 @@ class Follower:
     def _is_forgotten(self) -> bool:
         # A change of coordinator mustn't bring a large cluster's every node to the control nodes.
         # Nor must a first heartbeat that is late because many are joining.
-        if self._joined_s is None:
+        if self._joined_s is None or self._mislisted:
             return True
         late_s = monotonic() - max(self.heard_s, self._joined_s) - REJOIN_S
         return late_s > 0 and late_s > self._stagger * self._crowd() / ASKS_A_SECOND
@@ -285,7 +307,7 @@ class Follower:
             except Unavailable as error:
                 refusal = Refusal(str(error))
             if refusal is None:
-                self._joined_s = monotonic()
+                self._joined_s, self._mislisted = monotonic(), False
                 return
             if refusal.rival:
                 await self._give_way(refusal.rival, refusal.reason)

@@ -486,8 +486,13 @@ class Backup(Call[dict[str, bytes]], frozen=True):
     """Return the whole catalog."""
 
 
-class Restore(Call[list[DayStatus]], frozen=True):
+class Restore(Change[list[DayStatus]], frozen=True):
     """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
 
     backup: dict[str, bytes] = {}
     without: Annotated[int, Meta(ge=0)] = 0  # How many nodes may be given up, if that is more than two.
+    prefer: Literal["catalog", "disks"] | None = None  # If the cluster has been founded twice.
+
+    @property
+    def subject(self) -> tuple[str, ...]:
+        return ("catalog",)

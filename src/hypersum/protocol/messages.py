@@ -7,6 +7,7 @@ from hypersum.plan.receipt import Parent, Piece, Ref, Segment, Stored, Stripe
 from hypersum.plan.task import Order, Result
 from hypersum.protocol.api import Call, Member, NodeReport
 from hypersum.protocol.uploads import Lease, OpenUpload
+from hypersum.protocol.view import Tokens
 from hypersum.protocol.witness import Witness
 
 PROTOCOL = 3
@@ -17,6 +18,14 @@ class Echo(Struct, frozen=True):
     ahead: int  # If not 0, a commit that the node saw and the coordinator's catalog lacks.
     journalled: int = 0  # As of that commit.
     down: frozenset[str] = frozenset()  # The same.
+    in_service: int = 0  # The same.
+    tokens: Tokens | None = None  # The same.
+    # That commit's term. With none, under an untrusted catalog: the last that this run followed.
+    term_id: str = ""
+
+    @property
+    def witness(self) -> Witness:
+        return Witness(self.term_id, self.ahead)
 
 
 class Heartbeat(Call[Echo], frozen=True):
@@ -32,6 +41,7 @@ class Heartbeat(Call[Echo], frozen=True):
     pause_s: float = 0  # Between a relay's batches of calls. It is 0 unless there is a backlog.
     strained: bool = False  # By that or a large rebuild. A standby would fare no better, so it waits longer.
     rebuilding: bool = False
+    trusted: bool = True  # The catalog is proven, and not known to be an old one.
 
 
 class HeartbeatTeam(Call[dict[str, Echo | None]], frozen=True):
@@ -290,5 +300,5 @@ class DropOldBlobs(Call[None], frozen=True):
     blobs: tuple[str, ...]
 
 
-class AllJoined(Call[None], frozen=True):
-    """Say that the cluster has no node but those in its roster, so a new catalog need wait for none."""
+class FoundCatalog(Call[None], frozen=True):
+    """Say that an empty catalog is a new one, and stands for none that was lost."""

@@ -26,14 +26,24 @@ class Lineage(Struct, frozen=True):
 
     ends: tuple[Witness, ...] = ()
     forgotten: int = 0  # Commits up to this one are too old to check, or have been recovered.
+    # The last restore found the journal up to the first of these, and went on from the second.
+    skipped: tuple[int, int] = (0, 0)
 
     def after(self, end: Witness) -> "Lineage":
         ends = (*self.ends, end)
         dropped = [old.commit for old in ends[:-KEPT_TERMS]]
-        return Lineage(ends[-KEPT_TERMS:], max([self.forgotten, *dropped]))
+        return Lineage(ends[-KEPT_TERMS:], max([self.forgotten, *dropped]), self.skipped)
 
     def includes(self, seen: Witness, term_id: str) -> bool:
         """Whether a commit is in the past of the catalog that `term_id` is writing."""
         if seen.term_id == term_id or seen.commit <= self.forgotten:
             return True
+        return self._names(seen)
+
+    def has_skipped(self, seen: Witness, journalled: int) -> bool:
+        """Whether a disk knows more of the journal than a restore did, which took old disks for sound."""
+        found, resumed = self.skipped
+        return found < journalled and seen.commit <= resumed and not self._names(seen)
+
+    def _names(self, seen: Witness) -> bool:
         return any(end.term_id == seen.term_id and seen.commit <= end.commit for end in self.ends)

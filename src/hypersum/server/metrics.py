@@ -6,6 +6,9 @@ from hypersum.errors import Unavailable
 from hypersum.protocol import api
 from hypersum.server.node import Node
 
+# All that a node says while the catalog is lost, since it can't check a token then.
+HALTED = b"# TYPE hypersum_halted gauge\nhypersum_halted 1.0\n"
+
 
 async def render(node: Node) -> bytes:
     from prometheus_client import (

@@ -51,6 +51,9 @@ JSON = "application/json"
 _TOKEN = web.RequestKey("token", api.Token)
 _ROLE = web.RequestKey[api.Role]("role")
 _NODE_TOKEN = api.Token("node", "node", None, 0)
+_UNCHECKED_TOKEN = api.Token("unchecked", "tap", None, 0)
+METRICS = "/v1/metrics"
+_FORWARDED = {api.Reserve.route(), *(kind.route() for kind in coordinator.CALLS)}
 
 
 def _json(value: object, status: int = 200) -> web.Response:
@@ -113,7 +116,7 @@ class Routes:
         add("POST", "/v1/scan", "read", self._scan)
         add("POST", "/v1/jobs/{query}", "read", self._job)
         add("POST", "/peer/jobs/{query}", "node", self._job)
-        add("GET", "/v1/metrics", "read", self._metrics)
+        add("GET", METRICS, "read", self._metrics)
         add("*", "/{anything:.*}", "read", self._unknown)
         return app
 
@@ -148,7 +151,13 @@ class Routes:
                     f"this node speaks protocol {PROTOCOL}, not {protocol}: upgrade the older one"
                 )
             return _NODE_TOKEN
-        token = self._node.follower.token(secret, role)
+        follower = self._node.follower
+        if request.path == METRICS and follower.follows_lost_catalog:
+            return _UNCHECKED_TOKEN  # Its own may have gone with the catalog. It is told only of the halt.
+        token = follower.token(secret)
+        # The token may have been revoked in what the catalog has lost. The coordinator refuses by itself.
+        if not follower.is_trusting and request.path not in _FORWARDED:
+            raise Unavailable("the catalog is halted, or waits for its nodes: see `hypersum health`")
         # Readers need the roster to find tiles, and taps to tell a dead node from a busy one.
         if token.role not in (role, "admin") and request.path != api.GetRoster.route():
             raise Denied(f"the token {token.name!r} has the role {token.role}, and this needs {role}")
@@ -314,8 +323,9 @@ class Routes:
         job = await self._body(request)
         return await respond(request, partial(self._jobs.run, request.match_info["query"], job))
 
-    async def _metrics(self, _: web.Request) -> web.Response:
-        return web.Response(body=await metrics.render(self._node), content_type="text/plain")
+    async def _metrics(self, request: web.Request) -> web.Response:
+        body = metrics.HALTED if request[_TOKEN] is _UNCHECKED_TOKEN else await metrics.render(self._node)
+        return web.Response(body=body, content_type="text/plain")
 
 
 def _secret(request: web.Request) -> str:

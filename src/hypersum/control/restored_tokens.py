@@ -1,0 +1,71 @@
+"""The tokens of a restored catalog. None that is known to be revoked is among them, and an admin's is."""
+
+import logging
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
+
+from hypersum.control.histories import History
+from hypersum.control.state import INTERIM
+from hypersum.control.tables import REVOKED, TOKENS, revoked_key, token_key, under
+from hypersum.errors import HypersumError
+from hypersum.plan import records
+from hypersum.protocol.view import Grant, Tokens
+
+log = logging.getLogger(__name__)
+
+
+def _grants(history: History) -> list[Grant]:
+    grants = under(history.entries, TOKENS, Grant)
+    return [grant for grant in grants if not grant.token.name.startswith(INTERIM)]
+
+
+def _made_in(side: History, first: History) -> list[Grant]:
+    """Return the tokens that another history made, unless an admin whom the first had revoked may have."""
+    digests = {grant.digest for grant in _grants(first)}
+    others = [grant for grant in _grants(side) if grant.digest not in digests]
+    revoked = ((key, value) for key, value in first.entries.items() if key.startswith(REVOKED))
+    unaware = any(side.entries.get(key) != value for key, value in revoked)
+    unaware |= any(grant.token.role == "admin" and not grant.term_id for grant in others)
+    if unaware or not first.whole or side.is_foreign_to(first):
+        return []
+    return [grant for grant in others if grant.term_id]
+
+
+def restored_tokens(found: Sequence[History], remembered: Tokens | None, fallback: Grant) -> dict[str, bytes]:
+    """`remembered` is what a node last saw, if that may be newer than the first history.
+
+    `fallback` is the admin's token of cluster.toml, for when no other is left.
+    """
+    first, known = found[0], [grant for history in found for grant in _grants(history)]
+    grants = _grants(first) + [grant for side in found[1:] for grant in _made_in(side, first)]
+    if remembered:
+        grants = [*remembered.admins, *filter(remembered.has, known)]
+    revoked = {key for history in found for key in history.entries if key.startswith(REVOKED)}
+    grants = [grant for grant in grants if revoked_key(grant.digest) not in revoked]
+    if not any(grant.token.role == "admin" for grant in grants):
+        if revoked_key(fallback.digest) in revoked:
+            raise HypersumError(
+                "every admin token has been revoked, so none would be left: put a new admin_token in the "
+                "control nodes' cluster.toml, restart them, and run this again"
+            )
+        log.warning("no admin token is left, so the admin_token of cluster.toml is one")
+        grants.insert(0, fallback)
+    kept = {grant.token.name: grant for grant in reversed(grants)}
+    settled = revoked | {revoked_key(grant.digest) for grant in kept.values()}
+    if dropped := sorted({grant.token.name for grant in known if revoked_key(grant.digest) not in settled}):
+        log.warning("these tokens are dropped, so create again any that is needed: %s", ", ".join(dropped))
+    return _entries(kept.values())
+
+
+def interim_tokens(grants: Iterable[Grant]) -> dict[str, bytes]:
+    """Return the admins' under names that last until the restore ends, so that its caller sees it do so."""
+    return _entries(
+        replace(grant, token=replace(grant.token, name=f"{INTERIM}{number}"))
+        for number, grant in enumerate(grants)
+        if grant.token.role == "admin"
+    )
+
+
+def _entries(grants: Iterable[Grant]) -> dict[str, bytes]:
+    return {token_key(grant.token.name): records.encode(grant) for grant in grants}

@@ -1,0 +1,94 @@
+"""A catalog of format 1 that is lost, or has gone backwards, before it could be migrated."""
+
+import asyncio
+import json
+
+import pytest
+
+from hypersum.control.state import HALTED
+from hypersum.control.tables import TOKENS
+from hypersum.errors import HypersumError
+from hypersum.node.follower import token_digest
+from hypersum.plan import records
+from hypersum.protocol import api
+from hypersum.protocol.messages import FoundCatalog
+from hypersum.protocol.view import Grant
+from hypersum.store import layout
+from hypersum.store.blobs import JOURNAL
+from tests.releases.history import UNPUBLISHED
+from tests.releases.simulated import OldCluster
+from tests.releases.test_absent_nodes import HISTORY, folder, is_whole  # noqa: F401
+from tests.simulation.loop import simulate
+
+
+def test_a_restore_counts_the_nodes_that_only_the_labels_know_of():
+    async def scenario():
+        cluster = OldCluster(HISTORY, "abcabc")
+        cluster.stored.sealed = {}
+        cluster.start_some(range(3))
+        assert "gone backwards" in await cluster.halt_after(10)
+        with pytest.raises(HypersumError, match="3 of the cluster's 6 nodes are absent"):
+            await asyncio.wait_for(cluster.ask(api.Restore()), 60)
+        cluster.start_some(range(3, 6))
+        await cluster.ask(api.Restore())
+        await is_whole(cluster)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("halted", [False, True])
+def test_a_backup_of_the_emptied_catalog_hides_nothing_of_the_old_disks(halted):
+    async def scenario():
+        cluster = OldCluster(HISTORY, "abcabc")
+        kept = {member: (disk.blobs, disk.label) for member, disk in cluster.disks.items()}
+        cluster.stored.sealed = {}
+        for disk in cluster.disks.values():
+            disk.empty()
+        cluster.start_some(range(6))
+        await cluster.ask(FoundCatalog())  # As release 0.5.0 did unasked.
+        backup = await cluster.ask(api.Backup())
+        for member, disk in cluster.disks.items():
+            cluster.host(member).kill(silent=False)
+            disk.blobs, disk.label = kept[member]
+        cluster.start_some(range(6))
+        assert "gone backwards" in await cluster.halt_after(20)
+        if halted:
+            with pytest.raises(HypersumError, match="was halted"):
+                await cluster.ask(api.Restore(backup | {HALTED: records.encode("gone backwards")}))
+        await cluster.ask(api.Restore({} if halted else backup))
+        await is_whole(cluster)
+
+    simulate(scenario(), 0)
+
+
+def test_one_that_went_backwards_writes_no_journal_and_is_completed_from_the_disks():
+    async def scenario():
+        cluster = OldCluster(HISTORY, "abcabc")
+        for key in layout.day_key(UNPUBLISHED), layout.receipts_prefix(UNPUBLISHED):
+            cluster.stored.sealed = {k: v for k, v in cluster.stored.sealed.items() if key.encode() not in k}
+        for disk in list(cluster.disks.values())[3:]:  # They saw that day come.
+            label = json.loads(disk.label)
+            label["witness"][1] += 1000
+            disk.label = json.dumps(label).encode()
+        cluster.start_some(range(3))
+        await asyncio.sleep(20)
+        assert not any(blob.startswith(JOURNAL) for disk in cluster.disks.values() for blob in disk.blobs)
+        cluster.start_some(range(3, 6))
+        assert "gone backwards" in await cluster.halt_after(10)
+        await cluster.ask(api.Restore(without=3))
+        await is_whole(cluster)
+
+    simulate(scenario(), 0)
+
+
+def test_the_tokens_of_its_backup_replace_the_first_admin_token():
+    async def scenario():
+        cluster = OldCluster(HISTORY, "abcabc")
+        cluster.stored.sealed = {}
+        cluster.start_some(range(6))
+        await asyncio.sleep(10)
+        second = Grant(api.Token("second", "admin", None, 0), token_digest("second"))
+        await cluster.ask(api.Restore({f"{TOKENS}second/": records.encode(second)}))
+        assert [token.name for token in await cluster.ask(api.ListTokens())] == ["second"]
+
+    simulate(scenario(), 0)

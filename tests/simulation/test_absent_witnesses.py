@@ -1,0 +1,213 @@
+"""The nodes that happen to answer are never taken for the cluster, by an empty catalog or by a restore."""
+
+import asyncio
+import re
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.errors import Busy, HypersumError, Unavailable
+from hypersum.protocol import api
+from hypersum.store.blobs import JOURNAL
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.test_old_catalogs import ask_at, image_of, stop
+from tests.simulation.test_restores import FILES, is_whole, publish, restored, started
+
+
+async def start(cluster, members, for_s=10):
+    for member in members:
+        cluster.start(member)
+    await asyncio.sleep(for_s)
+
+
+def lose_catalog(cluster, emptied=()):
+    cluster.judge.on_loss()
+    cluster.stored.sealed = {}
+    for member in emptied:
+        cluster.disks[member].empty()
+
+
+async def refusal(cluster, call=None):
+    with pytest.raises(HypersumError) as refused:
+        await asyncio.wait_for(cluster.ask(call or api.Restore()), 200)
+    return str(refused.value)
+
+
+async def override(cluster):
+    """Do as the refusal says, and return it."""
+    said = await refusal(cluster)
+    await cluster.ask(api.Restore(without=int(re.search(r"--without (\d+)", said)[1])))
+    return said
+
+
+def holding(cluster, part):
+    return [m for m in cluster.members if any(part in blob for blob in cluster.disks[m].blobs)]
+
+
+def test_an_emptied_catalog_answers_nothing_however_late_the_workers_come():
+    async def scenario():
+        await publish(cluster := await started("abc" * 3), FILES[:2], DAY)
+        await stop(cluster, cluster.members, 5)
+        lose_catalog(cluster, control := cluster.members[:3])
+        await start(cluster, control, 300)
+        for call in api.ListDays(), api.Backup(), api.SignOff("north", DAY):
+            with pytest.raises(Busy, match="the catalog is empty"):
+                await ask_at(cluster, control[0], call)
+        assert "no node that remembers" in await refusal(cluster)
+        # A tap that is denied would stop for good.
+        with pytest.raises(Unavailable, match="lost with the catalog"):
+            cluster.host(control[0]).node.follower.token("a tap's")
+
+    simulate(scenario(), 0)
+
+
+def test_a_restore_without_any_of_the_journal_counts_the_absent_and_deletes_nothing():
+    async def scenario():
+        await publish(cluster := await started("abc" * 4), FILES, DAY)
+        await stop(cluster, cluster.members, 5)
+        lost = holding(cluster, JOURNAL)
+        lose_catalog(cluster, lost)
+        kept = {m: set(disk.blobs) - disk.unsynced for m, disk in cluster.disks.items() if m not in lost}
+        await start(cluster, [member for member in cluster.members if member in kept or member.control])
+        said = await override(cluster)
+        assert f"{len(lost)} of the cluster's 12 nodes" in said and f"leaves {DAY} with no record" in said
+        await asyncio.sleep(120)
+        assert all(blobs <= cluster.disks[member].blobs.keys() for member, blobs in kept.items())
+        assert sum(one.bytes for one in (await cluster.ask(api.GetStatus())).upkeep.unexplained)
+
+    simulate(scenario(), 0)
+
+
+def test_going_on_without_half_of_the_nodes_marks_the_days_and_new_disks_lift_nothing():
+    async def scenario():
+        await publish(cluster := await started("abc" * 4), FILES[:1])
+        go_back, away = image_of(cluster, *cluster.members[:6]), cluster.members[6:]
+        await publish(cluster, FILES[1:2])
+        await stop(cluster, cluster.members, 5)
+        go_back()
+        await start(cluster, cluster.members[:6])
+        [status] = await cluster.ask(api.Restore(without=6))
+        assert status.doubtful
+        for member in away:
+            cluster.disks[member].empty()
+        await start(cluster, away, 30)
+        assert (await cluster.ask(api.GetDay(DAY))).doubtful
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize(("zones", "alone"), [("abc", 2), ("abca", 2), ("aaabbc", 3)])
+def test_a_restore_refuses_if_the_lost_disks_may_have_run_the_cluster_by_themselves(zones, alone):
+    async def scenario():
+        await publish(cluster := await started(zones), FILES[:1], DAY)
+        await stop(cluster, cluster.members[alone:], 10)
+        await cluster.publish(api.Rebuild, DAY) if alone == 2 else await cluster.ask(api.SetTap("new", True))
+        await stop(cluster, cluster.members[:alone], 5)
+        lose_catalog(cluster, cluster.members[:alone])
+        await start(cluster, cluster.members)
+        assert f"--without {alone}" in await refusal(cluster)
+
+    simulate(scenario(), 0)
+
+
+def test_a_node_that_knows_more_than_the_old_disks_of_a_restore_halts_the_cluster_again():
+    async def scenario():
+        await publish(cluster := await started("abcab"), FILES[:1])
+        go_back = image_of(cluster, *(control := cluster.members[:3]))
+        await publish(cluster, FILES[1:2])
+        await asyncio.sleep(1)
+        await stop(cluster, cluster.members, 5)
+        go_back()
+        lose_catalog(cluster)
+        await start(cluster, control)
+        await cluster.ask(api.Restore())
+        await start(cluster, cluster.members[3:])
+        assert "gone backwards" in (await cluster.ask(api.GetStatus())).halted
+        await override(cluster)
+        status = await cluster.ask(api.GetDay(DAY))
+        assert status.doubtful
+
+    simulate(scenario(), 0)
+
+
+def test_a_gap_in_the_journal_costs_no_matrix_that_was_published_after_it():
+    async def scenario():
+        await publish(cluster := await started("abcabc"), FILES[:2])
+        before = set(cluster.judge.copies.data)
+        await cluster.send(FILES[2])
+        batches = [blob for blob in cluster.judge.copies.data.keys() - before if blob.startswith(JOURNAL)]
+        await publish(cluster, FILES[3:5], DAY)
+        await stop(cluster, cluster.members, 5)
+        cluster.lose_everywhere(*batches)
+        lose_catalog(cluster)
+        await start(cluster, cluster.members)
+        assert "has a gap" in await override(cluster)
+        status = await cluster.ask(api.GetDay(DAY))
+        assert (status.version, status.packets, len(await cluster.ask(api.ListReceipts(DAY)))) == (1, 25, 5)
+
+    simulate(scenario(), 0)
+
+
+def test_a_restore_gives_a_large_cluster_time_to_join():
+    async def scenario():
+        await publish(cluster := await started("abc" * 50), FILES[:1])
+        late = [member for member in cluster.members[3:] if member not in holding(cluster, JOURNAL)][-10:]
+        await stop(cluster, late, 0)
+        await cluster.lose_the_catalog({})
+        restoring = asyncio.ensure_future(cluster.ask(api.Restore()))
+        await asyncio.sleep(10)  # Less than such a crowd may pause between two joins.
+        await start(cluster, late, 0)
+        assert not (await restoring)[0].doubtful
+
+    simulate(scenario(), 0)
+
+
+def test_nodes_that_have_run_all_along_are_not_taken_for_old_disks_after_a_short_rollback():
+    async def scenario():
+        await publish(cluster := await started("abc" * 3), FILES[:1])
+        coordinator = cluster.host(await cluster.coordinator()).node.election.coordinator
+        await coordinator.heartbeats.reach(coordinator.heartbeats.beats + 1)
+        old = dict(cluster.stored.sealed)
+        coordinator.heartbeats._beat = lambda: asyncio.sleep(60)
+        for member in cluster.members[:3]:  # As for an upload that they acknowledge.
+            await coordinator.term.commits.flush()
+            await cluster.on(
+                host := cluster.host(member), host.node.follower.remember(coordinator.term.witness)
+            )
+        await cluster.lose_the_catalog(old)
+        await restored(cluster)
+        await is_whole(cluster, 5)
+
+    simulate(scenario(), 0)
+
+
+def test_a_node_that_changed_its_zone_during_the_halt_has_the_new_one_after_the_restore():
+    async def scenario():
+        await publish(cluster := await started("abc" * 3), FILES[:1])
+        await cluster.lose_the_catalog({})
+        await stop(cluster, [old := cluster.members[5]], 1)
+        cluster.members[5] = moved = replace(old, zone="a")
+        cluster.disks[moved] = cluster.disks.pop(old)
+        await start(cluster, [moved])
+        await restored(cluster)
+        await asyncio.sleep(5)
+        listed = (await cluster.ask(api.GetStatus())).roster.members
+        assert {member.id: member.zone for member in listed}["5"] == "a"
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("field", [b'"witness":["', b'"journalled":', b'"format":'])
+def test_a_flipped_bit_in_a_label_halts_nothing(field):
+    async def scenario():
+        await publish(cluster := await started("abcabc"), FILES[:1])
+        await stop(cluster, [member := cluster.members[4]], 1)
+        label = bytearray((disk := cluster.disks[member]).label)
+        label[label.index(field) + len(field)] ^= 1
+        disk.label, before = bytes(label), cluster.host(member).node.follower.me.disk
+        await start(cluster, [member])
+        status = await cluster.ask(api.GetStatus())
+        assert not status.halted and member.id not in status.roster.down
+        assert status.reports[member.id].disk != before
+
+    simulate(scenario(), 0)

@@ -1,0 +1,265 @@
+"""A catalog that went backwards has served for a while. A restore has all that either history answered."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.control.state import HALTED
+from hypersum.errors import Busy, Denied, Unavailable
+from hypersum.node.storage import Storage
+from hypersum.plan import records
+from hypersum.protocol import api
+from hypersum.protocol.messages import FoundCatalog
+from hypersum.store.blobs import JOURNAL
+from tests.simulation.captures import file_of, spliced
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.test_absent_witnesses import holding, lose_catalog, override, refusal, start
+from tests.simulation.test_old_catalogs import ask_at, image_of, stop
+from tests.simulation.test_restores import FILES, publish, restored, started
+
+LONG = file_of(30, start_s=0, packets=300, cells=5)
+FORK = spliced(LONG, 150, file_of(31, start_s=0, packets=200, cells=5))
+
+
+def secret(name):
+    return name.ljust(32, "-")
+
+
+async def create(cluster, name, role="read"):
+    await cluster.ask(api.CreateToken(name, secret(name), role))
+
+
+async def names(cluster):
+    return [token.name for token in await cluster.ask(api.ListTokens())]
+
+
+class Fork:
+    """Five of nine nodes go back to this moment, after the other four have kept the true history."""
+
+    def __init__(self, cluster):
+        self.cluster, self.old, self.new = cluster, cluster.members[:5], cluster.members[5:]
+
+    async def true_history(self):
+        await asyncio.sleep(6)
+        self._go_back = image_of(self.cluster, *self.old)
+        await stop(self.cluster, self.old[1:], 10)
+        self.cluster.host(self.old[0]).node.election.coordinator.journal.mend()  # Onto the four.
+        await asyncio.sleep(6)
+
+    async def side_history(self, *, founded=False):
+        await stop(self.cluster, [self.old[0], *self.new], 5)
+        lose_catalog(self.cluster, self.old) if founded else self._go_back()
+        await start(self.cluster, self.old)
+        await self.cluster.ask(FoundCatalog())
+
+    async def halt(self):
+        await start(self.cluster, self.new)
+        assert "gone backwards" in (await self.cluster.ask(api.GetStatus())).halted
+
+    async def restore(self, **options):
+        await self.halt()
+        await self.cluster.ask(api.Restore(without=5, **options))
+
+
+async def forked(files=()):
+    cluster = await started("abc" * 3, files, give_up_node_s=10**6)
+    cluster.judge.require = lambda *_: None  # It knows of only one history.
+    return cluster, Fork(cluster)
+
+
+async def packets(cluster):
+    async with asyncio.timeout(120):
+        goal = await cluster.ask(api.Publish(DAY))
+        while not goal.is_reached(status := await cluster.ask(api.GetDay(DAY, goal))):
+            pass
+    return status.included_packets
+
+
+@pytest.mark.parametrize("unreadable_s", [15, 60])
+def test_a_restore_waits_for_receipts_that_it_cannot_read_now(unreadable_s):
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history()
+        await publish(cluster, FILES[:1], DAY)
+        await fork.side_history()
+        with patch("hypersum.store.index.ARCHIVE_RECEIPTS", 1):
+            await publish(cluster, FILES[1:4], DAY)
+        await fork.halt()
+        with patch.object(Storage, "part", side_effect=Unavailable("its holders are paused")):
+            restoring = asyncio.ensure_future(cluster.ask(api.Restore(without=5)))
+            await asyncio.sleep(unreadable_s)
+            assert "being restored" in (await cluster.ask(api.GetStatus())).halted
+        if restoring.done():
+            assert "its holders are paused" in str(restoring.exception())
+            await asyncio.sleep(5)
+        await cluster.ask(api.Restore())
+        assert await packets(cluster) == 20
+
+    simulate(scenario(), 0)
+
+
+def test_a_capture_that_cannot_be_compared_is_named_and_is_kept_even_if_it_is_given_up():
+    async def scenario():
+        cluster, fork = await forked([LONG, FORK])
+        await fork.true_history()
+        await publish(cluster, [LONG], DAY)
+        await cluster.ask(api.Delete(DAY, captures_only=True))
+        await fork.side_history()
+        await cluster.send(FORK)
+        [listed] = await cluster.ask(api.ListReceipts(DAY))
+        await fork.halt()
+        assert FORK.name in await refusal(cluster, api.Restore(without=5))
+        await cluster.ask(api.Restore(without=1))
+        await asyncio.sleep(120)
+        assert holding(cluster, listed.record.segment.upload)
+        assert await packets(cluster) == 300
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("founded", [False, True])
+@pytest.mark.parametrize("deleter", ["true", "side"])
+def test_a_deletion_covers_only_the_files_that_its_own_history_had(deleter, founded):
+    async def scenario():
+        cluster, fork = await forked()
+        await publish(cluster, FILES[:1], DAY)
+        await fork.true_history()
+        await asyncio.sleep(100 * (deleter == "true"))  # Its commits get the higher numbers.
+        await (cluster.ask(api.Delete(DAY)) if deleter == "true" else cluster.send(FILES[1]))
+        await fork.side_history(founded=founded)
+        if deleter == "side":
+            await asyncio.sleep(100)
+            await publish(cluster, FILES[2:3], DAY)
+            await cluster.ask(api.Delete(DAY))
+        await publish(cluster, FILES[3:5])
+        await fork.restore(**{"prefer": "disks"} if founded else {})
+        kept = [3, 4] if deleter == "true" else [0, 1, 3, 4] if founded else [1, 3, 4]
+        listed = await cluster.ask(api.ListReceipts(DAY))
+        assert {one.name for one in listed} == {FILES[at].name for at in kept}
+
+    simulate(scenario(), 0)
+
+
+def test_a_matrix_whose_captures_are_gone_is_not_replaced_by_one_with_more_versions():
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history()
+        await publish(cluster, FILES[:4], DAY)
+        await cluster.ask(api.Delete(DAY, captures_only=True))
+        await asyncio.sleep(20)
+        await fork.side_history()
+        for file in FILES[4:6]:
+            await publish(cluster, [file], DAY)
+        await fork.restore()
+        assert await packets(cluster) == 30
+        assert (await cluster.ask(api.GetDay(DAY))).version > 2
+
+    simulate(scenario(), 0)
+
+
+def test_a_withdrawal_of_the_side_history_stands():
+    async def scenario():
+        cluster, fork = await forked()
+        await cluster.send(FILES[0])
+        await cluster.ask(api.SignOff(FILES[0].tap, DAY))
+        await fork.true_history()
+        await cluster.send(FILES[1])
+        await fork.side_history()
+        await cluster.ask(api.WithdrawSignOff(FILES[0].tap, DAY))
+        await fork.restore()
+        assert not (await cluster.ask(api.GetDay(DAY))).signed_off
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("unaware", [False, True])
+def test_revocations_of_both_histories_stand_and_new_tokens_unless_a_revoked_admin_could_make_them(unaware):
+    async def scenario():
+        cluster, fork = await forked()
+        for name in "leaver", "rogue":
+            await create(cluster, name, "admin")
+        await fork.true_history()
+        await (cluster.ask(api.RevokeToken("rogue")) if unaware else cluster.send(FILES[0]))
+        await fork.side_history()
+        await create(cluster, "joiner")
+        for name in "leaver", "rogue":
+            await cluster.ask(api.RevokeToken(name))
+        await fork.restore()
+        assert await names(cluster) == ["admin", *["joiner"] * (not unaware)]
+
+    simulate(scenario(), 0)
+
+
+def test_the_operator_says_which_of_two_foundings_stands():
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history()
+        await create(cluster, "trial", "admin")
+        await cluster.send(FILES[0])
+        await fork.side_history(founded=True)
+        await create(cluster, "ana")
+        await publish(cluster, FILES[1:3], DAY)
+        await fork.halt()
+        assert "founded twice" in await refusal(cluster, api.Restore(without=9))
+        [status] = await cluster.ask(api.Restore(prefer="catalog"))
+        assert (status.packets, status.doubtful, await names(cluster)) == (10, False, ["admin", "ana"])
+
+    simulate(scenario(), 0)
+
+
+def test_a_halted_catalog_gives_no_backup_and_a_restore_takes_none_that_an_earlier_release_gave():
+    async def scenario():
+        await publish(cluster := await started(), FILES[:1], DAY)
+        backup = await cluster.ask(api.Backup())
+        await cluster.lose_the_catalog({})
+        with pytest.raises(Busy, match="gone backwards"):
+            await ask_at(cluster, cluster.members[3], api.Backup())
+        halted = backup | {HALTED: records.encode("the catalog has gone backwards")}
+        assert "was halted" in await refusal(cluster, api.Restore(halted))
+        await restored(cluster, backup)
+
+    simulate(scenario(), 0)
+
+
+def test_a_catalog_that_went_backwards_takes_the_admins_that_the_nodes_remember():
+    async def scenario():
+        await create(cluster := await started(), "leaver", "admin")
+        old = dict(cluster.stored.sealed)
+        await create(cluster, "joiner", "admin")
+        await cluster.ask(api.RevokeToken("leaver"))
+        await asyncio.sleep(2)
+        await cluster.lose_the_catalog(old)
+        await asyncio.sleep(2)
+        for member in cluster.members:
+            follower = cluster.host(member).node.follower
+            assert follower.token(secret("joiner")).role == "admin"
+            with pytest.raises(Unavailable):
+                follower.token(secret("leaver"))
+        await restored(cluster)
+        with pytest.raises(Denied):
+            follower.token(secret("leaver"))
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("lost", ["checkpoint", "revocations"])
+def test_a_restore_over_a_gap_keeps_the_admins_and_revives_no_token(lost):
+    async def scenario():
+        cluster = await started("abcabc")
+        for name, role in ("second", "admin"), ("gone", "read"):
+            await create(cluster, name, role)
+        before = set(cluster.judge.copies.data)
+        for name in ("admin", "gone") if lost == "revocations" else ("second", "gone"):
+            await cluster.ask(api.RevokeToken(name))
+        batches = [blob for blob in cluster.judge.copies.data.keys() - before if blob.startswith(JOURNAL)]
+        await create(cluster, "ana")
+        await asyncio.sleep(2)
+        await stop(cluster, cluster.members, 5)
+        cluster.lose_everywhere(*(batches if lost == "revocations" else [".checkpoint"]))
+        lose_catalog(cluster)
+        await start(cluster, cluster.members)
+        await override(cluster)
+        assert await names(cluster) == (["ana", "second"] if lost == "revocations" else ["admin", "ana"])
+
+    simulate(scenario(), 0)
