@@ -1,10 +1,8 @@
-# T39: After a moment in which an open file couldn't be read, the watcher takes it for closed and signs its day off
-
-Status: open. Rank 2, wrong answer.
+# T39: After a moment in which an open file couldn't be read, the watcher signed its day off
 
 - Found by: an independent tester of the clients and connectors.
-- Promise: SEND-18. The day is published as complete.
-- How it shows: A quiet writer's file is open, with 1,000 of yesterday's packets and 10 more in its buffer. The tap has another file of today. The first is unreadable for two seconds. A minute later the watcher signs yesterday off, with the file still open and the 10 packets unsent.
-- Cause: `_is_closed` in `client/watch.py` returns True for any `OSError`, and `_scan` keeps that until the file's size or time changes.
-- Suggested fix: Take an error for "not known to be closed", and ask again at the next scan.
-- Script: `tests/finds/taps/t39_passing_error_closes_an_open_file.py`.
+- How it showed: Ten buffered packets were missing from a complete day.
+- Cause: An error counted as "closed", and that was kept.
+- Fix: It counts as not closed, is reported once, and is asked about again at each scan.
+- Cost: None.
+- Test: `test_a_file_that_could_not_be_read_for_a_moment_is_not_taken_for_closed`, in `tests/client/test_sign_off.py`.

@@ -1,10 +1,8 @@
-# T40: One file of a quiet tap counts as several
-
-Status: open. Rank 3, promise.
+# T40: One file of a quiet tap counted as several
 
 - Found by: an independent tester of the clients and connectors.
-- Promise: SEND-13: it counts as one file.
-- How it shows: The watcher sends an open file at 30 packets, at 60, and at its close with 90. `manifest` and `taps` then give 3 files. In a run with 112 files, of which many began small, a day had "240 files". Packets and cells are right.
-- Cause: A file of under 100 packets is sent whole each time, and `tap_hours` in `plan/snapshot.py` counts each receipt that has no parent. By the code, so does any growing file that `send` or `build` reads twice.
-- Suggested fix: Count a receipt as a file only if it continues none that the day has, which is when its `first` is 0.
-- Script: `tests/finds/taps/t40_quiet_file_counts_as_several.py`.
+- How it showed: `manifest` and `taps` gave 3 files for one.
+- Cause: Each receipt without a parent counted, and a file of under 100 packets is sent whole each time.
+- Fix: A receipt that continues another isn't a file. `verify` accepts the higher counts of earlier releases.
+- Cost: Captures that share their beginning count as one file. Days of earlier releases keep their counts.
+- Test: `test_a_file_that_is_sent_again_as_it_grows_counts_as_one`, in `tests/client/test_sign_off.py`.

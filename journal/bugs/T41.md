@@ -1,10 +1,8 @@
-# T41: `send` hangs or crashes if it is started with a standard stream closed
-
-Status: open. Rank 3, hang.
+# T41: `send` hung or crashed if it was started with a standard stream closed
 
 - Found by: an independent tester of the clients and connectors.
-- Promise: CLI-1 and SEND-6.
-- How it shows: `send - --tap east --timeout 3 <&-` was still running after 20 s. `send east >&-` sends its file, and then ends in a traceback.
-- Cause: `Sender._upload` in `client/sending.py` reads descriptor 0, whatever has taken that number by then. `main` in `cli/main.py` flushes `sys.stdout`, which is None.
-- Suggested fix: At the start of `main`, open /dev/null on each of the three that is closed, and refuse `-` if standard input was.
-- Script: `tests/finds/taps/t41_closed_standard_streams.py`.
+- How it showed: `send -` read a socket, and a closed output gave a traceback.
+- Cause: Other files took the closed descriptors' numbers.
+- Fix: Every command fills them first. A closed input can't be read, so it isn't taken for an empty one.
+- Cost: None.
+- Test: `test_a_closed_standard_input_is_refused_and_a_closed_output_stops_nothing`, in `tests/client/test_sending.py`.
