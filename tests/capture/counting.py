@@ -96,6 +96,9 @@ def summed(pieces):
         "head": b"".join(census.head for census in censuses),
         "start": b"".join(census.start for census in censuses),
         "cut_short": censuses[-1].cut_short,
+        "left_over": censuses[-1].left_over,
+        "sure": censuses[-1].sure,
+        "rewritten": censuses[-1].rewritten,
         "cells": sum((piece.cells for piece in pieces), Counter()),
         "tunnelled": sum((Counter(census.tunnelled) for census in censuses), Counter()),
         "windows": {

@@ -104,6 +104,9 @@ def walk_exactly(rng, files):
     if (draw := rng.random()) < 0.3:  # Records that the loop for plain IP would take, but for the damage.
         link, big, (format, data) = 1, False, rng.choice(PLAIN)
         data = mutate(rng, data)
+    elif draw < 0.4:  # What `editcap` would rewrite.
+        link, frame = rng.choice([one for one in FRAMES if one[0] in (117, 239)])
+        format, big, data = 0, True, forms.pcap([(1, mutate(rng, frame))], link, ">")[24:]
     elif draw < 0.65:  # A sound record, whose damaged frame ends where the buffer does.
         format, big, data = 0, False, forms.pcap([(1, mutate(rng, frame))], link)[24:]
     else:
@@ -114,14 +117,14 @@ def walk_exactly(rng, files):
     _loops.use_vectors(rng.choice([0, 256, 512]))
     limit = rng.choice([1, 2, 20])
     interfaces = struct.pack(
-        "qqQq", link, rng.choice([0, 40]), rng.choice([1, 10**6]), rng.choice([0, -9, 2**63 - 1])
+        "qqQq", link, rng.choice([0, 40]), rng.choice([1, 2**20, 10**6]), rng.choice([0, -9, 2**63 - 1])
     )
     exact = [np.frombuffer(each, np.uint8).copy() for each in (data, interfaces * rng.choice([1, 2]))]
-    results = []
+    results, trust = [], rng.randrange(3)
     for details in np.empty(0, DETAIL), np.empty(limit, DETAIL):  # Asking for them rules out every short cut.
-        filled = np.zeros(13, np.int64)
+        filled = np.zeros(14, np.int64)
         outputs = [np.zeros(limit * words, np.uint64) for words in (4, 1, 1, 4)]
-        stop, at, size, _ = _loops.walk(format, big, 0, limit, *exact, details, filled, *outputs)
+        stop, at, size, _ = _loops.walk(format, big, 0, limit, *exact, details, filled, *outputs, trust)
         results.append((stop, at, stop and size, [array.tobytes() for array in (filled, *outputs)]))
     assert results[0] == results[1], data.hex()
     packets = int(filled[:3].sum())

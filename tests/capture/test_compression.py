@@ -6,6 +6,7 @@ import lzma
 import struct
 import zlib
 from collections import Counter
+from contextlib import nullcontext
 from itertools import cycle
 
 import numpy as np
@@ -151,7 +152,7 @@ def test_threads_decode_pieces_that_expand_a_lot(compress, monkeypatch):
     data = forms.bulk([NOON] * 3000, np.arange(3000) % 7)
     monkeypatch.setattr(parallel, "PIECE_BYTES", 300)
     decode, sizes = parallel._decode, []
-    monkeypatch.setattr(parallel, "_decode", lambda piece: sizes.append(len(out := decode(piece))) or out)
+    monkeypatch.setattr(parallel, "_decode", lambda *job: sizes.append(len(out := decode(*job))) or out)
     assert count(members(compress, data, 9000), threads=3) == count(data)
     assert len(sizes) > 1 and sum(sizes) == len(data) - 9000
 
@@ -185,11 +186,20 @@ def test_windows_past_the_limit_are_refused():
 def test_a_bomb_is_refused_after_the_free_allowance(threads):
     ng = forms.Ng()
     compress = COMPRESSORS["zstd"]
-    terabyte = compress(ng.section()) + compress(ng.block(0xBAD, bytes(15 << 20))) * 70_000
-    stream = io.BytesIO(terabyte)
-    with pytest.raises(Refused, match=f"more than {compression.MAX_RATIO} times") as caught:
-        count(stream, threads=threads)
-    assert int(str(caught.value).split()[1].rstrip(":")) < 100_000
+    bomb = compress(ng.section()) + compress(ng.block(0xBAD, bytes(15 << 20))) * 2000
+    with pytest.raises(Refused, match=f"offset {len(bomb)}: .* more than {compression.MAX_RATIO} times"):
+        count(bomb, threads=threads)
+
+
+def test_a_flood_may_come_before_the_bytes_that_make_up_for_it(monkeypatch):
+    monkeypatch.setattr(compression, "FREE_BYTES", 1 << 20)
+    ng, noise = forms.Ng(), np.random.default_rng(0).bytes
+    flood = ng.section() + ng.block(0xBAD, bytes(15 << 20)) * 20
+    for size, refused in (1 << 20, False), (1 << 19, True):
+        packed = COMPRESSORS["zstd"](flood + ng.block(0xBAD, noise(size)))
+        for stream, threads in (packed, 1), (packed, 4), (Trickle(packed, cycle([999])), 1):
+            with pytest.raises(Refused, match="expands") if refused else nullcontext():
+                count(stream, threads=threads)
 
 
 def test_a_file_compressed_twice_says_so():

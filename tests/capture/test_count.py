@@ -154,10 +154,10 @@ def test_limits_on_hours_and_days(step_s, limit):
         count(bulk([*seconds, NOON - step_s], [*sources, 0]))
 
 
-def test_the_first_packet_is_read_without_the_second():
+def test_the_first_packet_is_read_with_no_more_than_the_next_header():
     stream = Trickle(forms.pcap([(NOON, FRAME)] * 9), iter(lambda: 10, 0))
     [first] = read_packets(stream, None, last=True, skip=0, end=1)
-    assert (first.details["second"].tolist(), stream.file.tell()) == ([NOON], 80)
+    assert (first.details["second"].tolist(), stream.file.tell()) == ([NOON], 100)
 
 
 @pytest.mark.parametrize("threads", [1, 3])

@@ -49,8 +49,11 @@ def test_zeros_from_any_byte_leave_a_prefix_of_the_capture(name):
     for size in range(ends[2], len(data) + 1):
         sound = len(data[:size].rstrip(b"\0")) + 3 * (name == "pcapng")  # Its blocks end in three zeros.
         packets = sum(end <= sound for end in ends[1:])
-        counted = check(data[:size].ljust(1024, b"\0"), packets, cut_short=True, step=size - size % 3)
-        assert counted["identity"] == prefixes[packets]
+        counted = agreed(data[:size].ljust(1024, b"\0"), size - size % 3)
+        # One more counts if the zeros have spared its addresses. Its identity isn't relied on.
+        unsure = bool(counted["sure"])
+        assert (counted["cells"], counted["cut_short"]) == (Counter(KEYS[: packets + unsure]), True)
+        assert (counted["sure"] or counted["identity"]) == prefixes[packets]
 
 
 @pytest.mark.parametrize("name", SOME_FORMATS)

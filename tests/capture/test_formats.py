@@ -130,7 +130,7 @@ def test_a_file_cut_anywhere_counts_its_whole_records(name):
 
 def test_a_cut_is_not_mistaken_for_damage():
     """The last packet is longer than the header's snap length, and carries part of an older capture."""
-    older = pcap([(NOON - 10**6, FRAME)] * 3) + forms.pcapng(PACKETS[:2])
+    older = pcap([(NOON - 10**6, FRAME)] * 3)[24:] + forms.pcapng(PACKETS[:2])[28:]
     data = pcap([(NOON, FRAME), (NOON, FRAME + older)], snap_length=64)
     for size in range(75, len(data)):
         assert count(data[:size]).census.end == 1
@@ -200,7 +200,8 @@ def test_a_jumbo_frame_full_of_tags_is_counted():
 
 
 @pytest.mark.parametrize(
-    "data", [b"hi", b"rotated:\n" * 9000, bytes(999), b"\x89PNG\r\n\x1a\n" + bytes(99), patched(GOOD, 0, 1)]
+    "data",
+    [b"hi", b"rotated:\n" * 9000, bytes(999) + b"\1", b"\x89PNG\r\n\x1a\n" + bytes(99), patched(GOOD, 0, 1)],
 )
 def test_other_content_is_not_a_capture(data):
     with pytest.raises(NotACapture, match="offset 0"):

@@ -263,8 +263,11 @@ def test_a_piece_is_decoded_while_it_arrives(compress):
 def test_the_ratio_is_that_of_the_whole_file(monkeypatch):
     monkeypatch.setattr(compression, "FREE_BYTES", 20 << 20)
     packed = zstd(bytes(40 << 20))
-    with pytest.raises(Refused, match="expands more than"):
+    with pytest.raises(NoHandOver, match="whole file's size"):
         decode(packed, every(len(packed) // 8, packed))
+    for cuts in [], every(len(packed) // 8, packed)[:3]:
+        with pytest.raises(Refused, match="expands more than"):
+            decode(packed, cuts)
 
 
 @pytest.mark.parametrize(

@@ -60,7 +60,8 @@ def hashes(records, index):
     """Each record's own share of an identity, as packet `index` of a capture."""
     carry, header = resumed(packets=index, identity=bytes(16), latest_s=NOON), forms.pcap([])
     found = [
-        identities(io.BytesIO(header + each), carry, last=True, after=[index + 1])[0] for each in records
+        identities(io.BytesIO(header + each + record()), carry, last=True, after=[index + 1])[0]
+        for each in records
     ]
     return np.frombuffer(b"".join(found), np.uint64).reshape(-1, 2)
 

@@ -105,7 +105,7 @@ def test_uploads_are_compared_with_expired_receipts_by_the_old_digest(stopped):
     run("send", write(Path("a/late.pcapng"), as_pcapng(late.pcap())), "--store", store)
     run("publish", EXPIRED, "--store", store)
     assert cells_of(store, EXPIRED) == traffic.cells() + late.cells()
-    assert "counted by rule 1 and 2" in run("manifest", EXPIRED, "--store", store).err
+    assert "counted by rule 1 and 3" in run("manifest", EXPIRED, "--store", store).err
 
 
 def test_captures_come_from_their_stripes_if_the_whole_copy_and_a_stripe_are_gone(stopped):

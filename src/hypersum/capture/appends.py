@@ -14,9 +14,11 @@ from hypersum.capture.window import Position, Window
 class WholeRecords:
     """Goes on from a carry that lies between two records, or from a file's first byte."""
 
-    def __init__(self, carry: bytes | None) -> None:
+    def __init__(self, carry: bytes | None, *, closed: bool = False) -> None:
+        """Unless the file is `closed`, its writer may yet fill in a record that runs into zeros."""
         start = open_carry(carry)
         self._records, self._window = Records(start.bookmark), Window(start.position)
+        self._records.may_grow = not closed
         self._held: list[bytes] = []  # What was fed after `offset`.
         self.offset = start.bookmark.offset  # Where the whole records so far end.
         self.identities: dict[int, bytes] = {}  # After 1 and SHARED_START packets, once they are passed.
@@ -28,6 +30,10 @@ class WholeRecords:
     @property
     def cut_short(self) -> bool:
         return self._records.cut_short
+
+    @property
+    def left_over(self) -> int:
+        return self._records.left_over
 
     @property
     def framing(self) -> bytes:

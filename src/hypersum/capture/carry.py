@@ -4,14 +4,17 @@ It depends only on the file's bytes up to the cut, so counting a piece again giv
 """
 
 import msgspec
+from msgspec.structs import astuple, replace
 
-from hypersum.capture.census import COUNTING_RULE, IDENTITY_VERSION
+from hypersum.capture.census import COUNTING_RULE, IDENTITY_VERSION, TRUSTING_RULE
 from hypersum.capture.handover import DecoderCarry, NoHandOver
 from hypersum.capture.handover_gzip import is_own_state
 from hypersum.capture.records import Bookmark
 from hypersum.capture.window import Position
 
-_VERSION = bytes([1, COUNTING_RULE, IDENTITY_VERSION])  # The first is that of this layout.
+_LAYOUT = 1
+_RULES = {bytes([_LAYOUT, rule, IDENTITY_VERSION]): rule for rule in (TRUSTING_RULE, COUNTING_RULE)}
+_VERSION_BYTES = 3
 
 
 class Carry(msgspec.Struct, frozen=True, array_like=True):
@@ -21,18 +24,24 @@ class Carry(msgspec.Struct, frozen=True, array_like=True):
     decoder: bytes | None = None  # None at the first byte of a file.
     bookmark: Bookmark = Bookmark()
     hours: tuple[int, ...] = ()  # Every epoch hour so far, for the limits.
+    rule: int = COUNTING_RULE  # By which the file's packets are found.
 
     def to_bytes(self) -> bytes:
-        return _VERSION + msgspec.msgpack.encode(self)
+        return bytes([_LAYOUT, self.rule, IDENTITY_VERSION]) + msgspec.msgpack.encode(astuple(self)[:-1])
+
+
+def reading_rule(taken_under: int) -> int:
+    """The rule by which to find the packets of a capture that was first counted under some rule."""
+    return max(taken_under, TRUSTING_RULE)
 
 
 def open_carry(data: bytes | None) -> Carry:
     if data is None:
         return Carry()
-    if not data.startswith(_VERSION):
+    if not (rule := _RULES.get(data[:_VERSION_BYTES])):
         raise NoHandOver("the carry was made by another version of hypersum")
     try:
-        carry = msgspec.msgpack.decode(memoryview(data)[len(_VERSION) :], type=Carry)
+        carry = replace(msgspec.msgpack.decode(memoryview(data)[_VERSION_BYTES:], type=Carry), rule=rule)
     except msgspec.DecodeError as error:
         raise NoHandOver(f"the carry is damaged ({error})") from None
     if not carry.position.is_possible() or not carry.bookmark.is_possible():
@@ -40,10 +49,12 @@ def open_carry(data: bytes | None) -> Carry:
     return carry
 
 
-def can_resume(data: bytes) -> bool:
-    """Whether a stored carry suits this release and this machine. One that doesn't must be made again."""
+def can_resume(data: bytes, taken_under: int = COUNTING_RULE) -> bool:
+    """Whether a stored carry suits its capture and this machine. One that doesn't must be made again."""
     try:
-        decoder = open_carry(data).decoder
+        if (carry := open_carry(data)).rule != reading_rule(taken_under):
+            return False
+        decoder = carry.decoder
         member = DecoderCarry.decode(decoder).member if decoder else None
     except NoHandOver:
         return False

@@ -6,7 +6,10 @@ WINDOW_PACKETS = 100_000
 LEAF_WINDOWS = 64
 SHARED_START = 100  # Captures that share fewer packets than this merely start alike.
 IDENTITY_VERSION = 2  # Version 1 was a digest of the file's bytes: see `old_digest`.
-COUNTING_RULE = 2  # Rises whenever the same bytes would give other packets, keys or hours.
+COUNTING_RULE = 3  # Rises whenever the same bytes would give other packets, keys or hours.
+# Receipts rest on which packets a capture has. So one that this rule or an earlier one took is always read
+# as it was then: every record counts as soon as its bytes are there, and no end is questioned.
+TRUSTING_RULE = 2
 
 
 class HourCount(Struct, frozen=True, gc=False):
@@ -24,7 +27,7 @@ class HourCount(Struct, frozen=True, gc=False):
 class PieceCensus(Struct, frozen=True, gc=False):
     """The packets whose records are completed in one piece. Indexes are those of the whole capture.
 
-    A record that ends in zeros is completed by the next byte that isn't zero, or by the file's end.
+    A record is completed by the next one's header, or by the file's end.
     `hours`, `unaddressed` and `tunnelled` leave out skipped packets.
     """
 
@@ -38,6 +41,10 @@ class PieceCensus(Struct, frozen=True, gc=False):
     cut_short: bool
     tunnelled: dict[str, int]  # Packets by kind of mirror tunnel.
     rule: int = COUNTING_RULE
+    left_over: int = 0  # The bytes at the end of a file that is cut short, which gave no packet.
+    # If the last packet's payload may have been overwritten, the identity before that packet.
+    sure: bytes = b""
+    rewritten: bytes = b""  # The identity of the copy that `editcap` would make, if that has another.
 
 
 class Leaf(Struct, frozen=True):

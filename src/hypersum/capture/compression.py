@@ -1,35 +1,24 @@
 """Turn a stream, compressed or not, into chunks of its content, in bounded memory.
 
 A compressed file is a series of members (frames, streams), each of which can be decoded alone.
-If it ends inside a member, all that can be decoded is yielded and `cut_short` is set. Any other
-fault is refused. The content depends only on the file's bytes, never on how they were read.
+If it ends inside a member, and what is left over shows no damage, all that can be decoded is yielded and
+`cut_short` is set. Any other fault is refused. The content depends only on the file's bytes, never on how
+they were read.
 """
 
-import bz2
-import lzma
+import io
 import re
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
-from typing import Any
 
-import lz4.frame
-
+from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
+from hypersum.capture.formats import MAX_SNIFF_BYTES, format_of
 from hypersum.capture.handover import DecoderCarry, NoHandOver, PieceEnd
 from hypersum.capture.handover_gzip import gzip_member
 from hypersum.capture.handover_zstd import window_can_be_carried, zstd_frame
-from hypersum.capture.streams import (
-    CHUNK_BYTES,
-    MAX_WINDOW_BYTES,
-    READ_BYTES,
-    Buffers,
-    Chunk,
-    CutShort,
-    Input,
-    Reader,
-    Stream,
-    undecodable,
-)
+from hypersum.capture.members import bzip2_stream, lz4_frame, xz_stream
+from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, Reader, Stream
 from hypersum.errors import InvariantError, Refused
 
 __all__ = ["Buffers", "Chunk", "Content", "NoHandOver", "Reader", "Stream", "can_hand_over", "codec_of"]
@@ -39,27 +28,10 @@ FREE_BYTES = 1 << 30  # Content that doesn't count against the ratio.
 
 MAGIC_BYTES = 6
 _LEGACY_LZ4 = b"\x02\x21\x4c\x18"
-_DECODER_ERRORS = (OSError, RuntimeError, lzma.LZMAError)  # bzip2, lz4, xz
+_MOST_TRIES = 64  # Of what could be members in the bytes that are left over.
+_MOST_TRIED_BYTES = 64 << 20
+_MOST_AHEAD_BYTES = 256 << 20
 _RESUMERS = {"zstd": zstd_frame, "gzip": gzip_member}
-
-
-def _standard_member(start: Callable[[], Any], source: Input, _: Buffers) -> Iterator[Chunk]:
-    """For decoders with the interface of the standard library's `LZMADecompressor`."""
-    if not source.last:
-        raise NoHandOver("only zstd and gzip can be decompressed in pieces")
-    decoder, drained = start(), True
-    while not decoder.eof:
-        data = source.take(READ_BYTES) if drained else b""
-        if drained and not data:
-            raise CutShort
-        try:
-            chunk = decoder.decompress(data, CHUNK_BYTES)
-        except _DECODER_ERRORS as error:
-            raise undecodable(source, error) from None
-        drained = decoder.needs_input and len(chunk) < CHUNK_BYTES
-        if chunk:
-            yield chunk
-    source.unread(decoder.unused_data or b"")
 
 
 def _legacy_lz4(source: Input, _: Buffers) -> Iterator[Chunk]:
@@ -92,20 +64,20 @@ CODECS = (
         "lz4",
         (b"\x04\x22\x4d\x18",),
         re.compile(b"\x04\x22\x4d\x18[\x40-\x7f]"),
-        partial(_standard_member, lz4.frame.LZ4FrameDecompressor),
+        lz4_frame,
     ),
     Codec("legacy lz4", (_LEGACY_LZ4,), re.compile(re.escape(_LEGACY_LZ4)), _legacy_lz4),
     Codec(
         "bzip2",
         tuple(b"BZh%d" % level for level in range(1, 10)),
         re.compile(b"BZh[1-9]1AY&SY"),
-        partial(_standard_member, bz2.BZ2Decompressor),
+        bzip2_stream,
     ),
     Codec(
         "xz",
         (b"\xfd7zXZ\0",),
         re.compile(b"\xfd7zXZ\0"),
-        partial(_standard_member, partial(lzma.LZMADecompressor, memlimit=MAX_WINDOW_BYTES + (1 << 20))),
+        xz_stream,
     ),
 )
 
@@ -115,6 +87,28 @@ def codec_of(head: Chunk) -> Codec | None:
     for codec in CODECS:
         if head and any(head[: len(magic)] == magic[: len(head)] for magic in codec.magics):
             return codec
+    return None
+
+
+def appended_member(data: bytes, own: Codec | None = None) -> int | None:
+    """Where a member starts in bytes that should be part of a record, or of a member of the codec `own`.
+
+    Packets carry compressed data too. So it must begin a capture, or be whole and followed only by its like.
+    """
+    found = [(match.start(), codec) for codec in CODECS for match in codec.member_start.finditer(data)]
+    for at, codec in sorted(found, key=lambda start: -start[0])[:_MOST_TRIES]:
+        source, head, size = Input(io.BytesIO(data[at:] + bytes(16))), b"", 0
+        with suppress(Refused, CutShort):
+            for chunk in codec.member(source, Buffers()):
+                head += chunk[: MAX_SNIFF_BYTES - len(head)]
+                if len(head) >= 16 and format_of(head) is not None:
+                    return at
+                if codec != own or (size := size + len(chunk)) > _MOST_TRIED_BYTES:
+                    break
+            else:
+                after = data[at + source.offset :]
+                if size and (not any(after) or codec_of(after[:MAGIC_BYTES])):
+                    return at
     return None
 
 
@@ -134,12 +128,22 @@ class Content:
     """
 
     def __init__(
-        self, stream: Stream, buffers: Buffers | None = None, *, carry: bytes | None = None, last: bool = True
+        self,
+        stream: Stream,
+        buffers: Buffers | None = None,
+        *,
+        carry: bytes | None = None,
+        last: bool = True,
+        rule: int = COUNTING_RULE,
     ) -> None:
         self._state = DecoderCarry() if carry is None else DecoderCarry.decode(carry)
         self.source = Input(stream, held=self._state.held, offset=self._state.offset, last=last)
         self.buffers = buffers or Buffers()
         self.cut_short = False
+        self.left_over = 0  # The compressed bytes at a cut that gave no content.
+        self._trusting = rule <= TRUSTING_RULE
+        self._codec: Codec | None = None  # Of the latest member.
+        self._known_bytes = 0  # The file has at least so many.
         self._carry: bytes | None = None
 
     def __iter__(self) -> Iterator[Chunk]:
@@ -151,7 +155,7 @@ class Content:
         except PieceEnd as end:
             state.member = end.member
         if not source.last:
-            state.offset, state.held = source.offset, bytes(source.peek(0))
+            state.offset, state.held, state.zeros = source.offset, bytes(source.peek(0)), source.zeros
             self._carry = state.encode()
 
     def hand_over(self) -> bytes:
@@ -169,6 +173,8 @@ class Content:
 
     def _compressed(self) -> Iterator[Chunk]:
         source, state = self.source, self._state
+        if not self._trusting:
+            source.be_wary(state.zeros)
         if state.zeros_from is None:
             yield from self.decoded()
             state.zeros_from = source.offset
@@ -190,21 +196,41 @@ class Content:
             for member in self._members():
                 for chunk in member:
                     state.size += len(chunk)
-                    if state.size > FREE_BYTES + MAX_RATIO * self.source.offset:
-                        raise Refused(
-                            f"offset {self.source.offset}: it expands more than {MAX_RATIO} times, "
-                            "which no real capture does"
-                        )
+                    if state.size > FREE_BYTES + MAX_RATIO * self._known_bytes and not self._trusting:
+                        self._check_ratio()
                     yield chunk
-        except CutShort:
-            self.source.take()
-            self.cut_short = True
+        except CutShort as cut:
+            source = self.source
+            source.take()
+            if source.wary and (at := appended_member(recent := bytes(cut.recent), self._codec)) is not None:
+                raise Refused(
+                    f"offset {source.offset - len(recent) + at}: more compressed data begins inside "
+                    "a member that never ends: the file is damaged, or was appended to after a cut. "
+                    "Split it at this offset, and give both parts"
+                ) from None
+            self.cut_short, self.left_over = True, cut.undecoded + source.zeros
+
+    def _check_ratio(self) -> None:
+        """The limit goes by the whole file's size, since how much has been read depends on the reader."""
+        source = self.source
+        least = -(-(self._state.size - FREE_BYTES) // MAX_RATIO)
+        ahead = min(2 * max(least - source.offset, 0), _MOST_AHEAD_BYTES)
+        self._known_bytes = source.offset + len(source.peek(ahead))
+        if self._known_bytes < least and not source.last:
+            raise NoHandOver("only the whole file's size can tell whether it expands too much")
+        if self._known_bytes < least:
+            raise Refused(
+                f"offset {self._known_bytes}: it expands more than {MAX_RATIO} times, "
+                "which no real capture does"
+            )
 
     def _members(self) -> Iterator[Iterator[Chunk]]:
         if member := self._state.member:
+            self._codec = next(codec for codec in CODECS if codec.name == member.codec)
             yield _RESUMERS[member.codec](self.source, self.buffers, member.state)
             self._state.member = None
         while codec := self._next_codec():
+            self._codec = codec
             yield self.members(codec)
             if codec.name == "xz":
                 self.source.skip_zeros()  # The format's own padding between streams.

@@ -42,9 +42,9 @@ class Cursor:
     ) -> None:
         start = open_carry(carry)
         self._chunks: Iterator[Chunk] = chain(
-            Content(stream, buffers, carry=start.decoder, last=last), [b""] * last
+            Content(stream, buffers, carry=start.decoder, last=last, rule=start.rule), [b""] * last
         )
-        self.records = Records(start.bookmark)
+        self.records = Records(start.bookmark, start.rule)
         self.window = Window(start.position)
 
     def step(self, limit: int, details: npt.NDArray[np.void] | bytearray = NO_DETAILS) -> bool:

@@ -21,7 +21,8 @@ class Cutter:
     def __init__(self, start: Carry, skip: int, *, keep_keys: bool) -> None:
         """Without `keep_keys`, a window's keys last only until the next are asked for."""
         self._keep_keys = keep_keys
-        self.records = Records(start.bookmark)
+        self.records = Records(start.bookmark, start.rule)
+        self._rule = start.rule
         self._skip = skip
         self._window = Window(start.position)
         self._waiting: list[HourKeys] = []
@@ -73,7 +74,7 @@ class Cutter:
         """The carry at a piece's end, once its last window has been ended."""
         if self.first_s is None and self._window.packets:
             raise NoHandOver("no packet so far has a timestamp, so their hour depends on a later piece")
-        return Carry(self.position, decoder, self.records.bookmark(), tuple(sorted(self._hours)))
+        return Carry(self.position, decoder, self.records.bookmark(), tuple(sorted(self._hours)), self._rule)
 
     def _find_start(self) -> None:
         if self.first_s is not None or not self._window.packets:

@@ -7,7 +7,8 @@ from enum import IntEnum
 from hypersum.errors import Refused
 
 MIN_SNIFF_BYTES = 16  # Any magic number, or an ERF record's header.
-MAX_SNIFF_BYTES = 65_535 + 16
+_ERF_AHEAD_BYTES = 256  # Beyond the first record.
+MAX_SNIFF_BYTES = 65_535 + _ERF_AHEAD_BYTES
 
 
 class NotACapture(Refused):
@@ -35,6 +36,19 @@ SECTION_MAGIC = b"\n\r\r\n"
 _MAGICS = {SECTION_MAGIC: Format.PCAPNG} | {
     magic[::order]: format for magic, (format, _) in PCAP_MAGICS.items() for order in (1, -1)
 }
+# A pcap file's magic and version, or a section header's type, length and mark of byte order.
+FILE_HEADER = re.compile(
+    b"|".join(
+        [re.escape(magic) + rb"\0\x02\0[\0-\x04]" for magic in PCAP_MAGICS]
+        + [re.escape(magic[::-1]) + rb"\x02\0[\0-\x04]\0" for magic in PCAP_MAGICS]
+        + [rb"\n\r\r\n....\x1a\x2b\x3c\x4d", rb"\n\r\r\n....\x4d\x3c\x2b\x1a"]
+    ),
+    re.DOTALL,
+)
+ERF_TYPES = (*range(1, 29), 48)
+_ERF_ETHERNET, _ERF_POS, _ERF_IP, _ERF_PROVENANCE = (2, 11, 16, 20), (1, 10, 15, 19), (22, 23), 27
+_ETHERTYPES = (0x0800, 0x86DD, 0x0806, 0x8100, 0x88A8, 0x8847, 0x8864, 0x88CC)
+_ERF_STEP_S = 3600  # Between a file's first records.
 _UNPACK = "unpack it, and give the captures in it"
 _CONVERT = "convert it with `editcap -F pcapng`"
 # Where a magic stands, the magic, and what to tell the user.
@@ -56,24 +70,23 @@ _MATRIX_FORMS = {
     rb"(unaddressed|[0-9.]{15}|[0-9a-f:]{39})[/0-9]*,[^,\n]+,[0-9]+\n": "a D4M export",
     rb"[^\0]{1,96}\.grb\0": "a tar of GraphBLAS matrices, as the Graph Challenge has",
 }
-_TEXT_BYTES = bytes(range(32, 256)) + b"\t\n\f\r\x1b"
+TEXT_BYTES = bytes(range(32, 256)) + b"\t\n\f\r\x1b"
 
 
-def format_of(head: bytes) -> Format | None:
+def format_of(head: bytes, *, trusting: bool = False) -> Format | None:
     """Name the format that starts with `head`, which is `sniff_size` long unless the file is shorter."""
     for magic, format in _MAGICS.items():
         if magic.startswith(head[:4]):
             return format
-    # ERF has no magic. One plausible header could be chance, so ask for its record and for the next.
     size = int.from_bytes(head[10:12])
-    if _is_erf_header(head) and len(head) >= size and (len(head) < size + 16 or _is_erf_header(head[size:])):
-        return Format.ERF
-    return None
+    return Format.ERF if _is_erf_header(head) and len(head) >= size and (trusting or _is_erf(head)) else None
 
 
-def sniff_size(head: bytes) -> int:
+def sniff_size(head: bytes, *, trusting: bool = False) -> int:
     """How many bytes `format_of` needs, given the first MIN_SNIFF_BYTES."""
-    return MIN_SNIFF_BYTES if head[:4] in _MAGICS else max(int.from_bytes(head[10:12]) + 16, 512)
+    if head[:4] in _MAGICS:
+        return MIN_SNIFF_BYTES
+    return max(int.from_bytes(head[10:12]) + (16 if trusting else _ERF_AHEAD_BYTES), 512)
 
 
 def other_form(head: bytes) -> str | None:
@@ -113,9 +126,43 @@ def header_size(format: Format) -> int:
 def _is_erf_header(head: bytes) -> bool:
     if len(head) < 16 or is_text(head[:16]):
         return False
-    kind, size = head[8] & 0x7F, int.from_bytes(head[10:12])
-    return (1 <= kind <= 28 or kind == 48) and size >= 16
+    return head[8] & 0x7F in ERF_TYPES and int.from_bytes(head[10:12]) >= 16
+
+
+def _is_erf(head: bytes) -> bool:
+    """ERF has no magic, and one header in five passes by chance. So ask for a known frame, or two times."""
+    head, times_s = head[: sniff_size(head)], list[int]()
+    if head[8] & 0x7F == _ERF_PROVENANCE and not any(head[int.from_bytes(head[10:12]) :]):
+        return bool(int.from_bytes(head[4:8], "little"))
+    while _is_erf_header(head):
+        size, wire, second = (
+            *map(int.from_bytes, (head[10:12], head[14:16])),
+            int.from_bytes(head[4:8], "little"),
+        )
+        if _has_known_frame(head[:size], wire):
+            return True
+        # A small number is more often a count in some other file than a time.
+        if wire and second >> 29 and size < wire + _ERF_AHEAD_BYTES:
+            if any(abs(second - other) <= _ERF_STEP_S for other in times_s):
+                return True
+            times_s.append(second)
+        head = head[size:]
+    return False
+
+
+def _has_known_frame(record: bytes, wire: int) -> bool:
+    kind, at, more = record[8] & 0x7F, 16, record[8] >> 7
+    while more and at < len(record):  # Extension headers
+        at, more = at + 8, record[at] >> 7
+    frame = record[at : at + 2 + wire]
+    if kind in _ERF_ETHERNET:
+        return int.from_bytes(frame[14:16]) in _ETHERTYPES and len(frame) >= 16
+    if kind in _ERF_IP and len(frame) >= 20:
+        return frame[:1] + frame[2:4] == b"\x45" + wire.to_bytes(2) or (
+            frame[0] >> 4 == 6 and int.from_bytes(frame[4:6]) + 40 == wire
+        )
+    return kind in _ERF_POS and frame[:3] in (b"\xff\x03\0", b"\xff\x03\x02", b"\x0f\0\x08", b"\x0f\0\x86")
 
 
 def is_text(head: bytes) -> bool:
-    return not head.translate(None, _TEXT_BYTES)
+    return not head.translate(None, TEXT_BYTES)

@@ -36,6 +36,7 @@ class DecoderCarry(msgspec.Struct, array_like=True):
     size: int = 0  # Content decompressed so far.
     member: OpenMember | None = None
     zeros_from: int | None = None  # Where the last member ended, if padding has begun.
+    zeros: int = 0  # Held back, after `held`.
 
     def encode(self) -> bytes:
         body = msgspec.msgpack.encode(self)

@@ -6,14 +6,17 @@ last symbol it yields depends on those offsets, so this is what makes pieces equ
 
 import ctypes
 import platform
+import re
 import struct
+import zlib
 from collections.abc import Iterator
+from contextlib import suppress
 
 import zstandard
 from isal import ISAL_VERSION, igzip_lib
 
 from hypersum.capture.handover import NoHandOver, OpenMember, PieceEnd
-from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, undecodable
+from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, not_cut, undecodable
 from hypersum.native import _loops
 
 STEP_BYTES = 128 << 10
@@ -27,22 +30,72 @@ _STATE_BYTES = igzip_lib.IgzipDecompressor.__basicsize__  # That object contains
 # Offsets in `struct inflate_state` of igzip_lib.h.
 _READ_IN, _BLOCK_STATE, _CRC_FLAG, _TMP_IN_SIZE, _TMP_IN, _TMP_OUT = 24, 21160, 21172, 21206, 21216, 21544
 _BITS, _SIZES = struct.Struct("=Q4xi"), struct.Struct("=hii")
-_FINISHED = 5
+_TOTAL_OUT, _IN_STORED_BLOCK, _FINISHED, _WRONG_CHECKSUM = 12, 2, 5, -6
+_FIXED_HEADER_BYTES, _SIZE_BYTES = 10, 4
+_MOST_OWN_ZEROS = 16  # An empty member ends in nine.
+_MOST_ASTRAY_BYTES = 128 << 10  # By chance, one cut in 16,000 ends with a size as near as this.
+_LEAST_SIZE = 256
+_MOST_TRIED_BYTES = 16 << 20
+_END_BYTES = 16
+_FOREIGN_END = re.compile(rb"\xff{16}|(?=.* )[ -~\r\n]{15}\n", re.DOTALL)
 _HISTORY_BYTES = 32 << 10
 _FAULTS = {-1: "an invalid block", -2: "an invalid symbol", -3: "an invalid distance", -6: "a wrong checksum"}
 
 
 def gzip_member(source: Input, buffers: Buffers, state: bytes | None = None) -> Iterator[Chunk]:
     """The content of the member that comes next, or of the rest of the one that left `state`."""
-    if state is None and source.ends_before(_step(source, HEADER_BYTES)):
+    if state is None and source.ends_before(_step(source, HEADER_BYTES) + _END_BYTES * source.wary):
         raise PieceEnd
+    start = b"" if state else bytes(source.peek(_FIXED_HEADER_BYTES)[:_FIXED_HEADER_BYTES])
     inflater = _Inflater(source, state)
     yield from buffers.fill(inflater.readinto)
     if inflater.status:
         raise undecodable(source, _FAULTS.get(inflater.status, "an invalid header"))
-    if not inflater.finished:
-        raise CutShort if source.last else PieceEnd(OpenMember("gzip", inflater.save()))
-    source.unread(inflater.data)
+    if inflater.finished:
+        source.unread(inflater.data)
+    elif not source.last:
+        raise PieceEnd(OpenMember("gzip", inflater.save()))
+    elif not source.wary:
+        raise CutShort
+    else:
+        yield _last_content(source, inflater, start)
+
+
+def _last_content(source: Input, inflater: "_Inflater", start: bytes) -> bytes:
+    """What the zeros at the file's end give, if they finish the member. Otherwise it is cut or damaged."""
+    recent, size, stored, content = bytes(inflater.recent), inflater.size, inflater.is_in_stored_block, b""
+    zeros = source.zeros
+    for count in range(1, min(zeros, _MOST_OWN_ZEROS) + 1):
+        content += inflater.take_zero()
+        if inflater.finished and not inflater.status:
+            source.release(count)
+            source.take()
+            return content
+        if inflater.status == _WRONG_CHECKSUM and count < _SIZE_BYTES:  # The zeros have spared the checksum.
+            raise undecodable(source, _FAULTS[_WRONG_CHECKSUM])
+        if inflater.status:
+            break
+    if zeros < _SIZE_BYTES and not stored:
+        # A decoder that damage has put out of step takes the trailer for data. That ends with the true size.
+        stated = int.from_bytes((recent + bytes(zeros))[-_SIZE_BYTES:], "little")
+        if size > _LEAST_SIZE and abs(stated - size) <= min(size // 2, _MOST_ASTRAY_BYTES):
+            raise not_cut(source)
+    if start and not size and _is_whole_but_for_a_flag(recent + bytes(min(zeros, _MOST_OWN_ZEROS))):
+        raise not_cut(source)
+    if not stored and _FOREIGN_END.search(recent[-_END_BYTES:]):
+        raise undecodable(source, "text or erased bytes follow a cut, and would decode as packets")
+    raise CutShort(recent[bool(start) and recent.startswith(start) :], 0 if size else len(recent))
+
+
+def _is_whole_but_for_a_flag(member: bytes) -> bool:
+    """A header's flag may announce a field that swallows the rest."""
+    for flag in (2, 4, 8, 16) if len(member) > _FIXED_HEADER_BYTES else ():
+        decoder = zlib.decompressobj(31)
+        with suppress(zlib.error):
+            decoder.decompress(member[:3] + bytes([member[3] ^ flag]) + member[4:], _MOST_TRIED_BYTES)
+            if decoder.eof:
+                return True
+    return False
 
 
 def is_own_state(saved: bytes) -> bool:
@@ -60,7 +113,7 @@ class _Inflater:
         self._state = bytearray(_STATE_BYTES)
         self._least = 1 if saved else HEADER_BYTES
         self._drained = True
-        self.data = memoryview(b"")
+        self.data = self.recent = memoryview(b"")  # What is left of the latest step's input, and all of it.
         self.status = 0
         if saved is None:
             _ISAL.isal_inflate_init(ctypes.byref(ctypes.c_char.from_buffer(self._state)))
@@ -75,6 +128,20 @@ class _Inflater:
     def finished(self) -> bool:
         return self._state[_BLOCK_STATE] == _FINISHED
 
+    @property
+    def is_in_stored_block(self) -> bool:
+        return self._state[_BLOCK_STATE] == _IN_STORED_BLOCK
+
+    @property
+    def size(self) -> int:
+        """Of the content so far, modulo 2^32."""
+        return int(struct.unpack_from("=I", self._state, _TOTAL_OUT)[0])
+
+    def take_zero(self) -> bytes:
+        out = memoryview(bytearray(_HISTORY_BYTES))
+        self.status, _, written = _loops.inflate(_INFLATE, self._state, memoryview(b"\0"), out)
+        return bytes(out[:written])
+
     def readinto(self, buffer: memoryview) -> int:
         size = 0
         while size < len(buffer) and not self.status and not self.finished and self._supplied():
@@ -86,8 +153,11 @@ class _Inflater:
     def _supplied(self) -> bool:
         if not self._drained:
             return True
-        if not self._source.ends_before(step := _step(self._source, self._least)):
-            self.data, self._least = self._source.take(step), 1
+        # The file's last step has enough bytes to judge its end by, and is in the last piece.
+        source, step = self._source, _step(self._source, self._least)
+        if not source.ends_before(wanted := step + _END_BYTES * source.wary):
+            self.data, self._least = source.take(step if len(source.peek(wanted)) >= wanted else wanted), 1
+            self.recent = self.data or self.recent
         return bool(self.data)
 
     def save(self) -> bytes:

@@ -10,7 +10,7 @@ smaller, and leaves no made-up content where a damaged block could take it for t
 
 import random
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import cache
 from itertools import chain
@@ -23,7 +23,7 @@ from hypersum.capture import handover_blocks as blocks
 from hypersum.capture.handover import NoHandOver, OpenMember, PieceEnd
 from hypersum.capture.handover_blocks import BLOCK_BYTES, COMPRESSED, HEAD_BYTES, OLDEST_OFFSET, RAW, RLE
 from hypersum.capture.handover_checksum import Xxh64
-from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, undecodable
+from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, not_cut, other_sizes, undecodable
 from hypersum.errors import Refused
 
 MAX_CARRIED_WINDOW = 8 << 20  # That of level 19.
@@ -31,6 +31,8 @@ WINDOW_LEVEL = -3  # The least time for packing, sending and unpacking together:
 _MAGIC = b"\x28\xb5\x2f\xfd"
 _SKIPPABLE_HEAD_BYTES = 8  # No frame is shorter.
 _CHECKSUM_BYTES = 4
+_MOST_SKIPPED_BYTES = 4096  # By a skippable frame that is cut. One that has more has a damaged length.
+_PZSTD_NOTE_BYTES = 12  # The skippable frame that `pzstd` puts before each other one.
 _PROBE_LENGTHS = (256, 512, 1024)
 _LEAST_PATTERN_BYTES = 2048
 _EMPTY_BLOCK = bytes(HEAD_BYTES)
@@ -47,6 +49,7 @@ class _State(msgspec.Struct, array_like=True):
     offsets: list[int] = []  # Oldest first.
     literals: bytes = b""  # The last section of literals that defined a Huffman table.
     tables: list[blocks.Table | None] = msgspec.field(default_factory=lambda: [None] * 3)
+    header: bytes = b""
 
 
 def zstd_frame(source: Input, buffers: Buffers, state: bytes | None = None) -> Iterator[Chunk]:
@@ -55,11 +58,11 @@ def zstd_frame(source: Input, buffers: Buffers, state: bytes | None = None) -> I
         if state is not None:
             saved = msgspec.msgpack.decode(state, type=_State | int)
             if isinstance(saved, int):
-                _skip(source, saved)
+                _skip(source, saved, is_long=True)
             else:
                 yield from _SpanningFrame(source, buffers, saved).content()
         elif (start := _need(source, _SKIPPABLE_HEAD_BYTES))[:4] != _MAGIC:
-            _skip(source, _skippable_size(start))
+            _skippable_frame(source, _skippable_size(start))
         else:
             yield from _new_frame(source, buffers, _need(source, zstandard.frame_header_size(start)))
     except zstandard.ZstdError as error:
@@ -84,22 +87,23 @@ def _new_frame(source: Input, buffers: Buffers, header: Chunk) -> Iterator[Chunk
             "decompress it with that dictionary, or compress it without one"
         )
     if source.last:  # The library checks this frame itself, and decodes a small one without a copy.
-        reader = _Blocks(source, len(header), _CHECKSUM_BYTES * frame.has_checksum)
-        yield from buffers.fill(_Decoder(buffers, chain(reader.runs(), reader.rest())).readinto)
+        reader = _Blocks(source, _CHECKSUM_BYTES * frame.has_checksum, len(header))
+        decoder = _Decoder(buffers, chain(reader.runs(), reader.rest()))
+        yield from buffers.fill(decoder.readinto)
         if not reader.ended or reader.trailer_bytes:
-            raise CutShort
+            raise reader.cut_short(decoder, bytes(header), lambda block: block)
         return
     if frame.window_size > MAX_CARRIED_WINDOW:
         raise NoHandOver(f"a zstd window over {MAX_CARRIED_WINDOW >> 20} MiB is too large to hand over")
     source.take(len(header))
     size = None if frame.content_size == zstandard.CONTENTSIZE_UNKNOWN else frame.content_size
-    state = _State(frame.window_size, size, Xxh64() if frame.has_checksum else None)
+    state = _State(frame.window_size, size, Xxh64() if frame.has_checksum else None, header=bytes(header))
     yield from _SpanningFrame(source, buffers, state).content()
 
 
 def _need(source: Input, size: int) -> memoryview:
-    if len(data := source.peek(size)) < size:
-        raise CutShort if source.last else PieceEnd
+    if len(data := source.need(size)) < size:
+        raise CutShort(data[1:], len(data)) if source.last else PieceEnd
     return data[:size]
 
 
@@ -107,11 +111,42 @@ def _skippable_size(start: Chunk) -> int:
     return _SKIPPABLE_HEAD_BYTES + int.from_bytes(start[4:_SKIPPABLE_HEAD_BYTES], "little")
 
 
-def _skip(source: Input, size: int) -> None:
+def _skippable_frame(source: Input, size: int) -> None:
+    ahead = min(size, _MOST_SKIPPED_BYTES + 1)
+    if source.wary and source.ends_before(ahead):
+        raise PieceEnd
+    start = source.peek(ahead)[:ahead]
+    if source.wary and start[_PZSTD_NOTE_BYTES:][: len(_MAGIC)] == _MAGIC:
+        raise undecodable(source, "a skippable frame has swallowed the frame that it announces")
+    _skip(source, size, is_long=len(start) > _MOST_SKIPPED_BYTES)
+
+
+def _skip(source: Input, size: int, *, is_long: bool) -> None:
+    skipped = b"" if is_long else bytes(source.peek(min(size, _MOST_SKIPPED_BYTES))[:size])
     while size and (data := source.take(size)):
         size -= len(data)
-    if size:
-        raise CutShort if source.last else _piece_end(size)
+    if size and not source.last:
+        raise _piece_end(size)
+    if size > source.zeros:
+        if is_long and source.wary:
+            raise undecodable(source, "a skippable frame runs past the end")
+        raise CutShort(skipped, len(skipped))
+    source.zeros, source.offset = source.zeros - size, source.offset + size
+
+
+def _is_whole_but_for_a_flag(frame: bytes) -> bool:
+    """A header's flag may announce a field that isn't there, and so put the blocks out of step."""
+    for bit in range(8):
+        decoder = zstandard.ZstdDecompressor().decompressobj()
+        mended = frame[:4] + bytes([frame[4] ^ 1 << bit]) + frame[5:]
+        with suppress(zstandard.ZstdError):
+            if (
+                zstandard.get_frame_parameters(mended).window_size
+                and decoder.decompress(mended)
+                and decoder.eof
+            ):
+                return True
+    return False
 
 
 def _piece_end(state: _State | int) -> PieceEnd:
@@ -159,17 +194,19 @@ class _Decoder:
 class _Blocks:
     """Takes a frame's whole blocks from the input. The library doesn't say where a frame ends, or whether."""
 
-    def __init__(self, source: Input, header_bytes: int = 0, trailer_bytes: int = 0) -> None:
+    def __init__(self, source: Input, checksum_bytes: int, header_bytes: int = 0) -> None:
+        """With a header, the runs are the whole frame. Otherwise they are only its blocks."""
         self._source = source
-        self._header_bytes = header_bytes
-        self.trailer_bytes = trailer_bytes  # Still to be taken.
+        self._header_bytes, self._checksum_bytes = header_bytes, checksum_bytes
+        self.trailer_bytes = checksum_bytes if header_bytes else 0  # Still to be taken.
         self.starts: list[int] = []  # Of the blocks in the last run.
         self.ended = False
+        self._start, self._taken = source.offset, list[Chunk]()  # The runs, while they are short.
 
     def runs(self) -> Iterator[memoryview]:
         """As many blocks at a time as are at hand, since the decoder takes the GIL back for each call."""
         at = wanted = self._header_bytes
-        while not self.ended and len(held := self._source.peek(wanted)) >= wanted:
+        while not self.ended and len(held := self._peek(wanted)) >= wanted:
             self.starts = []
             while not self.ended and at + (wanted := HEAD_BYTES) <= len(held):
                 fields = int.from_bytes(held[at : at + HEAD_BYTES], "little")
@@ -180,11 +217,74 @@ class _Blocks:
                     break
                 self.starts.append(at)
                 at, self.ended = at + wanted, bool(fields & 1)
-            if self.ended and len(self._source.peek(whole := at + self.trailer_bytes)) >= whole:
-                at, self.trailer_bytes = whole, 0
+            if self.ended and self.trailer_bytes and self.has_trailer(at):
+                at, self.trailer_bytes = at + self.trailer_bytes, 0
             if at:
-                yield self._source.take(at)
+                run = self._source.take(at)
+                if self._is_short():
+                    self._taken.append(run)
+                yield run
             at = 0
+
+    def _is_short(self) -> bool:
+        return self._source.offset - self._start <= BLOCK_BYTES
+
+    def _peek(self, size: int) -> memoryview:
+        """Zeros at the file's end are let into a block only where they can't stand for other content."""
+        source = self._source
+        if len(held := source.peek(size)) >= size or not (source.last and source.zeros and held):
+            return held
+        fields = int.from_bytes(held[:HEAD_BYTES], "little")
+        kind, whole = fields >> 1 & 3, HEAD_BYTES + (1 if fields >> 1 & 3 == RLE else fields >> 3)
+        missing = whole - len(held)
+        if kind == COMPRESSED:  # Only one that has no sequences ends in a zero.
+            fits = (
+                len(held) > HEAD_BYTES and blocks.literals_end(held) + 1 == whole and missing <= source.zeros
+            )
+        else:  # More zeros than it takes began who knows where, unless they pad a finished frame.
+            fits = source.zeros <= missing or bool(fields & 1)
+        if fits:
+            source.release(missing)
+        return source.peek(size)
+
+    def has_trailer(self, at: int = 0) -> bool:
+        """A checksum may end in zeros, but one that is all zeros was never written."""
+        source, end = self._source, at + self._checksum_bytes
+        if at < (have := len(source.peek(end))) and end - have <= source.zeros:
+            source.release(end - have)
+        return len(source.peek(end)) >= end
+
+    def cut_short(self, decoder: _Decoder, header: bytes, prepared: Callable[[bytes], bytes]) -> CutShort:
+        """Raise instead if the frame is whole but for one field. With its `header`, all of it is here."""
+        source = self._source
+        rest = bytes(source.peek(0))
+        if source.wary and not self.ended:
+            padded = rest + bytes(min(source.zeros, _CHECKSUM_BYTES + HEAD_BYTES))
+            taken = b"".join(self._taken)[self._header_bytes :]
+            if header and self._is_short() and _is_whole_but_for_a_flag(header + taken + padded):
+                raise not_cut(source)
+            if block := self._mended(padded, len(rest)):
+                with suppress(zstandard.ZstdError, IndexError):
+                    decoder.run([prepared(block)], memoryview(bytearray(BLOCK_BYTES)))
+                    raise not_cut(source)
+        return CutShort(rest, 0 if rest and rest[0] >> 1 & 3 == RAW else len(rest))
+
+    def _mended(self, rest: bytes, written: int) -> bytes | None:
+        """The compressed block that is cut, with a size after which the frame would end with the file."""
+        fields = int.from_bytes(rest[:HEAD_BYTES], "little")
+        for total in range(written, len(rest) + 1) if fields >> 1 & 3 == COMPRESSED else ():
+            end = total - self._checksum_bytes
+            for size in other_sizes(fields >> 3, end - HEAD_BYTES):
+                at, ended = HEAD_BYTES + size, fields & 1
+                while (
+                    not ended
+                    and at + HEAD_BYTES <= end
+                    and (more := int.from_bytes(rest[at : at + 3], "little"))
+                ):
+                    at, ended = at + HEAD_BYTES + (1 if more >> 1 & 3 == RLE else more >> 3), more & 1
+                if ended and at == end:
+                    return blocks.compressed(rest[HEAD_BYTES : HEAD_BYTES + size])
+        return None
 
     def rest(self) -> Iterator[Chunk]:
         """The reader drains the decoder only while it has input, so an unfinished frame needs some more."""
@@ -205,13 +305,14 @@ class _SpanningFrame:
 
     def __init__(self, source: Input, buffers: Buffers, state: _State) -> None:
         self._source, self._buffers, self._state = source, buffers, state
-        self._blocks = _Blocks(source)
+        self._blocks = _Blocks(source, _CHECKSUM_BYTES if state.checksum else 0)
         self._blocks.ended = state.ended
         self._decoder = _Decoder(buffers)
         self._literals: Chunk | None = None  # The last block to define a Huffman table.
         self._sections: dict[int, Chunk] = {}  # For each sequence table, the last section to define it.
         self._start = None if state.offsets or source.last else source.offset  # Of the frame's first block.
         self._first_runs: list[Chunk] = []
+        self._lacks_tables = any(state.tables)
 
     def content(self) -> Iterator[Chunk]:
         source, state = self._source, self._state
@@ -232,8 +333,12 @@ class _SpanningFrame:
         if missing < 0 or (missing and state.ended):
             raise undecodable(source, "the frame is not of its stated size")
         trailer_bytes = _CHECKSUM_BYTES if state.checksum else 0
-        if not state.ended or len(source.peek(trailer_bytes)) < trailer_bytes:
-            raise CutShort if source.last else _piece_end(self._saved())
+        if not state.ended or not self._blocks.has_trailer():
+            if not source.last:
+                raise _piece_end(self._saved())
+            raise self._blocks.cut_short(
+                self._decoder, b"" if state.offsets else state.header, self._with_tables
+            )
         trailer = int.from_bytes(source.take(trailer_bytes) if trailer_bytes else b"", "little")
         if state.checksum and trailer != state.checksum.digest() % 2**32:
             raise undecodable(source, "a wrong checksum")
@@ -256,7 +361,6 @@ class _SpanningFrame:
 
     def _input(self) -> Iterator[Chunk]:
         """Runs of blocks. The first block with sequences gets the tables that this decoder hasn't seen."""
-        lacks_tables = any(self._state.tables)
         for run in self._blocks.runs():
             if self._is_in_first_window():
                 self._first_runs.append(run)
@@ -268,16 +372,20 @@ class _SpanningFrame:
             ]
             if not self._source.last:
                 self._note_tables(run[start:end] for start, end in reversed(spans))
-            for start, end in spans if lacks_tables else ():
+            for start, end in spans if self._lacks_tables else ():
                 if at := blocks.modes_at(run[start:end]):
                     block = blocks.with_tables(run[start:end], at, self._state.tables)
                     if len(block) > HEAD_BYTES + BLOCK_BYTES:
                         raise NoHandOver("a zstd block has no room for the tables that it repeats")
                     yield b"".join((run[:start], block))
-                    run, lacks_tables = run[end:], False
+                    run, self._lacks_tables = run[end:], False
                     break
             if run:
                 yield run
+
+    def _with_tables(self, block: bytes) -> bytes:
+        at = blocks.modes_at(block) if self._lacks_tables else None
+        return blocks.with_tables(block, at, self._state.tables) if at else block
 
     def _is_in_first_window(self) -> bool:
         if self._start is None:
@@ -300,7 +408,10 @@ class _SpanningFrame:
             return _State(state.window_bytes, state.stated_size, state.checksum, state.size, ended=True)
         if self._is_in_first_window():
             self._source.unread(b"".join(self._first_runs))
-            return _State(state.window_bytes, state.stated_size, state.checksum and Xxh64(), given=state.size)
+            checksum = state.checksum and Xxh64()
+            return _State(
+                state.window_bytes, state.stated_size, checksum, given=state.size, header=state.header
+            )
         if self._literals:
             state.literals = bytes(self._literals[HEAD_BYTES : blocks.literals_end(self._literals)])
         for index, section in self._sections.items():

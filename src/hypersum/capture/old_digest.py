@@ -11,6 +11,7 @@ from itertools import chain, product
 import numpy as np
 from xxhash import xxh3_128, xxh3_128_digest
 
+from hypersum.capture.census import TRUSTING_RULE
 from hypersum.capture.compression import Chunk, Content, Stream
 from hypersum.capture.records import DETAIL, USUAL_SNAP_LENGTH, Bookmark, Records
 from hypersum.capture.window import Position, Window
@@ -25,7 +26,7 @@ class Head:
     def __init__(self) -> None:
         self.digest = self.frame = self._start = b""
         self.detail = np.zeros(1, DETAIL)
-        self._records, self._window = Records(Bookmark()), Window(Position())
+        self._records, self._window = Records(Bookmark(), TRUSTING_RULE), Window(Position())
 
     @property
     def found(self) -> bool:
@@ -52,7 +53,7 @@ class Head:
 
 def _head_of(stream: Stream) -> Head:
     head = Head()
-    for chunk in chain(Content(stream), [b""]):
+    for chunk in chain(Content(stream, rule=TRUSTING_RULE), [b""]):
         head.feed(chunk)
         if head.found:
             break
@@ -91,7 +92,7 @@ def converted_heads(stream: Stream) -> set[bytes]:
 
 def read_prefix(stream: Stream, size: int) -> Iterator[Chunk]:
     """Yield at most the first `size` decompressed bytes. A chunk lasts only until the next is asked for."""
-    chunks = iter(Content(stream))
+    chunks = iter(Content(stream, rule=TRUSTING_RULE))
     while size and (chunk := next(chunks, b"")[:size]):
         size -= len(chunk)
         yield chunk
@@ -109,7 +110,7 @@ def digest_prefix(stream: Stream, size: int) -> bytes | None:
 def digest_all(stream: Stream) -> tuple[bytes, int, bytes]:
     """A receipt's `digest`, `size` and `head`."""
     digest, size, head = xxh3_128(), 0, Head()
-    for chunk in Content(stream):
+    for chunk in Content(stream, rule=TRUSTING_RULE):
         digest.update(chunk)
         head.feed(chunk)
         size += len(chunk)

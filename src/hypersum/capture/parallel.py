@@ -75,7 +75,7 @@ class ParallelContent(Content):
         while more or pending:
             while more and len(pending) < self._threads + CHUNKS_AHEAD:
                 if more := bool(piece := self._cut(codec)):
-                    pending.append((piece, self._pool.submit(_decode, piece)))
+                    pending.append((piece, self._pool.submit(_decode, piece, self._last_zeros())))
             if not pending or (content := pending[0][1].result()) is None:
                 break
             pending.popleft()
@@ -83,6 +83,10 @@ class ParallelContent(Content):
         # Nothing is searched or tried twice, so wrong guesses can at worst double the work.
         self._serial_until = self.source.offset + MAX_PIECE_BYTES
         self.source.unread(b"".join(part for piece, _ in pending for part in piece))
+
+    def _last_zeros(self) -> int | None:
+        """At the file's end, the zeros that the input holds back. Its last member may end in some."""
+        return None if self.source.peek(1) else self.source.zeros
 
     def _cut(self, codec: Codec) -> list[Chunk]:
         """Take the input up to a likely start of a member, uncopied. Nothing, if no start is near."""
@@ -146,10 +150,12 @@ def _chunk_reader(fd: int, start: int, end: int) -> Callable[[int], Chunk]:
     return read
 
 
-def _decode(piece: list[Chunk]) -> memoryview | None:
+def _decode(piece: list[Chunk], last_zeros: int | None) -> memoryview | None:
     """The content of a piece that is whole members and nothing else, if it is not too large."""
     out, size = np.empty(3 * sum(map(len, piece)), np.uint8), 0
-    content = Content(cast(Stream, _Parts(piece)), Buffers(out.data))
+    parts = [*piece, bytes(min(last_zeros or 0, MAX_PIECE_BYTES))]
+    content = Content(cast(Stream, _Parts(parts)), Buffers(out.data))
+    content.source.be_wary(0)
     try:
         for chunk in content.decoded():
             if (end := size + len(chunk)) > MAX_PIECE_CONTENT:
@@ -162,4 +168,5 @@ def _decode(piece: list[Chunk]) -> memoryview | None:
             size, content.buffers.free = end, out[end:].data
     except Refused:
         return None
-    return None if content.cut_short or content.source.peek(1) else out[:size].data
+    is_padded = last_zeros is None and content.source.zeros
+    return None if content.cut_short or content.source.peek(1) or is_padded else out[:size].data

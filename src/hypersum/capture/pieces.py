@@ -20,7 +20,7 @@ from typing import Any
 import msgspec
 
 from hypersum.capture import leaves
-from hypersum.capture.carry import Carry, open_carry
+from hypersum.capture.carry import Carry, open_carry, reading_rule
 from hypersum.capture.census import (
     COUNTING_RULE,
     IDENTITY_VERSION,
@@ -47,6 +47,7 @@ __all__ = [
     "NoHandOver",
     "NotACapture",
     "PieceCensus",
+    "beginning",
     "can_hand_over",
     "count_piece",
     "identities",
@@ -92,29 +93,35 @@ def count_piece(
             pool = ThreadPoolExecutor(threads)
             stack.callback(pool.shutdown, cancel_futures=True)
             spread = partial(in_order, pool, threads)
-        if threads > 1 and last and start.decoder is None:
+        if threads > 1 and last and start.decoder is None and start.rule == COUNTING_RULE:
             content: Content = (parallel := ParallelContent(stream, pool, threads))
             steps = cut, lambda parts: parts and list(map(tally.observe, parts))
             batches = stack.enter_context(closing(parallel.through(steps)))
             windows: Iterable[HourKeys] = chain.from_iterable(takewhile(lambda p: p is not None, batches))
         else:
-            content = Content(stream, carry=start.decoder, last=last)
+            content = Content(stream, carry=start.decoder, last=last, rule=start.rule)
             to_the_end = chain.from_iterable(map(cutter.cut, chain(content, [b""])))
             windows = map(tally.observe, to_the_end if last else _walked_ahead(up_to_the_carry()))
         make_leaf = partial(leaves.make_leaf, sample_stride=sample_stride)
         for leaf in spread(make_leaf, leaves.leaf_groups(windows)):
             on_leaf(leaf)
 
+    records, position = cutter.records, cutter.position
+    # Two copies that differ in their last packet must still find each other.
+    is_start_unsure = records.sure and position.packets == SHARED_START
     return PieceCensus(
         first=start.position.packets,
-        end=cutter.position.packets,
-        identity=cutter.position.identity,
+        end=position.packets,
+        identity=position.identity,
         head=cutter.identities.get(1, b""),
-        start=cutter.identities.get(SHARED_START, b""),
+        start=b"" if is_start_unsure and records.cut_short else cutter.identities.get(SHARED_START, b""),
         hours=tally.hours(),
         unaddressed=tally.unaddressed(),
-        cut_short=cutter.records.cut_short or content.cut_short,
+        cut_short=records.cut_short or content.cut_short,
         tunnelled=dict(sorted(cutter.tunnelled.items())),
+        left_over=records.left_over + content.left_over,
+        sure=records.sure,
+        rewritten=position.rewritten if last and start.rule == COUNTING_RULE else b"",
     )
 
 
@@ -151,7 +158,14 @@ def identities(stream: Stream, carry: bytes | None, *, last: bool, after: Sequen
     return found
 
 
-def resumed(*, packets: int, identity: bytes, latest_s: int, framing: bytes = b"") -> bytes:
+def beginning(taken_under: int) -> bytes | None:
+    """The carry with which a stored file is read again, so that it has the packets that its receipts name."""
+    return None if taken_under == COUNTING_RULE else Carry(rule=reading_rule(taken_under)).to_bytes()
+
+
+def resumed(
+    *, packets: int, identity: bytes, latest_s: int, framing: bytes = b"", taken_under: int = COUNTING_RULE
+) -> bytes:
     """The carry for a file of its own, with its own compression, that continues a capture.
 
     `latest_s` is the second of the capture's last packet so far. The limits on hours and days start afresh.
@@ -161,7 +175,7 @@ def resumed(*, packets: int, identity: bytes, latest_s: int, framing: bytes = b"
         bookmark = msgspec.msgpack.decode(framing, type=Bookmark) if framing else Bookmark()
     except msgspec.DecodeError as error:
         raise Refused(f"the append's framing is malformed: {error}") from None
-    carry = Carry(Position(packets, identity, latest_s), bookmark=bookmark)
+    carry = Carry(Position(packets, identity, latest_s), bookmark=bookmark, rule=reading_rule(taken_under))
     if not (carry.position.is_possible() and bookmark.is_possible()) or bookmark.split or bookmark.zeros:
         raise Refused("no capture can have the beginning that this append claims")
     return carry.to_bytes()

@@ -3,19 +3,20 @@
 The native loop reads packet records. This module reads the headers that describe them, joins
 records that span chunks, and words every refusal. Offsets count decompressed bytes.
 
-A power cut can leave zeros from any byte to the end of a file, and the record in which they begin must
-not be counted. So zeros at the end of a chunk are held back, as a number, until something follows them.
+A power cut can leave zeros from any byte to the end of a file. So zeros at the end of a chunk are held
+back, as a number, until something follows them. A record is held back until the next one's header has come,
+and `doubts` judges it if that is unusual or never comes.
 """
 
 import struct
-from enum import IntEnum, auto
 
 import numpy as np
 import numpy.typing as npt
 from msgspec import Struct
 
-from hypersum.capture import tails
+from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
 from hypersum.capture.compression import Chunk, codec_of
+from hypersum.capture.doubts import NONSENSE, Damage, Doubt, Verdict, check_left_over
 from hypersum.capture.formats import (
     MAX_SNIFF_BYTES,
     MIN_SNIFF_BYTES,
@@ -24,33 +25,33 @@ from hypersum.capture.formats import (
     Format,
     NotACapture,
     format_of,
-    header_size,
     is_text,
     matrix_form,
     other_form,
-    record_size,
     sniff_size,
 )
+from hypersum.capture.framing import (
+    DETAIL,
+    INTERFACE,
+    MAX_RECORD_BYTES,
+    USUAL_SNAP_LENGTH,
+    Framing,
+    Stop,
+    Trust,
+)
+from hypersum.capture.streams import without_zeros
 from hypersum.capture.window import Window
 from hypersum.errors import Refused
 from hypersum.native import _loops
 
-MAX_INTERFACES = 65_536  # In one pcapng section.
-MAX_RECORD_BYTES = 16 << 20
-MAX_TEXT_BYTES = 64 << 10  # After the last record.
-USUAL_SNAP_LENGTH = 262_144
+__all__ = ["DETAIL", "NO_DETAILS", "USUAL_SNAP_LENGTH", "Bookmark", "Records"]
 
-# What the walk can tell of each packet. `start` (of its record), `frame` and `ip` (its outermost
-# IP header, if `section` says that it has one) are offsets in `Records.data`.
-DETAIL = np.dtype(
-    [(name, np.int64) for name in ("start", "frame", "captured", "wire", "link", "second")]
-    + [(name, np.uint64) for name in ("ticks", "ticks_per_s", "section")]
-    + [("ip", np.int64)]
-)
+MAX_INTERFACES = 65_536  # In one pcapng section.
+MAX_TEXT_BYTES = 64 << 10  # After the last record.
+
 NO_DETAILS = bytearray()
 _NOTHING = memoryview(b"")
-_PCAP_HEADER_BYTES = 24
-_INTERFACE = struct.Struct("qqQq")  # Link type, snap length, ticks in a second, offset in seconds.
+_PCAP_HEADER_BYTES, _LINK_TYPE_AT = 24, 20
 
 _LINK_NAMES = {
     6: "Token Ring",
@@ -74,31 +75,13 @@ _LINK_NAMES = {
     288: "USB 2.0",
 }
 
-
-class Stop(IntEnum):
-    """Why the native walk returned. It knows these numbers."""
-
-    FULL = 0
-    SHORT = auto()
-    HEADER = auto()
-    TOO_LARGE = auto()
-    DAMAGED = auto()
-    NO_INTERFACE = auto()
-    BAD_LINK = auto()
-    BAD_ERF_TYPE = auto()
-    ADRIFT = auto()
-    DEEP = auto()
-
-
-_SHORT, _HEADER = int(Stop.SHORT), int(Stop.HEADER)  # An enum's members are slow to look up.
+_SHORT, _DOUBT, _HEADER = int(Stop.SHORT), int(Stop.DOUBT), int(Stop.HEADER)  # An enum's are slow to look up.
 _CAUSES = {
     Stop.TOO_LARGE: "a record claims {size:,} bytes, over the limit of 16 MiB: the file is damaged",
-    Stop.DAMAGED: "a record's lengths make no sense: the file is damaged",
+    Stop.DAMAGED: NONSENSE,
     Stop.NO_INTERFACE: "a packet names an interface that was never described: the file is damaged",
     Stop.BAD_LINK: "link type {link} ({name}) is not supported: capture on an Ethernet or IP interface",
     Stop.BAD_ERF_TYPE: "ERF record type {link} is not supported: only Ethernet, POS and IP records are",
-    Stop.ADRIFT: "the record before this one runs into what follows it: the file is damaged, "
-    "or another capture was appended to one that was cut short",
     Stop.DEEP: "a packet has more than the limit of 4,096 VLAN tags and MPLS labels",
 }
 
@@ -116,7 +99,7 @@ class Bookmark(Struct, frozen=True, array_like=True):
 
     def is_possible(self) -> bool:
         """Whether it is safe to go on from. The native walk divides by each interface's ticks in a second."""
-        count, odd = divmod(len(self.interfaces), _INTERFACE.size)
+        count, odd = divmod(len(self.interfaces), INTERFACE.size)
         if self.format in (Format.PCAPNG, Format.ERF):
             fits = self.begun
         elif self.format is None:
@@ -125,13 +108,16 @@ class Bookmark(Struct, frozen=True, array_like=True):
             fits = count == self.begun and (self.begun or _has_pcap_magic(self.split))
         if odd or not fits or min(self.offset, self.zeros) < 0:
             return False
-        return all(min(snap, ticks - 1) >= 0 for _, snap, ticks, _ in _INTERFACE.iter_unpack(self.interfaces))
+        return all(min(snap, ticks - 1) >= 0 for _, snap, ticks, _ in INTERFACE.iter_unpack(self.interfaces))
 
 
 class Records:
     """A cursor over a capture's packets. It needs each chunk only until it is no longer `ready`."""
 
-    def __init__(self, start: Bookmark) -> None:
+    def __init__(self, start: Bookmark, rule: int = COUNTING_RULE) -> None:
+        self._trusting = rule <= TRUSTING_RULE
+        self._trust = self._usual_trust = int(Trust.ALL if self._trusting else Trust.NONE)
+        self._chunk = _NOTHING
         self.data = _NOTHING  # Holds the records of the latest `walk`, which end at `at`.
         self.at = 0
         self._rest = _NOTHING  # What follows `data` in the latest chunk.
@@ -147,7 +133,13 @@ class Records:
         self._fed_all = False
         self.ready = False  # Whether `walk` can go on without another chunk.
         self.ended = False
-        self.cut_short = False
+        self.left_over = 0  # The bytes at the file's end that are no whole record.
+        self.sure = b""  # The identity before the last packet, if that one's payload may be overwritten.
+        self.may_grow = False  # Whether the file's writer may yet fill in the zeros at its end.
+
+    @property
+    def cut_short(self) -> bool:
+        return self.left_over > 0
 
     @property
     def offset(self) -> int:
@@ -167,7 +159,8 @@ class Records:
 
     def feed(self, chunk: Chunk) -> None:
         """Take the next chunk. An empty one is the capture's end."""
-        self._rest, self._fed_all, self.ready = _without_zeros(memoryview(chunk)), not chunk, not self.ended
+        self._rest, self._fed_all, self.ready = without_zeros(memoryview(chunk)), not chunk, not self.ended
+        self._chunk = self._rest
         if self._rest:
             self._split += self._held_zeros()
             self._zeros = 0
@@ -184,6 +177,7 @@ class Records:
         if not (whole := self._gather(self._needed)) or not self._begun:
             self._at_an_edge(window, whole=whole)
             return
+        start = self.at
         stop, self.at, size, link = _loops.walk(
             self._format,
             self._big_endian,
@@ -193,16 +187,20 @@ class Records:
             self._interfaces,
             details,
             *window.views,
+            self._trust,
         )
+        judged, self._trust = self._trust == Trust.FIRST and self.at == start, self._usual_trust
         self._needed = size if stop == _SHORT and self.at < len(self.data) else 1
         if stop == _SHORT and not self._rest and not self._fed_all:
             self._split += self.data[self.at :]
             self.data, self.ready = self.data[: self.at], False
+        elif stop == _DOUBT:
+            self._settle(window)
         elif stop == _HEADER:
             self._read_block(self.data[self.at : self.at + size])
             self.at += size
         elif stop > _HEADER:
-            if len(tail := self.data[self.at :]) > MAX_TEXT_BYTES or not is_text(bytes(tail[:12])):
+            if judged or len(tail := self.data[self.at :]) > MAX_TEXT_BYTES or not is_text(bytes(tail[:12])):
                 raise self.refusal(self._explain(Stop(stop), size, link))
             self._needed = MAX_TEXT_BYTES + 1  # It may be text to the end.
 
@@ -215,8 +213,13 @@ class Records:
         """Make `data` hold `size` bytes from `at`, if they have come. Only a split record is copied."""
         if self.at == len(self.data) and not self._split:
             self._data_offset, self.at, self.data, self._rest = self.offset, 0, self._rest, _NOTHING
-        if len(self.data) - self.at >= size:
+        if (left := len(self.data) - self.at) >= size:
             return True
+        if self._rest and not self._split and left <= (taken := len(self._chunk) - len(self._rest)):
+            # What is left of the copy came from the chunk, so the walk can go on in that.
+            self._data_offset, self.at = self.offset, 0
+            self.data, self._rest = self._chunk[taken - left :], _NOTHING
+            return self._gather(size)
         self._split += self.data[self.at :]
         missing = max(size - len(self._split), 0)
         self._split += self._rest[:missing]
@@ -233,12 +236,14 @@ class Records:
             self._sniff()
         elif whole:
             self._read_pcap_header()
-        elif not self._complete_with_zeros():
-            self._end(window.latest_s)
+        elif not self._take_last(window):
+            self._end(window)
 
     def _sniff(self) -> None:
-        head = bytes(self.data[:MAX_SNIFF_BYTES]) + self._held_zeros(MAX_SNIFF_BYTES * self._fed_all)
-        self._needed = sniff_size(head[:MIN_SNIFF_BYTES])
+        head = bytes(self.data[:MAX_SNIFF_BYTES])
+        if self._fed_all and len(head) >= len(SECTION_MAGIC):  # Zeros may have taken a magic, or all of it.
+            head += self._held_zeros(MAX_SNIFF_BYTES)
+        self._needed = sniff_size(head[:MIN_SNIFF_BYTES], trusting=self._trusting)
         if len(head) < self._needed and not self._fed_all:
             return
         head = head[: self._needed]
@@ -246,55 +251,90 @@ class Records:
             raise NotACapture(f"it is {form}, and no capture: read it with `hypersum.read` in Python")
         if form := other_form(head):
             raise self.refusal(f"it is {form}")
-        if (format := format_of(head)) is None:
+        if (format := format_of(head, trusting=self._trusting)) is None:
             if codec_of(head):
                 raise self.refusal("it is compressed twice: decompress it once")
             raise NotACapture("offset 0: it is not a pcap, pcapng or ERF capture, or its start is damaged")
         self._format, self._sniffed, self._begun = format, True, format in (Format.PCAPNG, Format.ERF)
         self._needed = 1 if self._begun else _PCAP_HEADER_BYTES
 
-    def _complete_with_zeros(self) -> bool:
-        """At the file's end, give the last record the zeros that are held back, if they are its own."""
-        tail = bytes(self.data[self.at :])
-        if not tail or not self._zeros:
+    @property
+    def _framing(self) -> Framing:
+        return Framing(self._format, self._big_endian, bytes(self._interfaces))
+
+    def _settle(self, window: Window) -> None:
+        """Have the walk count the whole record at `at`, unless more must come first, or the file's end."""
+        framing, data = self._framing, self.data[self.at :]
+        size = framing.size(bytes(data[:16]))
+        head = bytes(data[size : size + 24][: framing.header_bytes])
+        wanted = size + (max(framing.size(head), len(head)) if framing.is_header(head) else len(head))
+        self._needed = max(wanted, size + MAX_TEXT_BYTES + 1) if is_text(head) else wanted
+        if len(data) >= self._needed:
+            try:
+                Doubt(framing, bytes(data[:size]), window.position).check_before(bytes(data[size:wanted]))
+            except Damage as damage:
+                raise self.refusal(damage.cause, damage.at) from None
+            self._trust, self._needed = Trust.FIRST, 1
+
+    def _take_last(self, window: Window) -> bool:
+        """At the file's end, have the walk count one more record, with any zeros that are its own."""
+        tail, framing = bytes(self.data[self.at :]), self._framing
+        size = framing.size(tail) if self._begun else _PCAP_HEADER_BYTES
+        missing = size - len(tail)
+        if not tail or missing > self._zeros or not framing.header_bytes <= size <= MAX_RECORD_BYTES:
             return False
-        size = _PCAP_HEADER_BYTES
-        if self._begun:
-            size = record_size(self._format, self._order, tail[:16].ljust(16, b"\0"))
-        if not 0 < (missing := size - len(tail)) <= self._zeros or size > MAX_RECORD_BYTES:
-            return False
-        record = tail + bytes(missing)
-        # More zeros may have begun anywhere in it. Only a pcapng block's second length rules that out.
+        record = tail[:size].ljust(size, b"\0")
+        # Only a pcapng block's second length shows that the zeros didn't begin earlier.
         intact = not self._begun or (self._format == Format.PCAPNG and record[4:8] == record[-4:])
-        if missing < self._zeros and not intact:
-            return False
-        self._data_offset, self.at, self.data, self._needed = self.offset, 0, memoryview(record), size
-        self._zeros -= missing
+        if self._trusting:
+            if missing <= 0 or (missing < self._zeros and not intact):
+                return False
+        elif not self._begun:
+            if len(tail) <= _LINK_TYPE_AT and missing < self._zeros:
+                return False
+        else:
+            if (is_text(tail[:12]) and is_text(tail)) or not (intact or self._is_record(record, missing)):
+                return False
+            if not self._counts_last(window, record, tail[size:] + self._held_zeros()[max(missing, 0) :]):
+                return False
+            self._trust = Trust.FIRST
+        if missing > 0:
+            self._data_offset, self.at, self.data = self.offset, 0, memoryview(record)
+            self._zeros -= missing
+        self._needed = size
         return True
 
-    def _end(self, latest_s: int) -> None:
-        """Tell a record that was cut off from one whose damaged length points past the end."""
+    def _is_record(self, record: bytes, missing: int) -> bool:
+        """Whether bytes of the size that their header claims can be a whole pcap or ERF record."""
+        is_empty = len(record) == self._framing.header_bytes and any(record) and missing == self._zeros
+        return self._format != Format.PCAPNG and (self._framing.is_header(record) or is_empty)
+
+    def _counts_last(self, window: Window, record: bytes, rest: bytes) -> bool:
+        framing, before = self._framing, window.position
+        doubt, size = Doubt(framing, record, before), framing.size(rest)
+        try:
+            # Its follower ends in zeros, and is judged next.
+            if framing.is_header(rest) and size <= len(rest) and not is_text(rest.rstrip(b"\0")):
+                doubt.check_before(rest[:size])
+                return True
+            verdict = doubt.judge_last(rest[: len(rest.rstrip(b"\0")) + USUAL_SNAP_LENGTH])
+        except Damage as damage:
+            raise self.refusal(damage.cause, damage.at) from None
+        if verdict == Verdict.UNSURE and self.may_grow and rest:
+            return False
+        self.sure = before.identity if verdict == Verdict.UNSURE else b""
+        return verdict != Verdict.SPOILED
+
+    def _end(self, window: Window) -> None:
+        """Tell a record that was cut off from damage that points past the end."""
         rest = bytes(self.data[self.at :])
-        self.ready, self.ended, self.cut_short = False, True, bool(rest or self._zeros)
-        if len(rest) < 16 or not self._begun or is_text(rest):
+        self.ready, self.ended, self.left_over = False, True, len(rest) + self._zeros
+        if self._trusting or not self._begun or is_text(rest):
             return
-        tail = memoryview(rest + self._held_zeros())
-        if self._needed > MAX_TEXT_BYTES and is_text(rest[:12]):
-            damaged = True
-        elif self._format == Format.ERF:
-            damaged = tails.erf_is_damaged(tail)
-        elif self._format == Format.PCAPNG:
-            damaged = tails.pcapng_is_damaged(tail, self._order)
-        else:
-            damaged = tails.pcap_is_damaged(
-                tail,
-                self._order,
-                header_size=header_size(self._format),
-                most_captured=max(_INTERFACE.unpack(self._interfaces)[1], USUAL_SNAP_LENGTH),
-                latest_s=latest_s,
-            )
-        if damaged:
-            raise self.refusal(_CAUSES[Stop.DAMAGED])
+        try:
+            check_left_over(self._framing, rest, self._zeros, window.position)
+        except Damage as damage:
+            raise self.refusal(damage.cause, damage.at) from None
 
     def _read_pcap_header(self) -> None:
         magic = bytes(self.data[:4])
@@ -306,7 +346,7 @@ class Records:
         if minor < 4 and self._format == Format.PCAP:
             self._format = Format.PCAP_OLD
         # The field's high bits describe the frame check sequence.
-        self._interfaces += _INTERFACE.pack(link & 0xFFFF, snap_length, ticks_per_s, 0)
+        self._interfaces += INTERFACE.pack(link & 0xFFFF, snap_length, ticks_per_s, 0)
         self.at, self._needed, self._begun = _PCAP_HEADER_BYTES, 1, True
 
     def _read_block(self, block: memoryview) -> None:
@@ -319,7 +359,7 @@ class Records:
                 raise self.refusal("a section header is damaged, or is not of pcapng version 1")
             self._interfaces.clear()
             return
-        if len(self._interfaces) == MAX_INTERFACES * _INTERFACE.size:
+        if len(self._interfaces) == MAX_INTERFACES * INTERFACE.size:
             raise self.refusal(f"a section has more than the limit of {MAX_INTERFACES:,} interfaces")
         ticks_per_s, offset_s, at = 10**6, 0, 16
         while at < len(block) - 4 and (option := self._unpack("HH", block, at))[0]:
@@ -335,14 +375,10 @@ class Records:
             raise self.refusal(
                 "an interface's time resolution is too fine for its timestamps to hold a second"
             )
-        self._interfaces += _INTERFACE.pack(*self._unpack("H2xI", block, 8), ticks_per_s, offset_s)
-
-    @property
-    def _order(self) -> str:
-        return ">" if self._big_endian else "<"
+        self._interfaces += INTERFACE.pack(*self._unpack("H2xI", block, 8), ticks_per_s, offset_s)
 
     def _unpack(self, layout: str, data: memoryview, at: int = 0) -> tuple[int, ...]:
-        return struct.unpack_from(self._order + layout, data, at)
+        return struct.unpack_from("<>"[self._big_endian] + layout, data, at)
 
     def _explain(self, stop: Stop, size: int, link: int) -> str:
         head = bytes(self.data[self.at : self.at + 12])
@@ -352,18 +388,9 @@ class Records:
             return "another capture's header follows: give the files one by one, or join them with mergecap"
         return _CAUSES[stop].format(size=size, link=link, name=_LINK_NAMES.get(link, "unknown"))
 
-    def refusal(self, cause: str) -> Refused:
-        return Refused(f"offset {self.offset}: {cause}")
+    def refusal(self, cause: str, further: int = 0) -> Refused:
+        return Refused(f"offset {self.offset + further}: {cause}")
 
 
 def _has_pcap_magic(head: bytes) -> bool:
     return head[:4] in PCAP_MAGICS or head[3::-1] in PCAP_MAGICS
-
-
-def _without_zeros(chunk: memoryview) -> memoryview:
-    """A chunk up to its last byte that isn't zero."""
-    step = 256
-    while chunk and not chunk[-1]:
-        start = max(len(chunk) - step, 0)
-        chunk, step = chunk[: start + len(bytes(chunk[start:]).rstrip(b"\0"))], 8 * step
-    return chunk

@@ -30,6 +30,10 @@ Stream = Reader | BinaryIO  # Every real binary file has `readinto`, though that
 class CutShort(Exception):
     """The input ended inside a member."""
 
+    def __init__(self, recent: Chunk = b"", undecoded: int = 0) -> None:
+        self.recent = recent  # The member's last bytes, as far back as its decoder may have passed over any.
+        self.undecoded = undecoded  # How many of those gave no content.
+
 
 class Input:
     """A file or a piece of one, with look-ahead. It begins with `held`, at `offset` in the file."""
@@ -38,21 +42,57 @@ class Input:
         self.stream = cast(Reader, stream)
         self.offset = offset
         self.last = last
+        self.wary = False  # Whether its end is questioned.
+        self.zeros = 0  # Held back, after all the rest.
         self._data = memoryview(held)
         self._at = 0
         self._ahead: Chunk = b""  # Read, but not yet in `_data`.
+        self._owed, self._after = 0, memoryview(b"")  # Zeros that were held back, and what has followed them.
+
+    def be_wary(self, zeros: int) -> None:
+        """Hold back the zeros at the input's end, since a decoder would make content of a power cut's.
+
+        So many have been held back before what is yet to be read.
+        """
+        read = b"".join((self._data[self._at :], self._ahead))
+        self._data, self._at, self._ahead = without_zeros(memoryview(read)), 0, b""
+        self.wary, self.zeros = True, zeros + len(read) - len(self._data)
+
+    def release(self, most: int) -> None:
+        """At the file's end, let so many of those zeros be read, since they may be a member's own."""
+        if self.last and (count := min(most, self.zeros)) > 0:
+            self._data, self._at = memoryview(b"".join((self.peek(sys.maxsize), bytes(count)))), 0
+            self.zeros -= count
+
+    def _read(self) -> memoryview:
+        if not self.wary:
+            return memoryview(self.stream.read(READ_BYTES))
+        while not self._after and (data := memoryview(self.stream.read(READ_BYTES))):
+            if after := without_zeros(data):
+                self._owed, self._after, self.zeros = self.zeros, after, 0
+            self.zeros += len(data) - len(after)
+        if size := min(self._owed, READ_BYTES):
+            self._owed -= size
+            return memoryview(bytes(size))
+        data, self._after = self._after, memoryview(b"")
+        return data
 
     def peek(self, size: int) -> memoryview:
         """The next `size` bytes or more. There are fewer only at the end."""
         if (have := len(self._data) - self._at) < size:
             parts: list[Chunk] = [self._data[self._at :]] if have else []
             spare = bool(have)  # Then only what is missing is copied, to join it to the rest.
-            while have < size and (data := self._ahead or memoryview(self.stream.read(READ_BYTES))):
+            while have < size and (data := self._ahead or self._read()):
                 data, self._ahead = (data[: size - have], data[size - have :]) if spare else (data, b"")
                 parts.append(data)
                 have += len(data)
             self._data, self._at = memoryview(parts[0] if len(parts) == 1 else b"".join(parts)), 0
         return self._data[self._at :]
+
+    def need(self, size: int) -> memoryview:
+        """The same, with any zeros that were held back, for a header or a trailer."""
+        self.release(size - len(self.peek(size)))
+        return self.peek(size)
 
     def ends_before(self, size: int) -> bool:
         """Whether some of the next `size` bytes belong to the next piece."""
@@ -108,6 +148,25 @@ class Buffers:
 
     def use(self, size: int) -> memoryview:
         return self.free[:size]
+
+
+def without_zeros(chunk: memoryview) -> memoryview:
+    """A chunk up to its last byte that isn't zero."""
+    step = 256
+    while chunk and not chunk[-1]:
+        start = max(len(chunk) - step, 0)
+        chunk, step = chunk[: start + len(bytes(chunk[start:]).rstrip(b"\0"))], 8 * step
+    return chunk
+
+
+def other_sizes(size: int, last: int) -> list[int]:
+    """What a block's damaged size may have been, the likeliest first. At `last` it ends the member."""
+    sizes = {size & ~(0xFF << shift) | byte << shift for shift in (0, 8, 16) for byte in range(256)} | {last}
+    return sorted((s for s in sizes if 0 < s <= last and s != size), key=lambda s: (s ^ size).bit_count())
+
+
+def not_cut(source: Input) -> Refused:
+    return undecodable(source, "it ends as a finished file does, but its decoder expects more")
 
 
 def undecodable(source: Input, error: Exception | str) -> Refused:

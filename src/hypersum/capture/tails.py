@@ -1,42 +1,113 @@
-"""Judge a file's last record, which has a whole header and claims more bytes than are left.
+"""Search bytes that should be one record, or the start of one, for what a cut can't have left there.
 
-Either the file was cut there, or a length is damaged and whole records lie hidden in the tail.
-Calling damage a cut would drop those packets, so each test looks for a sign of them that a
-packet's own bytes would hardly show. `order` is `<` or `>`.
+Calling damage a cut would drop the packets that lie hidden in such bytes. Each search tries every offset,
+since the reader may be out of step, and asks for more than a packet's own bytes would show by chance.
 """
 
+import re
+import struct
+from collections.abc import Iterator, Sequence
+
 import numpy as np
+import numpy.typing as npt
 
-from hypersum.capture.window import UNTIMED
+from hypersum.capture.formats import ERF_TYPES, FILE_HEADER, Format
+from hypersum.capture.framing import EARLIER_S, LATER_S, MAX_FOOTER_BYTES, USUAL_SNAP_LENGTH, Framing
+from hypersum.capture.proofs import proof_of
 
-_EARLIER_S, _LATER_S = 86_400, 366 * 86_400  # The steps of a clock that the walk takes for usual.
-_MOST_TICKS = 10**9  # Some writers put nanoseconds under the magic for microseconds.
+MOST_TICKS = 10**9  # Some writers put nanoseconds under the magic for microseconds.
+_OWN_FIELDS_BYTES = 12  # Read from a few bytes on, a header can look like another.
+SAME_TIME_S = 3600
+_LEAST_BLOCK_BYTES = 20
+_PCAP_HEADER_BYTES = 24
 
-
-def pcap_is_damaged(
-    tail: memoryview, order: str, *, header_size: int, most_captured: int, latest_s: int
-) -> bool:
-    """Whether the header is absurd, or the file ends with a whole record of a likely time."""
-    headers = np.ndarray((len(tail) - 15, 4), order + "u4", tail, strides=(1, 4))  # One at every offset.
-    own_s, ticks, captured, _ = headers[0].tolist()
-    if ticks > _MOST_TICKS or captured > most_captured:
-        return True
-    headers = headers[: max(len(tail) - header_size, 0)]
-    last = headers[headers[:, 2] == np.arange(len(headers), 0, -1, dtype=np.int32)].astype(np.int64)
-    step_s = last[:, 0] - (own_s if latest_s == UNTIMED else latest_s)
-    near = (step_s > -_EARLIER_S) & (step_s < _LATER_S)
-    return bool((near & (last[:, 1] < _MOST_TICKS) & (last[:, 2] <= last[:, 3])).any())
+Numbers = npt.NDArray[np.int64]
 
 
-def pcapng_is_damaged(tail: memoryview, order: str) -> bool:
-    """Whether the block's true length stands at its true end, with a whole block after it."""
-    words = np.frombuffer(tail[: len(tail) // 4 * 4], order + "u4")
-    ends = 1 + np.flatnonzero(words[:-3] == np.arange(4, 4 * len(words) - 8, 4, dtype=np.uint32))
-    sizes = words[ends + 1]
-    trailers = words.take(ends + sizes // 4 - 1, mode="clip")
-    return bool(((sizes >= 12) & (ends + sizes // 4 <= len(words)) & (trailers == sizes)).any())
+def file_headers(data: bytes) -> Iterator[re.Match[bytes]]:
+    return FILE_HEADER.finditer(data, 1)
 
 
-def erf_is_damaged(tail: memoryview) -> bool:
-    """Whether another header of the same second, type and flags follows."""
-    return bytes(tail[4:10]) in bytes(tail[16:])
+def whole_records(
+    framing: Framing, data: bytes, times_s: Sequence[float], *, any_time: bool = False
+) -> Iterator[int]:
+    """The offsets, but for 0, of whole records that could belong to a capture with packets at these times."""
+    if framing.format == Format.PCAPNG:
+        yield from _blocks(framing.order, data)
+        return
+    starts, sizes = _candidates(framing, data)
+    for at, end in zip(starts.tolist(), (starts + sizes).tolist(), strict=True):
+        if end > len(data):
+            continue
+        own_s, after = framing.time_s(data[at : at + 8]), data[end : end + framing.header_bytes]
+        near = any(_is_likely(framing, time_s, own_s) for time_s in times_s)
+        # Nothing marks a restarted writer's first ERF record, and its clock may be anywhere.
+        if not (near or any_time or framing.format == Format.ERF):
+            continue
+        goes_on = not any(after) or abs(framing.time_s(after) - own_s) < EARLIER_S
+        if (near and goes_on and at >= _OWN_FIELDS_BYTES) or proof_of(framing.packet(data[at:end])).fits:
+            yield at
+
+
+def begun_records(framing: Framing, data: bytes, times_s: Sequence[float]) -> Iterator[int]:
+    """The offsets of pcap or ERF records of about these times, whether or not they end in it."""
+    for at in _candidates(framing, data)[0].tolist():
+        own_s = framing.time_s(data[at : at + 8])
+        if at >= _OWN_FIELDS_BYTES and any(
+            time_s and abs(own_s - time_s) <= SAME_TIME_S for time_s in times_s
+        ):
+            yield at
+
+
+def last_records(framing: Framing, record: bytes, times_s: Sequence[float]) -> list[int]:
+    """The offsets of the chain of records with which a pcap or ERF record ends, if it does."""
+    starts, sizes = _candidates(framing, record)
+    chain = [len(record)]
+    for at, size in zip(starts[::-1].tolist(), sizes[::-1].tolist(), strict=True):
+        own_s = framing.time_s(record[at : at + 8])
+        near = any(
+            _is_likely(framing, time_s, own_s) or _is_likely(framing, own_s, time_s) for time_s in times_s
+        )
+        if near and at >= _OWN_FIELDS_BYTES and at + size == chain[-1]:
+            chain.append(at)
+    return chain[:0:-1]
+
+
+def header_before(record: bytes, at: int) -> int | None:
+    """The offset of a pcap file's header that ends at `at`."""
+    start = at - _PCAP_HEADER_BYTES
+    return start if start > 0 and FILE_HEADER.match(record, start) else None
+
+
+def _is_likely(framing: Framing, before_s: float, after_s: float) -> bool:
+    """Far more bytes pass for ERF's lengths than for pcap's, so its times must be nearer."""
+    return -EARLIER_S < after_s - before_s < (EARLIER_S if framing.format == Format.ERF else LATER_S)
+
+
+def _everywhere(data: bytes, kind: str, offset: int, count: int) -> Numbers:
+    return np.ndarray(count, kind, data, offset, (1,)).astype(np.int64)
+
+
+def _candidates(framing: Framing, data: bytes) -> tuple[Numbers, Numbers]:
+    """The offsets and sizes of all that has the lengths of a pcap or ERF record with a packet."""
+    header = framing.header_bytes
+    if (count := len(data) - header) <= 0:
+        return np.empty(0, np.int64), np.empty(0, np.int64)
+    if framing.format == Format.ERF:
+        sizes, wire = (_everywhere(data, ">u2", offset, count) for offset in (10, 14))
+        likely = np.isin(_everywhere(data, "u1", 8, count) & 0x7F, ERF_TYPES) & (sizes > header) & (wire > 0)
+    else:
+        ticks, captured, wire = (_everywhere(data, framing.order + "u4", at, count) for at in (4, 8, 12))
+        sizes, likely = header + captured, (ticks <= MOST_TICKS) & (captured > 0) & (wire > 0)
+        likely &= (captured <= wire + MAX_FOOTER_BYTES) & (wire <= USUAL_SNAP_LENGTH)
+    starts = 1 + np.flatnonzero(likely[1:])
+    return starts, sizes[starts]
+
+
+def _blocks(order: str, data: bytes) -> Iterator[int]:
+    """Blocks of a usual type whose two lengths agree."""
+    for match in re.finditer(b"(?=[\1-\6]\0\0\0)" if order == "<" else b"(?=\0\0\0[\1-\6])", data[:-8]):
+        (size,) = struct.unpack_from(order + "I", data, (at := match.start()) + 4)
+        agree = data[at + size - 4 : at + size] == data[at + 4 : at + 8]
+        if at and size >= _LEAST_BLOCK_BYTES and not size % 4 and agree:
+            yield at

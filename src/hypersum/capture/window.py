@@ -36,44 +36,39 @@ class Position(Struct, frozen=True, array_like=True):
     packets: int = 0
     identity: bytes = bytes(16)
     latest_s: int = UNTIMED
-    suspect: bool = False  # Whether the latest record may have swallowed the start of the next.
-    hidden_until: int = 0  # If it ends with a whole capture of a later time, that time in the file's ticks.
+    # Under the trusting rule the rest isn't used, and may be anything.
+    summed: bool = False  # Whether the latest IPv4 header has a right checksum.
+    rewritten_low: int = 0  # What a copy by `editcap` would add to each half of the identity.
+    rewritten_high: int = 0
 
     def is_possible(self) -> bool:
-        timely = UNTIMED <= self.latest_s < 2**38 and 0 <= self.hidden_until < 2**63
-        return 0 <= self.packets < 2**48 and len(self.identity) == 16 and timely
+        fits = all(-(2**63) <= half < 2**63 for half in (self.rewritten_low, self.rewritten_high))
+        timely = UNTIMED <= self.latest_s < 2**38
+        return 0 <= self.packets < 2**48 and len(self.identity) == 16 and timely and fits
+
+    @property
+    def rewritten(self) -> bytes:
+        """The identity of a copy by `editcap`, or nothing if it is the same."""
+        change = np.array([self.rewritten_low, self.rewritten_high], "<i8")
+        return (np.frombuffer(self.identity, "<i8") + change).tobytes() if change.any() else b""
 
 
 class Window:
-    def __init__(self, after: Position) -> None:
+    def __init__(self, after: Position, room: int = WINDOW_PACKETS) -> None:
         # The walk's `Filled`: the keys in each of SECTIONS, the runs, a Position, and each tunnel's packets.
-        identity = np.frombuffer(after.identity, "<i8")
-        tunnelled = [0] * len(tunnels.KINDS)
-        self.filled = np.array(
-            [
-                0,
-                0,
-                0,
-                0,
-                after.latest_s,
-                after.packets,
-                *identity,
-                after.suspect,
-                after.hidden_until,
-                *tunnelled,
-            ],
-            np.int64,
-        )
+        position = [after.latest_s, after.packets, *np.frombuffer(after.identity, "<i8"), after.summed]
+        position += after.rewritten_low, after.rewritten_high
+        self.filled = np.array([0, 0, 0, 0, *position, *[0] * len(tunnels.KINDS)], np.int64)
         # A run is consecutive packets of one second: that second, and where it starts in each section.
-        self.runs = np.empty((WINDOW_PACKETS, 4), np.int64)
-        self._fill_next([np.empty((WINDOW_PACKETS, section.words), np.uint64) for section in SECTIONS])
+        self.runs = np.empty((room, 4), np.int64)
+        self._fill_next([np.empty((room, section.words), np.uint64) for section in SECTIONS])
 
     def clear(self, *, keep_keys: bool = False) -> None:
         """Keep only the latest second, which an untimed packet would take, and if asked, the keys' views."""
         if keep_keys:
             used = zip(self.buffers, self.filled.tolist(), strict=False)
             self._fill_next([np.empty_like(keys) if size else keys for keys, size in used])
-        self.filled[:4] = self.filled[10:] = 0
+        self.filled[:4] = self.filled[11:] = 0
 
     def _fill_next(self, buffers: list[Words]) -> None:
         self.buffers = buffers
@@ -96,11 +91,13 @@ class Window:
     @property
     def position(self) -> Position:
         identity = self.filled[6:8].astype("<i8").tobytes()
-        return Position(self.packets, identity, self.latest_s, bool(self.filled[8]), int(self.filled[9]))
+        return Position(
+            self.packets, identity, self.latest_s, bool(self.filled[8]), *self.filled[9:11].tolist()
+        )
 
     @property
     def tunnelled(self) -> dict[str, int]:
-        return {kind: n for kind, n in zip(tunnels.KINDS, self.filled[10:].tolist(), strict=True) if n}
+        return {kind: n for kind, n in zip(tunnels.KINDS, self.filled[11:].tolist(), strict=True) if n}
 
     @property
     def seconds(self) -> npt.NDArray[np.int64]:

@@ -169,7 +169,8 @@ def _warn(result: "Ack | HypersumError") -> None:
     if isinstance(result, HypersumError):
         return note(f"hypersum: {result}")
     if result.cut_short:
-        note(f"{result.file}: cut short: its {result.packets:,} whole packets are counted")
+        left = f", and {result.left_over:,} bytes are left over" if result.left_over else ""
+        note(f"{result.file}: cut short: its {result.packets:,} whole packets are counted{left}")
     if result.tunnelled:
         from hypersum.capture.tunnels import tunnel_notice
 

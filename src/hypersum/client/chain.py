@@ -68,7 +68,7 @@ class Chain:
         self.is_behind = False  # The last `cut` left some of the file for the next.
         self.days: tuple[str, ...] = ()  # Of the acknowledged packets.
         self.latest_s = 0  # The last one's time.
-        self._digest, self._edges = xxh3_128(), (b"", b"")
+        self._digest, self._edges, self._left_over = xxh3_128(), (b"", b""), 0
         self._size, self.cut_short = 0, False  # As the last `cut` found the file.
         self.is_blocked = False  # The last `cut` couldn't tell how far the writer had got.
 
@@ -106,7 +106,7 @@ class Chain:
             size = max(start, min(size, final))
         if not head.startswith((seen := self._edges_at(size))[0][: len(head)]):
             raise Overwritten
-        records, digest = WholeRecords(first_carry(parent)), self._digest.copy()
+        records, digest = WholeRecords(first_carry(parent), closed=closed), self._digest.copy()
         packer, body = zstandard.ZstdCompressor(1, write_checksum=True).compressobj(), bytearray()
 
         def pack() -> None:
@@ -131,7 +131,7 @@ class Chain:
             # tcpdump reuses a name by truncating, and one capture's end mustn't follow another's beginning.
             if (self._edges_at(start), self._edges_at(size)) != (self._edges, seen):
                 raise Overwritten
-        self._size, self.cut_short = size, records.cut_short
+        self._size, self.cut_short, self._left_over = size, records.cut_short, records.left_over
         if records.position.packets == (parent.packets if parent else 0):
             return None
         if self.ack and self.ack.receipt == records.position.identity.hex():
@@ -161,7 +161,7 @@ class Chain:
         digest = self._digest.copy()
         for chunk in self._chunks(self.mark.offset, self._size):
             digest.update(chunk)
-        ack = replace(self.mark.ack, cut_short=self.cut_short)
+        ack = replace(self.mark.ack, cut_short=self.cut_short, left_over=self._left_over)
         return replace(self.mark, ack=ack, whole=digest.digest())
 
 

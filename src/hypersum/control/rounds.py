@@ -9,7 +9,7 @@ from time import monotonic
 
 from msgspec.structs import replace
 
-from hypersum.capture.census import COUNTING_RULE
+from hypersum.capture.census import TRUSTING_RULE
 from hypersum.control.round_order import STEP_TILES, Need, choose, spans, standing
 from hypersum.control.running import Failure, Runner, Running
 from hypersum.control.term import Term
@@ -166,9 +166,10 @@ class Rounds:
         state, name = self._state, day.day
         if name in self._failures and name not in self._running:
             day = self._end_unfit_rebuild(day, self._failures[name])
-        if day.has_old_rule(COUNTING_RULE) and name not in self._unfit:
+        # A later rule changes the keys of few taps' packets, so it is for an operator to ask for a rebuild.
+        if day.has_old_rule(TRUSTING_RULE) and name not in self._unfit:
             self._index.put(
-                day := replace(day.request_rebuild(self._term.now_s()), recounted_for=COUNTING_RULE)
+                day := replace(day.request_rebuild(self._term.now_s()), recounted_for=TRUSTING_RULE)
             )
         if day.published == day.receipts and not day.awaited and name not in self._failures:
             self._asked.discard(name)

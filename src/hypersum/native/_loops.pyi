@@ -85,7 +85,7 @@ def walk(
     interfaces: bytearray,
     details: npt.NDArray[np.void] | bytearray,
     /,
-    *window: memoryview,
+    *window_and_trust: memoryview | int,
 ) -> tuple[int, int, int, int]:
     """Append up to `limit` packets from `data[at:]`. Returns why and where it stopped, a size and a link."""
 

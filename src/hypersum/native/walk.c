@@ -1,5 +1,6 @@
 /* The record walk: step through whole pcap, pcapng or ERF records, and append each packet's key.
- * Anything rare or wrong stops the walk at that record, and capture/records.py decides what it means. */
+ * Anything rare or wrong stops the walk at that record, and capture/records.py decides what it means.
+ * Only what follows a record shows that it was written whole, so a record waits for the next one's header. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <stddef.h>
@@ -8,14 +9,16 @@
 #include "walk_frame.h"
 #include "walk_identity.h"
 
-/* These numbers are capture.formats.Format, capture.records.Stop, and places in capture.tunnels.KINDS. */
+/* These numbers are capture.formats.Format, capture.framing.Stop and Trust, and places in capture.tunnels.KINDS. */
 enum { PCAP, PCAP_MODIFIED, PCAPNG, ERF, PCAP_OLD };
-enum { FULL, SHORT, HEADER, TOO_LARGE, DAMAGED, NO_INTERFACE, BAD_LINK, BAD_ERF_TYPE, ADRIFT, DEEP, PACKET, OTHER };
+enum { FULL, SHORT, DOUBT, HEADER, TOO_LARGE, DAMAGED, NO_INTERFACE, BAD_LINK, BAD_ERF_TYPE, DEEP, PACKET, OTHER };
+enum { TRUST_NONE, TRUST_FIRST, TRUST_ALL };
 enum { ERSPAN, TZSP, VXLAN, TUNNELS };
 
 #define MAX_RECORD (16 << 20)
 #define MAX_FILLER (256 << 10)
 #define RESTARTS_PER_S 100 /* No writer dies and starts again any faster. */
+#define DAY_S 86400
 #define END_OF_TIME 253402300800 /* The year 10000. */
 
 typedef struct { int64_t link, snap_length; uint64_t ticks_per_s; int64_t offset_s; } Interface;
@@ -23,7 +26,7 @@ typedef struct { int64_t link, snap_length; uint64_t ticks_per_s; int64_t offset
 typedef struct { int64_t second, starts[3]; } Run;
 typedef struct { uint64_t start, frame, captured, wire, link, second, ticks, ticks_per_s, section, ip; } Detail;
 /* capture.window.Window.filled. From `second` on, it describes the capture so far, and not only this window. */
-typedef struct { int64_t keys[3], runs, second, packets; uint64_t identity[2], suspect, hidden_until, tunnelled[TUNNELS]; } Filled;
+typedef struct { int64_t keys[3], runs, second, packets; uint64_t identity[2], summed, rewritten[2], tunnelled[TUNNELS]; } Filled;
 
 typedef struct {
     int64_t size; /* Of the record; after SHORT, the least that would get further. */
@@ -63,84 +66,23 @@ INLINE int read_erf(Record *r, Bytes p, int64_t left) {
     return PACKET;
 }
 
-/* Whether a pcap record's extra bytes, beyond its wire length, begin as the next record's header would. */
-INLINE int ends_with_time(Bytes p, int big, int header) {
-    uint64_t captured = load32(p + 8, big), wire = load32(p + 12, big);
-    return captured >= wire + 4 && load32(p + header + wire, big) - load32(p, big) < 2;
-}
-
-/* Whether a whole pcap record may have swallowed the start of what follows it: a record, or a restarted writer's
- * file header. A footer or a payload can look the same, so only the next record's time settles it. */
-static int is_suspect(Bytes p, int big, int header) {
-    for (Bytes q = p, end = p + header + load32(p + 8, big); end - q >= 4; q++)
-        if (load32(q, big) >> 16 == 0xa1b2) return 1;
-    return ends_with_time(p, big, header);
-}
-
-/* A pcap record's time, in ticks. */
-INLINE uint64_t ticks_of(Bytes p, int big, uint64_t ticks_per_s) { return load32(p, big) * ticks_per_s + load32(p + 4, big); }
-
-/* Return a place 2 KiB after a record's start, if no little-endian pcap file's header starts before it, or else `p`.
- * On a quiet tap nearly every record would otherwise be searched, which costs more than the rest of the walk. */
-CLONED static Bytes without_magic(Bytes p, Bytes end) {
-    enum { AHEAD = 2048 };
-    uint8_t unlike = 0xff;
-    if (end - p < AHEAD + 4) return p;
-    for (int i = 0; i < AHEAD; i++) {
-        uint8_t bits = (p[i + 2] ^ 0xb2) | (p[i + 3] ^ 0xa1) | (p[i + 4] ^ 2);
-        unlike = bits < unlike ? bits : unlike;
-    }
-    return unlike ? p + AHEAD : p;
-}
-
-/* If a whole pcap record ends with a file header and records that came a restart later, the last one's time, or else 0.
- * A packet that merely carries a capture is later than the packets in it. */
-static uint64_t hidden_until(Bytes p, int big, int header, uint64_t ticks_per_s) {
-    const int mark = big ? 0 : 3; /* Where the magic's byte 0xa1 lies. */
-    for (Bytes q = p + header, end = q + load32(p + 8, big); end - q >= 24 + header; q++) {
-        if (!(q = memchr(q + mark, 0xa1, end - q - 23 - header))) break;
-        q -= mark;
-        if (load32(q, big) >> 16 != 0xa1b2 || load32(q + 4, big) != (big ? 0x20004 : 0x40002)) continue;
-        int64_t at = 24;
-        uint64_t time = ticks_of(p, big, ticks_per_s) + ticks_per_s / RESTARTS_PER_S;
-        for (; end - q - at >= header && ticks_of(q + at, big, ticks_per_s) >= time; at += header + load32(q + at + 8, big))
-            time = ticks_of(q + at, big, ticks_per_s);
-        if (at == end - q) return time;
-    }
-    return 0;
-}
-
 /* Whether a frame ends with a pcap file's header, as when a restarted writer has exactly filled a cut record. */
 INLINE int ends_with_header(Bytes end, int big) {
     return !OFTEN(big ? be64(end - 20) != 0x0002000400000000 || be16(end - 24) != 0xa1b2 : be64(end - 22) != 0xb2a1020004000000);
 }
 
-/* `before` is the latest packet's record, if this walk has seen one. Otherwise `filled` speaks of it.
- * No magic starts between it and `clean`. */
-INLINE int read_pcap(Record *r, Bytes p, int64_t left, int format, int big, const Interface *interface, Bytes before,
-                     Bytes clean, const Filled *filled) {
+INLINE int read_pcap(Record *r, Bytes p, int64_t left, int format, int big, const Interface *interface) {
     const int header = format == PCAP_MODIFIED ? 24 : 16;
     HAVE(header);
     uint64_t captured = load32(p + 8, big), wire = load32(p + 12, big);
     if (format == PCAP_OLD && captured > wire) wire = captured, captured = load32(p + 12, big);
-    int64_t step_s = load32(p, big) - r->second;
     r->second = load32(p, big), r->ticks = load32(p + 4, big), r->wire = wire;
     r->link = interface->link, r->ticks_per_s = interface->ticks_per_s;
     /* pcap has no checksum. Catch zeros, a second file header, and a length that no writer would give. */
     if (!(captured | wire) && (!r->second || r->second >> 16 == 0xa1b2 || (r->second & 0xffff) == 0xb2a1))
         return DAMAGED;
     if (wire > MAX_RECORD || (captured > (wire ? wire + 256 : MAX_FILLER) && r->link != LINK_ERF)) return DAMAGED;
-    if (!OFTEN(step_s > -86400 && step_s < 366 * 86400) && (r->second || wire) && format != PCAP_OLD)
-        if (before ? is_suspect(before, big, header) : filled->suspect) return ADRIFT;
-    uint64_t time = ticks_of(p, big, r->ticks_per_s), hidden = before ? 0 : filled->hidden_until;
-    if (before && format != PCAP_OLD && p > clean && time >= ticks_of(before, big, r->ticks_per_s) + r->ticks_per_s / RESTARTS_PER_S)
-        hidden = hidden_until(before, big, header, r->ticks_per_s);
-    if (hidden && hidden <= time) return ADRIFT;
     HAVE(header + captured);
-    if (wire && captured >= wire + 16 && ends_with_time(p, big, header)) { /* A footer, or a whole header? */
-        uint32_t next_captured = load32(p + header + wire + 8, big), next_wire = load32(p + header + wire + 12, big);
-        if (next_captured && next_captured <= next_wire && next_wire <= MAX_FILLER) return DAMAGED;
-    }
     r->frame = p + header, r->end = p + r->size;
     return PACKET;
 }
@@ -176,6 +118,16 @@ INLINE int read_pcapng(Record *r, Bytes p, int64_t left, int big, const Interfac
     return PACKET;
 }
 
+/* Read a record of any format, down to its frame. */
+INLINE int read_record(Record *r, Bytes p, Bytes end, int format, int big, const Interface *interfaces, uint64_t known) {
+    int read = format == PCAPNG ? read_pcapng(r, p, end - p, big, interfaces, known)
+               : format == ERF  ? read_erf(r, p, end - p)
+                                : read_pcap(r, p, end - p, format, big, interfaces);
+    return read != PACKET || r->link != LINK_ERF ? read : r->end - r->frame < 16 ? DAMAGED : open_erf(r);
+}
+
+#include "walk_doubts.h"
+
 INLINE uint64_t microseconds(uint64_t ticks, uint64_t ticks_per_s) {
     return OFTEN(ticks_per_s == 1000000) ? ticks
            : ticks_per_s == 1000000000   ? ticks / 1000
@@ -184,6 +136,8 @@ INLINE uint64_t microseconds(uint64_t ticks, uint64_t ticks_per_s) {
 
 /* Raw IP and PPP have several numbers each, and a converter writes the one that it prefers. */
 INLINE uint64_t usual_link(int64_t link) { return link == 12 || link == 14 ? LINK_RAW : link == 50 ? LINK_PPP : link; }
+
+#include "walk_rewritten.h"
 
 /* By the low byte of GRE's payload type or UDP's destination port: all of it, the IP protocol, and the kind. */
 static const struct { uint16_t port; uint8_t protocol, kind; } MIRRORS[256] = {
@@ -206,10 +160,10 @@ INLINE int on_first_interface(Bytes p) { return load32(p, 0) == 6 && !load32(p +
 
 /* What the records of a stretch share: one of the `span` stamps from `from`, and 0 or 4 bytes of VLAN tag. */
 typedef struct { uint64_t from, span, second_us, ticks_per_s; int64_t tag; } Plain;
-/* The packets so far: how many, those that wait in the batch, and the last one's record. */
-typedef struct { uint64_t packets; int64_t waiting; Batch *batch; Bytes latest; uint64_t *tunnelled; Bytes clean; } Seen;
+/* The packets so far: how many, those that wait in the batch, and the latest IPv4 header. */
+typedef struct { uint64_t packets; int64_t waiting; Batch *batch; Bytes ipv4; uint64_t *tunnelled; } Seen;
 
-/* Step over such records, if the general loop would find them whole, sound, and IP on Ethernet.
+/* Step over such records, if the general loop would find them whole, beyond doubt, and IP on Ethernet.
  * Most captures hold little else, and this needs few tests. */
 INLINE Bytes walk_plain(int ng, int words, Plain plain, Bytes p, Bytes end, uint64_t *keys, int64_t *filled,
                         int64_t *limit, Seen *seen) {
@@ -224,21 +178,26 @@ INLINE Bytes walk_plain(int ng, int words, Plain plain, Bytes p, Bytes end, uint
         if (words == 1 ? kind != 0x450008 : (kind & 0xf0ffff) != 0x60dd86) break;
         if (plain.tag && be16(p + header + 12) != 0x8100) break;
         if (stamp(ng, p) < plain.from || stamp(ng, p) - plain.from >= plain.span) break;
-        if (captured < needed || size > end - p || !wire) break;
+        if (captured < needed || size + (ng ? 12 : 16) > end - p || !wire) break;
         if (ng ? !on_first_interface(p) || size % 4 || size > MAX_RECORD || header + captured + 4 > size
                      || load32(p + size - 4, 0) != size
                : captured > wire || wire > MAX_RECORD - header)
             break;
         if (ends_with_header(p + header + captured, 0)) break;
-        if (!ng && p > seen->clean && (int64_t)load32(p + 4, 0) - load32(seen->latest + 4, 0) >= restart)
-            if (p > (seen->clean = without_magic(seen->latest, end))) break;
+        Bytes next = p + size;
+        if (ng ? load32(next, 0) != 6
+               : load32(next, 0) != plain.from || load32(p + 4, 0) >= plain.ticks_per_s
+                     || (uint64_t)((int64_t)load32(next + 4, 0) - load32(p + 4, 0) + restart - 1) >= (uint64_t)(2 * restart - 1)
+                     || !is_usual(load32(next + 8, 0), load32(next + 12, 0)) || has_own_second(p, size, 0, 0))
+            break;
         for (int i = 0; i < words; i++) key[i] = be64(p + header + needed - 8 * (words - i));
         note_tunnel(p + header + plain.tag + 14, words == 1 ? 20 : 40, p + header + captured, seen->tunnelled);
         uint64_t ticks = ng ? stamp(ng, p) - plain.from : load32(p + 4, 0);
         uint64_t time_us = plain.second_us + microseconds(ticks, plain.ticks_per_s);
         uint64_t place = (uint64_t)LINK_ETHERNET << 48 | seen->packets++;
         seen->waiting = identify(seen->batch, seen->waiting, place, time_us, (uint64_t)wire << 32 | captured, p + header);
-        seen->latest = p, p += size;
+        if (words == 1) seen->ipv4 = p + header + plain.tag + 14;
+        p = next;
     }
     *filled += (key - first) / words, *limit -= (key - first) / words;
     return p;
@@ -247,14 +206,14 @@ INLINE Bytes walk_plain(int ng, int words, Plain plain, Bytes p, Bytes end, uint
 enum { DATA, INTERFACES, DETAILS, FILLED, RUNS, REASONS, KEYS4, KEYS6, BUFFERS };
 
 /* Inlined with constants for the usual cases, whose loops then lose most of their tests. */
-INLINE int walk_records(int format, int usual, int big, const Interface *interfaces, Detail *detail,
+INLINE int walk_records(int format, int usual, int big, int trust, const Interface *interfaces, Detail *detail,
                         const Py_buffer *buffers, int64_t limit, Py_ssize_t *at, Record *last) {
     Bytes data = buffers[DATA].buf, p = data + *at, end = data + buffers[DATA].len;
     uint64_t known = buffers[INTERFACES].len / sizeof(Interface);
     Filled *kept = buffers[FILLED].buf, filled = *kept;
     Batch batch;
     start_batch(&batch, data, end);
-    Seen seen = {filled.packets, 0, &batch, NULL, kept->tunnelled, data};
+    Seen seen = {filled.packets, 0, &batch, NULL, kept->tunnelled};
     Run *runs = buffers[RUNS].buf;
     uint64_t *reasons = buffers[REASONS].buf, *keys4 = buffers[KEYS4].buf, *keys6 = buffers[KEYS6].buf;
     Record r = {0};
@@ -263,15 +222,22 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
     for (; limit > 0; p += r.size) {
         __builtin_prefetch(p + 4096); /* Each length leads to the next, so the processor can't run ahead. */
         r.second = filled.second, r.timed = 1;
-        int read = format == PCAPNG ? read_pcapng(&r, p, end - p, big, interfaces, known)
-                   : format == ERF  ? read_erf(&r, p, end - p)
-                                    : read_pcap(&r, p, end - p, format, big, interfaces, seen.latest, seen.clean, kept);
-        if (read == PACKET && r.link == LINK_ERF) read = r.end - r.frame < 16 ? DAMAGED : open_erf(&r);
-        if (read == OTHER || (read == PACKET && !r.wire && r.end > r.frame)) continue; /* The second is filler. */
+        int read = read_record(&r, p, end, format, big, interfaces, known);
+        int is_filler = read == PACKET && !r.wire && r.end > r.frame;
+        if (read >= PACKET && trust != TRUST_ALL) {
+            if (is_filler ? r.second && is_sound(r, r.end - r.frame) : read == OTHER && format == PCAPNG && is_packet_block(p, r.size, big, known))
+                read = DAMAGED; /* A packet that one changed field would hide */
+            else if (trust == TRUST_NONE && (format != PCAPNG || read == PACKET))
+                read = doubt(read, &r, p, end, format, big, interfaces);
+            trust = TRUST_NONE;
+        }
+        if (read == OTHER || (read == PACKET && is_filler)) continue;
         if (read != PACKET) { stop = read; break; }
         Found found = find_addresses(r.link, r.frame, r.end - (r.end - r.frame >= 24 && ends_with_header(r.end, big) ? 24 : 0), r.wire);
         if (found.outcome > SRC6) { stop = found.outcome == UNKNOWN_LINK ? BAD_LINK : DEEP; break; }
 
+        /* A writer that rounds may give a fraction of one whole second. */
+        if (!OFTEN(r.ticks != r.ticks_per_s) && trust != TRUST_ALL) r.second++, r.ticks = 0;
         if (r.second != filled.second || !filled.runs)
             runs[filled.runs++] = (Run){filled.second = r.second, {filled.keys[0], filled.keys[1], filled.keys[2]}};
         if (found.outcome == SRC4) keys4[filled.keys[SRC4]++] = be64(found.addresses);
@@ -284,11 +250,13 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
         uint64_t time_us = r.timed ? second_us + microseconds(r.ticks, r.ticks_per_s) : NO_TIME;
         uint64_t place = usual_link(r.link) << 48 | seen.packets++;
         seen.waiting = identify(&batch, seen.waiting, place, time_us, r.wire << 32 | (r.end - r.frame), r.frame);
-        seen.latest = p, limit--;
-        int ng = format == PCAPNG;
+        int ng = format == PCAPNG, is_rewritten = may_be_rewritten(&r, ng, big);
+        if (!OFTEN(!is_rewritten)) note_rewritten(&r, ng, big, place, time_us, filled.rewritten);
+        if (found.outcome == SRC4 && ip_size <= r.end - ip) seen.ipv4 = ip;
+        limit--;
         int64_t tag = ip - r.frame - 14;
-        if (usual && (tag == 0 || tag == 4) && (!ng || (on_first_interface(p) && r.link == LINK_ETHERNET && r.timed))) {
-            Plain same = {stamp(ng, p) - (ng ? r.ticks : 0), ng ? r.ticks_per_s : 1, second_us, r.ticks_per_s, tag};
+        if (usual && !is_rewritten && (tag == 0 || tag == 4) && (!ng || (on_first_interface(p) && r.link == LINK_ETHERNET && r.timed))) {
+            Plain same = {ng ? stamp(ng, p) - r.ticks : (uint64_t)r.second, ng ? r.ticks_per_s : 1, second_us, r.ticks_per_s, tag};
             Bytes next = p + r.size;
             if (found.outcome == SRC6) next = walk_plain(ng, 4, same, next, end, keys6, filled.keys + SRC6, &limit, &seen);
             r.size = walk_plain(ng, 1, same, next, end, keys4, filled.keys + SRC4, &limit, &seen) - p;
@@ -298,11 +266,8 @@ INLINE int walk_records(int format, int usual, int big, const Interface *interfa
                                  r.second, r.ticks,        r.ticks_per_s,   found.outcome, ip - data};
     }
     hash_batch(&batch, seen.waiting);
+    if (seen.ipv4) filled.summed = sum16(seen.ipv4, 4 * (seen.ipv4[0] & 15)) % 0xffff == 0;
     filled.packets = seen.packets, filled.identity[0] += batch.sums[0], filled.identity[1] += batch.sums[1];
-    if (seen.latest && format <= PCAP_MODIFIED) {
-        filled.suspect = is_suspect(seen.latest, big, format == PCAP ? 16 : 24);
-        filled.hidden_until = hidden_until(seen.latest, big, format == PCAP ? 16 : 24, interfaces->ticks_per_s);
-    }
     memcpy(kept, &filled, offsetof(Filled, tunnelled));
     *at = p - data, last->size = r.size, last->link = r.link;
     return stop;
@@ -319,15 +284,15 @@ static int has_room(const Py_buffer *buffers, int64_t limit) {
     return !buffers[DETAILS].len || buffers[DETAILS].len / (int64_t)sizeof(Detail) >= limit;
 }
 
-/* walk(format, big_endian, at, limit, data, interfaces, details, filled, runs, reasons, keys4, keys6)
+/* walk(format, big_endian, at, limit, data, interfaces, details, filled, runs, reasons, keys4, keys6[, trust])
  * Appends up to `limit` packets from data[at:], and returns (stop, where, the record's size, its link type).
  * No interface may have a ticks_per_s of 0. `details` is written from its start, unless it is empty. */
 static PyObject *walk(PyObject *self, PyObject *args) {
     Py_buffer b[BUFFERS];
     Py_ssize_t at, limit;
-    int format, big, stop;
-    if (!PyArg_ParseTuple(args, "ipnny*y*w*w*w*w*w*w*", &format, &big, &at, &limit, b, b + 1, b + 2, b + 3, b + 4,
-                          b + 5, b + 6, b + 7))
+    int format, big, stop, trust = TRUST_NONE;
+    if (!PyArg_ParseTuple(args, "ipnny*y*w*w*w*w*w*w*|i", &format, &big, &at, &limit, b, b + 1, b + 2, b + 3, b + 4,
+                          b + 5, b + 6, b + 7, &trust))
         return NULL;
     PyObject *result = NULL;
     int lacks_interface = format != PCAPNG && format != ERF && b[INTERFACES].len < (Py_ssize_t)sizeof(Interface);
@@ -341,10 +306,10 @@ static PyObject *walk(PyObject *self, PyObject *args) {
         /* Taking the GIL back costs more than walking the one record that spans two chunks. */
         PyThreadState *released = b[DATA].len - at > 4096 ? PyEval_SaveThread() : NULL;
         if (usual && format == PCAP && interfaces->link == LINK_ETHERNET) {
-            Interface ethernet = {.link = LINK_ETHERNET, .ticks_per_s = interfaces->ticks_per_s};
-            stop = walk_records(PCAP, 1, 0, &ethernet, NULL, b, limit, &at, &last);
-        } else if (usual && format == PCAPNG) stop = walk_records(PCAPNG, 1, 0, interfaces, NULL, b, limit, &at, &last);
-        else stop = walk_records(format, 0, big, interfaces, details, b, limit, &at, &last);
+            Interface ethernet = {LINK_ETHERNET, interfaces->snap_length, interfaces->ticks_per_s, 0};
+            stop = walk_records(PCAP, 1, 0, trust, &ethernet, NULL, b, limit, &at, &last);
+        } else if (usual && format == PCAPNG) stop = walk_records(PCAPNG, 1, 0, trust, interfaces, NULL, b, limit, &at, &last);
+        else stop = walk_records(format, 0, big, trust, interfaces, details, b, limit, &at, &last);
         if (released) PyEval_RestoreThread(released);
         result = Py_BuildValue("inLL", stop, at, (long long)last.size, (long long)last.link);
     }

@@ -57,12 +57,52 @@ typedef struct { int64_t lost, depth; } Guess;
 
 static Found tagged(uint32_t type, Bytes p, Bytes end, Guess guess);
 
-INLINE int length_fits(Bytes header, Bytes end, Guess guess) {
-    int64_t stated = header[0] >> 4 == 4 ? be16(header + 2) : 40 + be16(header + 4);
-    return (uint64_t)(end - header + guess.lost - stated) <= MAX_TRAILER;
+/* An IP packet's length by its header. A TCP segment that a card is yet to cut up may state none. */
+INLINE int64_t stated_length(Bytes header, Bytes end, Guess guess) {
+    int v4 = header[0] >> 4 == 4;
+    int64_t field = be16(header + (v4 ? 2 : 4)), room = end - header + guess.lost;
+    return !field && header[v4 ? 9 : 6] == 6 && room > 1280 ? room : field + (v4 ? 0 : 40);
 }
 
-INLINE int is_routed(uint8_t first) { return first >> 5 == 1 || first >= 0xfc; } /* An IPv6 address's first byte */
+INLINE int length_fits(Bytes header, Bytes end, Guess guess) {
+    int64_t spare = end - header - stated_length(header, end, guess); /* A record may hold more than its wire length. */
+    return (uint64_t)(spare + guess.lost) <= MAX_TRAILER || (guess.lost < 0 && (uint64_t)spare <= MAX_TRAILER);
+}
+
+/* Whether an IPv6 address is global, local or multicast, or is for SRv6 or NAT64, or is `::` or holds an IPv4 one. */
+INLINE int is_in_use(Bytes address) {
+    return address[0] >> 5 == 1 || address[0] >= 0xfc || be16(address) == 0x5f00 || load32(address, 1) == 0x64ff9b
+           || !(be64(address) | be16(address + 8));
+}
+
+/* Whether an IPv6 header names an assigned protocol that is in use. A MAC's zeros would name hop-by-hop options,
+ * so options must be followed by such a protocol. */
+static int has_usual_protocol(Bytes p, Bytes end) {
+    static const uint8_t USUAL[] = {4, 6, 17, 33, 41, 43, 44, 46, 47, 50, 51, 58, 59, 88, 89, 97, 103, 108, 112, 115,
+                                    132, 135, 136, 137, 139, 143};
+    int next = p[6];
+    if (next == 59 || (next == 6 && !be16(p + 4))) return 1; /* No payload, or a segment of no stated length */
+    if (be16(p + 4) < 8) return 0;
+    for (int64_t at = 40; next == 0 || next == 60; next = p[at], at += 8 + 8 * p[at + 1]) {
+        if (end - p < at + 2) return 0;
+        if (at > 40 && next == 0) return 0; /* Hop-by-hop options come first. */
+    }
+    return memchr(USUAL, next, sizeof USUAL) != NULL;
+}
+
+INLINE uint64_t sum16(Bytes p, int64_t size) {
+    uint64_t sum = size & 1 ? p[size - 1] << 8 : 0;
+    for (int64_t at = 0; at + 1 < size; at += 2) sum += be16(p + at);
+    return sum;
+}
+
+/* Whether the TCP, UDP or ICMP after an IPv6 header has a right checksum, or is UDP of the same length. */
+static int transport_agrees(Bytes p, Bytes end) {
+    int64_t size = be16(p + 4);
+    if (size < 8 || (p[6] != 6 && p[6] != 17 && p[6] != 58)) return 0;
+    if (p[6] == 17 && end - p >= 46 && be16(p + 44) == size) return 1;
+    return end - p >= 40 + size && (sum16(p + 8, 32 + size) + size + p[6]) % 0xffff == 0;
+}
 
 /* How many of three signs show that a header is real, or 0 unless two do. Any one may be missing, since
  * taps slice packets, anonymisers leave checksums wrong, and senders forge addresses. */
@@ -70,14 +110,14 @@ static int signs(Found found, Bytes end, Guess guess) {
     int count = 0;
     if (found.outcome == SRC4) {
         Bytes p = found.addresses - 12;
-        uint32_t size = 4 * (p[0] & 15), sum = 0;
-        for (uint32_t at = 0; at < size && end - p >= size; at += 2) sum += be16(p + at);
+        uint64_t size = 4 * (p[0] & 15), sum = end - p >= (int64_t)size ? sum16(p, size) : 0;
         /* As the start of a MAC, 0x45 would be a multicast one that nothing uses. */
         count = length_fits(p, end, guess) + (p[0] == 0x45) + (sum && sum % 0xffff == 0);
     } else if (found.outcome == SRC6) {
         Bytes p = found.addresses - 8;
-        int usual = be16(p + 4) >= 8 && memchr("\x04\x06\x11\x29\x2b\x2c\x2f\x32\x3a\x84", p[6], 10); /* Next header */
-        count = length_fits(p, end, guess) + usual + (is_routed(p[8]) && is_routed(p[24]));
+        count = length_fits(p, end, guess) + has_usual_protocol(p, end) + (is_in_use(p + 8) && is_in_use(p + 24));
+        if (count == 2 && transport_agrees(p, end)) return 3;
+        if (count == 1 && 40 + be16(p + 4) == end - p + (guess.lost > 0 ? guess.lost : 0)) return 2; /* It fits to the byte. */
     }
     return count < 2 ? 0 : count;
 }
@@ -126,6 +166,8 @@ INLINE Found peel(uint32_t type, Bytes p, Bytes end, Guess guess) {
             NEED(4);
             p += 4;
             NEED(1);
+            uint32_t label = load32(p - 4, 1) >> 12; /* Two labels do name their payload. */
+            if (!OFTEN(label > 2) && label != 1 && p[0] >> 4 == 4 + label) return ip(p, end);
             int usual = end - p >= 20 && p[0] == 0x45 && length_fits(p, end, guess) && !is_ethertype(be16(p + 12));
             return OFTEN(usual) ? ip(p, end) : mpls_payload(p, end, guess);
         } else if (type == 0xd28b) { /* Arista's timestamp, of 64 or 48 bits */
@@ -176,14 +218,28 @@ INLINE Found peel(uint32_t type, Bytes p, Bytes end, Guess guess) {
 /* Only Ethernet is worth a copy of that loop. */
 static Found tagged(uint32_t type, Bytes p, Bytes end, Guess guess) { return peel(type, p, end, guess); }
 
+/* Whether `p` could be the last four bytes of a VLAN tag, and any more tags, that lead to the EtherType `type`. */
+INLINE int leads_to(uint32_t type, Bytes p, Bytes end) {
+    while (end - p >= 4 && is_vlan(be16(p + 2))) p += 4;
+    return end - p >= 4 && be16(p + 2) == type;
+}
+
 /* Linux puts small numbers of its own in a cooked header's protocol field. Only 4 means LLC.
- * Some kernels name IP there, and yet leave a VLAN tag's last four bytes in front of it. */
+ * Some kernels name the payload there, and yet leave a VLAN tag's last four bytes in front of it.
+ * libpcap may then put an outer tag back, in front of both. */
 INLINE Found cooked(uint32_t type, Bytes p, Bytes end, Guess guess) {
-    if (!is_ip(type)) return type > 1500 || type == 4 ? tagged(type, p, end, guess) : unaddressed(ETHERTYPE, type);
-    NEED(4);
-    if (OFTEN(!is_ip(be16(p + 2)) && !is_vlan(be16(p + 2)))) return ip(p, end);
+    if (type <= 1500) return type == 4 ? tagged(type, p, end, guess) : unaddressed(ETHERTYPE, type);
+    for (int tags = 0; is_vlan(type); type = be16(p + 2), p += 4) {
+        if (++tags > MAX_TAGS) return (Found){TOO_MANY_TAGS, 0, 0};
+        NEED(4);
+    }
+    if (is_ip(type)) {
+        NEED(4);
+        if (OFTEN(!is_ip(be16(p + 2)) && !is_vlan(be16(p + 2)))) return ip(p, end);
+    } else if (!leads_to(type, p, end)) return tagged(type, p, end, guess);
     Found inner = tagged(be16(p + 2), p + 4, end, guess);
-    return confirmed(inner, ip(p, end), inner.outcome == UNADDRESSED ? inner : unaddressed(ETHERTYPE, 0x8100), end, guess);
+    Found neither = inner.outcome == UNADDRESSED ? inner : unaddressed(ETHERTYPE, 0x8100);
+    return confirmed(inner, tagged(type, p, end, guess), neither, end, guess);
 }
 
 INLINE Found of_family(uint32_t family, Bytes p, Bytes end) {

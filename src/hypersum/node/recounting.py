@@ -104,14 +104,14 @@ class NodePieces:
         if ref and (member := self._follower.layout.member(ref.holders[0])) and not self._is_absent(member):
             with suppress(NotFound, Corrupt, Unavailable):
                 stored = await self._follower.peers.call(member.endpoint, Read(ref, verified=True))
-                if can_resume(stored):
+                if can_resume(stored, source.rule):
                     return stored
         if earlier:
             call = RemakeCarry(replace(source, stretches=tuple(earlier), last=False))
             return await self._ask_holder(call, call.source)
         if not source.from_start:
             raise Unavailable("the piece's carry can't be read")
-        return first_carry(source.parent)
+        return first_carry(source.parent, source.rule)
 
     async def _ask_holder(self, call: Call[T], source: PieceSource) -> T:
         attempts = (partial(self._follower.peers.call, m.endpoint, call) for m in self.nodes_for(source))
@@ -134,7 +134,7 @@ class NodePieces:
     async def _remake(self, source: PieceSource, blob: str) -> bytes:
         with suppress(NotFound, Corrupt):
             kept = await self._storage.on_read(Read(Ref(blob, (), 0, MAX_READ_BYTES), verified=True))
-            if can_resume(kept):
+            if can_resume(kept, source.rule):
                 return kept
         _require_carries(source)
         carry, made = await self._carry(source), list[bytes]()

@@ -5,7 +5,7 @@ happen with nothing in between, so two versions of a growing file are compared e
 together.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -89,6 +89,16 @@ def _equal(offer: Offer, day: Day, ledger: Ledger, shared: Mapping[str, int]) ->
     return None
 
 
+def _is_counted(segment: Segment, ledgers: Sequence[Ledger]) -> bool:
+    """Whether some of its days have all its packets, from a copy or a rule that dated a few otherwise."""
+    packets = 0
+    for ledger in ledgers:
+        index = ledger.index_of(segment.key)
+        if receipt := ledger.in_other_form(segment) if index is None else ledger.receipts[index]:
+            packets += sum(hour.packets for hour in receipt.segment.census.hours)
+    return packets >= segment.end - segment.first
+
+
 def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: int) -> Decision:
     """Decide on an offer, given each day that it has packets in, with the segment's part in that day."""
     segment, shared = offer.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}
@@ -96,6 +106,7 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: 
         return Decision(Verdict(wants_old_start=True))
     relatives, equals, recounts = dict[str, Segment](), dict[str, Segment](), set[tuple[int, int]]()
     receipts, relocations, added = dict[str, Receipt](), dict[str, tuple[int, Segment]](), list[Receipt]()
+    is_counted = _is_counted(segment, [ledger for _, ledger, _ in days.values()])
     for name, (day, ledger, own) in days.items():
         if (index := _equal(offer, day, ledger, shared)) is not None:
             equal = ledger.receipts[index].segment
@@ -108,6 +119,8 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: 
                 equals[equal.upload] = equal
             elif not offer.whole[equal.upload]:
                 relocations[name] = index, own
+            continue
+        if is_counted or ledger.in_other_form(segment):
             continue
         related = ledger.relatives(segment) + (
             ledger.old_relatives(*offer.old_start) if offer.old_start else []

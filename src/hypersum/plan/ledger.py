@@ -37,6 +37,7 @@ class Ledger:
         self.olds: list[int] = []  # The indexes of those that have only the digest of format 1.
         self.chains: set[bytes] = set()  # The heads of captures whose appends may yet be compacted.
         self._indexes: dict[str, int] = {}
+        self._copies: dict[str, str] = {}  # For the key of a copy by `editcap`, that of its original.
         self._families: dict[bytes, list[int]] = defaultdict(list)
         self._shared: dict[str, dict[str, int]] = {}  # The comparisons, by key and both ways round.
         self._spans: dict[tuple[str, int], dict[bytes | str, _Span]] = defaultdict(dict)  # By tap and hour.
@@ -53,6 +54,8 @@ class Ledger:
         if segment.parent:
             self.chains.add(segment.head)
         self._indexes[key := segment.key] = index
+        if segment.copy_key != key:
+            self._copies[segment.copy_key] = key
         insort(self._families[segment.head], index)
         if segment.old and segment.head:
             self.olds.append(index)
@@ -89,6 +92,12 @@ class Ledger:
 
     def index_of(self, key: str) -> int | None:
         return self._indexes.get(key)
+
+    def in_other_form(self, segment: Segment) -> Receipt | None:
+        """The receipt of a capture that `editcap` makes of this one, or makes this one of."""
+        keys = segment.copy_key, self._copies.get(segment.key), self._copies.get(segment.copy_key)
+        found = (self._indexes[key] for key in keys if key != segment.key and key in self._indexes)
+        return next((self.receipts[index] for index in found), None)
 
     def ending_with(self, head: bytes, identity: bytes) -> Receipt | None:
         """If there is one, the day has all its own packets of the capture up to there."""

@@ -125,6 +125,9 @@ def pack(pieces: Sequence[Piece]) -> PackedPieces:
         cut_short=each[-1].cut_short,
         tunnelled=dict(sum((Counter(one.tunnelled) for one in each), Counter())),
         rule=each[-1].rule,
+        left_over=each[-1].left_over,
+        sure=each[-1].sure,
+        rewritten=each[-1].rewritten,
     )
     rules = tuple(sorted({one.rule for one in each if one.hours}))
     return PackedPieces(census, rules, zlib.compress(msgpack.encode(pieces), 1))
@@ -233,6 +236,11 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     def key(self) -> str:
         """Equal segments have the same key, and a day has one receipt for them."""
         return f"{self.id}+{self.first}" if self.parent else self.id
+
+    @property
+    def copy_key(self) -> str:
+        """The key of the copy that `editcap` would make of it."""
+        return self.key if self.parent else self.census.rewritten.hex() or self.key
 
     @property
     def origin(self) -> str:
@@ -360,6 +368,7 @@ class Ack(Struct, frozen=True):
     days: tuple[str, ...]
     tunnelled: dict[str, int] = {}
     overlaps: tuple[str, ...] = ()  # The tap's other files that cover the same time with other packets.
+    left_over: int = 0  # The bytes at the end of a file that is cut short, which gave no packet.
 
     @classmethod
     def of(cls, segment: Segment, new_packets: int, overlaps: Iterable[str] = ()) -> "Ack":
@@ -375,6 +384,7 @@ class Ack(Struct, frozen=True):
             days=segment.days,
             tunnelled=segment.census.tunnelled,
             overlaps=tuple(overlaps),
+            left_over=segment.census.left_over,
         )
 
 

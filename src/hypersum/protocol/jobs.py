@@ -89,4 +89,7 @@ def source_of(segment: Segment, index: int, *, with_earlier: bool = True) -> Pie
             break
         offset = end
     stretches = tuple((p.offset - start, p.size, p.carry) for p in pieces)
-    return PieceSource(Stored(tuple(stripes)), stretches, with_earlier or not index, last, segment.parent)
+    from_start = with_earlier or not index
+    return PieceSource(
+        Stored(tuple(stripes)), stretches, from_start, last, segment.parent, segment.census.rule
+    )

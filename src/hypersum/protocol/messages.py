@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from hypersum.capture.census import COUNTING_RULE
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import Parent, Piece, Ref, Segment, Stored, Stripe
 from hypersum.plan.task import Order, Result
@@ -215,6 +216,7 @@ class PieceSource(Struct, frozen=True, array_like=True, gc=False):
     from_start: bool  # The first of them is the segment's first.
     last: bool
     parent: Parent | None
+    rule: int = COUNTING_RULE  # The one that the capture was taken under.
 
 
 class CountStored(Call[Piece | None], frozen=True):

@@ -14,7 +14,7 @@ from xxhash import xxh3_128
 from hypersum.capture.census import WINDOW_PACKETS, Leaf
 from hypersum.capture.cursor import Cursor
 from hypersum.capture.old_digest import read_prefix
-from hypersum.capture.pieces import count_piece, identities
+from hypersum.capture.pieces import beginning, count_piece, identities
 from hypersum.errors import InvariantError, NotFound, Refused
 from hypersum.plan.receipt import Piece, Recount, Segment
 
@@ -105,12 +105,12 @@ def _changed(segment: Segment) -> NotFound:
 
 def identities_of(segment: Segment, after: Sequence[int]) -> list[bytes]:
     """Raises NotFound unless the file still holds all the segment's packets, and so vouches for these."""
-    counts = sorted({*after, segment.end})
+    counts, carry = sorted({*after, segment.end}), beginning(segment.census.rule)
     with _reading(segment) as file:
         if segment.old:
             return []
         try:
-            found = dict(zip(counts, identities(file, None, last=True, after=counts), strict=True))
+            found = dict(zip(counts, identities(file, carry, last=True, after=counts), strict=True))
         except (InvariantError, ValueError):  # It ends too early.
             raise _changed(segment) from None
     if found[segment.end] != segment.identity:
@@ -122,9 +122,10 @@ def count_again(
     job: Recount, on_leaf: Callable[[Leaf], None] = lambda _: None, sample_stride: int = NO_SAMPLES
 ) -> Piece:
     """Return the piece without leaves. Raises NotFound if its file is gone or has changed."""
+    carry = beginning(job.segment.census.rule)
     with _reading(job.segment) as file:
         census = count_piece(
-            file, None, last=True, on_leaf=on_leaf, skip=job.skip, sample_stride=sample_stride
+            file, carry, last=True, on_leaf=on_leaf, skip=job.skip, sample_stride=sample_stride
         )
     if census.identity != job.segment.identity and not job.segment.old:
         raise _changed(job.segment)

@@ -27,6 +27,8 @@ class _Identities:
         self._known[1] = segment.head
         if segment.start:
             self._known[SHARED_START] = segment.start
+        if segment.census.sure:
+            self._known[segment.end - 1] = segment.census.sure
         if segment.parent:
             self._known[segment.first] = segment.parent.identity
 
@@ -66,6 +68,10 @@ async def _shared(a: _Identities, b: _Identities) -> int:
 
     same, differ = max(SHARED_START, a.segment.first, b.segment.first), min(a.segment.end, b.segment.end)
     if await agree([differ]) == [True]:
+        return differ
+    # A last packet whose payload may be overwritten is the one that follows the same packets in the other.
+    is_unsure = any(one.census.sure and one.end == differ > 1 for one in (a.segment, b.segment))
+    if is_unsure and await agree([differ - 1]) == [True]:
         return differ
     if differ <= same or await agree([same]) == [False]:
         return 0

@@ -5,8 +5,8 @@ import os
 from collections.abc import Awaitable, Callable, Sequence
 from typing import BinaryIO, Protocol, TypeVar
 
-from hypersum.capture.census import Leaf
-from hypersum.capture.pieces import resumed
+from hypersum.capture.census import COUNTING_RULE, Leaf
+from hypersum.capture.pieces import beginning, resumed
 from hypersum.plan.receipt import LeafEntry, Parent, Piece, Recount, Ref, Segment
 
 __all__ = ["Packer", "Pieces", "Recount", "first_carry"]
@@ -16,12 +16,12 @@ T = TypeVar("T")
 PACK_BYTES = 16 * 2**20  # Leaves share blobs of about this size, which bounds memory and fsyncs.
 
 
-def first_carry(parent: Parent | None) -> bytes | None:
+def first_carry(parent: Parent | None, taken_under: int = COUNTING_RULE) -> bytes | None:
+    """A stored capture is read by the rule that it was `taken_under`, which its census names."""
     if parent is None:
-        return None
-    return resumed(
-        packets=parent.packets, identity=parent.identity, latest_s=parent.latest_s, framing=parent.framing
-    )
+        return beginning(taken_under)
+    ends = {"packets": parent.packets, "latest_s": parent.latest_s, "taken_under": taken_under}
+    return resumed(identity=parent.identity, framing=parent.framing, **ends)
 
 
 class Pieces(Protocol):

@@ -16,6 +16,7 @@ from hypersum.analysis.kept.sites import Here, open_site
 from hypersum.analysis.receipts import NotKept, Receipts
 from hypersum.analysis.selection import Filter, Rollup, Selection
 from hypersum.analysis.threads import each
+from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.periods import start_s
 from hypersum.plan.manifest import Manifest
@@ -194,7 +195,7 @@ class Reading(Kept):
         failed = [*outcome.failed, *(share for plans in self._plans for share in plans.strays)]
         again, missing = self.retry(sorted(failed) if outcome.selected != expected else [], collector)
         total = Outcome.of_all([outcome, again])
-        if expected is None:  # No matrix is stored for a tap, and each piece was checked by its leaves.
+        if expected is None:  # No matrix says, and each piece was checked by its leaves or its identity.
             expected = 0 if missing else total.selected
         elif total.selected == expected:
             missing = {}
@@ -208,7 +209,8 @@ class Reading(Kept):
     def _in_matrix(self) -> int | None:
         if self._chosen.filter == Filter():
             return self.packets()
-        if self._chosen.taps:
+        # An earlier rule may have given some packets other keys than they get here.
+        if self._chosen.taps or any(rule < COUNTING_RULE for m in self._manifests for rule in m.rules):
             return None
         cells, days = self._view.where(rollup=Rollup(), min_packets=1), self._view.manifests
         hours = (tuple(sorted(hour % 24 for hour in scope.hours)) for scope in self._scopes)

@@ -70,7 +70,7 @@ class Here:
     def open(self, source: PieceSource | bytes) -> Iterator[tuple[BinaryIO, bytes | None]]:
         assert isinstance(source, bytes)
         with open_original(segment := records.decode(source, Segment)) as file:
-            yield file, first_carry(segment.parent)
+            yield file, first_carry(segment.parent, segment.census.rule)
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         return (self._source if ref.blob else self._spill).slice(ref, lo, hi)

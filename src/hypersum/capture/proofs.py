@@ -1,0 +1,64 @@
+"""What a packet's own lengths and checksums say of its bytes. Only a doubtful record is asked.
+
+Cards fill checksums in after the capture, taps slice packets, and anonymisers change them. So a checksum
+is right, wrong or unknown, and only a right one is proof.
+"""
+
+from typing import NamedTuple
+
+from hypersum.capture.framing import Packet
+
+MAX_TRAILER_BYTES = 48  # What may follow an IP packet: padding, a checksum, a tap's timestamp.
+_CHECKSUM_AT = {1: 2, 6: 16, 17: 6, 58: 2}  # In ICMP, TCP, UDP and ICMPv6.
+_LEAST_TRANSPORT_BYTES = 8
+
+
+class Proof(NamedTuple):
+    """Offsets are in the packet's record. The defaults are for a packet with no IP header."""
+
+    fits: bool = False  # Whether the IP header's length is that of the frame.
+    header: bool | None = None  # Whether IPv4's checksum is right.
+    payload: bool | None = None  # Whether that of TCP, UDP or ICMP is.
+    sum_error: int = 0  # What IPv4's header lacks for a right checksum.
+    addresses: range = range(0)
+    end: int = 0  # Of the IP packet.
+    has_transport: bool = False  # Whether the header of TCP, UDP or ICMP was captured. None is all zeros.
+
+    def covers(self, at: int) -> bool:
+        """Whether the byte at this offset is proved to be the packet's own."""
+        return bool(self.payload) and at < self.end
+
+
+def proof_of(packet: Packet | None) -> Proof:
+    if packet is None or (at := packet.ip) is None:
+        return Proof()
+    data = packet.record[at : packet.end]
+    header, error = None, 0
+    if data[0] >> 4 == 4:
+        size, total, first, last = 4 * (data[0] & 15), int.from_bytes(data[2:4]), 12, 20
+        protocol = None if int.from_bytes(data[6:8]) & 0x3FFF else data[9]  # A fragment has only a part.
+        if len(data) >= size:
+            error = -_sum(data[:size]) % 0xFFFF
+            header = None if error and not any(data[10:12]) else not error
+    else:
+        size, total, first, last, protocol = 40, 40 + int.from_bytes(data[4:6]), 8, 40, data[6]
+    fits = 0 <= packet.frame + packet.wire - at - total <= MAX_TRAILER_BYTES
+    payload, known = None, protocol in _CHECKSUM_AT and len(data) >= size + _LEAST_TRANSPORT_BYTES
+    if protocol and known and header is not False and size + _LEAST_TRANSPORT_BYTES <= total <= len(data):
+        payload = _transport_is_right(protocol, data[first:last], data[size:total])
+    return Proof(fits, header, payload, error, range(at + first, at + last), at + total, known)
+
+
+def _transport_is_right(protocol: int, addresses: bytes, segment: bytes) -> bool | None:
+    pseudo = 0 if protocol == 1 else _sum(addresses) + protocol + len(segment)
+    if not any(segment):
+        return None
+    if (pseudo + _sum(segment)) % 0xFFFF == 0:
+        return True
+    # For a card to finish, a kernel leaves nothing, or the sum of the addresses with or without the length.
+    field = int.from_bytes(segment[_CHECKSUM_AT[protocol] :][:2]) % 0xFFFF
+    return None if field in (0, pseudo % 0xFFFF, (pseudo - len(segment)) % 0xFFFF) else False
+
+
+def _sum(data: bytes) -> int:
+    return int.from_bytes(data + bytes(len(data) % 2)) % 0xFFFF
