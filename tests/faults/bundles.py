@@ -28,22 +28,21 @@ class Bundler(Tap):
             start, *ends = (self.runs(day, start_s=start_s + 1800 * n, runs=30) for n in (0, 1, 1))
             kind = self.rng.random()
             files += self.branches(start, ends) if kind < 0.2 else self.write(start, *ends[: kind < 0.5])
-        whole = files[-1]  # An early copy may end inside a record, which would hide the corrupt one.
         files += self.rng.sample(files, 2)
         self.rng.shuffle(files)
         with self.load.calendar.using({day for file in files for day in file.days}) as is_open:
             if is_open:
-                for capture in self.together(files, whole):
+                for capture in self.together(files):
                     self.insist(capture)
 
-    def together(self, files, whole):
+    def together(self, files):
         """Try once, and return the files that weren't acknowledged."""
         by_command, sends = self.rng.random() < 0.25, {}
         for number, capture in enumerate(files):
             form, data = self.encode(capture)
             sends[f"{number}.pcap{form}"] = capture, data, None
         if not by_command and self.rng.random() < 0.3:
-            sends["bad.pcap"] = whole, captures.spoil(whole), "corrupt"
+            sends["bad.pcap"] = files[0], captures.spoil(files[0]), "corrupt"
         assert all(len(data) <= TINY_BYTES for _, data, _ in sends.values())
         way, acks, cause = self.commands if by_command else self.bundle, {}, Failed("left out of its bundle")
         records = {name: ExitStack() for name in sends}
