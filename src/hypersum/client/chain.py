@@ -53,7 +53,7 @@ class Append:
 class Chain:
     """It reads the file that it opened, even once a compressor has removed that."""
 
-    def __init__(self, path: Path, past: Past) -> None:
+    def __init__(self, path: Path, past: Past = Past.UNKNOWN) -> None:
         self._file = FileIO(path)
         self._progress = Progress(self._file.fileno(), past)
         self.inode = os.fstat(self._file.fileno()).st_ino
