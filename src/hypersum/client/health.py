@@ -11,6 +11,7 @@ from hypersum.client.cluster import Cluster
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.periods import DAY_S
 from hypersum.protocol import api
+from hypersum.protocol.placement import Layout
 
 SILENT_TAP_S = 2 * 3600  # Two of the longest usual rotations.
 LAGGING_TAP_S = 600  # For one that sends its open files.
@@ -241,7 +242,9 @@ def _disks(status: api.ClusterStatus) -> Iterator[Reason]:
     reports = _live_reports(status)
     remedy = "add nodes, or `delete` old days"
     if full := [node for node, report in reports.items() if report.full]:
-        level = Severity.CRITICAL if len(reports) - len(full) < status.copies else Severity.WARNING
+        layout, roomy = Layout(status.roster.members), reports.keys() - full
+        can_upload = layout.is_safe([member for member in layout.ring if member.id in roomy])
+        level = Severity.WARNING if can_upload else Severity.CRITICAL
         why = f"; no capture is deleted early: {why}" if (why := status.upkeep.kept_though_full) else ""
         yield Reason(level, "full-disk", f"no room for uploads on {_some(full)}: {remedy}{why}")
     if filling := [

@@ -137,7 +137,7 @@ class Auditor:
         groups = [layout.groups[name] for name in names if name in layout.groups]
         nodes = {node for group in groups for node in (*group.nodes, *group.leaving) if node}
         kept = [one async for one in paced(self._holdings.kept(None, set(names)), self._rest_s)]
-        stocks = await self._survey(nodes if kept else (), None)
+        stocks = await self._survey(nodes if kept or self._reader.unread else (), None)
         audit, blobs = Audit(layout, stocks, failing), {blob for one in kept for blob in one.blobs}
         async for node in paced(stocks, self._rest_s, 1):
             audit.take_stock(node, blobs)
@@ -154,11 +154,20 @@ class Auditor:
         }
         await ask_each(self._term.follower, repairs)
         self._term.handle(events.StraysFound(audit.strays))
-        for group in groups if not self._reader.unread else ():
+        unlisted = self._reader.unread_matrices | ({CAPTURES} if self._reader.unread_ledgers else set())
+        # Nothing says in which group the blobs of those folders belong, so they can't be moved.
+        unsure = {
+            node
+            for node in (nodes if unlisted else ())
+            if node not in stocks or not unlisted.isdisjoint(map(folder_of, stocks[node].sizes))
+        }
+        for group in groups:
             trouble = audit.troubles.get(group.id) or Trouble()
             # One that can't say or delete what it has is needed only while some copy isn't in its place.
             needed = {n for n in group.leaving if trouble.absent and (n not in stocks or n in failing)}
-            leaving = tuple(node for node in group.leaving if trouble.surplus[node] or node in needed)
+            leaving = tuple(
+                node for node in group.leaving if trouble.surplus[node] or node in needed | unsure
+            )
             if group.id in settled:
                 self._term.handle(events.GroupAudited(group, leaving))
         return dict(audit.troubles)

@@ -11,6 +11,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, S
 from dataclasses import dataclass
 from heapq import merge, nlargest, nsmallest
 from itertools import islice
+from math import inf
 
 from msgspec.structs import replace
 
@@ -24,6 +25,7 @@ UNEVEN, TOLERANCE = 0.07, 0.04
 PRESSING = 0.25  # Of the room that the average disk has left.
 KINSHIP_WEIGHT = 30  # How much more a move is worth if it reunites like groups.
 CHOICES = 12
+REPAIRERS = 4  # A lost node's slots go to at least this many, however empty one of them is.
 
 Sizes = Mapping[str, Mapping[str, int]]  # By group and node, the bytes that belong there.
 Plan = Iterator[Mapping[str, Group]]  # The groups changed so far, after each short step of planning.
@@ -45,6 +47,7 @@ class _Table:
         self.layout, self.disks, self.changed = layout, disks, dict[str, Group]()
         self.sizes = {group: dict(by_node) for group, by_node in sizes.items()}
         self.used = {node: disk.used for node, disk in disks.items()}
+        self.share = inf  # The bytes of slots that one node should take, since it repairs one blob at a time.
         self.mean = sum(self.used.values()) / max(1, sum(disk.capacity for disk in disks.values()))
         self.groups_of = {node: dict.fromkeys(layout.groups_of(node)) for node in disks}
         self._orders: dict[str, list[tuple[float, int, str]]] = defaultdict(list)
@@ -73,6 +76,10 @@ class _Table:
 
     def has_room(self, node: str, size: int) -> bool:
         return self.used[node] - self.disks[node].used + size <= self.disks[node].room
+
+    def has_time(self, node: str, size: int) -> bool:
+        taken = self.used[node] - self.disks[node].used
+        return taken <= 0 or taken + size / 2 <= self.share
 
     def zones(self, nodes: Collection[str]) -> Counter[str]:
         return Counter(self.zone(node) for node in nodes if node in self.layout.members)
@@ -103,7 +110,9 @@ class _Table:
         kin = [
             node
             for node in self.neighbours(staying).difference(self.group(name).nodes)
-            if self.zone(node) == self.zone(leaving) and self.has_room(node, size)
+            if self.zone(node) == self.zone(leaving)
+            and self.has_room(node, size)
+            and self.has_time(node, size)
             if self.used[node] + size / 2 < self.mean * self.disks[node].capacity
         ]
         best = max(sorted(kin), key=lambda node: self.kinship(node, name), default="")
@@ -113,9 +122,14 @@ class _Table:
         """Return the emptiest node with room that may join these. A full zone is the last resort."""
         zones = self.zones(staying)
         for most in (0 if len(zones) < COPIES else -1), self.zone_cap - 1, GROUP_SLOTS if crowding else -1:
+            busy = ""
             for node in self.emptiest([zone for zone in self._orders if zones[zone] <= most]):
                 if node not in staying and self.has_room(node, size):
-                    return node
+                    if self.has_time(node, size):
+                        return node
+                    busy = busy or node
+            if busy:
+                return busy
         return ""
 
     def _account(self, node: str, group: str, size: int, *, joins: bool) -> None:
@@ -203,7 +217,11 @@ def mended(
     A (group, node) in `stuck` lacks room for copies that belong there. A slot that no node can take
     is left vacant, and the group's other slots stand in for it.
     """
-    table = _Table(layout, disks, sizes)
+    table, lost = _Table(layout, disks, sizes), Counter[str]()
+    for by_node in sizes.values():
+        lost.update({node: size for node, size in by_node.items() if node not in keeping})
+    if lost:
+        table.share = max(max(lost.values()) / REPAIRERS, 2 * lost.total() / max(1, len(disks)))
     for name in sorted(sizes, key=lambda name: -max(sizes[name].values(), default=0)):
         for index, node in enumerate(layout.groups[name].nodes):
             others = [other for other in table.group(name).nodes if other != node]

@@ -6,14 +6,17 @@ from hypersum.control import events
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.redundancy import Redundancy
 from hypersum.control.term import Term
-from hypersum.errors import NotFound
+from hypersum.errors import HypersumError, NotFound
 from hypersum.protocol import api
+
+SETTLE_S = 15.0  # In this time the audits let go of a node whose copies have all moved.
 
 
 class Draining:
     def __init__(self, term: Term, heartbeats: Heartbeats, redundancy: Redundancy) -> None:
         self._term, self._state, self._heartbeats, self._redundancy = term, term.state, heartbeats, redundancy
         self._dead: set[str] = set()  # Silent ever since their drains began.
+        self._waits: dict[str, float] = {}  # Since when each has had nothing but a lost day to wait for.
 
     async def drain(self, call: api.Drain) -> bool:
         state, redundancy, node = self._state, self._redundancy, call.node
@@ -40,4 +43,13 @@ class Draining:
             troubles = [redundancy.troubles[group] for group in groups if group in redundancy.troubles]
             hopeless = redundancy.has_unread or any(trouble.absent for trouble in troubles)
             return redundancy.is_current and hopeless and not any(trouble.inflow for trouble in troubles)
+        is_moving = any(trouble.orders for trouble in redundancy.troubles.values())
+        if is_moving or node in state.down or not (days := redundancy.unlistable_days()):
+            self._waits.pop(node, None)
+        elif monotonic() > self._waits.setdefault(node, monotonic()) + SETTLE_S:
+            del self._waits[node]
+            raise HypersumError(
+                f"node {node} may hold parts of {days[0]}, whose list of them is lost: leave it on, "
+                f"heal the day or run `hypersum delete {days[0]}`, and drain it again"
+            )
         return False

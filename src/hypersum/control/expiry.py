@@ -65,6 +65,15 @@ def secured(
     ]
 
 
+def strengthened(days: Collection[Day], is_redundant: Callable[[Day], bool]) -> list[Day]:
+    """Return the days whose newest snapshot has gained the copies that it was made without."""
+    return [
+        replace(day, snapshots=(*day.snapshots[:-1], replace(day.newest, weak=False)))
+        for day in days
+        if day.newest and day.newest.weak and is_redundant(day)
+    ]
+
+
 def expired(days: Collection[Day], before_s: float, is_redundant: Callable[[Day], bool]) -> list[Day]:
     """Return the days with captures that were secured before a time, without those, oldest first.
 

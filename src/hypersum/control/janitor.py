@@ -316,6 +316,8 @@ class Janitor:
         if not self._may_expire:
             return
         now_s, days = self._term.now_s(), index.days.values()
+        for day in expiry.strengthened(days, is_redundant):
+            index.put(day)
         for day in expiry.secured(days, now_s, state.settings, is_redundant):
             index.put(day)
         for day in expiry.expired(days, now_s - state.settings.keep_captures_s, is_redundant):

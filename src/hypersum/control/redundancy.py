@@ -113,6 +113,10 @@ class Redundancy:
     def has_unread(self) -> bool:
         return bool(self._reader.unread)
 
+    def unlistable_days(self) -> list[str]:
+        """Return those whose blobs can't be listed, since a record that names them is lost."""
+        return sorted(self._reader.unread & self._totals.lost.keys())
+
     def unchecked(self) -> str:
         """Return what the findings don't speak for, so that no loss there would be known."""
         if not self.has_seen_all:

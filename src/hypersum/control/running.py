@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from hypersum.control import events
 from hypersum.control.compactor import Compactor
-from hypersum.control.readable import require_copies
+from hypersum.control.readable import Unreadable, require_copies
 from hypersum.control.round_order import Need, step_of
 from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.state import shape_of
@@ -31,7 +31,6 @@ from hypersum.plan.receipt import Piece, Receipt, Ref
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
 from hypersum.protocol.messages import Lead
-from hypersum.protocol.placement import COPIES
 from hypersum.store.blobs import owner_of
 from hypersum.store.index import DayIndex
 from hypersum.work.gathering import Gathered, gather
@@ -160,6 +159,17 @@ class Runner:
         if publishes or failure.damaged or running.salvage:  # No task has read the tiles that gain no cells.
             with self._or_afresh(name, afresh=afresh):
                 await require_copies(self._term, name, [pointer.manifest.ref, *contents.refs()])
+        own = {round_.id, *round_.resumes}
+        few = (
+            r for r in (pointer.manifest.ref, *contents.refs(changed)) if len(r.holders) < state.layout.copies
+        )
+        weak = any(owner_of(ref.blob) in own for ref in few)
+        if not (weak or afresh) and day.newest and day.newest.weak:  # It takes over that one's blobs.
+            try:
+                await require_copies(self._term, name, contents.refs(), state.layout.copies)
+            except Unreadable:
+                weak = True
+        pointer = replace(pointer, weak=weak)
         await index.ledger(name)
         if state.halted:
             raise Unavailable(state.halted)
@@ -168,14 +178,10 @@ class Runner:
             dropped = set(contents.left_out).difference(newest.left_out)
             if any(number <= newest.cutoff for number in dropped):
                 raise Unavailable("its last snapshot has a capture that is lost, and may still be readable")
-        # Then this snapshot is the only place of something.
-        if index.day(name).archived or running.compactions or index.archives(name, pointer, round_.listed):
-            refs = (
-                ref for ref in (pointer.manifest.ref, *contents.refs(changed)) if len(ref.holders) < COPIES
-            )
-            state.require_all_copies(
-                ref for ref in refs if owner_of(ref.blob) in (round_.id, *round_.resumes)
-            )
+        # It would be the only place of something. Receipts that are archived already have an older snapshot.
+        is_alone = not index.day(name).keeps_all or running.compactions
+        if pointer.weak and (is_alone or index.archives(name, pointer, round_.listed)):
+            raise Unavailable(f"too few nodes are up for {state.layout.copies} copies: see `hypersum health`")
         self.compactor.take(name, running.compactions)
         if not state.clock.agreed:  # One slow clock would cut short the time of the snapshot before.
             pointer = replace(pointer, committed_s=inf)

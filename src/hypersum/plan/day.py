@@ -22,6 +22,7 @@ class Snapshot(Struct, frozen=True, omit_defaults=True):
     committed_s: float  # Infinite until most nodes have agreed on the time.
     rules: tuple[int, ...] = ()
     left_out: tuple[int, ...] = ()
+    weak: bool = False  # Some of its blobs have not yet been seen with all their copies.
     withdrawn: tuple[
         str, ...
     ] = ()  # Taps whose sign-offs, which its manifest may name, were withdrawn since.
@@ -83,6 +84,16 @@ class Day(Struct, frozen=True, omit_defaults=True):
     def is_behind(self) -> bool:
         """Whether the newest snapshot lacks a receipt."""
         return self.included < self.receipts or bool(self.newest and self.newest.left_out)
+
+    @property
+    def listers(self) -> list[Snapshot]:
+        """Those that list the archived receipts, from the newest back to one that has had all its copies."""
+        found = []
+        for snapshot in reversed(self.snapshots if self.archived else ()):
+            found += [snapshot] * (snapshot.cutoff >= self.archived)
+            if not snapshot.weak:
+                break
+        return found
 
     def info(self) -> DayInfo | None:
         found = self.publication
@@ -198,10 +209,12 @@ class Day(Struct, frozen=True, omit_defaults=True):
         """Forget the snapshots that were replaced longer ago than their grace period."""
         # Without its captures, a version is all that is left until a later one is seen to be redundant.
         replaceable = math.inf if self.keeps_all else self.secured_before(math.inf)
+        last_lister = self.listers[-1:]
         kept = [
             snapshot
             for snapshot, successor in zip(self.snapshots, self.snapshots[1:], strict=False)
             if successor.cutoff > replaceable
+            or snapshot in last_lister
             or now_s - successor.committed_s < (keep_versions_s if snapshot.version else keep_snapshots_s)
         ]
         return replace(self, snapshots=(*kept, *self.snapshots[-1:]))

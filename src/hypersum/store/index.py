@@ -8,10 +8,11 @@ before it is committed.
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 
 from msgspec.structs import replace
 
-from hypersum.errors import Refused, Unavailable
+from hypersum.errors import Corrupt, NotFound, Refused, Unavailable
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict, judge, require_parent
 from hypersum.plan.compaction import Compaction, compaction
@@ -32,10 +33,15 @@ ARCHIVE_RECEIPTS = 2000  # Fewer stay in the catalog as well as in a snapshot, u
 
 async def read_lists(day: Day, read_part: PartReader) -> list[bytes]:
     """Return the encoded lists that hold a day's archived receipts."""
-    if not day.archived or not day.newest:
-        return []
-    manifest = records.decode_manifest(await read_part(day.newest.manifest))
-    return list(await asyncio.gather(*(read_part(run.part) for run in manifest.lists)))
+
+    async def read(snapshot: Snapshot) -> list[bytes]:
+        manifest = records.decode_manifest(await read_part(snapshot.manifest))
+        return list(await asyncio.gather(*(read_part(run.part) for run in manifest.lists)))
+
+    for snapshot in (listers := day.listers)[:-1]:
+        with suppress(Unavailable, NotFound, Corrupt):
+            return await read(snapshot)
+    return await read(listers[-1]) if listers else []
 
 
 class DayIndex:
@@ -153,7 +159,7 @@ class DayIndex:
 
     def archives(self, name: str, snapshot: Snapshot, added: Sequence[Receipt]) -> bool:
         """Whether pointing at a snapshot takes its receipts out of the catalog."""
-        many = snapshot.cutoff - self.day(name).archived >= ARCHIVE_RECEIPTS
+        many = snapshot.cutoff - self.day(name).archived >= ARCHIVE_RECEIPTS and not snapshot.weak
         return not snapshot.left_out and (
             many or bool(_changed(self._ledgers[name].receipts, snapshot, added))
         )

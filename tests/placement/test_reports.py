@@ -1,0 +1,47 @@
+"""What an operator is told of full disks, of losses, and of a drain that can't end."""
+
+import asyncio
+
+import pytest
+
+from hypersum.client import health
+from hypersum.errors import HypersumError
+from hypersum.protocol import api
+from tests.placement.site import day_after, run
+
+OLD = day_after(-2)
+
+
+def lose(site, part):
+    for machine in site.running:
+        for name, path in machine.blobs().items():
+            if part(name):
+                path.unlink()
+
+
+def test_full_disks_are_critical_when_the_rest_are_in_one_zone(tmp_path):
+    async def scenario(site):
+        for machine in await site.found("abc" * 3):
+            machine.foreign_bytes = int(0.9 * machine.capacity) * (machine.zone != "a")
+        await asyncio.sleep(5)
+        worst = health.judge(await site.ask(api.GetStatus()), [], 0)[0]
+        assert (worst.kind, worst.level) == ("full-disk", health.Severity.CRITICAL)
+
+    run(scenario, tmp_path)
+
+
+def test_a_drain_that_waits_for_a_lost_day_names_it(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaaa")
+        await site.fill([-2, -1], sizes=[20])
+        await site.ask(api.Delete(OLD, captures_only=True))
+        holder = next(m for m in machines[::-1] if any(f.startswith(OLD) and ".tile" in f for f in m.blobs()))
+        lose(site, lambda name: name.startswith(OLD) and name.endswith(".manifest"))
+        site.stop(*machines)
+        await site.start(*machines)
+        with pytest.raises(HypersumError, match=f"hypersum delete {OLD}"):
+            await site.drain(holder, patience_s=60)
+        await site.ask(api.Delete(OLD))
+        await site.drain(holder, patience_s=60)
+
+    run(scenario, tmp_path)

@@ -1,0 +1,53 @@
+"""A cluster of three publishes with a node off, and the day's receipts stay on all three."""
+
+import asyncio
+
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+from hypersum.store import index
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.test_lost_data import FILES
+from tests.simulation.test_present_state import is_readable
+from tests.simulation.whole_nodes import Cluster
+
+
+async def published_without_a_node():
+    cluster = Cluster(FILES, "abc", Settings(audit_every_s=1, keep_snapshots_s=0, keep_versions_s=0))
+    await cluster.start_all()
+    for file in FILES:
+        await cluster.send(file)
+    while cluster.judge.day(DAY).archived < len(FILES):
+        await asyncio.sleep(1)
+    cluster.host(cluster.members[2]).kill(silent=False)
+    await asyncio.sleep(10)
+    for kind in api.Publish, api.Rebuild:
+        await asyncio.wait_for(cluster.publish(kind, DAY), 30)
+    await asyncio.sleep(30)
+    return cluster
+
+
+def test_a_version_with_two_copies_is_made_again_after_both_are_lost(monkeypatch):
+    async def scenario():
+        cluster = await published_without_a_node()
+        for member in cluster.members[:2]:
+            cluster.host(member).kill(silent=False)
+            cluster.disks[member].lose(DAY, "captures")
+        for member in cluster.members:
+            cluster.start(member)
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
+        assert is_readable(cluster) and cluster.judge.covered(DAY) == FILES and not cluster.judge.broken
+
+    monkeypatch.setattr(index, "ARCHIVE_RECEIPTS", 1)
+    simulate(scenario(), 0)
+
+
+def test_the_snapshot_that_lists_the_receipts_goes_once_the_version_has_all_its_copies(monkeypatch):
+    async def scenario():
+        cluster = await published_without_a_node()
+        assert [snapshot.version for snapshot in cluster.judge.day(DAY).snapshots] == [0, 2]
+        cluster.start(cluster.members[2])
+        await asyncio.sleep(30)
+        assert len(cluster.judge.day(DAY).snapshots) == 1 and not cluster.judge.at_risk()
+
+    monkeypatch.setattr(index, "ARCHIVE_RECEIPTS", 1)
+    simulate(scenario(), 0)
