@@ -30,6 +30,17 @@ def test_full_disks_are_critical_when_the_rest_are_in_one_zone(tmp_path):
     run(scenario, tmp_path)
 
 
+def test_an_open_upload_does_not_hold_up_the_drain_of_a_dead_node(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaaaa")
+        await site.fill([-1], sizes=[20])
+        with (await site.coordinator()).host.node.election.coordinator.term.owner():
+            site.stop(machines[4])
+            await site.drain(machines[4], patience_s=30)
+
+    run(scenario, tmp_path)
+
+
 def test_a_drain_that_waits_for_a_lost_day_names_it(tmp_path):
     async def scenario(site):
         machines = await site.found("aaaa")

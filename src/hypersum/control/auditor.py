@@ -168,6 +168,8 @@ class Auditor:
             leaving = tuple(
                 node for node in group.leaving if trouble.surplus[node] or node in needed | unsure
             )
-            if group.id in settled:
-                self._term.handle(events.GroupAudited(group, leaving))
+            if group.id not in settled:  # An older upload may yet put a copy on any that isn't gone for good.
+                gone = {n for n in group.leaving if n in state.down and state.members[n].state == "draining"}
+                leaving = tuple(node for node in group.leaving if node in leaving or node not in gone)
+            self._term.handle(events.GroupAudited(group, leaving))
         return dict(audit.troubles)

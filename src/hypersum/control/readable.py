@@ -1,14 +1,15 @@
-"""Asks the nodes whether they have a snapshot's blobs now. What an audit or a round saw may be old."""
+"""Asks the nodes whether they have the blobs of a snapshot now. What an audit or a round saw may be old."""
 
 import asyncio
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
+from hypersum.control.audit import homes_of
 from hypersum.control.term import Term
 from hypersum.errors import Unavailable
 from hypersum.node.relay import ask_each
-from hypersum.plan.receipt import Ref
-from hypersum.protocol.messages import Inventory
+from hypersum.plan.receipt import Ref, Stripe
+from hypersum.protocol.messages import HasBlobs, Inventory
 from hypersum.store.blobs import TRAILER_BYTES
 from hypersum.store.pacing import paced
 
@@ -55,3 +56,14 @@ async def require_copies(term: Term, day: str, refs: Iterable[Ref], copies: int 
             f"the matrix of {day} has {amount} of {min(wanted)}{more} on the nodes that answer: "
             "see `hypersum health`"
         )
+
+
+async def are_in_place(term: Term, stripes: Iterable[Stripe]) -> bool:
+    """Whether each node that should have one of their shards or copies says that it has."""
+    blobs = defaultdict[str, list[str]](list)
+    for stripe in stripes:
+        for index, nodes in enumerate(homes_of(stripe, term.state.layout)):
+            for node in nodes or [""]:
+                blobs[node].append(stripe.shard(index))
+    replies = await ask_each(term.follower, {node: HasBlobs(tuple(own)) for node, own in blobs.items()})
+    return all(map(replies.get, blobs))

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from hypersum.control import events
 from hypersum.control.compactor import Compactor
-from hypersum.control.readable import Unreadable, require_copies
+from hypersum.control.readable import Unreadable, are_in_place, require_copies
 from hypersum.control.round_order import Need, step_of
 from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.state import shape_of
@@ -170,6 +170,11 @@ class Runner:
             except Unreadable:
                 weak = True
         pointer = replace(pointer, weak=weak)
+        joined = (one.receipt.segment.stored for one in running.compactions)
+        stripes = [stripe for stored in joined if stored for stripe in stored.stripes]
+        if stripes and not await are_in_place(self._term, stripes):  # No audit has covered them yet.
+            self.compactor.take(name, running.compactions)
+            raise Unavailable("a copy of its compacted appends is missing, so the appends stay")
         await index.ledger(name)
         if state.halted:
             raise Unavailable(state.halted)
