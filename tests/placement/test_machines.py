@@ -262,7 +262,9 @@ def test_health_names_a_node_that_is_switched_off_before_its_drain_has_ended(tmp
             await asyncio.sleep(15)
             assert at_risk(things, site.running)
             assert await site.health() == {
-                "lost-node": "no heartbeat from 4: start again, or `cluster drain` for good"
+                "lost-node": "no heartbeat from 4: start again, or `cluster drain` for good",
+                "unchecked": "a loss might not be known yet: "
+                "the copies have not been counted since a node came or went",
             }
         await site.drain(leaving, patience_s=60)
         assert not at_risk(things, site.running) and not await site.health()
