@@ -55,9 +55,7 @@ class Auditor:
         call = Survey(
             self._term.commits.head.term_id, self._ticket, None if sections is None else tuple(sections)
         )
-        stocks = await ask_each(self._term.follower, dict.fromkeys(set(nodes) - state.down, call))
-        self._redundancy.holders.update(node for node, stock in stocks.items() if stock.sizes)
-        return stocks
+        return await ask_each(self._term.follower, dict.fromkeys(set(nodes) - state.down, call))
 
     async def _remove(self, removals: Mapping[str, Sequence[str]]) -> None:
         """Whatever made these blobs needless must outlast a loss of the catalog first."""

@@ -108,7 +108,7 @@ class Janitor:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._balancer.run())
             group.create_task(self._raise_watermark())
-            group.create_task(self._watch_rounds())
+            group.create_task(self._watch())
             while True:
                 await asyncio.sleep(TICK_S)
                 busy = self._state.closing or self._term.leases.backlog
@@ -124,11 +124,14 @@ class Janitor:
                     if not any(trouble.orders for trouble in self.redundancy.troubles.values()):
                         await asyncio.sleep(min(MAX_BACKOFF_S, self._passed_s - started_s))
 
-    async def _watch_rounds(self) -> None:
+    async def _watch(self) -> None:
         while True:
             rebuilt = [day for day in self._index.days.values() if day.rebuild > day.last_version]
             large = any(day.receipts >= LARGE_RECEIPTS for day in rebuilt)
             self._term.handle(events.CloseAwaited(self._rounds.closing, bool(rebuilt), large))
+            reports, holders = self._state.reports, self.redundancy.holders
+            new = reports.keys() - holders - self._term.disturbed_nodes
+            holders.update(node for node in new if reports[node].used_bytes)
             if not self._state.crowded or self._why_captures_stay():
                 self._roomy_s = monotonic()
             await asyncio.sleep(TICK_S)
