@@ -192,7 +192,7 @@ class Janitor:
                 if (small and nodes) or not nodes.isdisjoint((*group.nodes, *group.leaving))
             }
             redundancy.owed_groups |= owed
-            redundancy.suspect_groups.update(owed if nodes & redundancy.holders else ())
+            redundancy.suspect_groups.update(owed if redundancy.could_lose(nodes) else ())
         else:
             groups |= {group.id for group in state.groups.values() if group.leaving}
         redundancy.owed_groups |= groups

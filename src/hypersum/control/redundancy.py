@@ -117,11 +117,15 @@ class Redundancy:
         """Return those whose blobs can't be listed, since a record that names them is lost."""
         return sorted(self._reader.unread & self._totals.lost.keys())
 
+    def could_lose(self, nodes: Iterable[str]) -> bool:
+        """Whether a change to one of these may have cost a copy that is needed."""
+        return any(node in self.holders and not self._state.members[node].drained for node in nodes)
+
     def unchecked(self) -> str:
         """Return what the findings don't speak for, so that no loss there would be known."""
         if not self.has_seen_all:
             return "this coordinator has not yet counted the copies"
-        if self._term.disturbed_nodes & self.holders or self.suspect_groups:
+        if self.could_lose(self._term.disturbed_nodes) or self.suspect_groups:
             return "the copies have not been counted since a node came or went"
         if unread := sorted(self._reader.unread - self._totals.lost.keys()):
             return f"the records of {unread[0]} can't be read, so its copies can't be counted"
