@@ -9,6 +9,7 @@ from contextlib import closing, suppress
 from datetime import date, timedelta
 
 import hypersum
+from hypersum.capture.writers import Past
 from hypersum.client.chain import Chain
 from tests.faults import captures
 from tests.faults.history import Failed
@@ -36,7 +37,7 @@ class Live(Tap):
         files, truth = captures.write_stream(self.rng, self.name, segments)
         self.record.note("live-file", days=files[-1].days, cells=[segment["cells"] for segment in truth])
         (path := self.load.scratch / self.name).touch()
-        with closing(Chain(path)) as chain, path.open("ab", buffering=0) as file:
+        with closing(Chain(path, Past.GROWING)) as chain, path.open("ab", buffering=0) as file:
             for count, capture in enumerate(files, 1):
                 file.write(capture.data[file.tell() :])
                 copied = self.rng.choices(("", "before", "after"), (appends, 1, 1))[0]

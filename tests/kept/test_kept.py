@@ -29,6 +29,7 @@ from hypersum.analysis.kept import (
 )
 from hypersum.analysis.store import open_source
 from hypersum.build import build
+from hypersum.capture.writers import Past
 from hypersum.client.chain import Chain
 from hypersum.errors import HypersumError, InvariantError, NotFound
 from hypersum.plan import records
@@ -378,7 +379,7 @@ def test_answers_end_with_the_captures(start_cluster, tmp_path):
 
 def test_an_open_file_is_drilled_so_far(cluster, tmp_path):
     (path := tmp_path / "open.pcap").write_bytes(HEADER)
-    own, chain = FILES["east", "b.pcap"], Chain(path)
+    own, chain = FILES["east", "b.pcap"], Chain(path, Past.GROWING)
     with open_source(cluster.client_file) as client:
         for at in range(0, len(own), 600):
             with path.open("ab") as file:

@@ -30,6 +30,17 @@ def test_full_disks_are_critical_when_the_rest_are_in_one_zone(tmp_path):
     run(scenario, tmp_path)
 
 
+def test_every_lost_capture_is_counted(tmp_path):
+    async def scenario(site):
+        await site.found("aaa")
+        await site.fill([-2], sizes=[1] * 30)
+        lose(site, lambda name: ".piece-" in name)
+        await asyncio.sleep(30)
+        assert "and 25 more" in (await site.health())["lost-data"]
+
+    run(scenario, tmp_path)
+
+
 def test_an_open_upload_does_not_hold_up_the_drain_of_a_dead_node(tmp_path):
     async def scenario(site):
         machines = await site.found("aaaaa")

@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 from unittest.mock import patch
 
+from hypersum.capture.writers import Past
 from hypersum.client.chain import Chain
 from hypersum.errors import ChainEnded, Refused, Unavailable
 from hypersum.plan import compaction
@@ -57,7 +58,7 @@ class Tap:
         self.file, self.path = file, Path(folder) / file.name
         self.data, self.written = random.choice([bytes, as_pcapng])(file.data), 0
         self.path.touch()
-        self.chain = Chain(self.path)
+        self.chain = Chain(self.path, Past.GROWING)
 
     def write_some(self):
         """It stops anywhere, even inside a record."""

@@ -196,6 +196,8 @@ def drain(
             if time.monotonic() > report_at:
                 missing = sum(day.missing_copies for day in cluster.call(api.GetStatus()).usage)
                 note(f"Leave node {node} on. The last audit left {missing:,} copies to be made.")
+                if not missing:
+                    note("A drain also waits for moves, and for the uploads that were open when it began.")
                 report_at = time.monotonic() + REPORT_S
             time.sleep(POLL_S)
         control = [member.id for member in cluster.call(api.GetRoster()).members if member.control]

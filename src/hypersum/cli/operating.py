@@ -160,8 +160,13 @@ def salvage(day: Day, store: Store, as_json: Json = False) -> None:
     result = connect(store).call(api.Salvage(day), busy_s=SALVAGE_PATIENCE_S)
     if as_json:
         return print_json(result)
-    if result.left_out:
-        print_table(["lost receipt", "tap", "file", "packets"], map(astuple, result.left_out))
+    if lost := [astuple(one)[:4] for one in result.left_out if one.lost]:
+        print_table(["lost receipt", "tap", "file", "packets"], lost)
+    if sound := [one for one in result.left_out if not one.lost]:
+        note(
+            f"{count_text(len(sound), 'later append')} of those files, with {sum(one.packets for one in sound):,} "
+            "packets, can't be added before what is lost. They are sound, and --give-up would delete them."
+        )
     if result.version:
         note(f"{day} stays at version {result.version}, which has its first {result.included:,} files.")
     elif not result.left_out:

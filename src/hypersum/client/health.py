@@ -132,7 +132,7 @@ def _copies(status: api.ClusterStatus) -> Iterator[Reason]:
         yield Reason(Severity.WARNING, "unchecked", f"a loss might not be known yet: {upkeep.unchecked}")
     for usage in damaged[-NAMES_SHOWN:]:
         message = (
-            f"{usage.day} has too few copies to restore {_some(usage.lost)}: "
+            f"{usage.day} has too few copies to restore {_some(usage.lost, usage.lost_count)}: "
             f"bring their nodes back, send them again, or run `hypersum salvage {usage.day}`"
         )
         yield Reason(Severity.CRITICAL, "lost-data", message)
@@ -269,6 +269,6 @@ def _live_reports(status: api.ClusterStatus) -> dict[str, api.NodeReport]:
     return {node: report for node, report in status.reports.items() if node not in status.roster.down}
 
 
-def _some(names: Sequence[str]) -> str:
-    more = len(names) - NAMES_SHOWN
+def _some(names: Sequence[str], count: int = 0) -> str:
+    more = max(count, len(names)) - NAMES_SHOWN
     return ", ".join(names[:NAMES_SHOWN]) + (f" and {more} more" if more > 0 else "")

@@ -55,7 +55,10 @@ class Losses:
         else:
             self._rounds.salvage(name, loss.captures)
             raise Busy(f"what is left of {name} is being added up")
-        lost = tuple(api.LostCapture(r.id, r.tap, r.name, r.packets) for r in left_out)
+        lost = tuple(
+            api.LostCapture(r.id, r.tap, r.name, r.packets, r.id in loss.captures or not r.segment.parent)
+            for r in left_out
+        )
         included = day.published or day.included - len(lost)
         return api.Salvaged(day.publication.version if day.publication else 0, included, lost)
 

@@ -176,6 +176,7 @@ class Redundancy:
             matrix_bytes=matrix_bytes,
             missing_copies=totals.missing[name] + sum(gone.values()),
             lost=tuple(sorted(lost)[:NAMED_LOSSES]),
+            lost_count=len(lost),
             audited=seen and self.is_current and name not in self._reader.unread,
         )
 

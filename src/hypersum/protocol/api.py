@@ -179,6 +179,7 @@ class DayUsage(Struct, frozen=True):
     missing_copies: int  # As of the day's last audit.
     lost: tuple[str, ...]  # Captures and tiles with too few copies left to restore.
     audited: bool  # False while an audit is owed, after a node left, restarted or found damage.
+    lost_count: int = 0  # `lost` names only the first 20.
 
 
 class DayStatus(Struct, frozen=True):
@@ -332,6 +333,7 @@ class LostCapture(Struct, frozen=True):
     tap: str
     file: str
     packets: int  # In the day.
+    lost: bool = True  # Otherwise it is a sound append, which can't be added before a lost one of its file.
 
 
 class Salvaged(Struct, frozen=True):

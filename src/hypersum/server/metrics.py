@@ -53,7 +53,7 @@ async def render(node: Node) -> bytes:
         gauge("nodes_down", "Nodes that don't answer, and weren't drained.", len(lost))
         gauge("late_days", "Days whose publication is overdue.", sum(day.late for day in status.days))
         gauge("missing_copies", "Copies yet to be restored.", sum(day.missing_copies for day in status.usage))
-        gauge("lost_blobs", "Captures and tiles beyond repair.", sum(len(day.lost) for day in status.usage))
+        gauge("lost_blobs", "Captures and tiles beyond repair.", sum(day.lost_count for day in status.usage))
         gauge("inexact_days", "Days whose counts don't add up.", sum(day.alarm for day in status.days))
         gauge("moving_bytes", "Bytes yet to be copied between nodes.", status.upkeep.moving_bytes)
         gauge("wrong_clocks", "Nodes whose clock differs from most.", len(status.upkeep.wrong_clocks))

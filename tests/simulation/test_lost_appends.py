@@ -1,4 +1,4 @@
-"""Appends make way only for an upload that is there."""
+"""Appends, when they or the upload that is to replace them are lost."""
 
 import asyncio
 from contextlib import closing
@@ -10,6 +10,16 @@ from hypersum.protocol.config import Settings
 from tests.simulation.captures import File, file_of
 from tests.simulation.live import Followed
 from tests.simulation.loop import DAY, simulate
+from tests.simulation.test_lost_data import failing_rounds, lose
+
+
+async def send_in_four_parts(cluster, file):
+    await cluster.start_all()
+    with closing((tap := cluster.taps[0]).chain):
+        for packets in 100, 110, 120, 130:
+            tap.path.write_bytes((prefix := File("live", file.packets[:packets])).data)
+            append = tap.chain.cut(closed=True)
+            tap.chain.advance(append, await cluster.append("live", file.name, append, prefix))
 
 
 def test_appends_stay_if_their_compaction_is_lost_before_it_is_listed(tmp_path):
@@ -24,15 +34,22 @@ def test_appends_stay_if_their_compaction_is_lost_before_it_is_listed(tmp_path):
                 cluster.lose_everywhere(segment.upload)
             return segment
 
-        await cluster.start_all()
-        with closing((tap := cluster.taps[0]).chain):
-            for packets in 100, 110, 120, 130:
-                tap.path.write_bytes((prefix := File("live", file.packets[:packets])).data)
-                append = tap.chain.cut(closed=True)
-                tap.chain.advance(append, await cluster.append("live", file.name, append, prefix))
+        await send_in_four_parts(cluster, file)
         with patch.object(Compactor, "_store", store_and_lose_the_first):
             await asyncio.sleep(90)
         assert lost and not cluster.judge.receipts(DAY)[0].name, "a second compaction was listed"
         await asyncio.wait_for(cluster.publish(api.Rebuild, DAY), 60)
+
+    simulate(scenario(), 0)
+
+
+def test_a_salvage_tells_the_sound_appends_that_it_leaves_out_from_the_lost_one(tmp_path):
+    async def scenario():
+        file = file_of(23, start_s=0, packets=130, cells=5)
+        cluster = Followed([file], tmp_path, [file], "abca", Settings(audit_every_s=1))
+        with failing_rounds():
+            await send_in_four_parts(cluster, file)
+            await lose(cluster, cluster.judge.receipts(DAY)[1].segment.upload)
+        assert [one.lost for one in (await cluster.ask(api.Salvage(DAY))).left_out] == [True, False, False]
 
     simulate(scenario(), 0)
