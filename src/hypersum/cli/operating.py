@@ -163,9 +163,10 @@ def salvage(day: Day, store: Store, as_json: Json = False) -> None:
     if lost := [astuple(one)[:4] for one in result.left_out if one.lost]:
         print_table(["lost receipt", "tap", "file", "packets"], lost)
     if sound := [one for one in result.left_out if not one.lost]:
+        appends, packets = count_text(len(sound), "later append"), sum(one.packets for one in sound)
         note(
-            f"{count_text(len(sound), 'later append')} of those files, with {sum(one.packets for one in sound):,} "
-            "packets, can't be added before what is lost. They are sound, and --give-up would delete them."
+            f"Also left out: {appends} of those files, with {packets:,} packets, which can't be added before "
+            "what is lost. They are sound, and --give-up would delete them."
         )
     if result.version:
         note(f"{day} stays at version {result.version}, which has its first {result.included:,} files.")
