@@ -105,7 +105,7 @@ class Followed(History):
     async def append(self, label, name, append, prefix):
         host, chunks = self.network.hosts[await self.ask(ReserveFrom(()))], [b"", append.body]
         head, began_s = PutFile(tap=label, name=name, size=len(append.body), parent=append.parent), now_s()
-        ack = await self.on(host, host.node.ingest.upload_small(head, partial(_next, chunks), None))
+        ack = await self.on(host, host.node.ingest.upload_small(head, partial(_next, chunks), b""))
         self.judge.on_ack(prefix, ack, began_s, None, append.parent.packets if append.parent else 0)
         return ack
 
