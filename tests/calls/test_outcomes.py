@@ -8,7 +8,7 @@ import pytest
 from hypersum.client.windows import progress
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
-from tests.client.commands import Traffic, wait_for
+from tests.client.commands import Traffic, run, wait_for
 from tests.ops.days import connect
 
 _days = (f"2020-04-{number:02}" for number in itertools.count(1))
@@ -100,3 +100,12 @@ def test_progress_is_of_one_life_of_the_day(client, day, nth):
         ("new-1.pcap", False),
         ("new-2.pcap", False),
     ]
+
+
+def test_taps_that_are_added_together_are_waited_for_together(cluster, client, day):
+    signed = [f"tap-{number}" for number in range(10)]
+    for tap in signed:
+        client.call(api.SignOff(tap, day))
+    run("tap", "add", *signed, "east", "--store", cluster.client_file)
+    status = client.call(api.GetDay(day))
+    assert (status.requested, status.version, status.unsigned_taps) == (False, 0, ("east",))

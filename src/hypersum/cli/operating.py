@@ -42,18 +42,14 @@ def add_taps(names: Taps, store: Store) -> None:
 
     if paths := [name for name in names if "/" in name]:
         raise HypersumError(f"{paths[0]}: give a tap's name, which has no slash, and not its folder")
-    cluster = connect(store)
-    for name in names:
-        cluster.call(api.SetTap(name, listed=True))
+    connect(store).call(api.SetTap(names[0], listed=True, others=tuple(names[1:])))
 
 
 def retire_taps(names: Taps, store: Store) -> None:
     """Stop waiting for taps. What they have sent stays, and they can still send."""
     from hypersum.protocol import api
 
-    cluster = connect(store)
-    for name in names:
-        cluster.call(api.SetTap(name, listed=False))
+    connect(store).call(api.SetTap(names[0], listed=False, others=tuple(names[1:])))
 
 
 def list_taps(store: Store, as_json: Json = False) -> None:

@@ -172,13 +172,15 @@ class Tables:
             live = heard.live or (tap.live and newest_s - tap.newest_packet_s < ROTATION_GAP_S)
             self.taps[tap.name] = tap = replace(tap, newest_packet_s=min(newest_s, now_s), live=live)
         if abs(now_s - tap.last_heard_s) > TAP_HEARD_S:
-            yield from self._put_tap(replace(tap, last_heard_s=now_s))
+            yield from self._put_taps(replace(tap, last_heard_s=now_s))
 
     def on_tap_set(self, call: api.SetTap) -> Iterator[Effect]:
-        if not (tap := self.taps.get(call.tap)) and not call.listed:
-            raise NotFound(f"there is no tap {call.tap!r}: see `hypersum tap list`")
-        yield from self._put_tap(replace(tap or api.Tap(call.tap, False, 0), listed=call.listed))
+        names = call.tap, *call.others
+        if not call.listed and (unknown := [name for name in names if name not in self.taps]):
+            raise NotFound(f"there is no tap {unknown[0]!r}: see `hypersum tap list`")
+        taps = (self.taps.get(name) or api.Tap(name, False, 0) for name in names)
+        yield from self._put_taps(*(replace(tap, listed=call.listed) for tap in taps))
 
-    def _put_tap(self, tap: api.Tap) -> Iterator[Effect]:
-        self.taps[tap.name] = tap
-        yield Stage({TAPS + tap.name: tap})
+    def _put_taps(self, *taps: api.Tap) -> Iterator[Effect]:
+        self.taps |= {tap.name: tap for tap in taps}
+        yield Stage({TAPS + tap.name: tap for tap in taps})

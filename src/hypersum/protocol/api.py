@@ -427,10 +427,12 @@ class Recount(Call[None], frozen=True):
 class SetTap(Change[None], frozen=True):
     tap: Name
     listed: bool
+    # Set in the same step, so that no day falls due in between.
+    others: Annotated[tuple[Name, ...], Meta(max_length=1000)] = ()
 
     @property
     def subject(self) -> tuple[str, ...]:
-        return "tap", self.tap
+        return ("taps",)
 
 
 class CreateToken(_NamedToken[None], frozen=True):
