@@ -16,7 +16,7 @@ from hypersum.client import health
 from hypersum.errors import Unavailable
 from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig, Control, Settings
-from hypersum.protocol.messages import ReserveFrom
+from hypersum.protocol.messages import FoundCatalog, ReserveFrom
 from hypersum.store.blobs import Blobs
 from tests.faults.captures import FILE_HEADER, record
 from tests.simulation import loop
@@ -108,6 +108,7 @@ class Site:
         machines = [self.machine(zone, control=n < 3, **details) for n, zone in enumerate(zones)]
         self.controls = tuple(Control(m.id, m.address) for m in machines if m.control)
         await self.start(*machines)
+        await self.ask(FoundCatalog())
         return machines
 
     async def add(self, zones, **details):
