@@ -14,7 +14,7 @@ addEventListener("hashchange", () => lengths.clear());
 
 // A line may break only after a colon, so an IPv6 address stays whole and readable in a narrow card.
 export const addressLink = (state, text) => [
-  h("a", { class: text.length > 20 ? "address long" : "address", href: href(addressState(state, text)) }, text.split(/(?<=:)(?!:)/).map((part, i) => [i > 0 && h("wbr"), part])),
+  h("a", { class: "address", href: href(addressState(state, text)) }, text.split(/(?<=:)(?!:)/).map((part, i) => [i > 0 && h("wbr"), part])),
   labels.has(text) && [" ", h("span", { class: "label" }, labels.get(text))],
 ];
 
