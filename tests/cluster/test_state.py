@@ -146,3 +146,19 @@ def test_a_revoked_secret_never_becomes_a_token_again():
         with pytest.raises(HypersumError, match="has been revoked"):
             state.apply(events.TokenMade(grant), 0)
     driven.apply(events.TokenMade(replace(grant, digest=b"another")))
+
+
+def test_a_secret_has_one_name_and_one_role():
+    driven = Driven(nodes=3)
+    driven.apply(events.TokenMade(grant := Grant(token := api.Token("admin", "admin", None, 0), b"digest")))
+    driven.apply(events.TokenMade(replace(grant, token=replace(token, created_s=1))))
+    for other in replace(token, role="read"), replace(token, name="alias"):
+        with pytest.raises(HypersumError):
+            driven.apply(events.TokenMade(replace(grant, token=other)))
+
+
+def test_a_revocation_ends_every_name_that_an_earlier_release_gave_the_secret():
+    grants = {f"token/{name}/": Grant(api.Token(name, "read", None, 0), b"digest") for name in "ab"}
+    driven = Driven(nodes=3, catalog={key: records.encode(grant) for key, grant in grants.items()})
+    driven.apply(api.RevokeToken("a"))
+    assert not driven.state.grants

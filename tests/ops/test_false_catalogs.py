@@ -55,6 +55,9 @@ def test_a_token_that_an_old_catalog_still_has_reads_nothing(start_cluster, tmp_
     assert "gone backwards" in local.up(cluster.directory).status.halted
     with Cluster(tmp_path / "ana", patience_s=2) as ana, pytest.raises(Unavailable):
         ana.capture(receipt).read()
+    # A reader would keep this roster, which may lack the groups, and then search every node for each blob.
+    with connect(cluster) as client, pytest.raises(Unavailable, match="halted"):
+        client.call(api.GetRoster(), patience_s=1)
     with Cluster(tmp_path / "leaver", patience_s=2) as leaver:
         for call in api.Backup(), api.Restore():
             with pytest.raises(Unavailable, match="revoked"):

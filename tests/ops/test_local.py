@@ -11,12 +11,15 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.client import health
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import find_nodes, free_ports, has_ended, spawn, stop
+from hypersum.node.label import Disk, write_label
 from hypersum.protocol import api
+from hypersum.protocol.config import to_toml
 from tests.client.commands import COMMAND, run, wait_for
 from tests.ops.days import Day, end
 from tests.ops.etcd_rig import needs_etcd
@@ -97,8 +100,7 @@ def test_the_foreground_stops_its_nodes(folder, how):
 def test_a_node_that_fails_is_named_and_the_rest_are_stopped(folder):
     up(folder, "--nodes", 2)
     local.down(folder)
-    label = folder / "nodes/1/disk.json"
-    label.write_text(label.read_text().replace("hypersum-", "another-"))
+    write_label(folder / "nodes/1", Disk("another-cluster", "its disk"))
     assert "node 1 stopped: " in (message := up(folder, code=1).err)
     assert "belongs to cluster another-" in message
     assert not find_nodes(folder / "cluster.toml")
@@ -203,3 +205,11 @@ def test_a_local_cluster_grows_to_five_control_nodes_and_survives_two(folder):
         day.send(client, 2)
         client.publish(day.day)
         day.check(client)
+
+
+def test_up_restarts_the_nodes_if_their_settings_were_edited_and_only_then(folder):
+    first = local.up(folder, 1)
+    assert local.up(folder).nodes == first.nodes
+    edited = first.config.settings.changed(["keep_captures_s=1e9"])
+    (folder / "cluster.toml").write_bytes(to_toml(replace(first.config, settings=edited)))
+    assert local.up(folder).status.reports["0"].settings.keep_captures_s == 1e9

@@ -28,9 +28,9 @@ def test_a_restore_counts_the_nodes_that_only_the_labels_know_of():
         cluster.start_some(range(3))
         assert "gone backwards" in await cluster.halt_after(10)
         with pytest.raises(HypersumError, match="3 of the cluster's 6 nodes are absent"):
-            await asyncio.wait_for(cluster.ask(api.Restore()), 60)
+            await asyncio.wait_for(cluster.ask(api.Restore(no_backup=True)), 60)
         cluster.start_some(range(3, 6))
-        await cluster.ask(api.Restore())
+        await cluster.ask(api.Restore(no_backup=True))
         await is_whole(cluster)
 
     simulate(scenario(), 0)
@@ -55,7 +55,7 @@ def test_a_backup_of_the_emptied_catalog_hides_nothing_of_the_old_disks(halted):
         if halted:
             with pytest.raises(HypersumError, match="was halted"):
                 await cluster.ask(api.Restore(backup | {HALTED: records.encode("gone backwards")}))
-        await cluster.ask(api.Restore({} if halted else backup))
+        await cluster.ask(api.Restore({} if halted else backup, no_backup=True))
         await is_whole(cluster)
 
     simulate(scenario(), 0)
@@ -75,18 +75,20 @@ def test_one_that_went_backwards_writes_no_journal_and_is_completed_from_the_dis
         assert not any(blob.startswith(JOURNAL) for disk in cluster.disks.values() for blob in disk.blobs)
         cluster.start_some(range(3, 6))
         assert "gone backwards" in await cluster.halt_after(10)
-        await cluster.ask(api.Restore(without=3))
+        await cluster.ask(api.Restore(without=3, no_backup=True))
         await is_whole(cluster)
 
     simulate(scenario(), 0)
 
 
-def test_the_tokens_of_its_backup_replace_the_first_admin_token():
+def test_a_restore_asks_for_its_backup_whose_tokens_replace_the_first_admin_token():
     async def scenario():
         cluster = OldCluster(HISTORY, "abcabc")
         cluster.stored.sealed = {}
         cluster.start_some(range(6))
         await asyncio.sleep(10)
+        with pytest.raises(HypersumError, match="hold no taps"):
+            await cluster.ask(api.Restore())
         second = Grant(api.Token("second", "admin", None, 0), token_digest("second"))
         await cluster.ask(api.Restore({f"{TOKENS}second/": records.encode(second)}))
         assert [token.name for token in await cluster.ask(api.ListTokens())] == ["second"]

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+import re
 from collections import Counter
 from contextlib import suppress
 from unittest.mock import patch
@@ -11,6 +12,7 @@ from hypersum.control.coordinator import ADVISORY, ALWAYS
 from hypersum.control.recovery import COMMIT_MARGIN, RESTORING
 from hypersum.control.state import HALTED
 from hypersum.errors import HypersumError, InvariantError
+from hypersum.node.storage import TINY_CLUSTER
 from hypersum.plan import records
 from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig, Settings
@@ -75,7 +77,8 @@ class Restored(Operated):
         # The simulated catalog stands for three members of etcd.
         asyncio.get_running_loop().patches.enter_context(patch.object(ClusterConfig, "quorum", 2))
         logging.getLogger("hypersum.control.heartbeat").addFilter(_is_unexpected)
-        self.may_be_absent = 0
+        self.may_be_absent = 0  # How many nodes the operator gives up, if a refusal asks for no more.
+        self._overridden = False
         self.deleted = Counter()  # The least tombstone that each day must have, by the operator's knowledge.
 
     async def ask_once(self, call):
@@ -98,18 +101,29 @@ class Restored(Operated):
                 self.deleted[call.day] = max(self.deleted[call.day], before.deleted + 1)
 
     async def restore(self, backup=None):
-        judge = self.judge
+        judge, without = self.judge, 0
         while judge.restoring:
             try:
-                await self.ask(api.Restore(backup or {}, without=self.may_be_absent))
+                days = await self.ask(api.Restore(backup or {}, without))
                 judge.require(not judge.restoring, "restore", "it left the cluster halted")
+                doubtful = any(day.doubtful for day in days)
+                judge.require(self._overridden or not doubtful, "restore", "it marks days with no override")
                 break
             except InvariantError:
                 raise
-            except HypersumError:
+            except HypersumError as error:
+                asked = re.search(r"--without (\d+)", str(error))
+                if asked and int(asked[1]) <= self._excused():
+                    without, self._overridden = int(asked[1]), True
+                    judge.tally["overrides"] += 1
                 await asyncio.sleep(1)
         for day, least in self.deleted.items():
             judge.require(judge.day(day).deleted >= least, "deletion", f"the deleted {day} is back")
+
+    def _excused(self):
+        """In a tiny cluster, two control nodes whose disks are spoiled may have held the journal's end."""
+        tiny = len(self.members) <= TINY_CLUSTER and sum(member.control for member in self.spoiled) >= 2
+        return self.may_be_absent + len(self.spoiled) * tiny
 
     async def lose_the_catalog(self, left, change_disk=lambda disk: None):
         for member in self.members[:3]:

@@ -18,7 +18,7 @@ from tests.simulation.restores import Restored
 from tests.simulation.whole_nodes import RECOVERY_S, draw_piece_bytes, judged
 
 STEPS = 14
-UNSEEN_S = 2  # A heartbeat, and the slowest write of a label.
+UNSEEN_S = 0.5  # A heartbeat, as docs/operations.md says.
 
 
 class History(Restored):

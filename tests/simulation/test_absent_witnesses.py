@@ -2,14 +2,18 @@
 
 import asyncio
 import re
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from hypersum.errors import Busy, HypersumError, Unavailable
 from hypersum.protocol import api
+from hypersum.protocol.config import Settings
 from hypersum.store.blobs import JOURNAL
+from tests.simulation.disks import Disk
 from tests.simulation.loop import DAY, simulate
+from tests.simulation.restores import Restored
 from tests.simulation.test_old_catalogs import ask_at, image_of, stop
 from tests.simulation.test_restores import FILES, is_whole, publish, restored, started
 
@@ -209,5 +213,69 @@ def test_a_flipped_bit_in_a_label_halts_nothing(field):
         status = await cluster.ask(api.GetStatus())
         assert not status.halted and member.id not in status.roster.down
         assert status.reports[member.id].disk != before
+
+    simulate(scenario(), 0)
+
+
+def test_a_lone_control_node_is_not_its_own_witness():
+    async def scenario():
+        cluster = Restored(FILES, "abca", Settings())
+        cluster.members[1:3] = workers = [replace(member, control=False) for member in cluster.members[1:3]]
+        cluster.disks |= {member: Disk(member.id, cluster.judge) for member in workers}
+        cluster.config = replace(cluster.config, control=cluster.config.control[:1])
+        await cluster.start_all()
+        await stop(cluster, cluster.members, 5)
+        await start(cluster, cluster.members[:1], 30)
+        with pytest.raises(Busy, match="may be an old one"):
+            await ask_at(cluster, cluster.members[0], api.ListDays())
+
+    simulate(scenario(), 0)
+
+
+def test_a_node_that_joins_during_the_halt_costs_none_whose_id_begins_like_its_own():
+    async def scenario():
+        cluster = Restored(FILES, "abc" * 14, Settings())
+        spare = cluster.members.pop(4)
+        await cluster.start_all()
+        await publish(cluster, FILES[:1])
+        await stop(cluster, [cluster.members.pop()], 0)
+        await cluster.lose_the_catalog({})
+        await start(cluster, [spare], 5)
+        await restored(cluster)
+        assert "41" in {member.id for member in (await cluster.ask(api.GetStatus())).roster.members}
+
+    simulate(scenario(), 0)
+
+
+def test_no_number_of_terms_makes_a_halted_catalog_deaf_to_the_nodes():
+    async def scenario():
+        await publish(cluster := await started(), FILES[:1], DAY)
+        await cluster.lose_the_catalog({})
+        await asyncio.sleep(60)  # Its commits pass the lost ones in number.
+        with patch("hypersum.protocol.witness.KEPT_TERMS", 1):
+            for _ in range(2):
+                await cluster.crash(await cluster.coordinator(), 1)
+                await asyncio.sleep(5)
+        await restored(cluster)
+        await is_whole(cluster, 5)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, reason="J26: restarted disks that missed one heartbeat look old")
+def test_a_power_cut_just_after_a_commit_that_the_catalog_lost_needs_no_override():
+    async def scenario():
+        await publish(cluster := await started("abc" * 3), FILES[:1])
+        coordinator = cluster.host(await cluster.coordinator()).node.election.coordinator
+        await coordinator.heartbeats.reach(coordinator.heartbeats.beats + 1)
+        go_back = image_of(cluster)
+        coordinator.heartbeats._beat = lambda: asyncio.sleep(60)
+        await coordinator.term.commits.flush()
+        host = cluster.host(cluster.members[4])
+        await cluster.on(host, host.node.follower.remember(coordinator.term.witness))
+        await stop(cluster, cluster.members, 5)
+        go_back()
+        await start(cluster, cluster.members)
+        await cluster.ask(api.Restore())
 
     simulate(scenario(), 0)

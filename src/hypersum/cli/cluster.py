@@ -234,6 +234,9 @@ def restore(
     prefer: Annotated[
         Founding | None, typer.Option(help="Which stands, if the cluster has been founded twice.")
     ] = None,
+    no_backup: Annotated[
+        bool, typer.Option("--no-backup", help="On the disks of 0.4.0, do without its taps and tokens.")
+    ] = False,
     as_json: Json = False,
 ) -> None:
     """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
@@ -247,7 +250,7 @@ def restore(
         while not (status := cluster.call(api.GetStatus())).halted and time.monotonic() < deadline:
             time.sleep(POLL_S)
         if status.halted:
-            call = api.Restore(records, without, prefer.value if prefer else None)
+            call = api.Restore(records, without, prefer.value if prefer else None, no_backup)
             try:
                 days = cluster.call(call, busy_s=RESTORE_PATIENCE_S)
             except Denied:  # A halted catalog denies nobody.

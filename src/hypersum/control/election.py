@@ -14,7 +14,7 @@ from hypersum.control.heartbeat import HEARTBEAT_S
 from hypersum.control.migration import UNMOVED, move_aside
 from hypersum.control.proving import FOLLOWED_S, UNPROVEN
 from hypersum.control.recovery import Restored
-from hypersum.control.state import LINEAGE
+from hypersum.control.state import HALTED, LINEAGE, speaks_truly
 from hypersum.errors import Unavailable
 from hypersum.node.joining import Crowd
 from hypersum.node.storage import Storage
@@ -119,15 +119,17 @@ class Election:
             await asyncio.sleep(POLL_S * random.uniform(0.5, 1))
 
     async def _term(self, old_head: bytes | None) -> None:
-        stored = (await self._catalog.read(LINEAGE)).get(LINEAGE)
+        found = await asyncio.gather(*map(self._catalog.read, (LINEAGE, HALTED, UNPROVEN)))
+        stored, flags = found[0].get(LINEAGE), found[1] | found[2]
         lineage = records.decode(stored, Lineage) if stored else Lineage()
         if before := decode_head(old_head) if old_head else None:
-            lineage = lineage.after(Witness(before.term_id, before.commit))
+            # To forget commits of a catalog that may be an old one would silence the nodes that know better.
+            lineage = lineage.after(Witness(before.term_id, before.commit), may_forget=speaks_truly(flags))
         # It was worked out from this node's last term, so it is void if another has coordinated since.
         restored, self._restored = self._restored if before and before.writer == self._me else None, None
         puts = {LINEAGE: records.encode(lineage)} | ({UNMOVED: b""} if before and before.format == 1 else {})
         followed = self._storage.follower.has_followed(FOLLOWED_S)
-        if not before or not (followed or await self._catalog.read(UNPROVEN)):
+        if not before or not (followed or UNPROVEN in flags):
             puts[UNPROVEN] = records.encode(not before)
         commits = await Commits.take_over(self._catalog, old_head, self._me, puts)
         log.info("coordinating term %d", commits.head.term)

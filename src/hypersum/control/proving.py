@@ -47,7 +47,10 @@ def unheard_witnesses(members: Iterable[Member], heard: Collection[str]) -> list
     members = [member for member in members if not member.drained]
     if len(members) < COPIES + 2:
         # Two control nodes may have made the last change by themselves, and one's disk may be old.
-        return [member.id for member in members if member.control and member.id not in heard]
+        needed = [member for member in members if member.control]
+        if len(needed) == 1:  # It would be its own only witness.
+            needed = [member for member in members if member.state != "out"]
+        return [member.id for member in needed if member.id not in heard]
     serving = [member for member in members if member.state == "in"]
     unheard = [member for member in serving if member.id not in heard]
     enough = is_tolerated(unheard, serving) or 2 * len(unheard) < len(serving)

@@ -149,6 +149,11 @@ async def _survey(term: Term, call: api.Restore, read: dict[str, Batch]) -> _Fin
         old = await old_catalog(term, {} if backups else call.backup) if is_old or not batches else {}
     except Unavailable as error:
         raise _Unlisted(str(error)) from error
+    if old and not (call.no_backup or (call.backup and not backups)):
+        raise HypersumError(
+            "the disks are of 0.4.0 or earlier, and hold no taps, sign-offs, tokens or revocations: give the "
+            "newest backup of that release, or add --no-backup, and then check `tap list` and `token list`"
+        )
     gap = not found[0].whole or falls_short(found, reached, ahead.values())
     gap |= not (batches or old) and bool(folders.found)
     gap |= not (ahead or rivals or state.halted)  # No node knows of any catalog but this empty one.

@@ -145,19 +145,26 @@ class Tables:
     def on_token(self, grant: Grant) -> Iterator[Effect]:
         if revoked_key(grant.digest) in self._revoked:
             raise HypersumError("a token with this secret has been revoked: create one with a new secret")
-        if (before := self.grants.get(name := grant.token.name)) and before.digest != grant.digest:
-            raise HypersumError(f"there is already a token {name!r}: revoke it, or choose another name")
+        if before := self.grants.get(name := grant.token.name):
+            repeated = replace(grant.token, created_s=before.token.created_s) == before.token
+            if not repeated or before.digest != grant.digest:
+                raise HypersumError(f"there is already a token {name!r}: revoke it, or choose another name")
+        elif any(other.digest == grant.digest for other in self.grants.values()):
+            raise HypersumError("another token has this secret: create one with a new secret")
         self.grants[name], self._view = replace(grant, term_id=self._term_id), None
         yield Stage({token_key(name): self.grants[name]})
 
     def on_revoke(self, name: str) -> Iterator[Effect]:
         if name not in self.grants:
             raise NotFound(f"there is no token {name!r}: see `hypersum token list`")
-        if [other for other, grant in self.grants.items() if grant.token.role == "admin"] == [name]:
+        digest = self.grants[name].digest
+        if {grant.digest for grant in self.grants.values() if grant.token.role == "admin"} == {digest}:
             raise HypersumError(f"{name!r} is the last admin token: create another before revoking it")
-        self._revoked.add(key := revoked_key(self.grants[name].digest))
-        # The term shows a restore whether two histories have each revoked it, or did so before they parted.
-        yield from self.drop_token(name, {key: (name, self._term_id)})
+        self._revoked.add(key := revoked_key(digest))
+        # Earlier releases let one secret have several names.
+        for alias in [alias for alias, grant in self.grants.items() if grant.digest == digest]:
+            # The term shows a restore whether two histories each revoked it, or did so before they parted.
+            yield from self.drop_token(alias, {key: (name, self._term_id)})
 
     def drop_token(self, name: str, puts: Mapping[str, object] | None = None) -> Iterator[Effect]:
         del self.grants[name]

@@ -36,11 +36,13 @@ from hypersum.protocol.config import (
     Settings,
     load,
     save_secret,
+    to_toml,
 )
 from hypersum.protocol.tls import Identity
 from hypersum.store import durable
 
 NODES_FILE = "cluster.json"
+STARTED_FILE = "started-with.toml"  # The config of the running nodes, since its own file may be edited.
 ZONES = "abc"
 MAX_NODES = 4096
 STALLED_S = 120.0  # Without one more node coming up.
@@ -194,8 +196,11 @@ def _configure(
         token = setup.admin_token(directory, config)
     if config.catalog == "etcd":
         etcd_process.read_version(etcd_process.find_program(config, directory))
-    if old and config != old:
-        down(directory)
+    started = directory / STARTED_FILE
+    if not started.exists() or started.read_bytes() != to_toml(config):
+        if old:
+            down(directory)
+        save_secret(started, to_toml(config))
     _write_nodes(directory, [_describe(directory, i, addresses, config) for i in range(len(addresses))])
     if config != old or not (directory / CLIENT_FILE).exists():
         setup.save(directory, config, token)

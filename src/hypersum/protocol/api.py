@@ -496,6 +496,7 @@ class Restore(Change[list[DayStatus]], frozen=True):
     backup: dict[str, bytes] = {}
     without: Annotated[int, Meta(ge=0)] = 0  # How many nodes may be given up, if that is more than two.
     prefer: Literal["catalog", "disks"] | None = None  # If the cluster has been founded twice.
+    no_backup: bool = False  # Do without the taps and tokens that only a backup of format 1 has.
 
     @property
     def subject(self) -> tuple[str, ...]:

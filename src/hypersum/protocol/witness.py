@@ -29,8 +29,10 @@ class Lineage(Struct, frozen=True):
     # The last restore found the journal up to the first of these, and went on from the second.
     skipped: tuple[int, int] = (0, 0)
 
-    def after(self, end: Witness) -> "Lineage":
+    def after(self, end: Witness, *, may_forget: bool = True) -> "Lineage":
         ends = (*self.ends, end)
+        if not may_forget:
+            return Lineage(ends, self.forgotten, self.skipped)
         dropped = [old.commit for old in ends[:-KEPT_TERMS]]
         return Lineage(ends[-KEPT_TERMS:], max([self.forgotten, *dropped]), self.skipped)
 
