@@ -12,7 +12,7 @@ from msgspec.structs import asdict, astuple, replace
 from hypersum.analysis import scan, unordered
 from hypersum.analysis.addresses import ends_of, packed
 from hypersum.analysis.kept.packets import write_packets
-from hypersum.analysis.lists import entries
+from hypersum.analysis.lists.reader import entries
 from hypersum.analysis.query import diff, listing, stats
 from hypersum.analysis.query.distributions import NAMES, distributions
 from hypersum.analysis.query.host import host

@@ -7,8 +7,10 @@ import msgspec
 import numpy as np
 import pytest
 
-from hypersum.analysis import addresses, lists
+from hypersum.analysis import addresses
 from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.labels import Labels
+from hypersum.analysis.lists import reader
 from hypersum.errors import HypersumError
 
 CLEAN = "192.0.2.0/24 2001:db8::/32 198.51.100.7"
@@ -73,6 +75,116 @@ def test_lists_as_people_save_them(tmp_path, data, meant):
     assert read(tmp_path, data) == Addresses.parse(meant.split())
 
 
+TWO = "10.1.0.0/24 10.2.0.0/24"
+HOSTS = "host,address,owner\nweb,10.0.0.1,ann\ndb,10.0.0.2,bob\n"
+GATEWAYS = "network,mask,gateway\n10.1.0.0,255.255.255.0,10.1.0.1\n10.2.0.0,255.255.255.0,10.2.0.1\n"
+LATE = [{"v4": "10.0.0.1", "region": "north"}] * 1200 + [{"v6": "2001:db8::1", "region": "north"}]
+
+
+@pytest.mark.parametrize(
+    ("data", "column", "meant"),
+    [
+        (json.dumps({"prefixes": LATE}), "", "10.0.0.1 2001:db8::1"),
+        ("v4,v6,region\n" + "10.0.0.1,,north\n" * 1200 + ",2001:db8::1,north\n", "", "10.0.0.1 2001:db8::1"),
+        ("address,prefix_length\n10.1.0.0,24\n10.2.0.1,24\n", "", TWO),
+        ("address,prefix_length\n10.1.0.0,24.0\n10.7.0.1,\n", "", "10.1.0.0/24 10.7.0.1"),
+        ("network,name,PrefixLength\n10.1.0.0,lab,24\n10.2.0.0,office,24\n", "", TWO),
+        ("name,network,cidr\nprinter,,\nlab,10.1.0.0,24\n", "", "10.1.0.0/24"),
+        ('[{"length": 24, "network": "10.1.0.0"}, {"length": 24, "network": "10.2.0.0"}]', "", TWO),
+        ("IP Address  Prefix Length\n----------  ---\n10.1.0.0    24\n10.2.0.0    24\n", "", TWO),
+        ("10.1.0.0 / 24\n10.2.0.0 /24\n", "", TWO),
+        (GATEWAYS, ":network", TWO),
+        (GATEWAYS, ":gateway", "10.1.0.1 10.2.0.1"),
+        (GATEWAYS.partition("\n")[2], ":1", TWO),
+        ("network,cidr,gateway\n10.1.0.0,24,10.1.0.1\n10.2.0.0,24,10.2.0.1\n", ":network", TWO),
+        ("Destination Gateway Genmask\n10.1.0.0 10.9.0.1 255.255.255.0\n", ":1", "10.1.0.0/24"),
+        ("src,dst,src_mask,dst_mask\n10.1.0.0,10.2.0.0,16,24\n", ":dst", "10.2.0.0/24"),
+        (
+            "Source,Destination,Length\n10.0.0.1,10.0.0.2,60\n10.0.0.3,10.0.0.2,1514\n",
+            ":Source",
+            "10.0.0.1 10.0.0.3",
+        ),
+        ("ASN,IP Prefix,Max Length\nAS1,10.1.0.0/16,24\n", "", "10.1.0.0/16"),
+        ("start,end,gateway\n10.0.0.5,10.0.0.9,10.0.0.1\n", ":start", "10.0.0.5-9"),
+        ("src,dst\n10.0.0.1,255.255.255.255\n", "", "10.0.0.1 255.255.255.255"),
+        (HOSTS + 'gateway,"10.0.0.3, 10.0.0.4",ed\n', "", "10.0.0.1-4"),
+        (HOSTS + "10.0.0.3\n10.0.0.4\n", "", "10.0.0.1-4"),
+        (HOSTS + "printer,,cy\nmail,10.0.0.3 (spare),di\n", "", "10.0.0.1-3"),
+        ("host,primary,backup\na,10.0.0.1,-\nb,10.0.0.2,10.0.0.3\n", ":backup", "10.0.0.3"),
+        ('[{"ip": "10.0.0.1 - 10.0.0.2"}, {"ip": "10.0.0.3 "}, {"ip": "host.example"}]', "", "10.0.0.1-3"),
+        (
+            '[{"ip": "10.0.0.1"}, {"ip": ["10.0.0.2"]}, {"ip": "10.0.0.3", "ip": "10.0.0.4"}]',
+            ":ip",
+            "10.0.0.1-4",
+        ),
+        ('[["10.0.0.1", "10.0.0.2"]]', "", "10.0.0.1-2"),
+        ('{"10.0.0.1": {"seen": 3}, "10.0.0.2": "db"}', "", "10.0.0.1-2"),
+        ("host,owner,ip\nweb,#N/A,10.0.0.1\n#N/A,ann,10.0.0.2\n#old,cy,10.0.0.9\n", "", "10.0.0.1-2"),
+        ("day,ticket,ip,note\nMon,T11,10.0.0.1,\nTue,#12,10.0.0.2,\n", "", "10.0.0.1-2"),
+        ("net,owner,mask\n10.1.0.0,#N/A,24\n10.2.0.0,ann,24\n", "", TWO),
+        ("net,name\n10.*,all\n192.0.2.1,web\n", "", "10.0.0.0/8 192.0.2.1"),
+        ("\N{ZERO WIDTH SPACE}10.0.0.2\n10.0.0.1\n", "", "10.0.0.1-2"),
+        ("ip.src\n10.0.0.1\n", "", "10.0.0.1"),
+        ("10.0.0.1 - db\n10.0.0.30 - 8 attempts\n", "", "10.0.0.1 10.0.0.30"),
+    ],
+    ids=lambda value: value[:60],
+)
+def test_a_list_selects_every_address_that_it_names(tmp_path, data, column, meant):
+    assert read(tmp_path, data, column) == Addresses.parse(meant.split())
+
+
+@pytest.mark.parametrize(
+    ("data", "column", "message"),
+    [
+        ("src,dst,packets\n10.0.0.8,10.0.0.15,1\n10.0.0.20,10.0.0.53,1\n", "", "src, dst all hold addresses"),
+        ("src,dst\n10.0.0.20,10.0.0.53\n10.0.0.8,10.0.0.15\n", "", "line 2: .*may be a range"),
+        ("10.0.0.20,10.0.0.53\n10.0.0.8,10.0.0.15\n", "", "line 1: .*may be a range"),
+        ("from,to,packets\n10.0.0.1,10.0.0.6,3\n", "", "may be a range"),
+        ("first_hop,last_hop,n\n10.0.0.1,10.0.0.6,3\n", "", "all hold addresses"),
+        ("host,primary,backup\na,10.0.0.1,-\nb,10.0.0.2,-\nc,10.0.0.3,10.0.0.4\n", "", "line 4: the columns"),
+        (HOSTS + "mail,,see 10.0.0.3\n", "", "line 4: 'see 10.0.0.3'"),
+        (HOSTS + "mail,10.0.0.3 and 10.0.0.4,cy\n", "", "line 4: 'and'"),
+        (HOSTS + "10.0.0.3\n", ":address", "line 4: .* has no cell"),
+        (HOSTS + "#12,10.0.0.3,cy\n", "", "line 4: #12 may be a cell"),
+        (HOSTS, ":4", "no column '4'"),
+        ("10.1.0.0,24\n10.2.0.1,24\n", "", "may be prefix lengths"),
+        ("10.1.0.0,24,10.1.0.1\n", ":1", "may be prefix lengths"),
+        ("Blocked hosts\n10.1.0.0 24\n", "", "may be prefix lengths"),
+        ("network,cidr\n10.1.0.0,24\n10.2.0.0,42\n", "", "line 3: '10.2.0.0/42'"),
+        ("network,cidr\n10.1.0.0/16,24\n", "", "line 2: .*doesn't agree"),
+        ("net,name\n10.0/16,all\n10.0.0.1,web\n", "", "line 2: '10.0/16"),
+        ("http://10.0.0.2/x\n10.0.0.1\n", "", "line 1: 'http"),
+        ("db 10.0.0.2\n10.0.0.1,10.0.0.1\n", "", "line 1: 'db"),
+        ("host.example\n10.0.0.1\n", "", "line 1: 'host.example'"),
+        ('[{"ip": "10.0.0.1"}, {"ip": "db 10.0.0.2"}]', "", "'db' is not an address"),
+        ("10.0.0.1 - 25 attempts\n", "", "line 1: .*may be a range, or an address and a number"),
+        ("address    user  port\n10.0.0.1   -     22\n", "", "line 2: .*may be a range"),
+        ("address    user  gateway\n10.0.0.1   -     10.0.0.9\n", "", "line 2: the dash"),
+    ],
+)
+def test_a_list_that_could_lose_or_gain_addresses_is_refused(tmp_path, data, column, message):
+    with pytest.raises(HypersumError, match=message):
+        read(tmp_path, data, column)
+
+
+def test_pasted_lines_are_read_as_a_file_is():
+    assert Addresses.parse(["# scanners\naddress\tpackets\n10.0.0.2\t5\n"]) == Addresses.parse(["10.0.0.2"])
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        *(f"prefix,{other},name\n10.0.0.0/24,4711,Guest network\n" for other in ("org_id", "country_name")),
+        "prefix,geoname_id,Site name\n10.0.0.0/24,4711,Guest network\n",
+        "prefix name\n10.0.0.0/24 Guest network\n",
+        "ip,name\n10.0.0.1,Guest network\n10.0.0.2,10.0.0.2\n",
+    ],
+)
+def test_labels_come_from_the_column_that_is_headed_so(tmp_path, table):
+    (path := tmp_path / "names").write_text(table)
+    assert Labels([path]).of("10.0.0.1") == "Guest network"
+
+
 def test_a_mapped_address_means_the_ipv4_one_but_the_whole_block_does_not():
     four = bytes([10, 1, 2, 3])
     assert list(Addresses.parse(["::ffff:10.1.2.3"]).ranges(4)) == [(four, four)]
@@ -122,7 +234,7 @@ def test_a_bad_or_ambiguous_list_is_refused_with_the_cause(tmp_path, data, messa
 def test_lines_are_counted_through_a_long_list_and_an_endless_one_is_refused(tmp_path, monkeypatch):
     with pytest.raises(HypersumError, match="line 20001: 'x'"):
         read(tmp_path, "192.0.2.1\r\n" * 20_000 + "x")
-    monkeypatch.setattr(lists, "MAX_LIST_BYTES", 1 << 20)
+    monkeypatch.setattr(reader, "MAX_LIST_BYTES", 1 << 20)
     with pytest.raises(HypersumError, match="limited to 1 MiB"):
         Addresses.parse(["@/dev/zero"], files=True)
 

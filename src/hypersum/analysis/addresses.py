@@ -11,7 +11,7 @@ import zstandard
 from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
-from hypersum.analysis.lists import entries
+from hypersum.analysis.lists.reader import entries
 from hypersum.analysis.notation import V4, V6, Range
 from hypersum.errors import HypersumError
 from hypersum.forks import cached

@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from hypersum.analysis.lists import Table
+from hypersum.analysis.lists.reader import Table
 from hypersum.analysis.notation import (
     V4,
     Unreadable,
@@ -21,7 +21,9 @@ from hypersum.errors import HypersumError
 # The fields of a report that hold an address, and those that their labels get.
 LABEL_FIELDS = {"address": "label", "src": "src_label", "dst": "dst_label", "peer": "peer_label"}
 
-_NAME = re.compile(r"label|name|desc|org|owner", re.IGNORECASE)
+_NAMES = ("name", "label", "description", "org", "owner")
+# A heading such as `Site name` serves if none is exactly one of those. `org_id` and `geoname_id` don't.
+_LIKE_NAME = re.compile(r"(?:label|name|descr?|description|org|organi[sz]ation|owner)\Z", re.IGNORECASE)
 _MAXMIND_MARK = b"\xab\xcd\xefMaxMind.com"
 _MAXMIND_TAIL_BYTES = 128 << 10  # The format puts its mark within this much of the end.
 
@@ -77,15 +79,19 @@ class Labels:
 
 class _Prefixes:
     def __init__(self, path: Path) -> None:
-        table = Table(path)
-        if table.sample and not table.others:
+        table = Table.open(str(path), of_text=_NAMES)
+        others, heading = table.columns.others, table.grid.heading
+        if not (others or table.columns.is_empty):
             raise HypersumError(
                 f"{path}: labels need a prefix and a name on each line, as in 10.1.0.0/16,lab"
             )
-        named = [at for at in table.others if _NAME.search("".join(table.header[at : at + 1]))]
+        named = [at for at in others if heading(at).lower() in _NAMES][:1]
+        named = named or [at for at in others if _LIKE_NAME.search(heading(at))][:1]
+        if table.grid.is_spaced and named == [len(table.grid.header) - 1]:  # A name may have spaces.
+            named = [at for at in others if at >= named[0]]
         names: dict[tuple[int, int], dict[int, str]] = {}
         for (first, last), cells in table:
-            words = (cells[at].strip() for at in named[:1] or table.others if at < len(cells))
+            words = (cells[at].strip() for at in named or others if at < len(cells))
             name = " ".join(filter(None, words))
             for address, bits in prefixes(first, last) if name else ():
                 known = names.setdefault((len(address), bits), {})

@@ -17,8 +17,8 @@ _COLON_RANGE = re.compile(r"\A([0-9]+(?:\.[0-9]+){3}):(?=[0-9]+\.)")  # As in th
 _STARS = re.compile(r"((?:[0-9]+\.){1,3})\*(?:\.\*){0,2}")
 _DOTTED = re.compile(r"[0-9]{1,3}(?:\.[0-9]{1,3}){3}")
 _LIKE = re.compile(
-    r"\[?(?:[0-9]{1,3}\.[0-9*]{1,3}\.[0-9*]{1,3}(?:\.[0-9*][^\s]*|/[0-9]+)?"
-    r"|[0-9a-f:]*(?:::|(?::[0-9a-f]*){6}|[0-9a-f]{3}:[0-9a-f]{3}[0-9a-f]?:)[-0-9a-f:./\]]*(?:%\w+)?)",
+    r"\[?(?:[0-9]{1,3}\.[0-9*]{1,3}\.[0-9*]{1,3}(?:\.[0-9*][^\s]*|/[0-9]+)?|[0-9]{1,3}\.\*"
+    r"|[0-9a-f:]*(?:::|(?::[0-9a-f]*){6}|[0-9a-f]{3}:[0-9a-f]{3}[0-9a-f]?:)[-0-9a-f:./\]]*(?:%[\w.-]+(?:\]:[0-9]+|\]|/[0-9]+)?)?)",
     re.IGNORECASE,
 )
 
@@ -68,7 +68,7 @@ def prefixes(first: bytes, last: bytes) -> list[tuple[bytes, int]]:
 
 def is_like_address(word: str) -> bool:
     """Whether a word was meant as an address, however mistyped. Dates, times and counts are not."""
-    return bool(_LIKE.fullmatch(_armed(word)))
+    return bool(_LIKE.fullmatch(armed(word)))
 
 
 def meanings(word: str) -> tuple[Range, ...]:
@@ -88,7 +88,7 @@ def parse_range(word: str) -> Range:
     except (OSError, ValueError):
         pass
     try:
-        return _unusual(_armed(word))
+        return _unusual(armed(word))
     except (OSError, ValueError):
         raise Unreadable(
             f"{word[:80]!r} is not an address, a prefix or a range: "
@@ -107,7 +107,7 @@ def masked(address: bytes, mask: bytes) -> Range:
     raise Unreadable(f"the mask {address_text(mask)} has gaps: list its prefixes one by one")
 
 
-def _armed(word: str) -> str:
+def armed(word: str) -> str:
     """Undo what reports do to keep an address from becoming a link."""
     return _DEFANGED.sub(lambda found: found[1] or ".", word)
 

@@ -62,7 +62,7 @@ def anonymize(
 ) -> None:
     """Print what some prefixes become in an anonymised export. Only --json shows the real ones too."""
     from hypersum.analysis.export.anonymize import anonymized_prefixes, read_key
-    from hypersum.analysis.lists import entries
+    from hypersum.analysis.lists.reader import entries
     from hypersum.analysis.notation import address_text, prefixes
 
     key = read_key(key_file)

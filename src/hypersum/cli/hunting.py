@@ -115,7 +115,7 @@ def diff(
 def seen(choice: Choice, labels: LabelFiles = None, as_json: Json = False) -> None:
     """Give the first and last hour of each address or prefix in --either, or else in --src or --dst."""
     from hypersum.analysis.addresses import ends_of
-    from hypersum.analysis.lists import entries
+    from hypersum.analysis.lists.reader import entries
     from hypersum.analysis.query.seen import End
     from hypersum.analysis.query.seen import seen as search
 

@@ -73,6 +73,8 @@ class Choice:
         for name in "src", "dst", "either":
             if getattr(selection.filter, name) == Addresses():
                 note(f"--{name}: the list has no address, so nothing is selected")
+        if selection.filter.exclude == Addresses():
+            note("--exclude: the list has no address, so nothing is left out")
         return selection
 
     def open(self) -> "View":

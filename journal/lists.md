@@ -1,0 +1,15 @@
+# Reading lists of addresses
+
+Nine bugs had one root: the reader guessed a table's layout from a sample and from its values, and passed over whatever didn't fit.
+
+Now `grid` only cuts text into rows, `columns` judges each column from every row, and `reader` applies that row by row. A heading decides, as a whole.
+Without one, values can only cause a refusal. The one exception is two rising columns of which a row runs from a .0 to a .255, since published range files have no headings.
+
+| Option | Why not |
+| --- | --- |
+| A larger sample | Cloud providers' files put IPv6 last, however long they are |
+| Refuse any address outside the chosen column | Feeds mention addresses in their notes |
+| Apply every column headed `length` | A packet has a length too, as in Wireshark's CSV. It is applied only if every row is a network of that length |
+| Take `from,to` for ranges | Tables of links have those headings too |
+
+The price is time: the rows are read twice, and again for each column that may hold lengths or a second address.

@@ -1,0 +1,227 @@
+"""Which columns of a list hold addresses, their lengths and their ranges' ends. Every row has a say.
+
+A heading decides. Without one, values that leave any doubt are a reason to refuse.
+"""
+
+import re
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from itertools import pairwise
+
+from hypersum.analysis.lists import headings
+from hypersum.analysis.lists.grid import Grid, cell_at
+from hypersum.analysis.lists.words import DHCP_HOSTS, SHORT_MASK, is_mask, starts_with_address, words_in
+from hypersum.analysis.notation import Range, Unreadable, parse_range, prefix_length, prefix_range
+
+LENGTH = re.compile(r"/?\s*([0-9]{1,3})(?:\.0)?").fullmatch  # A column with gaps is often saved as floats.
+MAY_BE_RANGE = (
+    "two addresses on a line may be a range: write FIRST-LAST or head the columns first and last, "
+    "or else put one on each line or choose @FILE:COLUMN"
+)
+LISTED_COLUMNS = 8
+
+
+@dataclass
+class _Tally:
+    """A column's cells, by kind."""
+
+    filled: int = 0
+    addresses: int = 0  # Those that start with one, masks too.
+    masks: int = 0
+    sure_masks: int = 0  # Which can't be addresses.
+    lengths: int = 0
+    slashes: int = 0
+    line: int = 0  # Of the first that holds addresses and nothing else.
+
+    def add(self, cell: str, line: int) -> None:
+        self.filled += 1
+        if starts_with_address(cell):
+            self.addresses += 1
+            self.masks += bool(is_mask(cell) or SHORT_MASK(cell))
+            self.sure_masks += is_mask(cell) and cell not in DHCP_HOSTS
+            if not self.line:
+                with suppress(Unreadable):
+                    self.line = line * all(map(parse_range, words_in(cell)))
+        elif LENGTH(cell):
+            self.lengths += 1
+            self.slashes += cell.startswith("/")
+
+
+class Columns:
+    def __init__(self, grid: Grid, chosen: str | None, of_text: Collection[str] = ()) -> None:
+        """Columns whose headings are in `of_text` hold no addresses, if any other does."""
+        self._grid, self._tallies = grid, defaultdict[int, _Tally](_Tally)
+        self._line, width = 0, 0
+        for number, cells in grid:
+            self._line, width = self._line or number, max(width, len(cells))
+            for at, cell in enumerate(cells) if len(cells) > 1 else ():  # A lone cell is read as it is.
+                if cell:
+                    self._tallies[at].add(cell, number)
+        self.is_empty = not width
+        found = [at for at in sorted(self._tallies) if self._holds_addresses(at)]
+        found = [at for at in found if grid.heading(at).lower() not in of_text] or found
+        self._is_headed = any(headings.is_of_addresses(grid.heading(at)) for at in found)
+        masks = [at for at in found if self._holds_masks(at)]
+        masks = masks if masks != found else masks[1:]
+        self._all = [at for at in found if at not in masks]
+        self.lasts = self._headed_ranges()  # For the column of a range's first addresses.
+        self._all = [at for at in self._all if at not in self.lasts.values()]
+        self.others = [at for at in sorted(self._tallies) if at not in found]
+        self.read = self._all if chosen is None else [self._named(chosen, width)]
+        self._are_apart = len(self._all) < 2 or not any(self._pairs())
+        self.lengths = defaultdict[int, list[int]](list)  # For a column of addresses.
+        for at in (*masks, *self.others):
+            if owners := self._owners(at) if at in masks or self._holds_lengths(at) else ():
+                for owner in owners:
+                    self.lengths[owner].append(at)
+        self.others = [at for at in self.others if not any(at in own for own in self.lengths.values())]
+        if not self._are_apart:
+            self._judge_pairs(is_chosen=chosen is not None)
+
+    def is_named(self, at: int) -> bool:
+        return self._is_headed and bool(self._grid.heading(at))
+
+    def _holds_addresses(self, at: int) -> bool:
+        """A column of text under a heading may mention some, but has no cell with addresses alone."""
+        tally = self._tallies[at]
+        return bool(tally.line) or tally.addresses >= (tally.filled / 2 if self._grid.heading(at) else 1)
+
+    def _holds_masks(self, at: int) -> bool:
+        tally = self._tallies[at]
+        if tally.masks < tally.addresses:
+            return False
+        return headings.is_length(self._grid.heading(at)) or (tally.sure_masks > 0 and self.is_named(at))
+
+    def _holds_lengths(self, at: int) -> bool:
+        tally, heading = self._tallies[at], self._grid.heading(at)
+        if not tally.lengths:
+            return False
+        if tally.slashes == tally.filled or headings.is_length(heading):
+            return True
+        is_likely = headings.may_be_length(heading) or bool(tally.slashes)
+        if self.is_named(at) and not (is_likely or headings.hints_at_length(heading)):
+            return False
+        count = Counter[str]()
+        for _, cells in self._grid:
+            address = next(filter(None, (cell_at(cells, own) for own in self.read)), "")
+            if (cell := cell_at(cells, at)) and (host := _host(address)):
+                count["rows"] += 1
+                if (length := LENGTH(cell)) and (bits := int(length[1])) <= 8 * len(host):
+                    count["fit"] += 1
+                    count["networks"] += (is_network := prefix_range(host, bits)[0] == host)
+                    count["wide"] += is_network and bits < 8 * len(host) and any(host)
+        if is_likely and count["networks"] == count["rows"] > 0:
+            return True
+        doubts = count["fit"] if is_likely else count["wide"] and count["networks"]
+        if doubts and 2 * doubts >= count["rows"]:
+            raise Unreadable(
+                f"the numbers in column {self._name(at)} may be prefix lengths: write ADDRESS/LENGTH, "
+                "or give the columns headings such as address,prefix_length or address,count",
+                self._line,
+            )
+        return False
+
+    def _owners(self, at: int) -> list[int]:
+        """Return the columns of addresses that a column of lengths or masks is about."""
+        heading = self._grid.heading
+        found = [own for own in self._all if not headings.is_router(heading(own))] or self._all
+        if side := headings.sides(heading(at)):
+            found = [own for own in found if headings.sides(heading(own)) & side] or [
+                own for own in found if not headings.sides(heading(own))
+            ]
+        if len(found) < 2 or self._are_apart:
+            return found
+        if at - 1 in found and at - 2 not in found:
+            return [at - 1]
+        if set(found) & set(self.read):
+            raise Unreadable(
+                f"column {self._name(at)} may give the lengths of {self._names(found)}: write ADDRESS/LENGTH",
+                self._line,
+            )
+        return found
+
+    def _headed_ranges(self) -> dict[int, int]:
+        heading = self._grid.heading
+        firsts = [at for at in self._all if headings.is_first(heading(at))]
+        lasts = [at for at in self._all if headings.is_last(heading(at))]
+        return dict(zip(firsts, lasts, strict=True)) if len(firsts) == len(lasts) else {}
+
+    def _pairs(self) -> Iterator[tuple[int, list[str]]]:
+        """Yield the rows that fill several columns of addresses, other than with an address and its mask."""
+        for number, cells in self._grid:
+            own = [cell for at in self._all if (cell := cell_at(cells, at))] if len(cells) > 1 else []
+            if len(own) > 2 or (len(own) == 2 and (self.is_named(self._all[-1]) or not is_mask(own[1]))):
+                yield number, own
+
+    def _judge_pairs(self, *, is_chosen: bool) -> None:
+        if is_chosen:
+            return
+        if len(self._all) == 2 and not self.lengths and not self.lasts and self._are_ranges():
+            self.read, self.lasts = self._all[:1], {self._all[0]: self._all[1]}
+            return
+        mixed = [own for at in self._all if (own := self._tallies[at]).addresses <= own.filled / 2]
+        if self.others or (mixed and self._grid.header):
+            raise Unreadable(
+                f"the columns {self._names(self._all)} all hold addresses: choose one, as in @FILE:COLUMN",
+                (mixed and mixed[0].line) or next(self._pairs())[0],
+            )
+
+    def _are_ranges(self) -> bool:
+        """Whether two columns, which their headings don't explain, are the ends of ranges."""
+        first, second = map(self._grid.heading, self._all)
+        ends, line = list[Range](), 0
+        for number, (low, high) in self._pairs():
+            if not (a := _host(low)) or not (b := _host(high)):
+                return False
+            ends.append((a, b))
+            line = line or number
+        are_rising = all(len(a) == len(b) and a <= b for a, b in ends)
+        if are_rising and any(map(is_whole_block, ends)) and not (first and second):
+            return True
+        if self.others and not headings.is_from(first):
+            return False
+        has_block = any(
+            is_whole_block((a, b)) or (len(a) == len(b) and (prefix_length(a, b) or 128) < 8 * len(a) - 1)
+            for a, b in ends
+        )
+        are_apart = all(a[1] < b[0] for a, b in pairwise(sorted(ends)))
+        is_all = 1 < len(ends) == max(self._tallies[at].filled for at in self._all)
+        if has_block or (are_rising and (headings.is_from(first) or (are_apart and is_all))):
+            raise Unreadable(MAY_BE_RANGE, line)
+        return False
+
+    def _named(self, column: str, width: int) -> int:
+        if (count := self._grid.header.count(column)) > 1:
+            raise Unreadable(f"{count} columns are headed {column!r}: give a number from 1", self._line)
+        if count:
+            return self._grid.header.index(column)
+        if re.fullmatch("[1-9][0-9]{0,3}", column) and (int(column) <= width or self.is_empty):
+            return int(column) - 1
+        raise Unreadable(
+            f"there is no column {column!r}: give its heading, or its number from 1 to {width or 1}",
+            self._line or 1,
+        )
+
+    def _name(self, at: int) -> str:
+        return self._grid.heading(at)[:40] or str(at + 1)
+
+    def _names(self, columns: list[int]) -> str:
+        return ", ".join(map(self._name, columns[:LISTED_COLUMNS])) + ", ..." * (
+            len(columns) > LISTED_COLUMNS
+        )
+
+
+def is_whole_block(ends: Range) -> bool:
+    """Whether they run from a .0 to a .255, as the two ends of a link hardly would."""
+    first, last = ends
+    return len(first) == len(last) and any(first) and first < last and (first[-1], last[-1]) == (0, 255)
+
+
+def _host(word: str) -> bytes:
+    """Return nothing unless it is one address. A mistake is refused later, with its own line."""
+    with suppress(Unreadable):
+        first, last = parse_range(word)
+        return first if first == last and "/" not in word else b""
+    return b""

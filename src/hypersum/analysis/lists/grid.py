@@ -1,0 +1,272 @@
+"""A list's text as headings and rows of cells. The rows can be read any number of times."""
+
+import csv
+import json
+import re
+from collections import Counter
+from collections.abc import Iterator
+from itertools import chain, islice
+from typing import Any
+
+from hypersum.analysis.lists.headings import is_of_addresses
+from hypersum.analysis.lists.words import BARE, first_word, mentions_address, starts_with_address, words_in
+from hypersum.analysis.notation import Unreadable, is_like_address
+
+Row = tuple[int, list[str]]  # A line's number, and its cells.
+Record = dict[str | int, str]  # A number is a place in an array.
+
+MAX_TITLES = 1000
+VOTING_LINES = 1000  # They choose the separator. A later line that has another is read whole, or refused.
+MAX_ARRAY_NAMES = 256  # Each makes every row longer.
+
+_BATCH = re.compile(r"(?s).{1,65536}[^\n]*\n?")
+# A semicolon glued to a word separates cells, as in a spreadsheet. After a space it starts a remark.
+_REMARK = re.compile(r"#|(?<!:)//|(?<=\s);")
+_FAILED_FORMULA = re.compile(r"#(?:N/?[AV]|[A-Z/0]+[!?])\s*").fullmatch
+_RULE = re.compile(r"[\s|+:,;]*[-=]{3}[-=\s|+:,;]*").fullmatch
+_JSON = re.compile(r'\s*(?:\{|\[\s*[\]\["{])')
+_INVISIBLE = re.compile("[\u200b-\u200f\u202a-\u202e\u2060\ufeff]")
+_DATE = re.compile(r"[0-9]{1,2}\.[0-9]{1,2}\.[0-9]{4}").fullmatch
+_MISTYPED = re.compile(r"[0-9]{1,3}(?:\.[0-9a-zA-Z.*/]+|/[0-9]{1,2})|\w*(?:\.[0-9]+){3}").fullmatch
+_HOST_NAME = re.compile(r"(?:[\w-]+\.)+([a-zA-Z]{2,})").fullmatch
+
+
+class Grid:
+    header: list[str]
+    is_spaced = False  # Then a cell is a word, and an empty one leaves no trace.
+
+    def __iter__(self) -> Iterator[Row]:
+        raise NotImplementedError
+
+    def heading(self, at: int) -> str:
+        return cell_at(self.header, at)
+
+
+def grid_of(text: str) -> Grid:
+    text = text if text.isascii() else _INVISIBLE.sub("", text)
+    return _Json(text) if _JSON.match(text) else _Text(text)
+
+
+def cell_at(cells: list[str], at: int) -> str:
+    return cells[at] if at < len(cells) else ""
+
+
+class _Text(Grid):
+    def __init__(self, text: str) -> None:
+        self._text, self._separator = text, _separator_of(text)
+        self.is_spaced, self.header, self._start = self._separator == " ", [], 0
+        titles = list[tuple[int, str, list[str]]]()
+        for number, line, cells in self._rows():
+            if any(map(starts_with_address, cells)):
+                self._start = number
+                self._take_header(titles, cells)
+                return
+            if mentions_address(line) or _is_mistyped(cells):
+                raise Unreadable(
+                    f"{line.strip()[:80]!r} is not an address: correct it, or put # before it", number
+                )
+            titles.append((number, line, cells))
+            if len(titles) > MAX_TITLES:
+                break
+        if titles:  # It may be a heading, or a failed download.
+            number, _, cells = titles[-1]
+            word = next(filter(None, cells))[:80]
+            raise Unreadable(f"{word!r} is not an address, and no line before it has one", number)
+
+    def __iter__(self) -> Iterator[Row]:
+        return ((number, cells) for number, _, cells in self._rows())
+
+    def _take_header(self, titles: list[tuple[int, str, list[str]]], first: list[str]) -> None:
+        at = next(at for at, cell in enumerate(first) if starts_with_address(cell))
+        for number, _, cells in titles:
+            host = _HOST_NAME(cell_at(cells, at))
+            if host and not is_of_addresses(host[1]) and not (self.is_spaced and len(cells) > len(first)):
+                raise Unreadable(
+                    f"{host[0][:80]!r} is not an address: correct it, or put # before it", number
+                )
+        # Rows without an address may stand between the headings and the first row that has one.
+        wide = [title for title in titles if len(title[2]) >= len(first)] or titles
+        if named := [title for title in wide if is_of_addresses(cell_at(title[2], at))] or wide:
+            _, line, self.header = named[-1]
+            if self.is_spaced and len(aligned := re.split(r"\s\s+", line.strip())) >= max(len(first), 2):
+                self.header = aligned
+
+    def _rows(self) -> Iterator[tuple[int, str, list[str]]]:
+        separator, lines = self._separator, islice(_lines(self._text), max(self._start - 1, 0), None)
+        for number, line in lines:
+            if BARE(line) and not line.startswith("//"):  # Most lines are, and a list can have a million.
+                yield number, line, [line]
+                continue
+            try:
+                if _is_remark(line, separator) or _RULE(line):
+                    continue
+                cells = self._words(line) if self.is_spaced else self._cells(line, lines)
+            except Unreadable as error:
+                raise Unreadable(error.args[0], number) from None
+            if any(cells) and cells[0] != "unaddressed":  # As we export.
+                yield number, line, cells
+
+    def _words(self, line: str) -> list[str]:
+        words = words_in(kept := _before_remark(line))
+        if len(words) < len(self.header) == len(kept.split()) and re.search(r"\s\s-\s\s", kept):
+            raise Unreadable("the dash may join a range or be an empty cell: write FIRST-LAST, or use commas")
+        return words
+
+    def _cells(self, line: str, later: Iterator[tuple[int, str]]) -> list[str]:
+        cells = [cell.strip() for cell in _split(line, self._separator, later)]
+        if not _REMARK.search(line):
+            return cells
+        is_whole = len(cells) == len(self.header) > 1  # Then no remark has swallowed a separator.
+        has_address = False
+        for at, cell in enumerate(cells):
+            kept = _REMARK.split(cell, 1)[0].strip()
+            is_address = starts_with_address(kept)
+            has_address |= is_address
+            # In any other text, and before the address, # is a character like any other.
+            begins = not kept and (at == len(cells) - 1 or (not is_whole and re.match(r"#\s|//", cell)))
+            if kept != cell and has_address and (is_address or begins):
+                cells[at] = _before_remark(cell).strip()
+                if not is_whole:
+                    return cells[: at + 1]
+            elif is_address and self._separator == ";" and not is_whole and f"{cell} ;" in line:
+                _before_remark(line[line.index(f"{cell} ;") :])
+        return cells
+
+
+def _is_mistyped(cells: list[str]) -> bool:
+    if len(cells) == 1 and " " not in cells[0] and cells[0][:1].isdigit() and not _DATE(cells[0]):
+        return not re.fullmatch(r"[0-9]{4}-[0-9]{2}-[0-9]{2}.*", cells[0])
+    return bool(_MISTYPED(cells[0])) and not _DATE(cells[0])
+
+
+def _separator_of(text: str) -> str:
+    lines = (_REMARK.split(line, 1)[0] if line[:1] in "#/" else line for _, line in _lines(text))
+    votes = Counter[str]()
+    for line in islice(filter(re.compile(r"[.:]").search, lines), VOTING_LINES):
+        words = [first_word(part) for part in re.split(r"[\s,;|]", line)]
+        if not (address := next(filter(is_like_address, (word.partition("#")[0] for word in words)), "")):
+            continue
+        before, _, after = line.partition(address)
+        kept = re.sub(r'"[^"]*"', '""', before + address + _REMARK.split(after, 1)[0].rstrip())
+        if mark := re.search(r"(?<=.)[\t;|,]", kept):
+            first = kept[: mark.start()].split()
+            is_named = first[1:] and is_like_address(first[0]) and first[1][:1].isalpha()
+            votes[" " if is_named else mark[0]] += 1
+    return votes.most_common(1)[0][0] if votes else " "
+
+
+def _is_remark(line: str, separator: str) -> bool:
+    if (bare := line.lstrip()).startswith("#"):
+        first, _, rest = bare.partition(separator)
+        if separator != " " and re.fullmatch(r"#[0-9]+", first) and mentions_address(rest):
+            raise Unreadable(f'{first} may be a cell or start a remark: write "{first}", or a space after #')
+        return separator == " " or not _FAILED_FORMULA(first)
+    if line.startswith(";"):
+        if separator != ";" and is_like_address(re.split(r"""[\s,;|"']""", line.lstrip(';"'))[0]):
+            raise Unreadable("the semicolon may start a remark or a cell: write # or drop it")
+        return separator != ";" or (line.startswith("; ") and ";" not in line[1:])
+    return bare.startswith("//")
+
+
+def _before_remark(text: str) -> str:
+    kept, *remark = _REMARK.split(text, 1)
+    if kept.strip() and remark and text[len(kept)] == ";" and starts_with_address(remark[0].strip()):
+        raise Unreadable("the semicolon may start a remark or a cell: write # or a comma")
+    return kept
+
+
+def _split(line: str, separator: str, later: Iterator[tuple[int, str]]) -> list[str]:
+    if '"' not in line:
+        return line.split(separator)
+    # A quoted cell may go on in the next lines, but a remark's stray quote must not swallow them.
+    runs_on = line.count('"') % 2 == 1 and not re.search(r"(?:#|//)\s|\s[#;]", line[: line.rindex('"')])
+    parts = chain([line], (f" {more}" for _, more in later) if runs_on else ())
+    try:
+        return next(csv.reader(parts, delimiter=separator, skipinitialspace=True, strict=runs_on))
+    except csv.Error as error:
+        raise Unreadable(f"a quoted cell is not closed properly ({error})") from None
+
+
+def _lines(text: str) -> Iterator[tuple[int, str]]:
+    batches = (batch[0].replace("\r\n", "\n").replace("\r", "\n") for batch in _BATCH.finditer(text))
+    return enumerate(chain.from_iterable(batch.removesuffix("\n").split("\n") for batch in batches), 1)
+
+
+class _Json(Grid):
+    """A table of the objects and arrays that hold an address, from one document or from one a line."""
+
+    def __init__(self, text: str) -> None:
+        self._text, self._arrays = text, set[str]()
+        names, self._of_addresses = dict[str | int, None](), set[str | int]()
+        for _, record in self._documents():
+            if own := [name for name, value in record.items() if starts_with_address(value)]:
+                self._of_addresses.update(own)
+                names |= dict.fromkeys(record)
+        if not names and "".join(text.split()) != "[]":
+            raise Unreadable("this JSON holds no address")
+        self._names = list(names)
+        self.header = [name if isinstance(name, str) else "" for name in names]
+
+    def __iter__(self) -> Iterator[Row]:
+        for number, record in self._documents():
+            keys = self._of_addresses.intersection(record)
+            # Feeds put host names and hashes under the same key as addresses.
+            others = [k for k in keys if not (starts_with_address(record[k]) or mentions_address(record[k]))]
+            if len(others) < len(keys):
+                record |= {key: "" for key in others if not record[key].isdigit()}
+                yield number, [record.get(name, "") for name in self._names]
+
+    def _documents(self) -> Iterator[tuple[int, Record]]:
+        decoder, word, at, number = json.JSONDecoder(object_pairs_hook=_object), re.compile(r"\S"), 0, 1
+        while start := word.search(self._text, at):
+            number += self._text.count("\n", at, start.start())
+            try:
+                value, at = decoder.raw_decode(self._text, start.start())
+                yield from ((number, record) for record in self._records(value, "address", {}))
+            except json.JSONDecodeError as error:
+                raise Unreadable(f"the JSON is damaged: {error.msg}", error.lineno) from None
+            except RecursionError:
+                raise Unreadable("the JSON is nested too deeply", number) from None
+            number += self._text.count("\n", start.start(), at)
+
+    def _records(self, value: Any, name: str, around: Record) -> Iterator[Record]:
+        """A string in an array goes by the array's name, and has the other values of the object around it."""
+        if isinstance(value, dict):
+            record = _scalars(value.items())
+            for key, item in value.items():
+                if starts_with_address(key):
+                    record.pop(key, None)
+                    own = item if isinstance(item, dict) else {1: item}
+                    yield {**_scalars(own.items()), "key": key.strip()}
+            yield record
+            nested = {key: item for key, item in value.items() if isinstance(item, list | dict)}
+            others = {k: text for k, text in record.items() if nested and not starts_with_address(text)}
+            for key, item in nested.items():
+                if isinstance(item, dict) and starts_with_address(key):  # Its plain values came with its key.
+                    item = {
+                        k: v for k, v in item.items() if isinstance(v, list | dict) or starts_with_address(k)
+                    }
+                yield from self._records(item, key, others)
+        elif isinstance(value, list):
+            for item in value:
+                if isinstance(item, list):
+                    yield _scalars(enumerate(item))
+                    item = [inner for inner in item if isinstance(inner, list | dict)]
+                yield from self._records(item, name, around)
+        elif isinstance(value, str) and (starts_with_address(value) or mentions_address(value)):
+            if len(self._arrays) < MAX_ARRAY_NAMES:
+                self._arrays.add(name)
+            yield {**around, name if name in self._arrays else "address": value.strip()}
+
+
+def _scalars(items: Any) -> Record:
+    return {key: str(item).strip() for key, item in items if type(item) in (str, int, float)}
+
+
+def _object(pairs: list[tuple[str, Any]]) -> dict[str, Any] | list[dict[str, Any]]:
+    """A parser keeps only the last value of a repeated key."""
+    if len(whole := dict(pairs)) == len(pairs):
+        return whole
+    counts = Counter(key for key, _ in pairs)
+    once = {key: value for key, value in pairs if counts[key] == 1}
+    return [{**once, key: value} for key, value in pairs if counts[key] > 1]

@@ -1,0 +1,54 @@
+"""What a column's heading says. It counts only as a whole, so `first_hop` starts no range."""
+
+import re
+
+_OF_ADDRESS = r"ip(?:v?[46])?|v[46]|address(?:es)?|addr|subnet|network|net|host|range|block|pool|inet6?"
+_SIDES = {"src": "src|source", "dst": "dst|dest", "v4": "v4|ip4", "v6": "v6|ip6"}
+_SIDE = "src|source|dst|dest(?:ination)?|local|remote"
+_LENGTH = "len(?:gth)?|bits|size"
+
+
+def is_of_addresses(heading: str) -> bool:
+    """Whether it shows that its line has the columns' names, and is no title."""
+    words = re.findall(r"[a-z0-9]+", re.sub(r"(?<=[a-z])(?=[A-Z])", " ", heading).lower())
+    return any(re.fullmatch(f"(?:{_OF_ADDRESS}|{_SIDE}|prefix|cidr|orig|resp)+s?", word) for word in words)
+
+
+def is_first(heading: str) -> bool:
+    return _says(heading, "start(?:ing)?|first|begin|low|min|rangefrom")
+
+
+def is_last(heading: str) -> bool:
+    return _says(heading, "end(?:ing)?|stop|last|high|max|rangeto")
+
+
+def is_from(heading: str) -> bool:
+    """Links are headed so, and ranges too."""
+    return _says(heading, "from")
+
+
+def is_length(heading: str) -> bool:
+    return _says(heading, f"(?:prefix|pfx|cidr|(?:gen|wildcard)?mask|wildcard|plen|slash)+(?:{_LENGTH})?")
+
+
+def may_be_length(heading: str) -> bool:
+    """A packet has a length too."""
+    return _says(heading, f"{_LENGTH}|subnet")
+
+
+def hints_at_length(heading: str) -> bool:
+    return bool(re.search("pr.fi|cidr|mas[kq]|len|bits", heading, re.IGNORECASE))
+
+
+def is_router(heading: str) -> bool:
+    """A row's mask is not about such an address."""
+    return bool(re.search(r"gateway|gw|router|hop|via|dns|broadcast", heading, re.IGNORECASE))
+
+
+def sides(heading: str) -> set[str]:
+    return {side for side, pattern in _SIDES.items() if re.search(pattern, heading, re.IGNORECASE)}
+
+
+def _says(heading: str, pattern: str) -> bool:
+    filler, letters = f"(?:{_OF_ADDRESS}|{_SIDE}){{0,4}}", re.sub(r"[\W_]", "", heading.lower())
+    return bool(re.fullmatch(f"{filler}(?:{pattern}){filler}", letters))

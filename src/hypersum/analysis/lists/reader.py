@@ -1,0 +1,172 @@
+"""The entries of a list. A word is understood or refused with its line, but for a table's other columns."""
+
+import re
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import contextmanager
+from itertools import takewhile
+from operator import itemgetter
+from pathlib import Path
+from socket import AF_INET, inet_pton
+
+from hypersum.analysis.lists.columns import LENGTH, MAY_BE_RANGE, Columns, is_whole_block
+from hypersum.analysis.lists.grid import cell_at, grid_of
+from hypersum.analysis.lists.words import BARE, DHCP_HOSTS, is_mask, mentions_address, with_masks, words_in
+from hypersum.analysis.notation import Range, Unreadable, is_like_address, meanings, parse_range
+from hypersum.errors import HypersumError
+
+MAX_LIST_BYTES = 128 << 20  # A feed of a million rows.
+
+_NOTHING = re.compile(r"|[-\N{EN DASH}\N{EM DASH}]+|none|null|n/?a", re.IGNORECASE).fullmatch
+
+
+def entries(items: Iterable[str], *, files: bool = False) -> Iterator[Range]:
+    """Read typed words, or pasted lines as a file's. `@FILE` needs `files`, which a server must not pass."""
+    for item in items:
+        if files and item.startswith("@"):
+            yield from map(itemgetter(0), Table.open(item[1:]))
+        elif re.search(r"[\r\n]", item.strip()):
+            yield from map(itemgetter(0), Table(item, "the list"))
+        elif BARE(item) or not words_in(item):  # An unset shell variable must not quietly select nothing.
+            yield from meanings(item)
+        else:
+            for part in re.split(r"[,;]", item):
+                yield from with_masks(words_in(part))
+
+
+class Table:
+    """A list. Iterate for each entry and the cells of its row."""
+
+    def __init__(
+        self, text: str, name: str, column: str | None = None, of_text: Collection[str] = ()
+    ) -> None:
+        self._name, self._line, self._is_chosen = name, 1, column is not None
+        with self._naming_the_line():
+            self.grid = grid_of(text)
+            self.columns = Columns(self.grid, column, of_text)
+
+    @classmethod
+    def open(cls, name: str, of_text: Collection[str] = ()) -> "Table":
+        """Read `FILE` or `FILE:COLUMN`."""
+        path, column = Path(name).expanduser(), None
+        if ":" in path.name and not path.exists():
+            file_name, _, column = path.name.rpartition(":")
+            path = path.with_name(file_name)
+        return cls(read_text(path), str(path), column, of_text)
+
+    def __iter__(self) -> Iterator[tuple[Range, list[str]]]:
+        columns = self.columns
+        is_plain = len(columns.read) < 2 and not (columns.lengths or columns.lasts or self._is_chosen)
+        place = max(columns.read, default=0)
+        with self._naming_the_line():
+            for number, cells in self.grid:
+                if is_plain:
+                    try:  # Most rows have one IPv4 address, and a list can have a million.
+                        address = inet_pton(AF_INET, cells[place])
+                    except (OSError, ValueError, IndexError):
+                        pass
+                    else:
+                        yield (address, address), cells
+                        continue
+                self._line = number
+                for entry in self._entries(cells):
+                    yield entry, cells
+
+    def _entries(self, cells: list[str]) -> Iterable[Range]:
+        read = self.columns.read
+        if len(cells) == 1 and not self._is_chosen:  # As when addresses are appended to a table.
+            return _of_words(_address_words(cells[0]))
+        if not read or len(cells) <= read[0]:
+            raise Unreadable(f"{' '.join(cells)[:80]!r} has no cell in the column of addresses")
+        groups = [words for at in read if (words := self._words(cells, at))]
+        if not groups and not self._is_chosen and (stray := next(filter(mentions_address, cells), None)):
+            raise Unreadable(f"{stray[:80]!r} is not an address, and its row has no other")
+        if self.columns.is_named(read[-1]):
+            return [entry for words in groups for entry in _of_words(words)]
+        return _of_words([word for words in groups for word in words])
+
+    def _words(self, cells: list[str], at: int) -> list[str]:
+        """Return a cell's entries, each with its row's length or last address."""
+        columns, cell = self.columns, cell_at(cells, at)
+        words = [] if self._is_chosen and _NOTHING(cell) else _address_words(cell)
+        if at in columns.lasts and (last := _address_words(cell_at(cells, columns.lasts[at]))):
+            if len(words) != 1 or len(last) != 1:
+                raise Unreadable("a range needs one first address and one last")
+            words = [f"{words[0]}-{last[0]}"]
+        for own in columns.lengths.get(at, ()) if words else ():
+            if not _NOTHING(length := cell_at(cells, own)):
+                if self.grid.is_spaced and len(cells) < len(self.grid.header):
+                    raise Unreadable("a cell is missing, so the length can't be told: write ADDRESS/LENGTH")
+                words = [_with_length(word, length) for word in words]
+        if self._is_chosen and words and at not in columns.lengths:
+            masks = (cell for own, cell in enumerate(cells) if own != at and not columns.is_named(own))
+            mask = next((cell for cell in masks if is_mask(cell) and cell not in DHCP_HOSTS), None)
+            if mask and mask == cell_at(cells, at + 1):
+                words.append(mask)
+            elif mask and not is_mask(cell_at(cells, cells.index(mask) - 1)) and cells.index(mask) > at:
+                raise Unreadable(f"the mask {mask} may belong to {words[0]}: give the columns headings")
+        return words
+
+    @contextmanager
+    def _naming_the_line(self) -> Iterator[None]:
+        try:
+            yield
+        except Unreadable as error:
+            message, *line = error.args
+            raise HypersumError(f"{self._name}, line {line[0] if line else self._line}: {message}") from None
+
+
+def _address_words(cell: str) -> list[str]:
+    """Leave out text after the addresses, as in `10.0.0.1 (spare)`, unless it may change their meaning."""
+    if len(words := words_in(cell)) < 2:
+        return words
+    count = len(list(takewhile(is_like_address, words)))
+    rest = words[count:]
+    return (
+        words
+        if not count or not rest or LENGTH(rest[0]) or mentions_address(" ".join(rest))
+        else words[:count]
+    )
+
+
+def _of_words(words: list[str]) -> Iterable[Range]:
+    if len(words) == 1:
+        return meanings(words[0])
+    if len(words) == 2 and not is_mask(words[1]):
+        (low, also_low), (high, also_high) = map(parse_range, words)
+        if (low, high) == (also_low, also_high) and is_whole_block((low, high)):
+            raise Unreadable(MAY_BE_RANGE)
+    return with_masks(words)
+
+
+def _with_length(word: str, length: str) -> str:
+    """Return the prefix. An entry that has a length of its own must agree."""
+    bits = number[1] if (number := LENGTH(length)) else length.removeprefix("/")
+    first, last = own = parse_range(word)
+    prefix = f"{re.split('[-/]', word)[0]}/{bits}"
+    if (first != last or "/" in word) and parse_range(prefix) != own:
+        raise Unreadable(f"{word} doesn't agree with its row's length or mask, {length[:40]}")
+    if bits in DHCP_HOSTS[1:] and not any(first):
+        raise Unreadable(f"{word} with the mask {bits} may mean one address or all: write /32 or /0")
+    return prefix
+
+
+def read_text(path: Path) -> str:
+    text, rest, size = "", list[bytes](), 0
+    with path.open("rb") as file:
+        for chunk in iter(lambda: file.read(1 << 20), b""):
+            if (size := size + len(chunk)) > MAX_LIST_BYTES:
+                raise HypersumError(f"{path}: a list is limited to {MAX_LIST_BYTES >> 20} MiB: use prefixes")
+            if rest or not chunk.isascii():
+                rest.append(chunk)
+            else:
+                text += chunk.decode()  # It grows in place, so a long feed is in memory only once.
+    if rest:
+        from ftfy import guess_bytes
+
+        try:
+            text = guess_bytes(b"".join([text.encode(), *rest]))[0].removeprefix("\N{BYTE ORDER MARK}")
+        except UnicodeDecodeError as error:
+            raise HypersumError(f"{path}: {error}: save it as UTF-8") from None
+    if "\0" in text:
+        raise HypersumError(f"{path}: this is not text: unpack it, or save it as UTF-8")
+    return text

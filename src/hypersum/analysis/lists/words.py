@@ -1,0 +1,87 @@
+"""The words of one cell, or of one typed option."""
+
+import re
+from collections.abc import Iterator, Sequence
+
+from hypersum.analysis.notation import (
+    V4,
+    Range,
+    Unreadable,
+    armed,
+    is_like_address,
+    masked,
+    meanings,
+    parse_range,
+)
+
+BARE = re.compile(r"[0-9a-fA-F.:/]+").fullmatch
+SHORT_MASK = re.compile(r"(128|192|224|240|248|252|254)\.0\.0\.0").fullmatch  # Or an address.
+DHCP_HOSTS = ("0.0.0.0", "255.255.255.255")  # Or masks.
+
+_SEPARATORS = re.compile(r"""[\s,;|"']+""")
+_WORD = r"""[^-\s,;|"'\N{EN DASH}\N{EM DASH}]+"""
+_DASH = re.compile(rf"(?<![\w.:])({_WORD})(\s*[-\N{{EN DASH}}\N{{EM DASH}}]\s*)(?=({_WORD}))")
+_SLASH = re.compile(r"(?<=[0-9a-fA-F:])\s*/\s*(?=[0-9])")
+_QUAD = re.compile(r"[0-9]\.[0-9]{1,3}\.[0-9]{1,3}\.[0-9]")
+_MAYBE = re.compile(r"[0-9]\.[0-9*]|:[0-9a-fA-F]*:|[\[({]").search  # Far quicker than the whole test.
+
+
+def words_in(text: str) -> list[str]:
+    """Cut at spaces and the like, but keep a spaced range or prefix together."""
+
+    def joined(dash: re.Match[str]) -> str:
+        left, mark, right = dash.groups()
+        if is_like_address(left):
+            if is_like_address(right) or len(mark) == 1:
+                return f"{left}-"
+            octet = re.fullmatch(r"[0-9.]+\.([0-9]{1,3})", left)
+            if octet and re.fullmatch("[0-9]{1,3}", right) and int(octet[1]) < int(right) <= 255:
+                raise Unreadable(
+                    f"'{left} - {right}' may be a range, or an address and a number: "
+                    f"write {left}-{right}, or drop the dash"
+                )
+        return dash[0]
+
+    if BARE(text):
+        return [text]
+    return [word for word in _SEPARATORS.split(_DASH.sub(joined, _SLASH.sub("/", text))) if word]
+
+
+def first_word(text: str) -> str:
+    return next(filter(None, _SEPARATORS.split(text, 2)), "")
+
+
+def starts_with_address(cell: str) -> bool:
+    if not _MAYBE(cell):
+        return False
+    return is_like_address(cell) or is_like_address(first_word(_SLASH.sub("/", cell)))
+
+
+def mentions_address(text: str) -> bool:
+    """Whether there is one anywhere, as in a URL or a sentence."""
+    words = re.split(r"[^\w.:*]+", text := armed(text))
+    return bool(_QUAD.search(text)) or any(is_like_address(w) and (":" in w or "*" in w) for w in words)
+
+
+def is_mask(word: str) -> bool:
+    """No host has such an address."""
+    return word.startswith(("0", "255")) and bool(re.fullmatch(r"(0+|255)(\.[0-9]+){3}", word))
+
+
+def with_masks(words: Sequence[str]) -> Iterator[Range]:
+    """Read a line's words, each with the mask that follows it."""
+    at = 0
+    while at < len(words):
+        word, mask = words[at], "".join(words[at + 1 : at + 2])
+        first, last = parse_range(word)
+        is_host = mask in DHCP_HOSTS and len(words) > 2  # Amid other addresses.
+        if first == last and len(first) == V4 and is_mask(mask) and not is_host:
+            if not any(first):
+                raise Unreadable(f"{word} with the mask {mask} may mean one address or all: write /32 or /0")
+            yield masked(first, parse_range(mask)[0])
+            at += 2
+        elif len(words) == 2 and SHORT_MASK(mask):
+            raise Unreadable(f"{mask} may be a mask or an address: write {word}/{mask}, or one on each line")
+        else:
+            yield from meanings(word)
+            at += 1
