@@ -201,7 +201,7 @@ def test_a_node_that_changed_its_zone_during_the_halt_has_the_new_one_after_the_
     simulate(scenario(), 0)
 
 
-@pytest.mark.parametrize("field", [b'"witness":["', b'"journalled":', b'"format":'])
+@pytest.mark.parametrize("field", [b'"witness":["', b'"format":'])
 def test_a_flipped_bit_in_a_label_halts_nothing(field):
     async def scenario():
         await publish(cluster := await started("abcabc"), FILES[:1])

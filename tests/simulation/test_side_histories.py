@@ -48,6 +48,7 @@ class Fork:
         await asyncio.sleep(6)
 
     async def side_history(self, *, founded=False):
+        await asyncio.sleep(2)  # The labels then know of later commits than the journal does.
         await stop(self.cluster, [self.old[0], *self.new], 5)
         lose_catalog(self.cluster, self.old) if founded else self._go_back()
         await start(self.cluster, self.old)
@@ -243,7 +244,7 @@ def test_a_catalog_that_went_backwards_takes_the_admins_that_the_nodes_remember(
     simulate(scenario(), 0)
 
 
-@pytest.mark.parametrize("lost", ["checkpoint", "revocations"])
+@pytest.mark.parametrize("lost", ["oldest", "revocations"])
 def test_a_restore_over_a_gap_keeps_the_admins_and_revives_no_token(lost):
     async def scenario():
         cluster = await started("abcabc")
@@ -256,7 +257,7 @@ def test_a_restore_over_a_gap_keeps_the_admins_and_revives_no_token(lost):
         await create(cluster, "ana")
         await asyncio.sleep(2)
         await stop(cluster, cluster.members, 5)
-        cluster.lose_everywhere(*(batches if lost == "revocations" else [".checkpoint"]))
+        cluster.lose_everywhere(*(batches if lost == "revocations" else before))
         lose_catalog(cluster)
         await start(cluster, cluster.members)
         await override(cluster)

@@ -38,9 +38,11 @@ def restored_tokens(found: Sequence[History], remembered: Tokens | None, fallbac
     `fallback` is the admin's token of cluster.toml, for when no other is left.
     """
     first, known = found[0], [grant for history in found for grant in _grants(history)]
-    grants = _grants(first) + [grant for side in found[1:] for grant in _made_in(side, first)]
+    grants, made = _grants(first), [grant for side in found[1:] for grant in _made_in(side, first)]
     if remembered:
+        made = made if all(map(remembered.has, grants)) else []  # A revocation was lost with the journal.
         grants = [*remembered.admins, *filter(remembered.has, known)]
+    grants += made
     revoked = {key for history in found for key in history.entries if key.startswith(REVOKED)}
     grants = [grant for grant in grants if revoked_key(grant.digest) not in revoked]
     if not any(grant.token.role == "admin" for grant in grants):
