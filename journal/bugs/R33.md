@@ -1,10 +1,8 @@
-# R33: `taps --hour` gives the whole day's packets
-
-Status: open. Rank 2, wrong answer.
+# R33: `taps --hour` gave the whole day's packets
 
 - Found by: an independent tester of the clients and connectors.
-- Promise: READ-15 and READ-4.
-- How it shows: A tap has 10 packets in hour 9 and 30 in hour 10. `taps DAY --hour 9` gives 40, in JSON and in the first table. Only the second table's columns follow the option.
-- Cause: `_reports` in `analysis/query/taps.py` never reads `view.selection.hours`.
-- Suggested fix: Limit `packets` and `gaps` to the selected hours, or take the option away.
-- Script: `tests/finds/readers/r33_taps_ignores_hour.py`.
+- How it showed: A tap with 10 packets in hour 9 and 30 in hour 10 showed 40 for `--hour 9`.
+- Cause: The report never read the selected hours.
+- Fix: `packets` and `gaps` are those of the selected hours.
+- Cost: None.
+- Test: `tests/analysis/test_hours_to_come.py`.

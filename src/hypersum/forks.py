@@ -1,6 +1,7 @@
 """A forked child must not share its parent's connections, nor wait for a lock that a lost thread held."""
 
 import os
+import threading
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 from weakref import WeakKeyDictionary
@@ -14,6 +15,22 @@ def per_process(owner: T, start: Callable[[T], None]) -> None:
     """Call `start(owner)` now, and again in each forked child, for as long as the owner lives."""
     start(owner)
     _starts[owner] = start
+
+
+class Lock:
+    """It is free in a forked child, so whatever it guards must make sense at any moment."""
+
+    def __init__(self) -> None:
+        per_process(self, Lock._start)
+
+    def _start(self) -> None:
+        self._lock = threading.Lock()
+
+    def __enter__(self) -> None:
+        self._lock.acquire()
+
+    def __exit__(self, *_: object) -> None:
+        self._lock.release()
 
 
 class cached(Generic[T]):

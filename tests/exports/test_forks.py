@@ -67,3 +67,64 @@ def test_a_thread_that_is_working_out_a_property_holds_no_lock(monkeypatch):
     assert inside.wait(60)
     assert other.ends(4)[0].tolist() == [[0x0A000002]] and first.is_alive()
     release.set()
+
+
+SPILL_SCRIPT = """
+import os
+from hypersum.analysis import spill
+
+spill.HELD_BYTES = 4
+shared = spill.Spill()
+before = {text: shared.put(text) for text in (b"held", b"on disk")}
+(ready, tell), (done, answer) = os.pipe(), os.pipe()
+if not (pid := os.fork()):
+    own = shared.put(b"child's")
+    os.write(answer, b".")
+    os.read(ready, 1)
+    wanted = before | {b"child's": own}
+    os._exit(any(shared.read(ref.offset, ref.size) != text for text, ref in wanted.items()))
+os.read(done, 1)
+shared.clear()
+own = shared.put(b"the parent's, which is longer than all the rest")
+os.write(tell, b".")
+assert os.waitpid(pid, 0)[1] == 0 and shared.read(own.offset, 12) == b"the parent's"
+"""
+TAP_SCRIPT = f"""
+import multiprocessing, os, sys, threading
+import hypersum
+from hypersum.analysis import spill
+from hypersum.analysis.kept import leaves
+
+spill.HELD_BYTES = 0
+day, parent = hypersum.open(sys.argv[1]).day("{DAY}").tap("tap"), os.getpid()
+inside, release, run = threading.Event(), threading.Event(), leaves.AddRange.run
+
+def slow(job, site):
+    if os.getpid() == parent:
+        inside.set()
+        release.wait()
+    return run(job, site)
+
+def cells(hour):
+    return list(day.hour(hour).to_dict())
+
+cells(0)
+leaves.AddRange.run = slow
+threading.Thread(target=cells, args=[1], daemon=True).start()
+inside.wait()
+hours = [*range(24)] * 2
+try:
+    with multiprocessing.get_context("fork").Pool(3) as pool:
+        assert pool.map_async(cells, hours, 1).get(120) == [[(f"10.0.0.{{h}}", "10.9.9.9")] for h in hours]
+finally:
+    release.set()
+"""
+
+
+def test_a_child_s_temporary_tiles_are_its_own():
+    subprocess.run([sys.executable, "-c", SPILL_SCRIPT], check=True, timeout=300)
+
+
+def test_children_get_a_tap_s_own_hours_though_a_thread_was_adding_one_up(tmp_path):
+    store = publish(tmp_path, {(DAY, hour): {(f"10.0.0.{hour}", "10.9.9.9"): 1} for hour in range(24)})
+    subprocess.run([sys.executable, "-c", TAP_SCRIPT, store], check=True, timeout=300)

@@ -1,14 +1,15 @@
 """The receipts of a pinned snapshot, and the way to their captures, which can move while it is read."""
 
 import math
-import threading
 from collections.abc import Callable
+from contextlib import suppress
 from time import monotonic
 from typing import TypeVar
 
 from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, HypersumError, NotFound
+from hypersum.forks import Lock, cached
 from hypersum.plan import records
 from hypersum.plan.manifest import Manifest
 from hypersum.plan.receipt import VOID, Receipt
@@ -25,8 +26,10 @@ class Receipts:
     """`listed` has all, as the snapshot's own lists give them, and `included` those that it adds."""
 
     def __init__(self, source: Source, manifest: Manifest) -> None:
-        self._source, self._day, self._lock = source, manifest.day, threading.Lock()
-        self._known: dict[str, Receipt] = {}
+        self._source, self._day, self._lock = source, manifest.day, Lock()
+        self._now: list[Receipt] = []  # As the catalog last listed them.
+        self._known: dict[str, Receipt] = {}  # The same, by key.
+        self._beginnings: dict[str, dict[bytes, Receipt]] = {}
         self._listed_s = -math.inf
         self.listed = listed = [
             r for run in manifest.lists for r in records.each_listed(source.part(run.part))
@@ -60,15 +63,34 @@ class Receipts:
                     raise
                 receipt = current
 
-    def compacted(self, receipt: Receipt) -> Receipt | None:
-        """Return the receipt that has since taken in an append's packets, as of the last failure of `use`."""
-        own = receipt.segment
-        for other in self._known.values():
-            whole = other.segment
-            alike = other.compacts_from and (other.tap, whole.head) == (receipt.tap, own.head)
-            if alike and whole.key != own.key and whole.first <= own.first and own.end <= whole.end:
-                return other
+    def use_or_compacted(self, receipt: Receipt, action: Callable[[Receipt], T]) -> T:
+        """The same, or else act on the receipt that has since taken in this append's packets."""
+        try:
+            return self.use(receipt, action)
+        except NotKept:
+            # A run holds every receipt between its numbers that has its first packet. Other files may too.
+            own, number = receipt.segment, self._numbers[receipt.segment.key]
+            for other in self._now[number - 1 :]:
+                whole = other.segment
+                is_run = 0 < other.compacts_from <= number and (other.tap, whole.head) == (own.tap, own.head)
+                if is_run and whole.key != own.key and whole.first <= own.first and own.end <= whole.end:
+                    return self.use(other, action)
+            raise
+
+    def beginning(self, append: Receipt) -> Receipt | None:
+        """Return a kept capture with the first packet of an append's file, which may be of an earlier day."""
+        assert append.segment.parent
+        day = min((day for day, _ in append.segment.parent.days), default=self._day)
+        with self._lock, suppress(NotFound):
+            if day not in self._beginnings:
+                kept = (other for other in self._source.receipts(day) if other.segment.is_readable)
+                self._beginnings[day] = {r.segment.head: r for r in kept if not r.segment.parent}
+            return self._beginnings[day].get(append.segment.head)
         return None
+
+    @cached
+    def _numbers(self) -> dict[str, int]:
+        return {receipt.segment.key: number for number, receipt in enumerate(self.listed, 1)}
 
     def _current(self, receipt: Receipt, since_s: float) -> Receipt:
         """Return it with its bytes where they are now."""
@@ -77,5 +99,6 @@ class Receipts:
             known = self._known.get(key := receipt.segment.key, receipt)
             if known.stored == receipt.stored and self._listed_s < since_s:
                 self._listed_s = monotonic()
-                self._known = {other.segment.key: other for other in self._source.receipts(self._day)}
+                self._now = self._source.receipts(self._day)
+                self._known = {other.segment.key: other for other in self._now}
             return replace(receipt, segment=self._known.get(key, receipt).segment)

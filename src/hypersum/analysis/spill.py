@@ -1,12 +1,14 @@
 """Cells that wait, compressed, in a temporary file, so that memory doesn't grow with them."""
 
+import os
 import tempfile
-import threading
 from collections.abc import Iterable, Iterator
 from itertools import chain, groupby, pairwise
-from typing import Self
+from typing import BinaryIO, Self
 
 from hypersum.analysis.export.workers import on_all_cores
+from hypersum.errors import HypersumError
+from hypersum.forks import Lock
 from hypersum.matrix.cells import Cells, add, sample_keys
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.tile import decode, encode, slice_tile
@@ -20,33 +22,61 @@ MAX_STREAMS = 4
 
 
 class Spill:
-    """Tiles in a file that has no name. Thread-safe."""
+    """Tiles in files that have no name. Thread-safe.
+
+    A forked child reads what was put before the fork, and has a file of its own for the rest. So no
+    descriptor's offset is used, and no file is changed but by adding to it.
+    """
 
     def __init__(self) -> None:
-        self._file = tempfile.SpooledTemporaryFile(HELD_BYTES)  # noqa: SIM115
-        self._lock = threading.Lock()
+        self._lock, self._closed = Lock(), False
+        self._held, self._size, self._writer = bytearray(), 0, 0  # The process that made the last file.
+        self._files: list[tuple[int, BinaryIO]] = []  # Each with the offset of its first byte.
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._file.close()
+        self._closed = True
+        self.clear()
 
     def put(self, tile: bytes) -> Ref:
         with self._lock:
-            return Ref("", (), self._file.seek(0, 2), self._file.write(tile))
+            self._require_open()
+            offset = self._size
+            if not self._files and offset + len(tile) <= HELD_BYTES:
+                self._held[offset:] = tile
+            else:
+                if not self._files or self._writer != os.getpid():
+                    self._files.append((offset, tempfile.TemporaryFile(buffering=0)))  # noqa: SIM115
+                    self._writer = os.getpid()
+                (start, file), done = self._files[-1], 0
+                while done < len(tile):
+                    done += os.pwrite(file.fileno(), memoryview(tile)[done:], offset - start + done)
+            self._size = offset + len(tile)
+            return Ref("", (), offset, len(tile))
 
     def read(self, offset: int, size: int) -> bytes:
         with self._lock:
-            self._file.seek(offset)
-            return self._file.read(size)
+            self._require_open()
+            for start, file in reversed(self._files):
+                if start <= offset:
+                    return os.pread(file.fileno(), size, offset - start)
+            return bytes(self._held[offset : offset + size])
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         """A `Slicer`."""
         return slice_tile(lambda at, size: self.read(ref.offset + at, size), ref.size, lo, hi)
 
     def clear(self) -> None:
-        self._file.truncate(0)
+        with self._lock:
+            files, self._files, self._held, self._size = self._files, [], bytearray(), 0
+            for _, file in files:
+                file.close()
+
+    def _require_open(self) -> None:
+        if self._closed:
+            raise HypersumError("the question was abandoned")
 
 
 def summed(*streams: Iterable[Cells]) -> Iterator[Cells]:

@@ -236,7 +236,7 @@ def taps(view: "View", as_json: Json = False) -> None:
     for tap in reports:
         for file, other in tap.overlaps:
             note(f"{tap.tap}: {overlap_text(file, other)}")
-        if notice := tunnel_notice(tap.tunnelled, tap.packets):
+        if notice := tunnel_notice(tap.tunnelled, sum(tap.hours)):
             note(f"{tap.tap}: {notice}")
     if as_json:
         print_json(reports)

@@ -2,6 +2,7 @@
 
 import atexit
 import gc
+import io
 import os
 import sys
 from importlib import import_module
@@ -100,8 +101,16 @@ def _fill_closed_streams() -> None:
             setattr(sys, name, os.fdopen(descriptor, mode))
 
 
+def _buffer_output() -> None:
+    """With PYTHONUNBUFFERED it is a raw file, whose `write` may take only some of the bytes."""
+    if isinstance(sys.stdout, io.TextIOWrapper) and isinstance(sys.stdout.buffer, io.RawIOBase):
+        old = sys.stdout
+        sys.stdout = os.fdopen(old.fileno(), "w", 1, old.encoding, old.errors, closefd=False)
+
+
 def main() -> None:
     _fill_closed_streams()
+    _buffer_output()
     # Nothing here multiplies dense matrices, and OpenBLAS would start a thread for each core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # The last collection would walk every imported object: a quarter of a small query's time.

@@ -96,10 +96,9 @@ def _hunt_day(view: View, past: View, narrowed: Sequence[str], on_note: Note) ->
     ((day, manifest),) = view.manifests.items()
     newest, arrived = len(HOURS), len(HOURS)  # The hours before these are whole, and have had time to come.
     if view.is_unfinished(day):
-        newest = max((hour for hour in manifest.periods if hour != WHOLE_DAY), default=0)
-        elapsed = int(manifest.created_s - ARRIVAL_S - start_s(day)) // 3600
-        # Packets from after the snapshot's own time mean that the clock says nothing of this day.
-        arrived = min(newest, max(elapsed, newest - 1, 0))
+        age_s = manifest.created_s - start_s(day)  # Packets from after that come from a clock that is wrong.
+        newest = max((h for h in manifest.periods if h != WHOLE_DAY and 3600 * h <= age_s), default=0)
+        arrived = min(newest, max(int(age_s - ARRIVAL_S) // 3600, newest - 1, 0))
     usual_hour, full_hours = _ordinary(manifest, before=newest)
     volumes = {
         old: hour * len(full) for old in past.manifests for hour, full in [_ordinary(past.manifests[old])]
@@ -248,6 +247,7 @@ def _whole(parts: Iterable[Rows]) -> Rows:
 def _ordinary(manifest: Manifest, before: int = len(HOURS)) -> tuple[int, tuple[int, ...]]:
     """Return the packets of an ordinary hour, and the hours that have nearly as many or more."""
     packets = {hour: period.packets for hour, period in manifest.periods.items() if hour != WHOLE_DAY}
-    packets = {hour: count for hour, count in packets.items() if hour < before} or packets
+    begun = {hour: count for hour, count in packets.items() if hour <= before}
+    packets = {hour: count for hour, count in begun.items() if hour < before} or begun or packets
     usual = median_low(packets.values()) if packets else 0
     return usual, tuple(hour for hour in sorted(packets) if packets[hour] * FULL_SHARE >= usual)

@@ -236,6 +236,19 @@ class Probe(Job[list[int | None]], frozen=True):
         return [_in_leaves(site, leaves, places) for leaves in self.leaves]
 
 
+class FirstTime(Job[int], frozen=True):
+    """Return the microsecond of a stretch's first packet."""
+
+    stretch: Stretch
+
+    def run(self, site: JobSite) -> int:
+        site.pause()
+        batches = _batches(site, self.stretch, needs_frames=True)
+        if not (times_us := [int(batch.columns[Column.TIME_US][0]) for batch in batches if batch]):
+            raise NotFound("it has changed since it was counted")
+        return times_us[0]
+
+
 def _batches(site: JobSite, stretch: Stretch, *, needs_frames: bool) -> Iterator[Batch]:
     if needs_frames:
         return with_frames(_packets(site, stretch, FRAMES_CHUNK_BYTES))

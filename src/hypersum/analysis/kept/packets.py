@@ -55,7 +55,7 @@ def write_packets(view: View, file: BinaryIO, conditions: Conditions | None = No
         if found.missing and not found.selected:
             count = f" {found.expected:,}" if found.expected else ""
             raise NotFound(f"none of the{count} selected packets is still kept: {found.cause}")
-        captures = [capture for capture in reading.captures() if capture.number in found.captures]
+        captures = reading.captures(found.captures)
         writer = PcapngWriter(file, [f"{capture.tap}/{capture.name}" for capture in captures])
         places = {capture.number: place for place, capture in enumerate(captures)}
 

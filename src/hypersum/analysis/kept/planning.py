@@ -15,6 +15,7 @@ from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.kept.jobs import (
     MAX_PIECES,
     C,
+    FirstTime,
     Job,
     Outcome,
     Output,
@@ -25,6 +26,7 @@ from hypersum.analysis.kept.jobs import (
     Stretch,
     read_all,
 )
+from hypersum.analysis.kept.order import Capture
 from hypersum.analysis.kept.teams import Cores, Team
 from hypersum.analysis.selection import Count, Filter
 from hypersum.capture.census import COUNTING_RULE
@@ -36,17 +38,6 @@ from hypersum.protocol.jobs import JOBS_PER_CORE, JobSite, source_of
 from hypersum.protocol.messages import PieceSource
 
 JOB_PACKETS = 1 << 22  # About a second's work, which is how long another reader's job may wait.
-
-
-class Capture(Struct, frozen=True, array_like=True, gc=False):
-    """What puts a receipt in order among its tap's."""
-
-    number: int
-    tap: str
-    name: str
-    file: tuple[int, bytes]  # Its day and its first packet, which the appends of one file share.
-    first_s: int
-    first: int
 
 
 class Planned(Struct, frozen=True, array_like=True, gc=False):
@@ -100,6 +91,13 @@ class Scope(Struct, frozen=True, array_like=True):
             yield Planned(node, stretch, leaves, timely)
 
 
+def first_packet(segment: Segment, node_of: Callable[[str], str]) -> tuple[FirstTime, str]:
+    """Return the job that reads when a capture began, and the node that has that piece."""
+    source, holders = _located(segment, segment.piece_reaching(1), alone=True)
+    stretch = Stretch(Share(0, 0, 1), 0, source, b"" if segment.old else segment.head, ())
+    return FirstTime(stretch), next(map(node_of, holders), "")
+
+
 def _located(segment: Segment, index: int, *, alone: bool) -> tuple[PieceSource | bytes, tuple[str, ...]]:
     """Return how a job names a piece, and the slots that have its first byte."""
     if not segment.stored or segment.refusal:
@@ -132,12 +130,10 @@ class Plan(Job[Plans], frozen=True):
         team_of = {node: at for at, team in enumerate(self.teams) for node in team}
         plans, dealt = Plans([], {}, [], []), [list[Planned]() for _ in range(len(self.teams) + 1)]
         for number, receipt in self._receipts(site):
+            plans.captures.append(Capture.of(number, receipt))  # A file may begin in an unwanted hour.
             if not (hours := [count for count in receipt.hours if count.epoch_hour in self.scope.hours]):
                 continue
-            segment, file = receipt.segment, (hours[0].epoch_hour // 24, receipt.segment.head)
-            plans.captures.append(
-                Capture(number, receipt.tap, receipt.name, file, receipt.hours[0].first_s, receipt.first)
-            )
+            segment = receipt.segment
             for count in hours:
                 packets, fingerprint = plans.totals.get(count.epoch_hour, (0, 0))
                 plans.totals[count.epoch_hour] = (

@@ -1,23 +1,28 @@
 """Read every kept packet of a selection once, and check their number against the matrix."""
 
-import threading
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import accumulate
 from typing import TYPE_CHECKING, Self, TypeVar
 
+from msgspec.structs import replace
+
 from hypersum.analysis.kept.conditions import Conditions
-from hypersum.analysis.kept.jobs import Collector, Outcome, ReadPieces, Run, Share
-from hypersum.analysis.kept.planning import Capture, Plan, Plans, ReadPlans, Scope
+from hypersum.analysis.kept.jobs import Collector, Job, Outcome, ReadPieces, Run, Share
+from hypersum.analysis.kept.order import Capture, files_of, in_order
+from hypersum.analysis.kept.planning import Plan, Plans, ReadPlans, Scope, first_packet
 from hypersum.analysis.kept.sites import Here, open_site
 from hypersum.analysis.receipts import NotKept, Receipts
 from hypersum.analysis.selection import Filter, Rollup, Selection
 from hypersum.analysis.threads import each
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable
+from hypersum.forks import Lock
 from hypersum.periods import start_s
 from hypersum.plan.manifest import Manifest
 from hypersum.plan.receipt import Receipt
@@ -77,7 +82,7 @@ class Kept:
             self._scopes.append(Scope(hours, numbers, self._conditions))
         self._plans: list[Plans] = []
         self._receipts: dict[int, Receipts] = {}
-        self._listing = threading.Lock()
+        self._listing, self._at_once = Lock(), min(sum(site.cores.values()), MAX_RETRIES)
 
     def plan(self, *, samples: bool = False) -> list[Plans]:
         """Have the nodes that hold the lists of receipts find the pieces."""
@@ -113,14 +118,26 @@ class Kept:
             return sum(m.taps[tap].packets[hour] for m, hour in periods for tap in self.taps if tap in m.taps)
         return sum(m.periods[hour].packets for m, hour in periods if hour in m.periods)
 
-    def captures(self) -> list[Capture]:
-        """Return them by tap and time. A file's appends stay in order, whatever its clock did."""
-        captures = [capture for plans in self._plans for capture in plans.captures]
-        began: dict[object, tuple[int, str]] = {}
-        for one in captures:
-            own = one.first_s, one.name
-            began[one.tap, one.file] = min(own, began.get((one.tap, one.file), own))
-        return sorted(captures, key=lambda c: (c.tap, began[c.tap, c.file], c.file, c.first, c.name))
+    def captures(self, wanted: Container[int], *, exact: bool = False) -> list[Capture]:
+        """Return them by tap and time. To be `exact`, it reads each file's first packet."""
+        files = files_of(capture for plans in self._plans for capture in plans.captures)
+        files = [file for file in files if any(one.number in wanted for one in file)]
+        times = partial(each, self._first_time, workers=self._at_once) if exact else None
+        return [one for one in in_order(files, times) if one.number in wanted]
+
+    def _first_time(self, capture: Capture) -> int | None:
+        """Return None if the file's beginning isn't kept."""
+
+        def read(current: Receipt) -> int:
+            return self._run(*first_packet(current.segment, self.site.node_of))
+
+        _, listed, receipt = self._receipt(capture.number)
+        with suppress(NotKept):
+            if receipt.segment.parent and (beginning := listed.beginning(receipt)):
+                return read(beginning)
+            if not receipt.segment.parent:
+                return listed.use_or_compacted(receipt, read)
+        return None
 
     def retry(self, shares: Sequence[Share], collector: Collector) -> tuple[Outcome, dict[int, str]]:
         """Read pieces one by one, as the catalog now has them. Also say why any capture is gone."""
@@ -133,37 +150,42 @@ class Kept:
                 except NotFound as error:
                     missing[share.capture] = str(error)
 
-        each(read, shares, min(sum(self.site.cores.values()), MAX_RETRIES))
+        each(read, shares, self._at_once)
         return Outcome.of_all(outcomes), dict(sorted(missing.items()))
 
     def _read_alone(self, share: Share, collector: Collector) -> list[Outcome]:
         def read(current: Receipt) -> list[Outcome]:
-            outcomes, by = [], self._chosen.filter
-            for piece in self._scopes[day].pieces(
-                share, receipt.tap, current.segment, self.site.node_of, alone=True
-            ):
-                job = ReadPieces((piece.stretch.uncounted(),), by, self._conditions, collector)
-                node = piece.node if piece.node in self.site.cores else None
-                if isinstance(outcome := self.site.everyone.try_all([(job, node)])[0], HypersumError):
-                    raise outcome
-                outcomes.append(outcome)
+            outcomes, by, scope = [], self._chosen.filter, self._scopes[day]
+            for piece in scope.pieces(share, receipt.tap, current.segment, self.site.node_of, alone=True):
+                stretch = piece.stretch.uncounted()
+                if stretch.share.end == own.end and not receipt.segment.old:  # Even in a stand-in.
+                    stretch = replace(stretch, identity=own.identity)
+                outcomes.append(
+                    self._run(ReadPieces((stretch,), by, self._conditions, collector), piece.node)
+                )
             return outcomes
 
-        day = bisect_right(self._firsts, share.capture) - 1
-        with self._listing:
-            if day not in self._receipts:
-                self._receipts[day] = Receipts(self._source, self._manifests[day])
-        receipt = (listed := self._receipts[day]).listed[share.capture - self._firsts[day]]
+        day, listed, receipt = self._receipt(share.capture)
+        own = receipt.segment.pieces[receipt.segment.piece_reaching(share.end)].census
         try:
-            try:
-                return listed.use(receipt, read)
-            except NotKept:
-                if not (compacted := listed.compacted(receipt)):
-                    raise
-                return listed.use(compacted, read)
+            return listed.use_or_compacted(receipt, read)
         except HypersumError as error:
             origin = receipt.segment.origin
             raise error if origin in str(error) else type(error)(f"{origin}: {error}") from None
+
+    def _run(self, job: Job[T], node: str) -> T:
+        (result,) = self.site.everyone.try_all([(job, node if node in self.site.cores else None)])
+        if isinstance(result, HypersumError):
+            raise result
+        return result
+
+    def _receipt(self, number: int) -> tuple[int, Receipts, Receipt]:
+        """Return a capture's day among those selected, that day's receipts, and its own."""
+        day = bisect_right(self._firsts, number) - 1
+        with self._listing:
+            if day not in self._receipts:
+                self._receipts[day] = Receipts(self._source, self._manifests[day])
+        return day, self._receipts[day], self._receipts[day].listed[number - self._firsts[day]]
 
 
 class Reading(Kept):

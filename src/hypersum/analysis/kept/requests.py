@@ -6,7 +6,7 @@ import msgspec
 import zstandard
 
 from hypersum.analysis.kept.groups import Group, Merge, Rank
-from hypersum.analysis.kept.jobs import Probe, ReadPieces
+from hypersum.analysis.kept.jobs import FirstTime, Probe, ReadPieces
 from hypersum.analysis.kept.leaves import AddRange, Recount
 from hypersum.analysis.kept.packets import Copy
 from hypersum.analysis.kept.planning import Plan, ReadPlans
@@ -19,7 +19,7 @@ from hypersum.protocol.jobs import JobSite
 
 Collectors = Group | Copy | KeepKeys | Recount
 Request = (
-    (Plan | ReadPlans[Collectors] | Probe | ReadPieces[Collectors] | Forget)
+    (Plan | ReadPlans[Collectors] | Probe | FirstTime | ReadPieces[Collectors] | Forget)
     | (Merge | Rank)
     | (MeasureSpan | AddBlock | AddTiles)
     | AddRange

@@ -16,6 +16,7 @@ from hypersum.analysis.kept.teams import Forget, Team
 from hypersum.analysis.sites import LOCAL_WORKERS, Clustered
 from hypersum.analysis.spill import Spill
 from hypersum.errors import HypersumError, Unavailable
+from hypersum.forks import per_process
 from hypersum.plan import records
 from hypersum.plan.bands import teams_of
 from hypersum.plan.manifest import Part
@@ -42,10 +43,13 @@ class Here:
 
     def __init__(self, source: Source, cores: dict[str, int] | None = None) -> None:
         self._source, self._spill, self._closed = source, Spill(), False
-        self._cores = threading.Semaphore(LOCAL_WORKERS)
+        per_process(self, Here._free_cores)
         self.cores = cores or {"": LOCAL_WORKERS}
         nodes = random.sample(list(self.cores), len(self.cores))  # So that readers have different leads.
         self.teams = [{node: self.cores[node] for node in team} for team in teams_of(nodes, TEAM_NODES)]
+
+    def _free_cores(self) -> None:
+        self._cores = threading.Semaphore(LOCAL_WORKERS)
 
     def close(self) -> None:
         self._closed = True

@@ -5,7 +5,6 @@ and fingerprints as a round's would be. Scans then run beside those tiles, as th
 Scratch has one copy and lasts an hour, so a tile that is gone is made again.
 """
 
-import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -24,6 +23,7 @@ from hypersum.analysis.scan import answer
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.threads import each
 from hypersum.errors import Corrupt, InvariantError, NotFound, Unavailable
+from hypersum.forks import Lock
 from hypersum.matrix.add import sum_tiles
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.summary import merge
@@ -44,7 +44,7 @@ class _Periods(Mapping[int, T], Generic[T]):
     """Each is made once, when it is first wanted."""
 
     def __init__(self, numbers: Sequence[int], make: Callable[[int], T]) -> None:
-        self._locks, self._make = {number: threading.Lock() for number in numbers}, make
+        self._locks, self._make = {number: Lock() for number in numbers}, make
         self._made: dict[int, T] = {}
 
     def __getitem__(self, number: int) -> T:
@@ -71,7 +71,7 @@ class _Sums:
 
     def __init__(self, kept: Kept, day: str, hours: Sequence[int]) -> None:
         self._kept, self._site, self._day, self._hours = kept, kept.site, day, hours
-        self._planning = threading.Lock()
+        self._planning = Lock()
         self._pieces: list[Planned] = []
         self._totals: list[tuple[int, tuple[int, int]]] = []
         self.periods = _Periods([*hours, WHOLE_DAY], self._checked)
@@ -151,7 +151,7 @@ class _Day:
     """A day's tiles, which are made again when any is found to be gone."""
 
     def __init__(self, begin: Callable[[], _Sums], site: Here) -> None:
-        self._begin, self._site, self._lock = begin, site, threading.Lock()
+        self._begin, self._site, self._lock = begin, site, Lock()
         self._sums = begin()
 
     def use(self, number: int, action: Callable[[Page], T]) -> T:

@@ -72,7 +72,8 @@ def windows(view: View, sizes: Sequence[int], *, degrees: bool = False) -> Itera
             _require_few(reading.packets(), sizes)
         (found := reading.read(KeepKeys(view.selection.rollup))).require_all()
         _require_few(sum(run.marks[2] for run in found.runs), sizes)
-        places = {capture.number: (capture.tap, at) for at, capture in enumerate(reading.captures())}
+        captures = reading.captures({run.marks[0] for run in found.runs}, exact=True)
+        places = {capture.number: (capture.tap, at) for at, capture in enumerate(captures)}
         runs = sorted(found.runs, key=lambda run: (places[run.marks[0]], run.marks[1]))
         spans = [
             (tap, *span)

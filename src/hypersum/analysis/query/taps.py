@@ -19,8 +19,8 @@ class TapReport(Struct, frozen=True):
     day: str
     tap: str
     files: int
-    packets: int
-    hours: tuple[int, ...]
+    packets: int  # In the selected hours, as the gaps are.
+    hours: tuple[int, ...]  # Of all 24.
     # Half-open, in seconds from midnight. Receipts show only those that touch the end of a file or an hour.
     gaps: list[tuple[int, int]]
     # How much sooner after their last packet its files arrive than the median tap's: + is a fast clock.
@@ -55,19 +55,22 @@ def _reports(view: View, manifest: Manifest) -> list[TapReport]:
             delays[receipt.tap] = min(delay, delays.get(receipt.tap, delay))
     end = 86400
     if view.is_unfinished(manifest.day):
-        end = max((last for stretches in heard.values() for _, last in stretches), default=0)
+        age_s = max(int(manifest.created_s) - midnight, 0)  # Later packets come from a clock that is wrong.
+        ends = (min(last, age_s) for own in heard.values() for first, last in own if first <= age_s)
+        end = max(ends, default=0)
     reports = []
     for tap in sorted({*manifest.taps, *manifest.unsigned_taps, *manifest.signed_off}):
         seen = manifest.taps.get(tap)
         hours = seen.packets if seen else (0,) * len(HOURS)
+        gaps = _gaps(heard[tap], end, hours)
         reports.append(
             TapReport(
                 day=manifest.day,
                 tap=tap,
                 files=seen.files if seen else 0,
-                packets=sum(hours),
+                packets=sum(hours[hour] for hour in view.selection.hours),
                 hours=hours,
-                gaps=_gaps(heard[tap], end, hours),
+                gaps=_within(gaps, view.selection.hours),
                 skew_s=round(median(delays.values()) - delays[tap]) if tap in delays else None,
                 unsigned=tap in manifest.unsigned_taps,
                 overlaps=overlaps[tap],
@@ -81,8 +84,15 @@ def _gaps(heard: list[tuple[int, int]], end: int, hours: Sequence[int]) -> list[
     spacing_s = 3600 * sum(map(bool, hours)) / max(sum(hours), 1)
     least_s = min(max(MIN_GAP_S, GAP_PACKETS * spacing_s), 3600)
     gaps, reached = [], 0
-    for first, last in [*sorted(heard), (end, end)]:
+    for first, last in [*sorted(each for each in heard if each[0] < end), (end, end)]:
         if first - reached >= least_s:
             gaps.append((reached, first))
         reached = max(reached, last)
     return gaps
+
+
+def _within(gaps: list[tuple[int, int]], hours: Sequence[int]) -> list[tuple[int, int]]:
+    starts = [3600 * hour for hour in hours if hour - 1 not in hours]
+    ends = [3600 * (hour + 1) for hour in hours if hour + 1 not in hours]
+    spans = list(zip(sorted(starts), sorted(ends), strict=True))
+    return [(max(a, lo), min(b, hi)) for a, b in gaps for lo, hi in spans if max(a, lo) < min(b, hi)]
