@@ -186,6 +186,31 @@ def test_a_flipped_bit_changes_no_record_but_its_own(name, kind, seed):
                 assert len(found) == 6 or cut_short, (at, bit)
 
 
+@each_seed
+@pytest.mark.parametrize("name", ["pcap", "pcap-big-endian", "erf"])
+@pytest.mark.parametrize("snap", [None, 96])
+def test_no_contents_and_no_clock_get_a_sound_file_refused(name, snap, seed):
+    """Payloads are rich in small numbers and in the time of day, and the clock goes anywhere."""
+    rng, time_s, packets, arp = random.Random(seed), NOON, [], wire.traffic(6)[5]
+    for _ in range(1500):
+        time_s = rng.choice([time_s] * 6 + [time_s + 1, time_s - 1, NOON, NOON + 400 * 86_400, 40, 5000])
+        time_s = max(time_s, 1)
+        words = [
+            rng.choice([0, 0, 1, 2, 4, 60, 64, 1500, 65_535, time_s - 9, rng.getrandbits(32)])
+            for _ in range(40)
+        ]
+        data = b"".join((word % 2**32).to_bytes(4, rng.choice(["little", "big"])) for word in words)
+        one = wire.packet(
+            time_s * 10**6 + rng.randrange(10**6), data[: rng.randrange(160)], offloaded=rng.random() < 0.5
+        )
+        other = forms.MACS + b"\x88\xb5" + data[:46], ("unaddressed", "ethertype-0x88b5")
+        one = rng.choice([one, one, one, arp._replace(time_us=one.time_us), wire.Packet(one.time_us, *other)])
+        packets.append(one._replace(frame=one.frame[:snap], wire=len(one.frame)))
+    counted = outcome(wire.FORMATS[name](packets))
+    assert not isinstance(counted, str), counted
+    assert (counted["cells"], counted["cut_short"]) == (wire.cells(packets), False)
+
+
 def packed(packing, seed, name="pcap", **options):
     capture = Capture(name, "busy", seed, 20, **options)
     return capture, PACKINGS[packing](capture.data)

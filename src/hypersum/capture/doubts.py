@@ -8,24 +8,21 @@ doubted if no usual header follows it, or if it could hold others. Its own lengt
 import struct
 from collections.abc import Sequence
 from enum import Enum, auto
-from itertools import chain
 
 from hypersum.capture import tails
 from hypersum.capture.compression import appended_member
 from hypersum.capture.formats import TEXT_BYTES, Format, is_text
-from hypersum.capture.framing import EARLIER_S, MAX_RECORD_BYTES, USUAL_SNAP_LENGTH, Framing, Packet
-from hypersum.capture.proofs import Proof, proof_of
+from hypersum.capture.framing import EARLIER_S, USUAL_SNAP_LENGTH, Framing, Packet
+from hypersum.capture.proofs import Proof, is_familiar, is_real, proof_of
 from hypersum.capture.window import UNTIMED, Position
-from hypersum.matrix.keys import Reason
 
 RESTART_S = 0.01  # No writer dies and starts again any faster.
 SOON_S = 16  # The first bytes of a record's time suggest a record if they fit a second this near.
+_SAME_TIME_S = 3600
 _ASCII = bytes(range(32, 127)) + b"\n\r"
 _LEAST_RUN_BYTES = 8  # Of text or 0xff, where only the run itself suggests that it isn't the packet's.
 _LEAST_TEXT_BYTES = 64  # If it isn't ASCII.
 _LEAST_WIPED_BYTES = 16  # Of a packet with no IP header.
-_ETHERTYPES = (0x0806, 0x8035, 0x8808, 0x8809, 0x8863, 0x888E, 0x88CC, 0x88E5, 0x88F7, 0x8902, 0x9000)
-_LLC_STARTS = (b"\x42\x42\3", b"\xaa\xaa\3", b"\xfe\xfe\3")
 _CARRIED = (
     "a packet ends with whole records, and no checksum shows that it merely carries them. If a capture was "
     "appended to one that was cut short, split the file at this offset. If the file is sound, convert it "
@@ -76,7 +73,7 @@ class Doubt:
         if not framing.is_header(following):  # The walk refuses it, unless it is an empty record.
             self._check_headers(following, inside=True)
             if framing.size(following) == framing.header_bytes and abs(next_s - self._time_s) >= EARLIER_S:
-                self._check_records(following, in_step=False)
+                self._check_records(following, at_end=False)
             return
         self._check_end(next_s)
         if abs(next_s - self._time_s) < EARLIER_S and self._packet:
@@ -84,17 +81,16 @@ class Doubt:
             return
         # A clock has stepped, or the reader is out of step.
         after = framing.packet(following)
-        in_step = proof_of(after).fits or _has_time_footer(framing, after) or (not after and not int(next_s))
+        in_step = is_real(after) or _has_time_footer(framing, after) or (not after and not int(next_s))
         self._check_headers(following[: framing.header_bytes + 8], inside=not in_step)
         # Four bytes out of step, each wire length is read as a captured one, and a record ends with a time.
         is_shifted = (
-            self._time_s > EARLIER_S
-            and abs(framing.time_s(following[-4:]) - self._time_s) < tails.SAME_TIME_S
+            self._time_s > EARLIER_S and abs(framing.time_s(following[-4:]) - self._time_s) < _SAME_TIME_S
         )
         if not in_step and (is_shifted or _has_time_footer(framing, self._packet)):
             raise Damage(len(record), _ADRIFT)
-        if not in_step or (self._packet and not self._proof.fits):
-            self._check_records(following, in_step=in_step)
+        if not in_step or (self._packet and not is_real(self._packet)):
+            self._check_records(b"" if in_step else following, at_end=False)
 
     def judge_last(self, rest: bytes) -> Verdict:
         """`rest` is all that follows it in the file, and is no whole record."""
@@ -112,7 +108,7 @@ class Doubt:
         self._check_end(None)
         if rest:
             self._check_headers(rest, inside=True)
-            self._check_records(rest, in_step=True)
+            self._check_records(rest, at_end=True)
         start = _start_of_fill(record, rest, evident=evident)
         if not (packet := self._packet):  # Filler has no wire length, and zeros may have taken a packet's.
             wiped = framing.format != Format.ERF and self._time_s and start <= framing.header_bytes
@@ -123,7 +119,7 @@ class Doubt:
         if evident and not is_fill:  # A clock has stepped, or other bytes began nobody knows where.
             has_stepped = framing.format != Format.ERF and framing.is_header(rest)
             proof = self._proof
-            if not (proof.header or proof.payload or _is_familiar(packet) or (has_stepped and proof.fits)):
+            if not (proof.header or proof.payload or is_familiar(packet) or (has_stepped and proof.fits)):
                 return Verdict.SPOILED
         return self._judge_from(packet, start, is_fill=is_fill)
 
@@ -135,7 +131,7 @@ class Doubt:
         if not self._has_key_before(packet, start):
             if is_fill and not (proof.header or proof.payload):
                 return Verdict.SPOILED
-            if _contradicts(proof, packet, start):
+            if _contradicts(proof, packet, start, summed=self._before.summed):
                 return Verdict.SPOILED
         if (proof.payload and proof.end >= packet.end) or not (is_fill or proof.payload is False):
             return Verdict.WHOLE
@@ -167,7 +163,7 @@ class Doubt:
         if not self._before.summed:
             return False
         if packet.ip is None:
-            return not _is_familiar(packet)
+            return not is_familiar(packet)
         return self._proof.header is False or (self._proof.header is None and self._proof.payload is False)
 
     def _check_headers(self, after: bytes, *, inside: bool) -> None:
@@ -178,17 +174,18 @@ class Doubt:
             if at != size and (match.end() > size or (inside and not self._proof.covers(at))):
                 raise Damage(at, _APPENDED)
 
-    def _check_records(self, after: bytes, *, in_step: bool) -> None:
+    def _check_records(self, after: bytes, *, at_end: bool) -> None:
         """Look for records that begin in it, or in what follows, and that it doesn't merely carry.
 
-        Unless the reader seems `in_step`, a header of about the same time is enough.
+        A file that goes on may be sound, so there it takes a real packet to show one.
         """
         framing, data, size, proof = self._framing, self._record + after, len(self._record), self._proof
-        begun = () if in_step else tails.begun_records(framing, data, self._times_s)
-        for at in chain(tails.whole_records(framing, data, self._times_s), begun):
+        for at in (tails.whole_records if at_end else tails.begun_records)(framing, data, self._times_s):
+            if not at_end and min(at, (at - size) % len(data)) < tails.OWN_FIELDS_BYTES:
+                continue
             head = data[at : at + 16]
             within = proof.addresses.stop <= at <= min(size, proof.end) - len(head)
-            within &= at + framing.size(head) <= size or not in_step or _is_fill(after)
+            within &= at + framing.size(head) <= size or not at_end or _is_fill(after)
             # A restarted writer of ERF leaves no file header, and its clock may be behind.
             older = framing.time_s(head) < self._time_s and framing.format != Format.ERF
             carried = within and (proof.payload or (older and proof.fits and proof.payload is None))
@@ -232,7 +229,7 @@ def check_left_over(framing: Framing, rest: bytes, zeros: int, before: Position)
         raise Damage(match.start(), _APPENDED)
     times_s = [] if framing.format == Format.PCAPNG else [framing.time_s(data), *_known(before)]
     # If this is no IP packet, the reader may have been out of step for some records, with false times.
-    any_time = framing.format != Format.PCAPNG and not proof_of(_completed(framing, data)).addresses
+    any_time = framing.format != Format.PCAPNG and not proof_of(framing.completed(data)).addresses
     for at in tails.whole_records(framing, data, times_s, any_time=any_time):
         if not (times_s and _carries(framing, data, at, min(times_s))):
             raise Damage(0, _FOLLOWED.format(at))
@@ -255,16 +252,11 @@ def _can_be_cut(framing: Framing, rest: bytes, data: bytes) -> bool:
     return bool(ticks <= tails.MOST_TICKS and captured <= max(framing.snap_length, USUAL_SNAP_LENGTH))
 
 
-def _completed(framing: Framing, cut: bytes) -> Packet | None:
-    size = min(framing.size(cut), MAX_RECORD_BYTES)
-    return framing.packet(cut[:size].ljust(size, b"\0"))
-
-
 def _carries(framing: Framing, cut: bytes, at: int, time_s: float) -> bool:
     """Whether a cut pcap record is a sound packet, and the record at `at` an older one in its payload."""
     if framing.format == Format.ERF or framing.time_s(cut[at : at + 8]) > time_s - 1:
         return False
-    proof = proof_of(packet := _completed(framing, cut))
+    proof = proof_of(packet := framing.completed(cut))
     if not packet or not proof.fits or not proof.addresses.stop <= at < proof.end:
         return False
     return packet.end - packet.frame in (packet.wire, min(packet.wire, framing.snap_length))
@@ -290,28 +282,26 @@ def _start_of_fill(record: bytes, rest: bytes, *, evident: bool) -> int:
     return min(start if len(body) - start >= _LEAST_RUN_BYTES else len(body), len(record))
 
 
-def _contradicts(proof: Proof, packet: Packet, start: int) -> bool:
-    """Whether a packet shows that a run from `start`, which reaches its key, isn't its own."""
+def _contradicts(proof: Proof, packet: Packet, start: int, *, summed: bool) -> bool:
+    """Whether a packet shows that a run from `start`, which reaches its key, isn't its own.
+
+    In a capture that is `summed`, the latest IPv4 checksum was right.
+    """
     if packet.ip is None:
         return len(packet.record) - start >= _LEAST_WIPED_BYTES
     if proof.header or proof.payload:
         return False
     first, end = proof.addresses.start, proof.addresses.stop
-    if proof.has_transport or start <= (first - 2 if end - first == 8 else first + 16):
-        return True  # It has taken the ports, or IPv4's checksum, or all of IPv6's destination.
+    is_ipv4 = end - first == 8
+    if proof.has_transport or start <= first - (4 if is_ipv4 else 1):
+        return True  # It has taken the ports, or the limit on hops.
+    if start <= (
+        first - 2 if is_ipv4 else first + 16
+    ):  # It has taken IPv4's checksum, or IPv6's destination.
+        return summed or packet.end - end >= _LEAST_RUN_BYTES
     # Some writers' checksums are never right, so the run must be able to explain a wrong one.
     explains = end - start > 1 or min(proof.sum_error, 0xFFFF - proof.sum_error) < 256
     return proof.header is False and explains
-
-
-def _is_familiar(packet: Packet) -> bool:
-    """Whether it is unaddressed for a reason that random bytes would hardly give."""
-    kind, detail = divmod(packet.reason, 2**32)
-    if kind == Reason.LLC:  # It names one service twice.
-        return any(start in packet.record[packet.frame :][:32] for start in _LLC_STARTS)
-    if kind == Reason.ETHERTYPE:
-        return detail in _ETHERTYPES
-    return packet.ip is None and kind in (Reason.PPP, Reason.MPLS)
 
 
 def _has_time_footer(framing: Framing, packet: Packet | None) -> bool:

@@ -113,6 +113,11 @@ class Framing:
         most = wire + MAX_FOOTER_BYTES if wire and not has_erf else USUAL_SNAP_LENGTH
         return bool(captured or wire) and wire <= MAX_RECORD_BYTES and captured <= most
 
+    def completed(self, start: bytes) -> Packet | None:
+        """What a pcap or ERF record would count as, with zeros for any of it that is missing."""
+        size = min(self.size(start), MAX_RECORD_BYTES)
+        return self.packet(start[:size].ljust(size, b"\0"))
+
     def packet(self, record: bytes) -> Packet | None:
         """What a whole record would count as."""
         window, detail = Window(Position(), room=1), np.zeros(1, DETAIL)

@@ -114,7 +114,7 @@ def count_piece(
         end=position.packets,
         identity=position.identity,
         head=cutter.identities.get(1, b""),
-        start=b"" if is_start_unsure and records.cut_short else cutter.identities.get(SHARED_START, b""),
+        start=b"" if is_start_unsure else cutter.identities.get(SHARED_START, b""),
         hours=tally.hours(),
         unaddressed=tally.unaddressed(),
         cut_short=records.cut_short or content.cut_short,

@@ -7,10 +7,13 @@ is right, wrong or unknown, and only a right one is proof.
 from typing import NamedTuple
 
 from hypersum.capture.framing import Packet
+from hypersum.matrix.keys import Reason
 
 MAX_TRAILER_BYTES = 48  # What may follow an IP packet: padding, a checksum, a tap's timestamp.
 _CHECKSUM_AT = {1: 2, 6: 16, 17: 6, 58: 2}  # In ICMP, TCP, UDP and ICMPv6.
 _LEAST_TRANSPORT_BYTES = 8
+_ETHERTYPES = (0x0806, 0x8035, 0x8808, 0x8809, 0x8863, 0x888E, 0x88CC, 0x88E5, 0x88F7, 0x8902, 0x9000)
+_LLC_STARTS = (b"\x42\x42\3", b"\xaa\xaa\3", b"\xfe\xfe\3")
 
 
 class Proof(NamedTuple):
@@ -47,6 +50,23 @@ def proof_of(packet: Packet | None) -> Proof:
     if protocol and known and header is not False and size + _LEAST_TRANSPORT_BYTES <= total <= len(data):
         payload = _transport_is_right(protocol, data[first:last], data[size:total])
     return Proof(fits, header, payload, error, range(at + first, at + last), at + total, known)
+
+
+def is_familiar(packet: Packet) -> bool:
+    """Whether it is unaddressed for a reason that random bytes would hardly give."""
+    kind, detail = divmod(packet.reason, 2**32)
+    if kind == Reason.LLC:  # It names one service twice.
+        return any(start in packet.record[packet.frame :][:32] for start in _LLC_STARTS)
+    if kind == Reason.ETHERTYPE:
+        return detail in _ETHERTYPES
+    return packet.ip is None and kind in (Reason.PPP, Reason.MPLS)
+
+
+def is_real(packet: Packet | None) -> bool:
+    """Whether some bytes hold a packet, by more than the lengths in their record's header."""
+    if packet is None or packet.ip is not None:
+        return proof_of(packet).fits
+    return packet.reason >> 32 == Reason.ETHERTYPE and is_familiar(packet)
 
 
 def _transport_is_right(protocol: int, addresses: bytes, segment: bytes) -> bool | None:

@@ -7,17 +7,18 @@ since the reader may be out of step, and asks for more than a packet's own bytes
 import re
 import struct
 from collections.abc import Iterator, Sequence
+from itertools import pairwise
 
 import numpy as np
 import numpy.typing as npt
 
-from hypersum.capture.formats import ERF_TYPES, FILE_HEADER, Format
+from hypersum.capture.formats import ERF_ETHERNET, ERF_TYPES, FILE_HEADER, Format
 from hypersum.capture.framing import EARLIER_S, LATER_S, MAX_FOOTER_BYTES, USUAL_SNAP_LENGTH, Framing
-from hypersum.capture.proofs import proof_of
+from hypersum.capture.proofs import is_real, proof_of
 
 MOST_TICKS = 10**9  # Some writers put nanoseconds under the magic for microseconds.
-_OWN_FIELDS_BYTES = 12  # Read from a few bytes on, a header can look like another.
-SAME_TIME_S = 3600
+OWN_FIELDS_BYTES = 12  # Read from a few bytes on, a header can look like another.
+_LEAST_TIME_S = 2**29  # A clock that was never set gives small numbers, of which any packet is full.
 _LEAST_BLOCK_BYTES = 20
 _PCAP_HEADER_BYTES = 24
 
@@ -45,16 +46,17 @@ def whole_records(
         if not (near or any_time or framing.format == Format.ERF):
             continue
         goes_on = not any(after) or abs(framing.time_s(after) - own_s) < EARLIER_S
-        if (near and goes_on and at >= _OWN_FIELDS_BYTES) or proof_of(framing.packet(data[at:end])).fits:
+        goes_on &= own_s > _LEAST_TIME_S and at >= OWN_FIELDS_BYTES
+        if (near and goes_on) or proof_of(framing.packet(data[at:end])).fits:
             yield at
 
 
 def begun_records(framing: Framing, data: bytes, times_s: Sequence[float]) -> Iterator[int]:
-    """The offsets of pcap or ERF records of about these times, whether or not they end in it."""
+    """The offsets of pcap or ERF records of likely times that hold a packet, wherever they end."""
     for at in _candidates(framing, data)[0].tolist():
         own_s = framing.time_s(data[at : at + 8])
-        if at >= _OWN_FIELDS_BYTES and any(
-            time_s and abs(own_s - time_s) <= SAME_TIME_S for time_s in times_s
+        if any(_is_likely(framing, time_s, own_s) for time_s in times_s) and is_real(
+            framing.completed(data[at:])
         ):
             yield at
 
@@ -68,9 +70,11 @@ def last_records(framing: Framing, record: bytes, times_s: Sequence[float]) -> l
         near = any(
             _is_likely(framing, time_s, own_s) or _is_likely(framing, own_s, time_s) for time_s in times_s
         )
-        if near and at >= _OWN_FIELDS_BYTES and at + size == chain[-1]:
+        if near and at >= OWN_FIELDS_BYTES and at + size == chain[-1]:
             chain.append(at)
-    return chain[:0:-1]
+    starts_file = header_before(record, chain[-1]) is not None
+    holds_packets = any(is_real(framing.packet(record[at:end])) for end, at in pairwise(chain))
+    return chain[:0:-1] if starts_file or holds_packets else []
 
 
 def header_before(record: bytes, at: int) -> int | None:
@@ -95,7 +99,9 @@ def _candidates(framing: Framing, data: bytes) -> tuple[Numbers, Numbers]:
         return np.empty(0, np.int64), np.empty(0, np.int64)
     if framing.format == Format.ERF:
         sizes, wire = (_everywhere(data, ">u2", offset, count) for offset in (10, 14))
-        likely = np.isin(_everywhere(data, "u1", 8, count) & 0x7F, ERF_TYPES) & (sizes > header) & (wire > 0)
+        # Other types than Ethernet's have too little in their frames to tell them from chance.
+        kinds = [*ERF_ETHERNET, *{data[8] & 0x7F}.intersection(ERF_TYPES)]
+        likely = np.isin(_everywhere(data, "u1", 8, count) & 0x7F, kinds) & (sizes > header) & (wire > 0)
     else:
         ticks, captured, wire = (_everywhere(data, framing.order + "u4", at, count) for at in (4, 8, 12))
         sizes, likely = header + captured, (ticks <= MOST_TICKS) & (captured > 0) & (wire > 0)

@@ -1,0 +1,81 @@
+"""A capture counts once with a copy that `editcap` has rewritten, or whose end a power cut has spoiled."""
+
+import random
+import shutil
+import struct
+import subprocess
+
+import pytest
+
+from hypersum.build import build
+from tests.capture import forms, wire
+from tests.client.commands import cells_of, write
+
+DAY, PACKETS = "2027-01-04", wire.traffic(300)
+NG = forms.Ng()
+
+
+def in_binary_time(bits):
+    rng = random.Random(bits)
+    blocks = (wire.block(p, NG, (forms.NOON << bits) + rng.randrange(2**bits)) for p in PACKETS * 40)
+    return NG.section() + NG.interface(resolution=0x80 | bits) + b"".join(blocks), PACKETS * 40
+
+
+def logged(link, wrap):
+    packets = [p._replace(frame=wrap(p.frame[14:]), wire=0) for p in PACKETS if p.pair[0] != "unaddressed"]
+    return wire.pcap(packets, link, ">"), packets
+
+
+def pflog(packet):
+    return (
+        forms.pflog(packet, 100, 24)[:44] + struct.pack(">4I", 1, 2, 3, 4) + forms.pflog(packet, 100, 24)[60:]
+    )
+
+
+REWRITTEN = {f"2^-{bits}": in_binary_time(bits) for bits in (10, 20, 32)} | {
+    "nflog": logged(239, lambda packet: forms.nflog(packet, ">")),
+    "pflog": logged(117, pflog),
+}
+
+
+def added(tmp_path, *files):
+    """Return how many packets each adds, in this order."""
+    acks = []
+    for number, data in enumerate(files):
+        build([write(tmp_path / f"tap/{number}.pcap", data)], tmp_path / "out", jobs=1, on_file=acks.append)
+    return [ack.new_packets for ack in acks]
+
+
+def copy_of(data, tmp_path):
+    return subprocess.check_output(["editcap", "-F", "pcapng", write(tmp_path / "original", data), "-"])
+
+
+needs_editcap = pytest.mark.skipif(not shutil.which("editcap"), reason="needs editcap")
+each_order = pytest.mark.parametrize("order", [1, -1], ids=["original first", "copy first"])
+
+
+@needs_editcap
+@each_order
+@pytest.mark.parametrize("name", REWRITTEN)
+def test_a_copy_that_editcap_has_rewritten_counts_once(name, order, tmp_path):
+    data, packets = REWRITTEN[name]
+    assert added(tmp_path, *[data, copy_of(data, tmp_path)][::order]) == [len(packets), 0]
+    assert cells_of(tmp_path / "out", DAY) == wire.cells(packets)
+
+
+@needs_editcap
+@each_order
+def test_a_copy_that_has_dated_its_untimed_packets_counts_once(order, tmp_path):
+    data = wire.pcapng(PACKETS) + NG.simple(PACKETS[0].frame)
+    assert added(tmp_path, *[data, copy_of(data, tmp_path)][::order]) == [len(PACKETS) + 1, 0]
+
+
+@each_order
+@pytest.mark.parametrize("count", [2, 99, 100, 101, 250])
+@pytest.mark.parametrize("zeros", [0, 999])
+def test_a_last_packet_whose_payload_is_overwritten_counts_once(count, zeros, order, tmp_path):
+    packets = [*PACKETS[: count - 1], wire.packet(PACKETS[count].time_us), *PACKETS[count:]]
+    spoiled = wire.pcap(packets[:count])[:-20] + bytes(20 + zeros)
+    first, second = added(tmp_path, *[wire.pcap(packets), spoiled][::order])
+    assert (first, first + second) == (len(packets) if order == 1 else count, len(packets))
+    assert cells_of(tmp_path / "out", DAY) == wire.cells(packets)
