@@ -36,6 +36,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [evidence](evidence.md) | A blob is deleted, a capture expired and a version committed only on evidence of the present state. A full cluster with a fault waits for an operator |
 | [export-formats](export-formats.md) | Cells that Matrix Market and GraphBLAS can't index go to a CSV file beside the matrix, so an export loses nothing |
 | [export-speed](export-speed.md) | Addresses become text through tables and one native loop, at about 50 ns a cell against 2,500, and Parquet is written on threads |
+| [false-catalogs](false-catalogs.md) | An empty catalog serves only once it is founded, one that may be old grants only its status and a restore, and two histories are joined by where they parted |
 | [fault-checks](fault-checks.md) | The promises are checked by a model that shares no code with the product. It lists each bug that this found, with its cause |
 | [fault-runs](fault-runs.md) | Every run of those checks, with the ones that failed or were void |
 | [finding-copies](finding-copies.md) | Records named their first holders, and the roster named each leaver's successors, so repairs changed no record. [placement-groups](placement-groups.md) has replaced it |

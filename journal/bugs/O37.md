@@ -1,11 +1,8 @@
-# O37: once the whole catalog is lost, a restore takes old disk images for sound
+# O37: once the whole catalog was lost, a restore took old images for sound
 
-Status: open. Rank 2, loss.
-
-An independent tester of the operator's tools found it.
-
-- Promise: A restore brings back every acknowledged capture and token or refuses, and it refuses if three nodes in more than one zone are absent or have old disks (docs/operations.md).
-- How it shows: Three of five machines are put back on images without the catalog, and the other two are still off. The restore needs no `--without`, and says "Restored.". The two then start, and don't object, though they saw the later commits. The day is published with 2,500 of 5,000 packets and no note, a revoked admin token is back, and `health` exits 0.
-- Cause: `State._on_echo` takes a disk for old only if it saw no commit that the catalog lacks, and an empty catalog lacks them all. So `plan_restore` in `control/recovery.py` counts only the two absent nodes. `Restored.write` then sets `Lineage.forgotten` a million commits ahead, which silences the nodes that could tell.
-- Suggested fix: Nothing can show the age of the three disks while the others are away. So record how far the restored journal reached. When a node returns with a `journalled` past that and below `forgotten`, halt for another restore, or at least mark the days doubtful, before anything on it is deleted.
-- Script: `tests/finds/operator/o37_restore_takes_old_images_for_sound.py`. It takes about 35 s.
+- **Found by** an independent tester of the operator's tools.
+- **How it showed:** Two nodes that knew better came back after the restore and didn't object. A day was published with half of its packets.
+- **Cause:** Nothing shows the age of a disk while the newer ones are away, and the restore then silenced every earlier commit.
+- **Fix:** The lineage says how far the restore found the journal. A node that remembers more halts the cluster, and a second restore joins the two histories.
+- **Cost:** The first restore still succeeds, and the cluster serves the old state until such a node returns.
+- **Test:** `test_a_node_that_knows_more_than_the_old_disks_of_a_restore_halts_the_cluster_again`, in `tests/simulation/test_absent_witnesses.py`.
