@@ -191,7 +191,7 @@ class Cluster:
     def manifest(self, day: str, *, version: int | None = None, so_far: bool = False) -> Manifest:
         found = self.call(api.FindManifest(day, version, so_far))
         manifest = self._manifest_at(Part(found.ref, found.digest)).without_sign_offs(found.withdrawn)
-        return replace(manifest, doubtful=True) if found.doubtful else manifest
+        return replace(manifest, doubtful=found.doubtful, expired=found.expired)
 
     def part(self, part: Part) -> bytes:
         return self.parts([part])[0]

@@ -60,7 +60,9 @@ class Days:
     async def find_manifest(self, call: api.FindManifest) -> api.Found:
         day = self._index.day(call.day)
         found = day.find(version=call.version, so_far=call.so_far)
-        return api.Found(found.manifest.ref, found.manifest.digest, self._doubts.covers(day), found.withdrawn)
+        return api.Found(
+            found.manifest.ref, found.manifest.digest, self._doubts.covers(day), found.withdrawn, day.expired
+        )
 
     async def list_receipts(self, call: api.ListReceipts) -> list[api.Listed]:
         has_more = call.start + call.after < self._index.day(call.day).receipts

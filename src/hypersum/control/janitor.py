@@ -97,7 +97,7 @@ class Janitor:
             found,
             unexplained=self._term.spared.report(),
             unchecked=unchecked,
-            kept_though_full=self._why_captures_stay() if self._state.crowded else "",
+            kept_though_full=self._why_captures_stay() if self._state.short_of_room else "",
         )
 
     async def discard(self, call: api.Discard) -> None:
@@ -338,6 +338,8 @@ class Janitor:
             return "the catalog is halted, or the nodes disagree on the time or the settings"
         if fault := crowding.fault(state, redundancy):
             return fault
+        if not state.crowded:
+            return "that takes most disks to be full, and the uploads to have stopped"
         if self._reader.unread_ledgers:
             return f"the receipts of {min(self._reader.unread_ledgers)} can't be read"
         if not self._rounds.is_idle or self._rounds.ended:

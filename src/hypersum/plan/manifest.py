@@ -98,6 +98,7 @@ class Manifest(Struct, frozen=True):
     left_out: tuple[int, ...] = ()  # The numbers of lost receipts. A publication has none.
     doubtful: bool = False  # Never stored: a cluster's reader sets it if the day may lack captures.
     format: int = FORMAT_VERSION
+    expired: int = 0  # Never stored either: the first so many receipts' captures are no longer kept.
 
     @property
     def files(self) -> int:

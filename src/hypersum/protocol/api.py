@@ -210,6 +210,7 @@ class Found(Part, frozen=True):
 
     doubtful: bool = False
     withdrawn: tuple[str, ...] = ()  # Taps whose sign-offs were withdrawn after it was written.
+    expired: int = 0  # The captures of the day's first so many receipts are no longer kept.
 
 
 class Census(Struct, frozen=True):
