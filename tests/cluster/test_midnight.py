@@ -84,3 +84,15 @@ def test_two_thousand_stray_days_do_not_stand_before_a_real_one(start_cluster):
         assert (status.term, len(status.days)) == (1, 2001)
         assert sum(day.included for day in status.days) < 2001, "it went before some that came earlier"
         assert client.manifest(FIRST, so_far=True).cutoff == 1
+
+
+def test_deleted_captures_are_not_read_though_their_bytes_are_still_there(start_cluster, tmp_path):
+    cluster = start_cluster(1, audit_every_s=0.1)
+    options = "--out", tmp_path / "out.pcapng", "--store", cluster.client_file
+    with connect(cluster) as client:
+        client.upload("tap", "both", capture(0, 200))
+        for day in FIRST, SECOND:
+            client.publish(day)
+        client.call(api.Delete(FIRST, captures_only=True), busy_s=60)
+    assert "no longer kept" in run("packets", FIRST, *options, code=1).err
+    assert "100 packets" in run("packets", SECOND, *options).err

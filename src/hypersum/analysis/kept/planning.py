@@ -125,6 +125,7 @@ class Plan(Job[Plans], frozen=True):
     teams: list[list[str]]
     samples: bool = False  # Whether the leaves' are wanted.
     by_leaves: bool = False  # Whether most pieces need only be looked up in their leaves.
+    kept_from: Count = 0  # The captures of lower numbers have expired, even if their bytes are still there.
 
     def run(self, site: JobSite) -> Plans:
         team_of = {node: at for at, team in enumerate(self.teams) for node in team}
@@ -144,7 +145,7 @@ class Plan(Job[Plans], frozen=True):
             for piece in self.scope.pieces(whole, receipt.tap, segment, site.node_of):
                 if not self.samples:
                     piece = replace(piece, leaves=tuple(replace(leaf, samples=()) for leaf in piece.leaves))
-                team = team_of.get(piece.node, -1) if segment.is_readable else -1
+                team = team_of.get(piece.node, -1) if segment.is_readable and number >= self.kept_from else -1
                 dealt[team_of.get(piece.leaves_node, team) if self.by_leaves and team >= 0 else team].append(
                     piece
                 )

@@ -91,13 +91,16 @@ class Kept:
         for manifest, scope, first in zip(self._manifests, self._scopes, self._firsts, strict=False):
             if (count := sum(listed.count for listed in manifest.lists)) != manifest.cutoff:
                 raise Corrupt(f"{manifest.day}: its manifest lists {count} receipts, not {manifest.cutoff}")
+            kept_from = first + manifest.expired
             left_out = frozenset(first + number - 1 for number in manifest.left_out)
             for listed in manifest.lists if scope.hours else ():
                 holders = [n for n in map(site.node_of, listed.part.ref.holders) if n in site.cores]
                 ways = min(-(-listed.part.ref.size // PLAN_BYTES), len(holders))
                 for at in range(0, listed.count, step := -(-listed.count // (ways or 1)) or 1):
                     places = at, min(at + step, listed.count)
-                    jobs.append(Plan(listed, places, first, left_out, scope, teams, samples, by_leaves))
+                    jobs.append(
+                        Plan(listed, places, first, left_out, scope, teams, samples, by_leaves, kept_from)
+                    )
                     nodes.append(min(holders, key=load.__getitem__, default=None))
                     load[nodes[-1] or ""] += 1
                 first += listed.count
