@@ -1,10 +1,8 @@
-# R30: A rolled-up CSV export with no IPv6 cell reads back as unequal to its own cells
-
-Status: open. Rank 2, wrong answer.
+# R30: A rolled-up CSV export with no IPv6 cell read back as unequal to its own cells
 
 - Found by: an independent tester of the clients and connectors.
-- Promise: PY-7 and PY-4.
-- How it shows: After `export --rollup 24,48` of a day without IPv6, as `csv` or `d4m`, `read(FILE).to_dict()` equals that of `day.rollup(24, 48)`. Yet `equals` is False, and `-` raises.
-- Cause: `_Reader.held` in `analysis/algebra/foreign.py` takes the whole length for a family that has no cell, and `Array.equals` and `Array._operand` compare the lengths of both families.
-- Suggested fix: Leave the length of an absent family open, and let it match any.
-- Script: `tests/finds/readers/r30_read_guesses_an_absent_rollup.py`.
+- How it showed: `equals` was False, and `-` raised.
+- Cause: A family without cells got the whole length, and lengths were compared for both families.
+- Fix: An array in memory takes the other operand's lengths for a family of which it has no cell.
+- Cost: None.
+- Test: `test_a_table_without_ipv6_fits_any_length_of_ipv6` in `tests/exports/test_foreign.py`.

@@ -1,10 +1,8 @@
-# R32: `verify --tap` reports a sound day as damaged once its captures have expired
-
-Status: open. Rank 3, promise.
+# R32: `verify --tap` reported a sound day as damaged once its captures had expired
 
 - Found by: an independent tester of the clients and connectors.
-- Promise: READ-16: `--deep` says how many captures have expired.
-- How it shows: After the captures and their leaves have gone, `verify DAY --deep --tap east` exits 1 with `ok: false` and `expired: 0`, and advises to restore the copies or rebuild the day. Without `--tap` the day is sound.
-- Cause: `verify` in `analysis/query/verify.py` counts every `NotFound` among its `_FAULTS`, also the one with which a tap's sum says that its captures are no longer kept.
-- Suggested fix: Let that error through as it is, or report the captures as expired, with no problem and no advice.
-- Script: `tests/finds/readers/r32_verify_tap_calls_expiry_damage.py`.
+- How it showed: It advised to restore or rebuild.
+- Cause: Every `NotFound` counted as a fault.
+- Fix: If the tap's sum can't be made and its captures aren't all kept, the command says that, and that it is no damage.
+- Cost: None.
+- Test: `test_a_tap_s_expired_captures_are_no_damage` in `tests/kept/test_refusals.py`.

@@ -12,7 +12,10 @@ import pytest
 
 import hypersum
 from hypersum.analysis.algebra.day import Day
+from hypersum.analysis.export import files
 from hypersum.analysis.export.files import export
+from hypersum.analysis.export.grb import write_grb
+from hypersum.analysis.view import View
 from tests.exports.samples import DAY, in_order, random_cells, view_of
 from tests.exports.samples import hypersum as run
 
@@ -118,3 +121,49 @@ def test_build_names_the_form_of_a_matrix(tmp_path):
     done = run("build", *forms, "--out", "store", "--tap", "a", cwd=tmp_path, text=True)
     assert done.returncode == 1
     assert [form for form in forms.values() if f"it is a {form}" not in done.stderr] == []
+
+
+IPV4 = {"src": ["0.0.0.0/0"]}
+
+
+@pytest.mark.parametrize("kind", ["mtx", "grb"])
+def test_a_rest_file_of_another_export_is_never_added(tmp_path, kind):
+    for name, options in {"all": {}, "hour": {"hour": "7"}, "ipv4": IPV4}.items():
+        export(view_of(HOURS, **options), kind, tmp_path / name)
+    for name in "hour", "ipv4":
+        (tmp_path / f"{name}.rest.csv").write_bytes((tmp_path / "all.rest.csv").read_bytes())
+    assert hypersum.read(tmp_path / "ipv4").equals(Day(view_of(HOURS, **IPV4), 10**6))
+    with pytest.raises(hypersum.HypersumError, match="where its own had"):
+        hypersum.read(tmp_path / "hour")
+
+
+def test_a_grb_of_an_earlier_release_has_no_notes_and_keeps_its_rest(tmp_path, monkeypatch):
+    monkeypatch.setattr(files, "write_grb", lambda cells, out, name: write_grb(cells, out, ""))
+    export(view := view_of(HOURS), "grb", path := tmp_path / "old")
+    assert hypersum.read(path).equals(Day(view, 10**6))
+    tar = challenge_tar(tmp_path / "a.tar", [((10, 0, 0, 2), (10, 9, 9, 8), 5)])
+    with pytest.raises(hypersum.HypersumError, match="may be an export"):
+        hypersum.read([tar, path], byte_order="reversed")
+
+
+@pytest.mark.parametrize("kind", ["mtx", "grb"])
+def test_the_byte_order_of_other_files_leaves_an_export_alone(tmp_path, kind):
+    export(view_of(HOURS, **IPV4), kind, own := tmp_path / "own")
+    tar = challenge_tar(tmp_path / "a.tar", [((10, 0, 0, 2), (10, 9, 9, 8), 5)])
+    apart = hypersum.read(tar, byte_order="reversed") + hypersum.read(own)
+    assert hypersum.read([tar, own], byte_order="reversed").equals(apart)
+
+
+def test_a_table_without_ipv6_fits_any_length_of_ipv6(tmp_path):
+    export(view := view_of(HOURS, rollup="24,48", **IPV4), "csv", tmp_path / "file")
+    found, day = hypersum.read(tmp_path / "file"), Day(view, 10**6)
+    assert found.equals(day) and day.equals(found) and (found * 2 - day).equals(day)
+    assert (found @ day.T).to_dict() == (day @ found.T).to_dict() == (day @ day.T).to_dict()
+    assert not found.equals(Day(view_of(HOURS, rollup="16,48", **IPV4), 10**6))
+
+
+def test_caveats_outlast_loading_and_parquet(tmp_path, monkeypatch):
+    monkeypatch.setattr(View, "caveats", lambda _: ["a tap is missing"])
+    export(view := view_of(HOURS), "parquet", tmp_path / "file")
+    for array in Day(view, 10**6).load(), hypersum.read(tmp_path / "file"):
+        assert (array.T * 2).caveats == ["a tap is missing"]

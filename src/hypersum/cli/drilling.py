@@ -76,9 +76,18 @@ def packets(
 
     view = choice.open()
     conditions = Conditions.parse(view.selection.days, proto=proto, port=port, start=start, end=end)
-    with packet_file(output_path(out), all_taps(view)) as file:
+    with packet_file(path := output_path(out), all_taps(view)) as file:
         found = write_packets(view, file, conditions)
+        if found.missing and path and path.is_file() and path.stat().st_size:
+            raise NotFound(
+                f"{out} is left as it was, since some captures are gone: {found.cause}: "
+                "to have what is still kept, write to a new file"
+            )
     if found.missing:
-        share = f"{found.selected:,} of the {found.expected:,}" if found.expected else "some of the"
-        raise NotFound(f"{out} has only {share} selected packets: {found.cause}")
+        # The matrix can't say how many of the missing packets meet the conditions.
+        is_known = found.expected and conditions == Conditions()
+        share = (
+            f"has only {found.selected:,} of the {found.expected:,}" if is_known else "may lack some of the"
+        )
+        raise NotFound(f"{out} {share} selected packets: {found.cause}")
     note(f"{count_text(found.chosen, 'packet')} from {count_text(len(found.captures), 'capture')}")

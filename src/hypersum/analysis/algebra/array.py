@@ -29,6 +29,7 @@ from hypersum.analysis.algebra.terms import (
     Values,
     check_size,
     extra,
+    fitted,
     load,
     valued,
     values,
@@ -77,7 +78,7 @@ class Array(Generic[A, K]):
     def __add__(self, other: A | int) -> A:
         if isinstance(other, Integral) and not other:  # `sum` starts from zero.
             return self._like(self._term)
-        mine, theirs = self._term, self._operand(other)
+        mine, theirs = self._operands(other)
         both = mine.plus(theirs) if isinstance(mine, Stored) and isinstance(theirs, Stored) else None
         return self._like(both or Elementwise.of(operator.add, mine, theirs, linear=True))
 
@@ -155,18 +156,20 @@ class Array(Generic[A, K]):
 
     def equals(self, other: object) -> bool:
         """Whether both have the same keys and values, and the same unaddressed packets."""
-        if not isinstance(other, Array) or (other._axes, other._term.rollup) != (
-            self._axes,
-            self._term.rollup,
-        ):
+        if not isinstance(other, Array) or other._axes != self._axes:
             return False
-        return next(Elementwise.of(operator.ne, self._term, other._term, linear=True).chunks(), None) is None
+        mine, theirs = _alike(self._term, other._term)
+        if mine.rollup != theirs.rollup:
+            return False
+        return next(Elementwise.of(operator.ne, mine, theirs, linear=True).chunks(), None) is None
 
     def load(self) -> A:
         """Evaluate now and keep the cells in memory, for a result that is used many times."""
         term = self._term
         parts = load(term.chunks(), self._max_cells)
-        return self._like(Held(parts, self._origin(), term.rollup, term.dtype, term.unit))
+        return self._like(
+            Held(parts, self._origin(), term.rollup, term.dtype, term.unit, tuple(self.caveats))
+        )
 
     @property
     def nnz(self) -> int:
@@ -229,8 +232,10 @@ class Array(Generic[A, K]):
     @property
     def caveats(self) -> list[str]:
         """Why the days behind this array may not be whole."""
-        views = (leaf.view for leaf in self._term.leaves() if isinstance(leaf, Stored))
-        return list(dict.fromkeys(note for view in views for note in view.caveats()))
+        own = (
+            leaf.caveats if isinstance(leaf, Held) else leaf.view.caveats() for leaf in self._term.leaves()
+        )
+        return list(dict.fromkeys(note for notes in own for note in notes))
 
     def _origin(self) -> str:
         return "; ".join(dict.fromkeys(name for leaf in self._term.leaves() for name in _describe(leaf)))
@@ -312,22 +317,23 @@ class Array(Generic[A, K]):
             return self._narrowed(replace(term, view=view))
         return self._narrowed(Rolled(term, to, self._max_cells))
 
-    def _operand(self, other: object) -> Term:
+    def _operands(self, other: object) -> tuple[Term, Term]:
         if not isinstance(other, Array) or other._axes != self._axes:
             kind = "vector" if len(self._axes) == 1 else "matrix"
             raise Mismatch(
                 f"a {kind} combines only with another {kind}, and not with this {type(other).__name__}: "
                 "to keep or drop a vector's addresses, use A[v, :] or A.exclude(v)"
             )
-        if other._term.rollup != self._term.rollup:
+        mine, theirs = _alike(self._term, other._term)
+        if mine.rollup != theirs.rollup:
             raise HypersumError("these arrays have keys of different lengths: give both the same rollup()")
-        return other._term
+        return mine, theirs
 
     def _map(self, function: Operator, *, linear: bool = False) -> A:
         return self._like(Elementwise.of(function, self._term, linear=linear))
 
     def _combine(self, function: Operator, other: object, *, linear: bool = False) -> A:
-        return self._like(Elementwise.of(function, self._term, self._operand(other), linear=linear))
+        return self._like(Elementwise.of(function, *self._operands(other), linear=linear))
 
     def _divide(self, divide: np.ufunc, other: object) -> A:
         if not isinstance(other, Real):
@@ -344,6 +350,11 @@ class Array(Generic[A, K]):
             return self._map(lambda a: a * test(a, _beside(a, other)))
         # Not the left's values: Python turns `a < b` into `b > a` when b is of a subclass.
         return self._combine(lambda a, b: test(a, b) & np.logical_or(a, b), other)
+
+
+def _alike(mine: Term, theirs: Term) -> tuple[Term, Term]:
+    mine = fitted(mine, theirs.rollup)
+    return mine, fitted(theirs, mine.rollup)
 
 
 def _beside(numbers: Values, number: Real) -> Number:

@@ -13,11 +13,11 @@ from hypersum.analysis.algebra.array import Array, Mismatch, Number
 from hypersum.analysis.algebra.keys import Key, Keys
 from hypersum.analysis.algebra.operators import Elementwise, RowFold
 from hypersum.analysis.algebra.product import Product
-from hypersum.analysis.algebra.terms import Stored, Term, extra, values
+from hypersum.analysis.algebra.terms import Stored, Term, extra, fitted, values
 from hypersum.analysis.query import distributions, stats, top
 from hypersum.analysis.query.distributions import Distribution
 from hypersum.analysis.reductions import Histogram
-from hypersum.analysis.selection import Filter
+from hypersum.analysis.selection import Filter, Rollup
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section, reason_text
@@ -131,10 +131,12 @@ class Assoc(Array["Assoc", tuple[str, str]]):
     def __matmul__(self, other: "Assoc | Vector") -> "Assoc | Vector":
         if not isinstance(other, Array):
             raise Mismatch(f"@ takes a matrix or a vector, and not this {type(other).__name__}")
-        if self._term.rollup.dst != other._term.rollup.src:
+        left = fitted(self._term, Rollup(self._term.rollup.src, other._term.rollup.src))
+        right = fitted(other._term, Rollup(left.rollup.dst, other._term.rollup.dst))
+        if left.rollup.dst != right.rollup.src:
             raise HypersumError("the left's columns and the right's rows must have the same rollup()")
         extra("graphblas")
-        return other._like(Product(self._term, other._term, self._max_cells))
+        return other._like(Product(left, right, self._max_cells))
 
     @property
     def T(self) -> "Assoc":

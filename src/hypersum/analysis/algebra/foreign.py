@@ -1,5 +1,6 @@
 """Matrices from files and from other libraries, as arrays that combine with a day. They stay in memory."""
 
+import json
 import os
 import re
 import tarfile
@@ -17,8 +18,7 @@ import pyarrow.parquet
 from hypersum.analysis.addresses import Words, words_of
 from hypersum.analysis.algebra.assoc import Assoc
 from hypersum.analysis.algebra.terms import Held, Values, check_size, collected, extra, in_range, valued
-from hypersum.analysis.export.files import REST_SUFFIX
-from hypersum.analysis.export.provenance import noted_rollup
+from hypersum.analysis.export.provenance import REST_SUFFIX, is_own, noted_rest, noted_rollup
 from hypersum.analysis.notation import V4, V6, parse_range, prefix_length
 from hypersum.analysis.rows import join
 from hypersum.analysis.selection import Lengths, Rollup, parse_lengths
@@ -55,9 +55,18 @@ class _Reader:
         self._byte_order, self._max_cells = byte_order, max_cells
         self._parts: dict[Section, list[tuple[Words, Values]]] = defaultdict(list)
         self._lengths: dict[tuple[int, int], int] = {}  # By end and by width of address.
-        self._size = 0
+        self._size = self._total = 0  # Cells that are held, and the sum of all whole numbers.
+        self._caveats: list[str] = []
+        # A bare UINT64 matrix may be an export of an earlier release, which nothing marks.
+        self._unmarked: list[Path] = []
+        self._has_foreign = False
 
     def held(self, name: str) -> Held:
+        if self._byte_order == "reversed" and self._unmarked and self._has_foreign:
+            raise HypersumError(
+                f"{self._unmarked[0]} may be an export, whose addresses aren't reversed: "
+                "read it by itself, and add the arrays"
+            )
         self._settle()
         kind = np.result_type(np.int64, *(parts[0][1] for parts in self._parts.values()))
         cells = [
@@ -66,9 +75,8 @@ class _Reader:
         ends = (
             Lengths(self._lengths.get((end, V4), 32), self._lengths.get((end, V6), 128)) for end in (0, 1)
         )
-        return Held(
-            list(filter(len, cells)), name, Rollup(*ends), kind, "packets" if kind.kind == "i" else "value"
-        )
+        unit, caveats = "packets" if kind.kind == "i" else "value", tuple(self._caveats)
+        return Held(list(filter(len, cells)), name, Rollup(*ends), kind, unit, caveats)
 
     def add_path(self, path: Path) -> None:
         if path.is_dir():
@@ -83,11 +91,12 @@ class _Reader:
             self._add_parquet(path)
         elif head.startswith(b"%%MatrixMarket"):
             matrix = extra("scipy.sparse").coo_array(extra("scipy.io").mmread(path))
-            self._add_indexed(matrix.shape, (*matrix.coords, matrix.data), noted_rollup(head))
+            self._add_indexed(matrix.shape, (*matrix.coords, matrix.data), head)
             self._add_rest(path, head)
         elif is_graphblas(head):
-            self._add_serialized(data := path.read_bytes(), foreign=False)
-            self._add_rest(path, data[-_HEAD_BYTES:])
+            may_be_own = self._add_serialized(data := path.read_bytes(), foreign=False)
+            self._unmarked += [path] * (may_be_own and not is_own(data[-_HEAD_BYTES:]))
+            self._add_rest(path, data[-_HEAD_BYTES:], may_lack_notes=may_be_own)
         elif head.startswith(b"ustar", 257):
             self._add_tar(path)
         else:
@@ -96,10 +105,10 @@ class _Reader:
     def add_object(self, source: Any) -> None:
         if type(source).__module__.startswith("graphblas."):
             matrix = source.new() if hasattr(source, "new") else source
-            self._add_indexed(matrix.shape, matrix.to_coo(), Rollup())
+            self._add_indexed(matrix.shape, matrix.to_coo())
         elif hasattr(source, "tocoo"):
             matrix = source.tocoo()
-            self._add_indexed(matrix.shape, (*matrix.coords, matrix.data), Rollup())
+            self._add_indexed(matrix.shape, (*matrix.coords, matrix.data))
         elif hasattr(source, "__arrow_c_stream__"):
             self._add_batches(pa.RecordBatchReader.from_stream(source))
         else:
@@ -107,7 +116,9 @@ class _Reader:
 
     def _add_parquet(self, path: Path) -> None:
         with pyarrow.parquet.ParquetFile(path) as file:
-            selection = (file.schema_arrow.metadata or {}).get(b"hypersum.selection", b"").decode()
+            metadata = file.schema_arrow.metadata or {}
+            selection = metadata.get(b"hypersum.selection", b"").decode()
+            self._caveats += map(str, json.loads(metadata.get(b"hypersum.caveats", b"[]")))
             if len(ends := re.findall(r'"rollup_(?:src|dst)":"([0-9,]+)"', selection)) == 2:
                 self._note(Rollup(*map(parse_lengths, ends)))
             self._add_batches(file.iter_batches(1 << 20))
@@ -123,11 +134,17 @@ class _Reader:
         options = pyarrow.csv.ReadOptions(column_names=names, block_size=16 << 20)
         self._add_batches(pyarrow.csv.open_csv(path, read_options=options))
 
-    def _add_rest(self, path: Path, notes: bytes) -> None:
-        if (rest := path.with_name(path.name + REST_SUFFIX)).exists():
-            self._add_csv(rest)
-        elif f"packets are in the {REST_SUFFIX} file".encode() in notes:
+    def _add_rest(self, path: Path, notes: bytes, *, may_lack_notes: bool = False) -> None:
+        """A file of that name may be left from another export, so the matrix's own note decides."""
+        rest, expected, before = path.with_name(path.name + REST_SUFFIX), noted_rest(notes), self._total
+        if expected and not rest.exists():
             raise HypersumError(f"its IPv6 and unaddressed packets are in {rest.name}: put that beside it")
+        if expected or (may_lack_notes and not is_own(notes) and rest.exists()):
+            self._add_csv(rest)
+        if expected and (found := self._total - before) != expected:
+            raise HypersumError(
+                f"{rest.name} has {found:,} packets, where its own had {expected:,}: export both files again"
+            )
 
     def _add_tar(self, path: Path) -> None:
         with tarfile.open(path) as archive:
@@ -137,7 +154,8 @@ class _Reader:
                 if file := archive.extractfile(member):
                     self._add_serialized(file.read(), foreign=True)
 
-    def _add_serialized(self, data: bytes, *, foreign: bool) -> None:
+    def _add_serialized(self, data: bytes, *, foreign: bool) -> bool:
+        """Return whether it may be an export."""
         gb = extra("graphblas")
         try:
             matrix = gb.Matrix.ss.deserialize(np.frombuffer(data, np.uint8))
@@ -146,22 +164,26 @@ class _Reader:
                 f"GraphBLAS can't read it ({type(error).__name__}): it may be cut short"
             ) from None
         # Nothing in such a file tells, and the wrong guess gives plausible addresses.
-        if self._byte_order is None and (foreign or matrix.dtype != "UINT64"):
+        foreign = not is_own(notes := data[-_HEAD_BYTES:]) and (foreign or matrix.dtype != "UINT64")
+        self._has_foreign |= foreign
+        if self._byte_order is None and foreign:
             raise HypersumError(
                 'say how its addresses are numbered: byte_order="reversed" for what pcap2grb and trace2grb '
                 'write by default, or byte_order="numeric" for pcap2grb -S'
             )
-        self._add_indexed(matrix.shape, matrix.to_coo(), noted_rollup(data[-_HEAD_BYTES:]))
+        self._add_indexed(matrix.shape, matrix.to_coo(), notes)
+        return not foreign
 
-    def _add_indexed(self, shape: Any, cells: tuple[Any, ...], rollup: Rollup) -> None:
+    def _add_indexed(self, shape: Any, cells: tuple[Any, ...], notes: bytes = b"") -> None:
         rows, columns, numbers = cells
         if tuple(shape) != (_SIDE, _SIDE):
             raise HypersumError(
                 f"its shape is {tuple(shape)}, and an index by IPv4 address needs 2^32 square"
             )
         ends = [end.astype(np.uint32)[:, None] for end in (rows, columns)]
-        ends = [end.byteswap() if self._byte_order == "reversed" else end for end in ends]
-        self._note(rollup)
+        if self._byte_order == "reversed" and not is_own(notes):
+            ends = [end.byteswap() for end in ends]
+        self._note(noted_rollup(notes))
         self._add(Section.SRC4, join(*(end.astype(np.uint64) for end in ends)), numbers)
 
     def _add_batches(self, batches: Iterable[pa.RecordBatch]) -> None:
@@ -214,6 +236,7 @@ class _Reader:
                 (keys, in_range(numbers).astype(np.int64) if exact else numbers.astype(float))
             )
             self._size += len(keys)
+            self._total += int(numbers.sum()) if exact else 0
             if self._size > 1.25 * self._max_cells:  # Windows and hours repeat each other's cells.
                 self._settle()
 

@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Addresses, comparable
 from hypersum.analysis.rows import column_of, filtered, join, row_of, run_starts
-from hypersum.analysis.selection import MAX_PERIODS, Filter, Rollup
+from hypersum.analysis.selection import MAX_PERIODS, Filter, Lengths, Rollup
 from hypersum.analysis.sweep import MAX_RANGES
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
@@ -185,6 +185,7 @@ class Held(Term):
     lengths: Rollup
     kind: np.dtype[Any]
     heading: str
+    caveats: tuple[str, ...] = ()
 
     def chunks(self) -> Iterator[Cells]:
         return (part[at : at + CHUNK_CELLS] for part in self.parts for at in range(0, len(part), CHUNK_CELLS))
@@ -252,6 +253,40 @@ class Masked(Derived):
     @property
     def unit(self) -> str:
         return self.inner.unit
+
+
+@dataclass(frozen=True)
+class Relabelled(Derived):
+    """Other prefix lengths for a family of which it has no cell."""
+
+    lengths: Rollup
+
+    def chunks(self) -> Iterator[Cells]:
+        return self.inner.chunks()
+
+    def select(self, by: Filter) -> Term:
+        return replace(self, inner=self.inner.select(by))
+
+    def transpose(self) -> Term:
+        return Relabelled(self.inner.transpose(), self.lengths.transposed)
+
+    @property
+    def rollup(self) -> Rollup:
+        return self.lengths
+
+    @property
+    def unit(self) -> str:
+        return self.inner.unit
+
+
+def fitted(term: Term, wanted: Rollup) -> Term:
+    """Take these lengths for any family that it lacks. A table doesn't show the length of such a family."""
+    leaves = term.leaves()
+    if term.rollup == wanted or not all(isinstance(leaf, Held) for leaf in leaves):
+        return term
+    has = {part.section for leaf in leaves if isinstance(leaf, Held) for part in leaf.parts}
+    v4, v6 = (term.rollup if section in has else wanted for section in (Section.SRC4, Section.SRC6))
+    return Relabelled(term, Rollup(Lengths(v4.src.v4, v6.src.v6), Lengths(v4.dst.v4, v6.dst.v6)))
 
 
 def _is_long(keys: Addresses | None) -> bool:

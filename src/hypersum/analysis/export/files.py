@@ -16,7 +16,8 @@ from numpy.typing import NDArray
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.export import provenance, text
 from hypersum.analysis.export.grb import write_grb
-from hypersum.analysis.export.output import is_stream, writing
+from hypersum.analysis.export.output import is_stream, set_aside, writing
+from hypersum.analysis.export.provenance import REST_SUFFIX
 from hypersum.analysis.export.workers import batches, on_all_cores
 from hypersum.analysis.rows import column_of, row_of
 from hypersum.analysis.selection import Rollup, hour_text
@@ -30,7 +31,6 @@ T = TypeVar("T")
 TEXT_WORDS = 1 << 16  # Key words in a batch of text, whose arrays then fit a core's cache.
 GROUP_WORDS = 1 << 18  # And in a Parquet row group.
 CSV_HEADER = b"src,dst,packets\n"
-REST_SUFFIX = ".rest.csv"
 
 
 def export(
@@ -101,32 +101,33 @@ def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | Non
         if cell_count != ipv4.cells:
             raise InvariantError(f"{cell_count:,} IPv4 cells were read where {ipv4.cells:,} were counted")
 
-    notes = provenance.rollup_notes(view.selection.rollup)
-    if other_packets:
-        notes.append(f"{other_packets} IPv6 and unaddressed packets are in the {REST_SUFFIX} file.")
-    # The stack closes the main file last, so that it is never there without the rest.
-    with ExitStack() as stack:
-        file = stack.enter_context(writing(out))
-        rest = stack.enter_context(writing(rest_path, beside=out)) if other_packets else None
+    notes = provenance.index_notes(view.selection.rollup, other_packets)
+    # The old rest goes, then the matrix is replaced, and then the new rest comes. So two files that don't
+    # belong together never have these names, and a matrix says whether it lacks its rest.
+    with ExitStack() as last:
+        rest = last.enter_context(writing(rest_path, beside=out)) if other_packets else None
         if rest:
             rest.write(CSV_HEADER)
-        if kind == "grb":
-            write_grb(fitting(rest), file, name=" ".join(notes))
-        else:
-            file.write(_mtx_header(ipv4.cells, notes))
-            _write_text(batches(fitting(rest), TEXT_WORDS), _mtx_lines, file)
-        if rest:  # A full disk must show before either file replaces its older self.
-            file.flush()
-            os.fsync(file.fileno())
-    if rest_path and not other_packets:
-        rest_path.unlink(missing_ok=True)  # It would pass for a part of the new file.
+        with writing(out) as file:
+            if kind == "grb":
+                write_grb(fitting(rest), file, name=" ".join([provenance.GRB_MARK, *notes]))
+            else:
+                file.write(_mtx_header(ipv4.cells, notes))
+                _write_text(batches(fitting(rest), TEXT_WORDS), _mtx_lines, file)
+            if out and rest_path:
+                for each in filter(None, (file, rest)):  # A full disk must show before anything is replaced.
+                    each.flush()
+                    os.fsync(each.fileno())
+                new = os.fstat(file.fileno())
+                is_replaced = lambda: out.exists() and os.path.samestat(out.stat(), new)  # noqa: E731
+                last.enter_context(set_aside(rest_path.resolve() if rest else rest_path, unless=is_replaced))
     return rest_path if other_packets else None
 
 
 def _mtx_header(cell_count: int, notes: list[str]) -> bytes:
     lines = [
         "%%MatrixMarket matrix coordinate integer general",
-        "% Packets by source (row) and destination (column). Index = numeric IPv4 address + 1.",
+        f"% Packets by source (row) and destination (column). {provenance.MTX_MARK}",
     ]
     lines += (f"% {note}" for note in notes)
     return "\n".join([*lines, f"{1 << 32} {1 << 32} {cell_count}\n"]).encode()

@@ -1,13 +1,17 @@
 """Where a result is written. A file appears whole or not at all, and is no more readable than it was."""
 
+import errno
 import os
 import sys
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 from hypersum.store import durable
+
+_ACL = "system.posix_acl_access"
+_OWNER = 0o600
 
 
 @contextmanager
@@ -19,17 +23,69 @@ def writing(path: Path | None, *, beside: Path | None = None) -> Iterator[Binary
         with path.open("wb") as file:
             yield file
     else:
-        olds = [each.stat() for each in (path, beside) if each and each.exists()]
-        mode = 0o666
-        for old in olds:
-            mode &= old.st_mode
-        with durable.writing(path.resolve(), mode) as file:
-            if olds and os.fstat(file.fileno()).st_gid != olds[0].st_gid:
-                try:
-                    os.fchown(file.fileno(), -1, olds[0].st_gid)
-                except PermissionError:  # Another group must not inherit what the old one was allowed.
-                    os.fchmod(file.fileno(), os.fstat(file.fileno()).st_mode & 0o707)
+        olds = [_Rights.of(each) for each in (beside, path) if each and each.exists()]
+        with durable.writing(path.resolve(), _OWNER if olds else 0o666) as file:
+            if olds:
+                _grant(file.fileno(), olds)
             yield file
+
+
+@contextmanager
+def set_aside(path: Path, unless: Callable[[], bool]) -> Iterator[None]:
+    """Remove a file, if there is one. It comes back if the block fails, `unless` it is out of date."""
+    aside = path.with_name(f".{path.name[:200]}.old")
+    aside.unlink(missing_ok=True)  # Of a command that was killed.
+    try:
+        with suppress(FileNotFoundError):
+            path.rename(aside)
+        yield
+    except BaseException:
+        if os.path.lexists(aside) and not os.path.lexists(path) and not unless():
+            aside.rename(path)
+        raise
+    finally:
+        aside.unlink(missing_ok=True)
+
+
+class _Rights(NamedTuple):
+    mode: int  # With an ACL, its group's bits only limit the ACL's entries.
+    group: int
+    acl: bytes | None
+
+    @classmethod
+    def of(cls, path: Path) -> "_Rights":
+        status, acl = path.stat(), None
+        with _if_there_is_an_acl():
+            acl = os.getxattr(path, _ACL)
+        return cls(status.st_mode & 0o666, status.st_gid, acl)
+
+
+def _grant(descriptor: int, olds: Sequence[_Rights]) -> None:
+    """Open a private file to those whom all the old ones let in. If they differ in kind, it stays private."""
+    with _if_there_is_an_acl():
+        os.removexattr(descriptor, _ACL)  # The folder's default.
+    mode, group, acl = olds[0]
+    for old in olds:
+        mode &= old.mode if (old.group, old.acl) == (group, acl) else _OWNER
+    if os.fstat(descriptor).st_gid != group:
+        try:
+            os.fchown(descriptor, -1, group)
+        except PermissionError:  # The new group must not get the old one's rights, nor that the others'.
+            mode &= _OWNER | (0 if acl else mode >> 3 & 0o6)
+    if acl and mode == olds[0].mode:
+        os.setxattr(descriptor, _ACL, acl)
+    else:
+        with suppress(PermissionError):  # Some file systems have no modes.
+            os.fchmod(descriptor, mode & _OWNER if acl else mode)
+
+
+@contextmanager
+def _if_there_is_an_acl() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENODATA, errno.ENOTSUP):
+            raise
 
 
 def is_stream(path: Path) -> bool:

@@ -12,6 +12,10 @@ from hypersum.analysis.selection import Rollup, days_text, hours_text, parse_len
 from hypersum.analysis.view import View
 
 MAX_LISTED_RANGES = 1000
+REST_SUFFIX = ".rest.csv"
+GRB_MARK = "hypersum: index = numeric IPv4 address."
+MTX_MARK = "Index = numeric IPv4 address + 1."
+_REST_NOTE = f"IPv6 and unaddressed packets are in the {REST_SUFFIX} file."
 
 
 def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
@@ -37,9 +41,21 @@ def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
     }
 
 
-def rollup_notes(rollup: Rollup) -> list[str]:
-    """An index by number doesn't show that it stands for a prefix."""
-    return [] if rollup == Rollup() else [f"hypersum --rollup-src {rollup.src} --rollup-dst {rollup.dst}"]
+def index_notes(rollup: Rollup, other_packets: int) -> list[str]:
+    """An index by number doesn't show that it stands for a prefix, nor that some cells have none."""
+    notes = [] if rollup == Rollup() else [f"hypersum --rollup-src {rollup.src} --rollup-dst {rollup.dst}"]
+    return notes + [f"{other_packets} {_REST_NOTE}"] * bool(other_packets)
+
+
+def is_own(data: bytes) -> bool:
+    """Whether the notes are hypersum's. A `grb` of 0.5.0 or before may have none."""
+    return any(mark.encode() in data for mark in (GRB_MARK, MTX_MARK, _REST_NOTE, "hypersum --rollup-src"))
+
+
+def noted_rest(data: bytes) -> int:
+    """Return how many packets are in the file beside it."""
+    found = re.search(f"([0-9]+) {re.escape(_REST_NOTE)}".encode(), data)
+    return int(found[1]) if found else 0
 
 
 def noted_rollup(data: bytes) -> Rollup:

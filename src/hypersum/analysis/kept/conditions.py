@@ -47,9 +47,11 @@ class Conditions(Struct, frozen=True, dict=True):
         to_us = END_OF_TIME_US if end is None else _parse_time(str(end), days[-1])
         if from_us >= to_us:
             raise HypersumError("--from must be before --to")
-        return cls(
-            tuple(map(_parse_protocol, _words(proto))), tuple(map(_parse_ports, _words(port))), from_us, to_us
-        )
+        if from_us >= (start_s(days[-1]) + DAY_S) * 10**6 or to_us < start_s(days[0]) * 10**6:
+            time, name = (from_us, "--from") if from_us >= start_s(days[0]) * 10**6 else (to_us, "--to")
+            raise HypersumError(f"{name} is {second_text(time // 10**6)} in UTC, outside the selected days")
+        protocols = tuple(map(_parse_protocol, _words("proto", proto)))
+        return cls(protocols, tuple(map(_parse_ports, _words("port", port))), from_us, to_us)
 
     def overlaps(self, first_s: int, last_s: int) -> bool:
         return self.from_us < (last_s + 1) * 10**6 and first_s * 10**6 < self.to_us
@@ -78,9 +80,14 @@ def second_text(second: int) -> str:
     return (datetime(1970, 1, 1) + timedelta(seconds=second)).isoformat()
 
 
-def _words(items: Items) -> list[str]:
+def _words(name: str, items: Items) -> list[str]:
     listed = [] if items is None else [items] if isinstance(items, str | int) else items
-    return [word.strip().lower() for item in listed for word in str(item).split(",")]
+    words = [word.strip().lower() for item in listed for word in str(item).split(",")]
+    if items is not None and not words:
+        raise HypersumError(
+            f"{name} is empty, which no packet would meet: give at least one, or None for all"
+        )
+    return words
 
 
 def _parse_protocol(word: str) -> int:
@@ -105,6 +112,14 @@ def _parse_time(text: str, day: str) -> int:
     clock = re.match("([0-9]{1,2})(:|$)", text)
     try:
         time = datetime.fromisoformat(f"{day}T{'0' * (len(clock[1]) < 2)}{text}" if clock else text)
+        if re.search(r"(?:^|[T ])[0-9]{1,2}(?::?[0-9]{2})?[.,]", text):  # It would pass for part of a second.
+            raise ValueError(text)
     except ValueError:
         raise HypersumError(f"{text!r} is not a time: use 14:03, 14:03:07.5 or {day}T14:03, in UTC") from None
+    offset = time.utcoffset() or timedelta()
+    if (clock and "-" in text) or offset % timedelta(minutes=15) or abs(offset) > timedelta(hours=14):
+        raise HypersumError(
+            f"{text!r} may be a stretch of time: use --from and --to, "
+            f"or for an offset from UTC give a date, as in {day}T14:03-05:00"
+        )
     return max((time.replace(tzinfo=time.tzinfo or UTC) - _EPOCH) // timedelta(microseconds=1), 0)

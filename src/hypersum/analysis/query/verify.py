@@ -4,6 +4,7 @@ from functools import partial
 
 from msgspec import Struct
 
+from hypersum.analysis.kept.tap import OfTaps
 from hypersum.analysis.receipts import NotKept, Receipts
 from hypersum.analysis.scan import Check, pack
 from hypersum.analysis.sites import parallelism
@@ -51,6 +52,11 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
         if deep:
             _recount_all(getattr(source, "all_taps", source), listed, receipts, report)
     except _FAULTS as error:
+        if isinstance(error, NotFound) and isinstance(source, OfTaps) and not source.is_kept(day):
+            raise NotKept(
+                f"{day}: a tap is checked from its captures, and some have expired, which is no damage: "
+                "verify the day without --tap"
+            ) from None
         report.problems.append(str(error))
     if report.problems:
         _require_kept(source, manifest)

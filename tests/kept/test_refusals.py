@@ -1,0 +1,52 @@
+"""A question that can't be answered as it was meant says so, and destroys nothing."""
+
+import pytest
+
+import hypersum
+from hypersum.analysis.kept.conditions import Conditions
+from hypersum.analysis.kept.tap import OfTaps, _Sums
+from hypersum.build import build
+from hypersum.errors import HypersumError, NotFound
+from tests.analysis.test_commands import run
+from tests.kept.conftest import write
+from tests.kept.traffic import DAY, NEXT_DAY
+
+
+def test_a_part_of_the_packets_never_replaces_an_earlier_result(tmp_path):
+    build([write(tmp_path / "in")], store := tmp_path / "store", jobs=1)
+    run(store, line := f"packets {DAY} --out {tmp_path}/evidence.pcapng")
+    whole = (tmp_path / "evidence.pcapng").read_bytes()
+    (tmp_path / "in/west/x.pcap").unlink()
+    with pytest.raises(NotFound, match="is left as it was"):
+        run(store, line)
+    assert (tmp_path / "evidence.pcapng").read_bytes() == whole
+    with pytest.raises(NotFound, match="may lack some"):
+        run(store, f"packets {DAY} --port 7 --out {tmp_path}/part.pcapng")
+    assert (tmp_path / "part.pcapng").exists()
+
+
+@pytest.mark.parametrize("time", ["09:01-09:02", "09:00-10:00", "09:02.5", f"{DAY}T09:01-09:02", NEXT_DAY])
+def test_a_time_that_would_be_taken_for_another_is_refused(time):
+    with pytest.raises(HypersumError, match=r"stretch of time|not a time|outside the selected days"):
+        Conditions.parse([DAY], start=time)
+
+
+@pytest.mark.parametrize("time", ["11:30+02:30", f"{DAY}T04:00-05:00", "9:00:00.0", "09:00Z"])
+def test_offsets_and_fractions_are_read(time):
+    assert Conditions.parse([DAY], start=time) == Conditions.parse([DAY], start="9")
+
+
+@pytest.mark.parametrize("name", ["port", "proto"])
+def test_an_empty_list_does_not_select_every_packet(folder, name):
+    with pytest.raises(HypersumError, match=f"{name} is empty"):
+        hypersum.open(folder).day(DAY).drill("src", **{name: []})
+
+
+def test_a_tap_s_expired_captures_are_no_damage(folder, monkeypatch):
+    def expired(*_):
+        raise NotFound("some selected packets are in captures that have expired")
+
+    monkeypatch.setattr(_Sums, "_hour", expired)
+    monkeypatch.setattr(OfTaps, "is_kept", lambda *_: False)
+    with pytest.raises(NotFound, match="no damage"):
+        run(folder, f"verify {DAY} --deep --tap east")
