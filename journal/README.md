@@ -53,6 +53,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [late-binding](late-binding.md) | A shard goes to the first node of its group that is ready, and small buffers let a walk stop the network. A slow tap's core and the nodes' still hold equal files above the target |
 | [last-second](last-second.md) | The hour and the day share their new cells, teams are smaller, and workers keep their tiles. Answers come 0.7 to 1.0 s after the last acknowledgement on 36 machines, 1.2 to 1.8 s on 120, and 4 s with ten times the cells |
 | [late-calls](late-calls.md) | A call that changes something has a stamp, and the coordinator keeps its outcome, so one that a partition held up undoes nothing |
+| [limits](limits.md) | A process closes its oldest connection without a token, and lets a token hold three times the memory that it leaves free, so no caller crowds out the rest |
 | [live-appends](live-appends.md) | An open file is sent every three seconds, and its appends are compacted later. A packet no longer waits up to an hour on its tap |
 | [live-on-eight-nodes](live-on-eight-nodes.md) | Appends cross the network less often, compaction yields to rounds, and rounds on a large live day read no kept tile. Eight nodes then keep `--so-far` fresh |
 | [lost-captures](lost-captures.md) | `salvage` adds up the rest of a day that has lost a capture, and never publishes it. One lost file no longer costs the whole day |

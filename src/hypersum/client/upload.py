@@ -23,7 +23,7 @@ from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Un
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol.api import Call
 from hypersum.protocol.stripes import Bytes
-from hypersum.protocol.uploads import DropUpload, EndUpload, Lease, OpenUpload, PutFile
+from hypersum.protocol.uploads import MAX_LINE_BYTES, DropUpload, EndUpload, Lease, OpenUpload, PutFile
 
 T = TypeVar("T")
 TICK_S = 0.25
@@ -108,12 +108,14 @@ class Upload:
         endpoints, until_s = self.usual.get(head.tap, ([], 0))
         if monotonic() > until_s or self.timeout_s < WHOLE_S or self._reach(head.size + 1) != head.size:
             return None
+        if len(f"PUT {(path := head.path('/v1'))} HTTP/1.1") > MAX_LINE_BYTES:
+            return None  # Its parent has many interfaces or days. The other calls have that in their bodies.
         chunks = shard_chunks(self._source, 0, [head.size], 0)
         try:
             exchange = Exchange(
                 self.transport, random.choice(endpoints), self.transport.link.silence_s(monotonic())
             )
-            return msgspec.msgpack.decode(exchange.run("PUT", head.path("/v1"), head.size, chunks), type=Ack)
+            return msgspec.msgpack.decode(exchange.run("PUT", path, head.size, chunks), type=Ack)
         except (Unavailable, Untrusted, Corrupt, InvariantError, NotFound):
             self.usual.pop(head.tap, None)
             return None

@@ -6,6 +6,7 @@ they were two thirds of a node. Filling them again costs page faults, so a small
 
 import asyncio
 import mmap
+from contextlib import suppress
 from pathlib import Path
 
 from hypersum.native import _loops
@@ -23,8 +24,9 @@ async def give_back() -> None:
     left = 0
     while True:
         await asyncio.sleep(LOOK_S)
-        if (size := resident_bytes()) > max(ROOMY_BYTES, left + GROWTH_BYTES):
-            _loops.release_freed_memory()  # Any thread that allocates would wait for it anyway.
-            left = resident_bytes()
-        else:
-            left = min(left, size)
+        with suppress(OSError):  # No descriptor is left just now.
+            if (size := resident_bytes()) > max(ROOMY_BYTES, left + GROWTH_BYTES):
+                _loops.release_freed_memory()  # Any thread that allocates would wait for it anyway.
+                left = resident_bytes()
+            else:
+                left = min(left, size)

@@ -19,23 +19,23 @@ POLL_S = 0.01
 class Readiness:
     def __init__(self, load: Callable[[], int]) -> None:
         self._load = load
-        self._waiting: dict[object, float] = {}  # With each one's place in the queue.
+        # With their places in the queue. Only the first is woken, or a crowd would cost its square.
+        self._waiting: dict[asyncio.Event, float] = {}
         self._claimed_until_s = 0.0
-        self._moved_up = asyncio.Event()  # Set and cleared at once, when the first in the queue leaves.
 
     async def on_await_ready(self, call: AwaitReady) -> bool:
         began_s = monotonic()
-        self._waiting[me := object()] = began_s + PARITY_BEHIND_S * call.for_parity
+        self._waiting[me := asyncio.Event()] = began_s + PARITY_BEHIND_S * call.for_parity
         try:
             while not self._is_ready(me, MOST_LOAD if monotonic() > began_s + HEAD_START_S else 1):
                 if not call.wait:
                     return False
-                await (asyncio.sleep(POLL_S) if self._is_first(me) else self._moved_up.wait())
+                me.clear()
+                await (asyncio.sleep(POLL_S) if self._first() is me else me.wait())
         finally:
-            if self._is_first(me):
-                self._moved_up.set()
-                self._moved_up.clear()
             del self._waiting[me]
+            if self._waiting:
+                self._first().set()
         self._claimed_until_s = monotonic() + CLAIM_S
         return True
 
@@ -43,8 +43,8 @@ class Readiness:
     def waiting(self) -> int:
         return len(self._waiting)
 
-    def _is_first(self, waiter: object) -> bool:
-        return min(self._waiting, key=self._waiting.__getitem__) is waiter
+    def _first(self) -> asyncio.Event:
+        return min(self._waiting, key=self._waiting.__getitem__)
 
     def _is_ready(self, waiter: object, most_load: int) -> bool:
-        return self._is_first(waiter) and monotonic() >= self._claimed_until_s and self._load() < most_load
+        return self._first() is waiter and monotonic() >= self._claimed_until_s and self._load() < most_load

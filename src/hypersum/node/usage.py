@@ -17,7 +17,10 @@ class Usage:
         self.share, self._before = 0.0, _uptime_and_idle_s()
 
     def sample(self) -> None:
-        before, self._before = self._before, _uptime_and_idle_s()
+        try:
+            before, self._before = self._before, _uptime_and_idle_s()
+        except OSError:  # No descriptor is left just now.
+            return
         passed_s, idle_s = (now - then for now, then in zip(self._before, before, strict=True))
         if passed_s > 0:
             self.share += (1 - exp(-passed_s / MEAN_OF_S)) * (

@@ -8,18 +8,20 @@ import zlib
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
-from functools import lru_cache
+from typing import Annotated
 
-from msgspec import DecodeError, Struct, msgpack
+from msgspec import DecodeError, Meta, Raw, Struct, msgpack
 from msgspec.structs import replace
 
 from hypersum.capture.census import WINDOW_PACKETS, HourCount, PieceCensus
-from hypersum.errors import Corrupt
+from hypersum.errors import Corrupt, HypersumError
 from hypersum.periods import DAY_S, day_of, start_s
 
 CAPTURES = "captures"  # The folder of every blob of an upload, since those belong to no one day.
 MAX_UNPACKED_BYTES = 2**27
-UNPACKED_KEPT = 16
+MAX_QUOTED_BYTES = 2**26  # As much as the call that ends an upload can bring.
+MAX_QUOTED_PIECES = 2**16  # Eight times those of the largest file.
+UNPACKED_KEPT, UNPACKED_KEPT_BYTES = 16, 2**26
 
 
 class Ref(Struct, frozen=True, array_like=True, gc=False):
@@ -133,15 +135,39 @@ def pack(pieces: Sequence[Piece]) -> PackedPieces:
     return PackedPieces(census, rules, zlib.compress(msgpack.encode(pieces), 1))
 
 
-@lru_cache(UNPACKED_KEPT)
-def _unpack(data: bytes) -> tuple[Piece, ...]:
-    """A client may quote a receipt, so the bytes can be anything."""
+def _inflate(data: bytes, most: int) -> bytes:
     try:
-        return msgpack.decode(
-            zlib.decompressobj().decompress(data, MAX_UNPACKED_BYTES), type=tuple[Piece, ...]
-        )
-    except (zlib.error, DecodeError) as error:
+        return zlib.decompressobj().decompress(data, most)
+    except zlib.error as error:
         raise Corrupt(f"a receipt's pieces can't be read: {error}") from None
+
+
+# The lists that were unpacked last, oldest first, with their sizes. Each step on it is safe between threads.
+_unpacked: dict[bytes, tuple[tuple[Piece, ...], int]] = {}
+
+
+def _unpack(data: bytes) -> tuple[Piece, ...]:
+    if found := _unpacked.pop(data, None):
+        _unpacked[data] = found
+        return found[0]
+    total = len(plain := _inflate(data, MAX_UNPACKED_BYTES))
+    for count, (other, (_, size)) in enumerate(reversed(_unpacked.copy().items()), 1):
+        if (total := total + size) > UNPACKED_KEPT_BYTES or count >= UNPACKED_KEPT:
+            _unpacked.pop(other, None)
+    try:
+        _unpacked[data] = (pieces := msgpack.decode(plain, type=tuple[Piece, ...])), len(plain)
+    except DecodeError as error:
+        raise Corrupt(f"a receipt's pieces can't be read: {error}") from None
+    return pieces
+
+
+def quoted_bytes(segment: "Segment") -> int:
+    """Return the unpacked size of the pieces of a segment that a client quotes, which can be anything."""
+    plain = _inflate(segment.packed.data, MAX_QUOTED_BYTES + 1)
+    if len(plain) > MAX_QUOTED_BYTES:
+        raise HypersumError(f"the receipt is malformed: its pieces have over {MAX_QUOTED_BYTES} bytes")
+    msgpack.decode(plain, type=Annotated[list[Raw], Meta(max_length=MAX_QUOTED_PIECES)])
+    return len(plain)
 
 
 class Comparison(Struct, frozen=True, array_like=True, gc=False):

@@ -15,6 +15,7 @@ from hypersum.protocol.api import Call, Day, Name
 from hypersum.protocol.stripes import DATA_SHARDS
 
 MAX_SHARD_BYTES = 2**26
+MAX_LINE_BYTES = 8190  # Of the first line of a request, which has its path.
 COMPACTION = "(compaction)"  # Stands for the tap, when a node stores appends again as one.
 TINY_BYTES, BUNDLE_FILES = 2**16, 48  # The most of a file in a bundle, and the most files.
 MAX_PLACED = 16  # Stripes in one call.

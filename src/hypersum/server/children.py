@@ -8,7 +8,6 @@ import ctypes
 import logging
 import os
 import signal
-import socket
 import zlib
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -24,6 +23,7 @@ from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.node import memory
 from hypersum.node.transport import peer_route
 from hypersum.protocol import api, messages, uploads
+from hypersum.server.door import Door
 from hypersum.server.links import (
     Child,
     Condemn,
@@ -101,15 +101,11 @@ async def _serve(
     # Unreferenced, it would stop listening.
     private = await start(Routes(node, scanner).application(), node.is_hung)
     await web.SockSite(private, child.link.listener, backlog=BACKLOG).start()
-
-    async def greet(connection: socket.socket) -> None:
-        assert public.server
-        with suppress(OSError):  # The handshake failed.
-            await loop.connect_accepted_socket(public.server, connection, ssl=node.identity.server_context)
+    door = Door(public, node.identity.server_context)
 
     def take() -> None:
         for connection in child.take_dealt():
-            group.create_task(greet(connection))
+            door.take(connection)
 
     async def hand_over(condemned: frozenset[str]) -> None:
         node.blobs.condemned -= condemned

@@ -14,7 +14,7 @@ import os
 import signal
 import socket
 from collections.abc import Callable, Coroutine
-from contextlib import closing, suppress
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -26,6 +26,7 @@ from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig
 from hypersum.server.children import JOBS, fork_children
+from hypersum.server.door import MAX_STRANGERS, Acceptor, share_of_descriptors
 from hypersum.server.links import (
     FOLLOW_S,
     POLL_S,
@@ -45,17 +46,6 @@ from hypersum.work.site import all_of
 T = TypeVar("T")
 
 ENDED = os.WEXITED | os.WNOHANG | os.WNOWAIT
-
-
-class _Dealer(asyncio.Protocol):
-    """Takes a new connection from the event loop before anything has been read from it."""
-
-    def __init__(self, accepted: asyncio.Queue[socket.socket]) -> None:
-        self._accepted = accepted
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        with closing(transport):
-            self._accepted.put_nowait(transport.get_extra_info("socket").dup())
 
 
 class Front(Node):
@@ -111,7 +101,12 @@ class Front(Node):
     async def listen(self, runner: web.AppRunner, host: str, port: int) -> asyncio.Server:
         await web.SockSite(runner, self._link.listener, backlog=BACKLOG).start()
         loop = asyncio.get_running_loop()
-        return await loop.create_server(partial(_Dealer, self._accepted), host, port, backlog=BACKLOG)
+        return await loop.create_server(partial(Acceptor, self._queue), host, port, backlog=BACKLOG)
+
+    def _queue(self, connection: socket.socket) -> None:
+        if self._accepted.qsize() >= share_of_descriptors(MAX_STRANGERS):
+            self._accepted.get_nowait().close()
+        self._accepted.put_nowait(connection)
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         return [
@@ -151,7 +146,7 @@ class Front(Node):
         while not any(os.waitid(os.P_PID, child.pid, ENDED) for child in self._children):
             for child in set(self._children).difference(awake(self._children)):
                 for connection in child.take_dealt():
-                    self._accepted.put_nowait(connection)
+                    self._queue(connection)
             await asyncio.sleep(10 * POLL_S)
         self._lost_child = True
         self.stop.set()

@@ -49,6 +49,8 @@ from hypersum.protocol.config import ClusterConfig, host_of
 from hypersum.protocol.jobs import JobRunner
 from hypersum.protocol.placement import COPIES
 from hypersum.protocol.tls import Identity
+from hypersum.server.budget import Budget
+from hypersum.server.door import Acceptor, Door
 from hypersum.store.blobs import JOURNAL, PROCESS_ERRORS, Blobs
 from hypersum.work.adding import perform_together
 from hypersum.work.band import Finished, drive
@@ -105,7 +107,7 @@ class Node:
         except BlockingIOError:
             raise HypersumError(f"{folder} is in use by another node: stop that one first") from None
         self._probes_s = deque([_time_a_probe()], maxlen=5)
-        self._failing = False
+        self._failing, self.budget = False, Budget()
         self.run_job: JobRunner | None = None  # Readers' jobs are of a higher layer, which sets this.
         self.handlers: dict[type[api.Call[Any]], Callable[[Any], Awaitable[Any]]] = {}
         self.peers = Peers(me.address, config.secret, self.identity.peer_context, self.handlers)
@@ -259,9 +261,8 @@ class Node:
             self._failing = self.blobs.has_stuck_names and len(self.follower.layout.members) > COPIES
 
     async def listen(self, runner: web.AppRunner, host: str, port: int) -> asyncio.Server:
-        assert runner.server
-        loop, context = asyncio.get_running_loop(), self.identity.server_context
-        return await loop.create_server(runner.server, host, port, ssl=context, backlog=BACKLOG)
+        loop, door = asyncio.get_running_loop(), Door(runner, self.identity.server_context)
+        return await loop.create_server(partial(Acceptor, door.take), host, port, backlog=BACKLOG)
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         own = [self.peers.watch(), self.follower.run(), self.etcd.run(), self._routine()]

@@ -12,11 +12,15 @@ T = TypeVar("T")
 Read = Callable[[], Awaitable[bytes]]
 
 INTEGERS = range(-(2**63), 2**64)  # What MessagePack can carry between nodes.
+# Each takes about 100 bytes to check, however short. The receipt of the largest file has about 100,000.
+MAX_VALUES = 2**19
 _STRIPPED = "it has no zero bytes or line ends, as after `curl -d`: send it with `curl -T FILE`"
 
 
-def decode_call(body: bytes, kind: type[T]) -> T:
+def decode_call(body: bytes, kind: type[T], *, any_size: bool = False) -> T:
     """Decode JSON. A misspelt field is refused at any depth, since its default may be to delete."""
+    if not any_size and sum(map(body.count, b",[{")) > MAX_VALUES:
+        raise HypersumError(f"the request has over {MAX_VALUES:,} values")
     try:
         call = msgspec.json.decode(body or b"{}", type=kind)
         _check(msgspec.json.decode(body or b"{}"), call, "$")
@@ -40,6 +44,15 @@ def _check(given: Any, decoded: Any, at: str) -> None:
                 known = f"the fields are {', '.join(fields)}" if fields else "it takes none"
                 raise HypersumError(f"the request has an unknown field `{at}.{name[:100]}`: {known}")
             _check(item, fields.get(name), f"{at}.{name[:100]}")
+
+
+def require_whole(content_range: str | None, size: int | None) -> None:
+    """A part of a file may well read as a capture that was cut short, and its sender would then delete it."""
+    if content_range is not None and not (size and content_range == f"bytes 0-{size - 1}/{size}"):
+        raise HypersumError(
+            "a request with `Content-Range` has only a part of its body, and nothing of it was taken: "
+            "send the whole file, or use `hypersum send`, which resumes a broken upload"
+        )
 
 
 async def unless_stripped(upload: Callable[[Read], Awaitable[Ack]], read: Read) -> Ack:

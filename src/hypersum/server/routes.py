@@ -28,41 +28,33 @@ from hypersum.node.transport import (
 )
 from hypersum.periods import parse_day
 from hypersum.plan import records
-from hypersum.plan.receipt import CAPTURES, Ref, Stored
+from hypersum.plan.receipt import CAPTURES, Ref, Stored, quoted_bytes
 from hypersum.protocol import api, uploads
 from hypersum.protocol.messages import PROTOCOL, PassCarry, Read, ReserveFrom
-from hypersum.server import metrics
+from hypersum.server import budget, door, metrics
 from hypersum.server.bodies import read_body
 from hypersum.server.jobs import Jobs
 from hypersum.server.node import Node
 from hypersum.server.replies import ReadAt, Replies
-from hypersum.server.requests import decode_call, unless_stripped
+from hypersum.server.requests import decode_call, require_whole, unless_stripped
 from hypersum.store.blobs import folder_of
 from hypersum.store.source import Scanner
 from hypersum.work.gathering import recounts_of, require_same
 
 SEND_BYTES = 2**20
-MAX_CALL_BYTES = {
-    uploads.EndUpload.route(): 2**26,  # Three times what the largest file needs.
-    uploads.SendBundle.route(): 2 * uploads.BUNDLE_FILES * uploads.TINY_BYTES,
-}
-MAX_BODY_BYTES = {"tap": 2**16, "read": 2**26, "admin": 2**30, "node": 2**30}
+CALL_SILENCE_S = 30.0  # In the middle of its body.
 JSON = "application/json"
 _TOKEN = web.RequestKey("token", api.Token)
 _ROLE = web.RequestKey[api.Role]("role")
+_SHARE = web.RequestKey("share", budget.Share)
 _NODE_TOKEN = api.Token("node", "node", None, 0)
 _UNCHECKED_TOKEN = api.Token("unchecked", "tap", None, 0)
 METRICS = "/v1/metrics"
 _FORWARDED = {api.Reserve.route(), *(kind.route() for kind in coordinator.CALLS)}
 
 
-def _json(value: object, status: int = 200) -> web.Response:
-    return web.Response(body=msgspec.json.encode(value), status=status, content_type=JSON)
-
-
-def _error_body(error: Exception) -> tuple[dict[str, object], int]:
-    failure = as_error(error)
-    return {"error": str(failure), "status": failure.status}, failure.status
+def _json(value: object) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), content_type=JSON)
 
 
 async def _in_time(answer: Awaitable[object], *, slow: bool = False) -> web.Response:
@@ -123,17 +115,27 @@ class Routes:
     def _guarded(self, role: api.Role, handler: Handler) -> Handler:
         me = self._node.follower.me
 
-        async def guarded(request: web.Request) -> web.StreamResponse:
-            try:
-                request[_TOKEN], request[_ROLE] = self._authorise(request, role), role
+        async def serve(request: web.Request) -> web.StreamResponse:
+            request[_TOKEN], request[_ROLE] = (token := self._authorise(request, role)), role
+            is_peer = token is _NODE_TOKEN
+            with (
+                nullcontext() if token is _UNCHECKED_TOKEN else door.admitted(request, is_peer=is_peer),
+                budget.Share(None if is_peer else self._node.budget, token.name) as request[_SHARE],
+            ):
                 if request.headers.get(api.DISK_HEADER, me.disk) != me.disk:
                     raise Unavailable(f"{me.address} is now node {me.id}, with another disk")
+                require_whole(request.headers.get("Content-Range"), request.content_length)
                 return await handler(request)
+
+        async def guarded(request: web.Request) -> web.StreamResponse:
+            try:
+                return await serve(request)
             except Exception as error:
                 if request.writer.output_size:
                     raise asyncio.CancelledError from error  # Too late for a status: cut the reply short.
-                response = _json(*_error_body(error))
-                if not request.content.at_eof():
+                response = door.failure_reply(as_error(error))
+                # A stranger's further requests could pile up unanswered.
+                if isinstance(error, Denied) or not request.content.is_eof():
                     response.force_close()
                 return response
 
@@ -164,18 +166,25 @@ class Routes:
         return token
 
     async def _body(self, request: web.Request) -> bytes:
-        chunks, most = [], MAX_CALL_BYTES.get(request.path) or MAX_BODY_BYTES[request[_TOKEN].role]
-        async for chunk in request.content.iter_any():
-            if request.content.total_bytes > most:
+        chunks, route = list[bytes](), request.match_info.route.resource
+        most = budget.LARGE_CALL_BYTES.get(route.canonical if route else "", budget.CALL_BYTES)
+        most = budget.PEER_CALL_BYTES if request[_TOKEN] is _NODE_TOKEN else most
+        while all(chunks[-1:]):
+            if (size := max(request.content_length or 0, request.content.total_bytes)) > most:
                 raise HypersumError(f"the request is over {most} bytes")
-            chunks.append(chunk)
+            request[_SHARE].cover(budget.DECODED * size)
+            try:
+                async with asyncio.timeout(CALL_SILENCE_S):
+                    chunks.append(await request.content.readany())
+            except TimeoutError:
+                raise Unavailable(f"the request's body has stood still for {CALL_SILENCE_S:g} s") from None
         self._authorise(request, request[_ROLE])  # A body may take longer than a revocation.
         return b"".join(chunks)
 
     async def _decode(self, request: web.Request, kind: type[api.R]) -> api.R:
         if request.query:
             raise HypersumError("a call takes its fields as JSON in the body, and none in the URL")
-        return decode_call(await self._body(request), kind)
+        return decode_call(await self._body(request), kind, any_size=kind is api.Restore)
 
     async def _unknown(self, request: web.Request) -> web.Response:
         raise NotFound(f"this node has no {request.method} {request.path[:100]}: see docs/http-api.md")
@@ -245,11 +254,13 @@ class Routes:
 
     async def _put_file(self, request: web.Request) -> web.StreamResponse:
         self._check_tap(request, (head := uploads.PutFile.parse(request.match_info["head"])).tap)
+        request[_SHARE].cover(budget.stream_bytes(head.size, budget.FILE_BYTES))
         upload = partial(self._node.ingest.upload_small, head, request.content.readany, _grant(request))
         return await respond(request, upload)
 
     async def _put_shard(self, request: web.Request) -> web.StreamResponse:
         self._check_ticket(request, (head := uploads.PutShard.parse(request.match_info["head"])).ticket)
+        request[_SHARE].cover(budget.stream_bytes(head.size, budget.SHARD_BYTES))
         # The call to count it follows, or the tap's next append.
         request[STAYS_POOLED] = head.index < head.pieces or head.pieces == 1
         keep_buffer_small(request.transport)
@@ -264,6 +275,7 @@ class Routes:
     async def _upload(self, request: web.Request) -> web.Response:
         tap, name = (msgspec.convert(request.match_info[part], api.Name) for part in ("tap", "file"))
         self._check_tap(request, tap)
+        request[_SHARE].cover(budget.stream_bytes(request.content_length, budget.FILE_BYTES))
         try:
             upload = partial(
                 self._node.ingest.upload, tap, name, size=request.content_length, grant=_grant(request)
@@ -285,6 +297,7 @@ class Routes:
 
     async def _recount(self, request: web.Request) -> web.StreamResponse:
         receipt = (await self._decode(request, api.Recount)).receipt.record
+        request[_SHARE].cover(request[_SHARE].size + budget.UNPACKED * quoted_bytes(receipt.segment))
 
         async def outcome() -> bytes:
             try:
@@ -293,7 +306,7 @@ class Routes:
                     raise NotFound(f"{receipt.segment.origin} has pieces that can't be read")
                 require_same(receipt, list(filter(None, again)))
             except Exception as error:
-                return msgspec.json.encode(_error_body(error)[0])
+                return door.failure_json(as_error(error))
             return b"null"
 
         return await keep_alive(request, outcome(), pad=b" ", content_type=JSON)

@@ -1,0 +1,77 @@
+"""How large a user's request may be, and how much memory all those under way may take of a process.
+
+The nodes' own requests are outside the budget, or nodes that each pass on a whole file would stop each other.
+"""
+
+from collections import Counter
+from typing import Self
+
+from hypersum.errors import Unavailable
+from hypersum.plan.admission import MAX_FRAMING_BYTES
+from hypersum.protocol import api, uploads
+
+MIB = 2**20
+BUDGET_BYTES = 512 * MIB
+# A token may hold so many times what it leaves free. So one that is alone gets three quarters of the budget,
+# and whatever some tokens do, there is room for another's.
+GREED = 3
+LARGEST_BYTES = BUDGET_BYTES // 2  # No request counts for more, so that even a large restore gets its turn.
+# What a stream takes in buffers. A whole file also has some for each shard that it sends on.
+SHARD_BYTES, FILE_BYTES = 3 * MIB, 6 * MIB
+DECODED, UNPACKED = 2, 4  # So many times its size is taken by a call, and by a receipt's list of pieces.
+
+CALL_BYTES, PEER_CALL_BYTES = MIB // 4, 1024 * MIB
+LARGE_CALL_BYTES = {
+    uploads.CountPiece.route(): CALL_BYTES + MAX_FRAMING_BYTES,
+    uploads.EndUpload.route(): 64 * MIB,  # Three times what the largest file needs.
+    uploads.SendBundle.route(): 2 * uploads.BUNDLE_FILES * uploads.TINY_BYTES,
+    api.SetTap.route(): 4 * MIB,
+    api.Recount.route(): 32 * MIB,  # No receipt has over 8 MiB in the catalog.
+    api.Restore.route(): 1024 * MIB,
+    "/v1/captures": 8 * MIB,
+    "/v1/scan": 64 * MIB,  # It may have a list of addresses, as may a job.
+    "/v1/jobs/{query}": 64 * MIB,
+}
+
+
+def stream_bytes(size: int | None, most: int) -> int:
+    """Return what the upload of a shard or a file takes. A small one fills no buffer."""
+    return most if size is None else min(most, most // 16 + size * most // MIB)
+
+
+class Budget:
+    def __init__(self) -> None:
+        self._held, self._free = Counter[str](), BUDGET_BYTES
+
+    def take(self, token: str, size: int) -> None:
+        if self._held[token] + size > GREED * (self._free - size):
+            raise Unavailable(
+                f"this node holds as many requests of the token {token!r} as it has memory for: try again"
+            )
+        self._held[token] += size
+        self._free -= size
+
+    def give_back(self, token: str, size: int) -> None:
+        self._free += size
+        self._held[token] -= size
+        if not self._held[token]:
+            del self._held[token]
+
+
+class Share:
+    """What one request holds, until it has been answered."""
+
+    def __init__(self, budget: Budget | None, token: str) -> None:
+        self._budget, self._token, self.size = budget, token, 0
+
+    def cover(self, size: int) -> None:
+        if self._budget and (more := min(size, LARGEST_BYTES) - self.size) > 0:
+            self._budget.take(self._token, more)
+            self.size += more
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if self._budget:
+            self._budget.give_back(self._token, self.size)

@@ -1,0 +1,191 @@
+"""A process's connections from the network: how many it keeps, and how long for those without a token.
+
+A *stranger* has shown no valid token, and a *client* a user's. The cluster's own nodes have no limit, and
+the others leave them half of the descriptors. journal/limits.md has the reasons.
+"""
+
+import asyncio
+import resource
+import socket
+import ssl
+from collections.abc import Callable, Coroutine, Iterator
+from contextlib import closing, contextmanager, suppress
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from hypersum.errors import HypersumError, Unavailable
+from hypersum.node.transport import BUFFER_BYTES
+from hypersum.protocol.uploads import MAX_LINE_BYTES
+
+MAX_STRANGERS, MAX_CLIENTS = 2048, 4096
+STRANGER_S = 30.0  # For the handshake and the first request's head.
+LINGER_S = 10.0
+MAX_HEADERS, MAX_HEADER_BYTES = 32, 1024
+_DISCARDED = bytearray(2**18)
+_MALFORMED = (
+    f"the request is not well-formed HTTP, or its head is too large: its first line may have "
+    f"{MAX_LINE_BYTES:,} bytes, and it may have {MAX_HEADERS} headers of {MAX_HEADER_BYTES:,} bytes each"
+)
+
+
+def share_of_descriptors(most: int) -> int:
+    return min(most, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4)
+
+
+def failure_json(error: HypersumError) -> bytes:
+    return msgspec.json.encode({"error": str(error), "status": error.status})
+
+
+def failure_reply(error: HypersumError) -> web.Response:
+    return web.Response(body=failure_json(error), status=error.status, content_type="application/json")
+
+
+class Acceptor(asyncio.Protocol):
+    """Takes a new connection from the event loop before anything has been read from it."""
+
+    def __init__(self, take: Callable[[socket.socket], None]) -> None:
+        self._take = take
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        with closing(transport), suppress(OSError):  # No descriptor is left.
+            self._take(transport.get_extra_info("socket").dup())
+
+
+class Door:
+    def __init__(self, runner: web.AppRunner, context: ssl.SSLContext) -> None:
+        assert runner.server
+        self._server, self._context, self._loop = runner.server, context, asyncio.get_running_loop()
+        # Both have the oldest first.
+        self._strangers: dict[_Connection, asyncio.TimerHandle] = {}
+        self._idle: dict[_Connection, None] = {}
+        self._clients: set[_Connection] = set()
+
+    def take(self, accepted: socket.socket) -> None:
+        connection = _Connection(self, self._server)
+
+        async def greet() -> None:
+            await self._loop.connect_accepted_socket(lambda: connection, accepted, ssl=self._context)
+
+        self._tolerate(connection, greet(), accepted, STRANGER_S)
+
+    def linger(self, refused: socket.socket) -> None:
+        """Discard what still comes, beneath TLS, where it takes no memory and hardly any time."""
+
+        async def discard() -> None:
+            refused.setblocking(False)
+            refused.shutdown(socket.SHUT_WR)
+            while await self._loop.sock_recv_into(refused, _DISCARDED):
+                pass
+
+        self._tolerate(_Connection(self, self._server), discard(), refused, LINGER_S)
+
+    def _tolerate(
+        self, connection: "_Connection", work: Coroutine[Any, Any, None], link: socket.socket, for_s: float
+    ) -> None:
+        def on_done(task: asyncio.Task[None]) -> None:
+            connection.work = None
+            if task.cancelled() or task.exception() or not connection.link:
+                self.drop(connection)
+                link.close()
+
+        if len(self._strangers) >= share_of_descriptors(MAX_STRANGERS):
+            self.drop(next(iter(self._strangers)))
+        self._strangers[connection] = self._loop.call_later(for_s, self.drop, connection)
+        connection.work = self._loop.create_task(work)
+        connection.work.add_done_callback(on_done)
+
+    def is_stranger(self, connection: "_Connection") -> bool:
+        return connection in self._strangers
+
+    def forget(self, connection: "_Connection") -> None:
+        if timer := self._strangers.pop(connection, None):
+            timer.cancel()
+        self._clients.discard(connection)
+        self._idle.pop(connection, None)
+
+    def drop(self, connection: "_Connection") -> None:
+        self.forget(connection)
+        if connection.link:
+            connection.link.abort()
+        elif connection.work:
+            connection.work.cancel()
+
+    @contextmanager
+    def serving(self, connection: "_Connection", *, is_peer: bool) -> Iterator[None]:
+        is_new = not is_peer and connection not in self._clients
+        if is_new and len(self._clients) >= (most := share_of_descriptors(MAX_CLIENTS)):
+            if not self._idle:
+                raise Unavailable(f"this node has {most:,} requests under way already: try again")
+            self.drop(next(iter(self._idle)))
+        self.forget(connection)
+        if not is_peer and connection.link:
+            self._clients.add(connection)
+        try:
+            yield
+        finally:
+            if connection in self._clients:
+                self._idle[connection] = None
+
+
+class _Connection(web.RequestHandler):
+    def __init__(self, door: Door, server: web.Server) -> None:
+        super().__init__(
+            server,
+            loop=asyncio.get_running_loop(),
+            access_log=None,  # type: ignore[arg-type]
+            auto_decompress=False,
+            read_bufsize=BUFFER_BYTES,
+            max_line_size=MAX_LINE_BYTES,
+            max_headers=MAX_HEADERS,
+            max_field_size=MAX_HEADER_BYTES,
+        )
+        self.door = door
+        self.work: asyncio.Task[None] | None = None
+        self.link: asyncio.Transport | None = None  # Unlike `transport`, it lasts while TLS takes its leave.
+
+    def connection_made(self, transport: Any) -> None:
+        self.link = transport
+        super().connection_made(transport)
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        self.link = None
+        self.door.forget(self)
+        super().connection_lost(exc)
+
+    async def finish_response(
+        self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
+    ) -> tuple[web.StreamResponse, bool]:
+        """To close while a body still comes would reset the connection, and lose the reply."""
+        finished = await super().finish_response(request, resp, start_time)
+        if not request.content.is_eof() or (not resp.keep_alive and self.door.is_stranger(self)):
+            await asyncio.sleep(0)  # The loop writes at the end of its turn.
+            with suppress(OSError):
+                if self.link and (refused := self.link.get_extra_info("socket")):
+                    self.door.linger(refused.dup())
+            self.door.drop(self)
+        return finished
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        """aiohttp's own reply quotes the line that it couldn't parse, which may hold a token."""
+        if status != HypersumError.status:
+            return super().handle_error(request, status, exc, message)
+        (response := failure_reply(HypersumError(_MALFORMED))).force_close()
+        return response
+
+
+@contextmanager
+def admitted(request: web.Request, *, is_peer: bool) -> Iterator[None]:
+    """Serve a request whose token is valid. One that another process passes on has been counted there."""
+    if isinstance(connection := request.protocol, _Connection):
+        with connection.door.serving(connection, is_peer=is_peer):
+            yield
+    else:
+        yield
