@@ -46,9 +46,9 @@ class Running:
 
 
 @contextmanager
-def console(store, *options):
+def console(store, *options, stderr=None):
     command = [sys.executable, "-m", "hypersum", "console", "--store", store, "--port", "0", *options]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=stderr, text=True) as process:
         try:
             yield Running(*process.stdout.readline().strip().split("#token="))
         finally:
@@ -102,7 +102,7 @@ def enter(browser, name, text):
     """Replace a field's text, and press Enter."""
     from selenium.webdriver import Keys
 
-    wait_for(browser, f"input[name={name}]")[0].send_keys(Keys.CONTROL, "a", Keys.NULL, text, Keys.ENTER)
+    wait_for(browser, f"[name={name}]")[0].send_keys(Keys.CONTROL, "a", Keys.NULL, text, Keys.ENTER)
 
 
 def clipboard(browser, write=None):

@@ -84,9 +84,9 @@ def test_a_link_stays_on_its_version(browser, visit):
 
 
 def test_filters_apply_and_a_bad_one_stays_text(browser, visit):
-    wait_for(browser, "input[name=exclude]")[0].send_keys(f"{SCANNER}, 2001:DB8::/32\n")
+    wait_for(browser, "[name=exclude]")[0].send_keys(f"{SCANNER}, 2001:DB8::/32\n")
     wait_for(browser, ".figures", f"Packets{24 * 211 + 1:,}")
-    wait_for(browser, "input[name=src]")[0].send_keys("<i>x\n")
+    wait_for(browser, "[name=src]")[0].send_keys("<i>x\n")
     wait_for(browser, ".mistake", "'<i>x' is not an address")
 
 

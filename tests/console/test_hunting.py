@@ -124,7 +124,7 @@ def test_600_pasted_addresses_work(browser, running):
     from selenium.webdriver import Keys
 
     sign_in(browser, running, "hour=7")
-    (field,) = wait_for(browser, "input[name=src]")
+    (field,) = wait_for(browser, "[name=src]")
     column = [*(f"2001:db8:1:2:3:4:5:{2 * n:x}" for n in range(597)), "10.0.0.4", "10.0.0.6", LONG_SRC]
     clipboard(browser, "\r\n".join(column))
     field.send_keys(Keys.CONTROL, "v", Keys.NULL, Keys.ENTER)
@@ -136,7 +136,7 @@ def test_600_pasted_addresses_work(browser, running):
 def test_a_typo_gets_one_message_at_its_field(browser, running, name, typo):
     sign_in(browser, running)
     enter(browser, name, typo)
-    (field,) = wait_for(browser, "input[aria-invalid]")
+    (field,) = wait_for(browser, "[aria-invalid]")
     assert (field.get_attribute("name"), field.get_attribute("value")) == (name, typo)
     (message,) = texts(browser, "[role=alert]:not([hidden])")
     assert typo in message

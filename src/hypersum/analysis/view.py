@@ -78,11 +78,16 @@ class View:
         view = cls(source, selection, manifests)
         return view.of_taps(selection.taps) if selection.taps and not hasattr(source, "all_taps") else view
 
+    @property
+    def known_taps(self) -> set[str]:
+        """Those that sent any of these days, or were expected to."""
+        return {tap for m in self.manifests.values() for tap in (*m.taps, *m.unsigned_taps, *m.signed_off)}
+
     def of_taps(self, taps: Iterable[str]) -> "View":
         """Keep the packets of these taps. Reading them raises NotFound once their captures have expired."""
         from hypersum.analysis.kept.tap import OfTaps  # It is built on views.
 
-        known = {tap for m in self.manifests.values() for tap in (*m.taps, *m.unsigned_taps, *m.signed_off)}
+        known = self.known_taps
         if not (chosen := tuple(sorted(set(taps)))) or not known.issuperset(chosen):
             name, days = min(set(chosen) - known, default=""), days_text(self.selection.days)
             raise NotFound(f"{days} has no tap {name!r}: the taps are {', '.join(sorted(known)) or 'none'}")

@@ -116,7 +116,7 @@ def _describe(
         included=included,
         published=published,
         packets=receipt.packets,
-        windows=_union(runs),
+        windows=union(runs),
         hours={hour.epoch_hour % 24: hour.windows for hour in hours},
         skipped_packets=receipt.first,
         other_days=receipt.other_days,
@@ -125,7 +125,7 @@ def _describe(
     )
 
 
-def _union(runs: list[tuple[int, int]]) -> Runs:
+def union(runs: list[tuple[int, int]]) -> Runs:
     joined: list[tuple[int, int]] = []
     for start, end in sorted(runs):
         if joined and start <= joined[-1][1]:

@@ -3,10 +3,12 @@
 from collections import defaultdict
 from time import monotonic
 
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.view import View
 from hypersum.client.cluster import Cluster
 from hypersum.client.health import check
-from hypersum.client.windows import progress, runs_text
-from hypersum.console.access import PROMPT_S
+from hypersum.client.windows import ReceiptWindows, progress, runs_text, union
+from hypersum.console.days import has_begun
 from hypersum.errors import NotFound
 from hypersum.periods import HOURS
 from hypersum.plan.manifest import Manifest
@@ -15,6 +17,11 @@ from hypersum.protocol import api
 from hypersum.store.source import Source
 
 FILES_SHOWN = 50
+STATES = {
+    frozenset([True]): "included",
+    frozenset([False]): "waiting",
+    frozenset([True, False]): "partly included",
+}
 KEEP_RECEIPTS_S = 300  # Then all are read again, since appends among them have been compacted.
 
 
@@ -34,17 +41,6 @@ class FollowedCluster(Cluster):
         return receipts
 
 
-def days(source: Source) -> object:
-    """Return each day's newest version, which is 0 while it fills, and what its newest snapshot adds."""
-    if isinstance(source, Cluster):
-        states = source.call(api.GetStatus(), patience_s=PROMPT_S).days
-        return [
-            {"day": day.day, "version": day.version, "unpublished": day.included - day.published}
-            for day in states
-        ]
-    return [{"day": info.day, "version": info.version, "unpublished": 0} for info in source.days()]
-
-
 def filling(source: Source, day: str) -> object:
     # In this order, since cutoffs only grow. All that is "included" then refers to the one snapshot.
     published = _manifest(source, day, so_far=False)
@@ -59,7 +55,7 @@ def filling(source: Source, day: str) -> object:
     pending: dict[str, list[int]] = defaultdict(lambda: [0] * len(HOURS))
     for receipt in receipts:
         total = totals["included" if is_included(receipt.number) else "pending"]
-        total["files"] += not receipt.append
+        total["files"] += not _continues(receipt)
         total["packets"] += receipt.packets
         total["windows"] += sum(end - start for start, end in receipt.windows)
         for hour, runs in receipt.hours.items() if not is_included(receipt.number) else ():
@@ -69,10 +65,16 @@ def filling(source: Source, day: str) -> object:
     state = next((each for each in status.days if each.day == day), None) if status else None
     signed, unsigned = _sign_offs(state, published)
     included = snapshot.taps if snapshot else {}
+    files = _by_file(receipts)
+    views = [View(source, Selection((day,)), {day: published})] if published else []
+    if snapshot and not snapshot.version:
+        views.append(View(source, Selection((day,), so_far=True), {day: snapshot}))
     return {
         "version": published.version if published else 0,
         "close": _close(source, published),
-        "published_files": published.files if published else 0,
+        "later_files": sum(parts[-1].number > published.cutoff for parts in files) if published else 0,
+        "caveats": list(dict.fromkeys(caveat for view in views for caveat in view.caveats())),
+        "is_short": any(view.shortfalls() for view in views),
         "snapshot_s": snapshot.created_s if snapshot else None,
         "totals": totals,
         "waiting_for": state.waiting_for if state else "",
@@ -88,17 +90,34 @@ def filling(source: Source, day: str) -> object:
         ],
         "files": [
             {
-                "tap": receipt.tap,
-                "name": receipt.file,
-                "packets": receipt.packets,
-                "windows": runs_text(receipt.windows),
-                "included": is_included(receipt.number),
+                "tap": parts[0].tap,
+                "name": parts[0].file,
+                "packets": sum(part.packets for part in parts),
+                "windows": runs_text(union([run for part in parts for run in part.windows])),
+                "state": STATES[frozenset(is_included(part.number) for part in parts)],
             }
-            for receipt in reversed(receipts[-FILES_SHOWN:])
+            for parts in reversed(files[-FILES_SHOWN:])
         ],
         "nodes": _nodes(status) if status else None,
         "health": check(lambda: source) if isinstance(source, Cluster) else [],
     }
+
+
+def _continues(receipt: ReceiptWindows) -> bool:
+    """Whether it is an append, or the rest of a file that was sent again when it had grown."""
+    return receipt.append or receipt.skipped_packets > 0
+
+
+def _by_file(receipts: list[ReceiptWindows]) -> list[list[ReceiptWindows]]:
+    """Return each file's receipts, with the file that grew last at the end. A name can be used again."""
+    files: list[list[ReceiptWindows]] = []
+    latest: dict[tuple[str, str], list[ReceiptWindows]] = {}
+    for receipt in receipts:
+        if (name := (receipt.tap, receipt.file)) not in latest or not _continues(receipt):
+            latest[name] = []
+            files.append(latest[name])
+        latest[name].append(receipt)
+    return sorted(files, key=lambda parts: parts[-1].number)
 
 
 def _sign_offs(state: api.DayStatus | None, published: Manifest | None) -> tuple[set[str], set[str]]:
@@ -110,7 +129,7 @@ def _sign_offs(state: api.DayStatus | None, published: Manifest | None) -> tuple
 
 def _close(source: Source, published: Manifest | None) -> object:
     """Return the day's own close, or while it has none, that of the latest published day."""
-    if published is None and (closed := source.days()):
+    if published is None and (closed := [info for info in source.days() if has_begun(info.day)]):
         published = source.manifest(closed[-1].day)
     if published is None:
         return None

@@ -9,7 +9,7 @@ from hypersum.analysis.notation import V4, V6
 from hypersum.analysis.rows import column_of, row_of
 from hypersum.analysis.selection import Lengths, Rollup
 from hypersum.analysis.view import View
-from hypersum.console.query import FieldError, Prefix, Query, narrowed, prefix_of, read
+from hypersum.console.query import FieldError, Prefix, Query, addresses_of, narrowed, prefix_of, read
 
 HEAT_BITS = 6  # A heat map is at most 64 prefixes square.
 
@@ -71,7 +71,7 @@ def _draw(view: View, given: list[Prefix | None], size: int) -> Heat:
         )
         for window, chosen in zip(windows, (by.src, by.dst), strict=True)
     ]
-    src, dst = (Addresses.parse([str(window)]) for window in windows)
+    src, dst = (addresses_of(window) for window in windows)
     rollup = Rollup(*(Lengths(min(axis.bits, 32), axis.bits) for axis in axes))
     cells = [
         (down.place(row), across.place(column), packets)

@@ -1,12 +1,15 @@
 """Reads what a page sends. A mistake names its field, so that the page can show it there."""
 
-from collections.abc import Callable, Mapping
+import csv
+import io
+from collections.abc import Callable, Collection, Mapping
 from ipaddress import IPv4Network, IPv6Network, ip_address, summarize_address_range
 from typing import TypeVar
 
 from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.notation import meanings, range_text
 from hypersum.analysis.selection import Filter, Selection, parse_hours
-from hypersum.errors import HypersumError
+from hypersum.errors import HypersumError, Unavailable
 from hypersum.periods import HOURS, parse_day
 
 T = TypeVar("T")
@@ -22,10 +25,13 @@ class FieldError(HypersumError):
 
 def read(query: Query, field: str, parse: Callable[[str], T]) -> T | None:
     """Return a field's value, or None if it is blank."""
-    if not (text := query.get(field, "").strip()):
+    if not (text := query.get(field, "")).strip():
         return None
     try:
-        return parse(text)
+        # Pasted lines stay as they are, since a table's first cell may be empty.
+        return parse(text if "\n" in text.strip() else text.strip())
+    except Unavailable:  # No mistake of the reader's, and the page asks again.
+        raise
     except (HypersumError, ValueError) as error:
         raise FieldError(field, str(error).removeprefix(f"--{field} ")) from None
 
@@ -45,12 +51,33 @@ def selection_of(query: Query, side: str = "") -> Selection:
     )
 
 
+def taps_of(text: str, known: Collection[str]) -> tuple[str, ...]:
+    """Read names as CSV. A space never divides them, or `east west` would be two taps on a day without it."""
+    try:
+        cells = [cell for row in csv.reader(io.StringIO(text, None), skipinitialspace=True) for cell in row]
+    except csv.Error as error:
+        raise HypersumError(f"these are not names of taps: {error}") from None
+    names = {cell if cell in known else cell.strip() for cell in cells} - {""}
+    if text in known and names != {text}:
+        if all(name in known for name in names):
+            raise HypersumError(f"{text!r} may be one tap or several: put each name in double quotes")
+        return (text,)
+    return tuple(sorted(names))
+
+
 def prefix_of(text: str) -> Prefix:
-    """Read one address or prefix, in any notation that a filter takes."""
-    prefixes = _prefixes(Addresses.parse([text]))
+    """Read one address or prefix, in any notation that a filter takes. A mapped one stays IPv6."""
+    ranges = tuple(Addresses.parse([text]).ranges())
+    if len(ranges) == 2 and ranges == meanings(range_text(*ranges[1])):
+        ranges = ranges[1:]
+    prefixes = _prefixes(Addresses.of(ranges))
     if len(prefixes) != 1:
         raise HypersumError(f"{text[:80]!r} is not one address or prefix: put it in a filter instead")
     return prefixes[0]
+
+
+def addresses_of(prefix: Prefix) -> Addresses:
+    return Addresses.of([(prefix[0].packed, prefix[-1].packed)])
 
 
 def narrowed(chosen: Addresses | None, to: str) -> str:
@@ -58,7 +85,7 @@ def narrowed(chosen: Addresses | None, to: str) -> str:
     if chosen is None:
         return to
     parts = _prefixes(chosen & Addresses.parse([to]))
-    return " ".join(str(part.network_address if part.num_addresses == 1 else part) for part in parts)
+    return ",".join(str(part.network_address if part.num_addresses == 1 else part) for part in parts)
 
 
 def _prefixes(addresses: Addresses) -> list[Prefix]:

@@ -4,6 +4,7 @@ The token travels in a header and never in a cookie, so another site can't make 
 """
 
 import asyncio
+import logging
 import signal
 import ssl
 import threading
@@ -18,15 +19,17 @@ from typing import Generic, TypeVar
 
 import msgspec
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 from msgspec import structs
 
 from hypersum.analysis.labels import Labels
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.console.access import OWN_REFUSED, Access
-from hypersum.console.filling import FollowedCluster, days, filling
+from hypersum.console.days import Day, days
+from hypersum.console.filling import FollowedCluster, filling
 from hypersum.console.panels import PANELS, changes, labelled
-from hypersum.console.query import FieldError, Query, read, selection_of
+from hypersum.console.query import FieldError, Query, read, selection_of, taps_of
 from hypersum.errors import Denied, HypersumError, NotFound
 from hypersum.periods import parse_day
 from hypersum.plan.manifest import Manifest
@@ -38,6 +41,7 @@ STATIC = Path(__file__).with_name("static")
 KEPT_ANSWERS = 512
 KEPT_ANSWER_BYTES = 2**19  # So at most 256 MiB in all.
 MAX_QUERY_BYTES = 2**20  # About 60,000 pasted addresses. A browser's link holds twice that.
+MAX_HEADER_BYTES = 2**16  # So that a wrong paste in place of a token is refused as any wrong token is.
 KEPT_TAP_SUMS = 4  # Each is scratch on the nodes, which all of a page's panels read.
 KEPT_SNAPSHOTS = 16  # With their pages, a few megabytes each.
 KEPT_LOOKS = 16
@@ -81,7 +85,8 @@ class Console:
     def __init__(self, store: Path, labels: Labels) -> None:
         self.access, self._labels = Access(store), labels
         self._followed = open_source(store) if store.is_dir() else FollowedCluster(store)
-        self._looks: Recent[bytes] = Recent(KEPT_LOOKS)
+        self._days: Recent[list[Day]] = Recent(KEPT_LOOKS)
+        self._fillings: Recent[bytes] = Recent(KEPT_LOOKS)
         self._answers: Recent[bytes] = Recent(KEPT_ANSWERS, lambda answer: len(answer) <= KEPT_ANSWER_BYTES)
         self._snapshots: Recent[View] = Recent(KEPT_SNAPSHOTS)
         self._of_taps: Recent[View] = Recent(KEPT_TAP_SUMS)
@@ -89,11 +94,16 @@ class Console:
     def answer(self, token: str, name: str, query: Query) -> bytes:
         source, published = self.access.admit(token)
         # All who watch share one look at the cluster.
-        moment = (name, query.get("day"), tuple(published), time.monotonic() // LOOK_AGE_S)
+        moment = (tuple(published), time.monotonic() // LOOK_AGE_S)
+
+        def look_at_days() -> list[Day]:
+            return self._days.get(moment, lambda: days(source))
+
         if name == "days":
-            return self._looks.get(moment, lambda: msgspec.json.encode(days(source)))
+            return msgspec.json.encode(look_at_days())
         if name == "filling":
-            return self._looks.get(moment, lambda: self._filling(parse_day(query.get("day", ""))))
+            day = parse_day(query.get("day", ""))
+            return self._fillings.get((day, *moment), lambda: self._filling(day))
         views = [
             self._open(source, query, side) for side in (["", "against_"] if name == "changes" else [""])
         ]
@@ -110,8 +120,10 @@ class Console:
             found = changes(views[0], views[1], query) if name == "changes" else PANELS[name](views[0], query)
             return msgspec.json.encode(labelled(found, self._labels))
 
-        # Findings depend on earlier days too.
-        baseline = published if name == "findings" else ()
+        baseline = []
+        if name == "findings":  # They depend on earlier days too, and repeat those days' caveats.
+            earlier = [old for old in look_at_days() if old.day < manifests[0].day]
+            baseline = [(old.day, old.version, old.life, old.marks) for old in earlier]
         key = (name, [*map(_snapshot_id, manifests)], sorted(query.items()), baseline)
         return self._answers.get(sha256(repr(key).encode()).digest(), work_out)
 
@@ -137,7 +149,7 @@ class Console:
         view = replace(self._snapshots.get((day, wanted), first_seen), source=source, selection=selection)
 
         def of_taps(text: str) -> View:
-            taps = tuple(sorted(set(text.replace(",", " ").split())))
+            taps = taps_of(text, view.known_taps)
             summed = self._of_taps.get((id(source), wanted, taps), lambda: view.of_taps(taps))
             return replace(summed, selection=structs.replace(selection, taps=taps))
 
@@ -191,7 +203,11 @@ async def serve(
     stop = asyncio.Event()
     for number in (signal.SIGINT, signal.SIGTERM):
         loop.add_signal_handler(number, stop.set)
-    runner = web.AppRunner(make_app(console), access_log=None, shutdown_timeout=1)
+    log = logging.getLogger(__name__)
+    log.addFilter(_shorten_bad_request)
+    runner = web.AppRunner(
+        make_app(console), access_log=None, logger=log, max_field_size=MAX_HEADER_BYTES, shutdown_timeout=1
+    )
     await runner.setup()
     try:
         await web.TCPSite(runner, host, port, ssl_context=tls).start()
@@ -201,5 +217,15 @@ async def serve(
         await runner.cleanup()
 
 
+def _shorten_bad_request(record: logging.LogRecord) -> bool:
+    """Its traceback would quote the request, which may hold a token."""
+    if record.exc_info and isinstance(error := record.exc_info[1], HttpProcessingError):
+        record.msg, record.args = "a malformed request was refused (%s)", (type(error).__name__,)
+        record.exc_info = None
+    return True
+
+
 def _snapshot_id(manifest: Manifest) -> str:
-    return f"{manifest.day}.{manifest.version}.{manifest.cutoff}.{manifest.created_s}"
+    """A withdrawn sign-off or a new doubt changes no cell, but it does change caveats and findings."""
+    caveats = sha256(repr((manifest.unsigned_taps, manifest.doubtful)).encode()).hexdigest()[:16]
+    return f"{manifest.day}.{manifest.version}.{manifest.cutoff}.{manifest.created_s}.{caveats}"

@@ -3,6 +3,7 @@
 import { given } from "./link.js";
 
 const TOKEN = "hypersum-token";
+const SENT_OF_TOKEN = 1024; // No good one is so long, and an overlong header would get no clear refusal.
 
 // A new token stays with this tab until it has worked, so that an old link can't displace a good one.
 export const offerToken = (token) => sessionStorage.setItem(TOKEN, token);
@@ -20,7 +21,7 @@ export async function get(name, query = {}, signal = undefined) {
   const kept = localStorage.getItem(TOKEN);
   const response = await fetch(`api/${name}`, {
     method: "POST",
-    headers: { Authorization: `Bearer ${(offered ?? kept ?? "").replace(/[^ -~]/g, "?")}` },
+    headers: { Authorization: `Bearer ${(offered ?? kept ?? "").slice(0, SENT_OF_TOKEN).replace(/[^ -~]/g, "?")}` },
     body: JSON.stringify(Object.fromEntries(given(query).map(([field, value]) => [field, String(value)]))),
     signal,
   }).catch((cause) => {

@@ -3,6 +3,7 @@
 
 import { forgetToken, get, offerToken } from "./api.js";
 import { clock, h, loaded } from "./dom.js";
+import { edits } from "./filters.js";
 import { Frame, signInForm } from "./frame.js";
 import { current, settle } from "./link.js";
 import { openPage } from "./pages.js";
@@ -40,7 +41,7 @@ async function follow(link, signal) {
     missed = false;
     const next = await openPage(link, days, signal);
     // A page that replaces another is finished out of sight, so that nothing flickers.
-    if (page?.pin && next.pin) await loaded(next.element);
+    if (page?.pins && next.pins) await loaded(next.element);
     drawing = false;
     if (signal.aborted) return;
     if (next.error?.denied) return deny(next.error);
@@ -67,8 +68,7 @@ async function follow(link, signal) {
         heard = Date.now();
         frame.warn(null);
         frame.update(page, days);
-        const published = days.find(({ day }) => day === page?.state.day)?.version !== page?.pin?.version;
-        const rested = !page?.pin || published || Date.now() - page.drawn > REDRAW_MS;
+        const rested = !page?.pins || Date.now() - page.drawn > REDRAW_MS || Object.values(page.pins).some((pin) => pin.isWrong(days));
         if (!drawing && (!page || ((missed || (page.isBehind(days) && rested)) && !isInUse(page.element)))) draw();
       }
     } catch (error) {
@@ -83,7 +83,7 @@ async function follow(link, signal) {
 
 // Drawing again would drop what the reader is typing, has selected or has scrolled to.
 function isInUse(element) {
-  const typed = [...element.querySelectorAll("input")].some((input) => input.value !== input.defaultValue);
+  const typed = Object.keys(edits(element)).length > 0;
   return typed || !getSelection().isCollapsed || element.querySelector(".rows:hover")?.scrollTop > 0;
 }
 

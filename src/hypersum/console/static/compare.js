@@ -18,7 +18,7 @@ export function compareView(state, pin, other, days) {
   return [
     h("div", { class: "title compared" }, h("h1", {}, state.day), "against",
       h("select", { "aria-label": "Against", onchange: choose }, dayOptions(days, other.day)),
-      h("span", { class: `badge ${state.against_version === "so-far" ? "unfinished" : ""}` }, other.name),
+      other.badge,
       h("a", { class: "button", href: href(swapped) }, "Swap")),
     h("div", { class: "sides" },
       card("totals", "Totals", later(both("overview").then((found) => totals(pin, other, found.map(headline))))),

@@ -14,9 +14,9 @@ export async function fillingView(state, badge, signal) {
     const day = await get("filling", { day: state.day }, signal);
     // Drawing the same again would close tooltips and drop the reader's selection.
     if (shown === (shown = JSON.stringify(day))) return;
-    const unpublished = day.totals.included.files + day.totals.pending.files - day.published_files;
-    badge.textContent = !day.version ? "not published" : `version ${day.version}${unpublished ? `, and ${unpublished} later files` : ""}`;
-    badge.classList.toggle("unfinished", !day.version || unpublished > 0);
+    const later = day.later_files ? `, and ${exact(day.later_files)} later file${day.later_files === 1 ? "" : "s"}` : "";
+    badge.textContent = day.version ? `version ${day.version}${later}` : "not published";
+    badge.classList.toggle("unfinished", !day.version || day.later_files > 0 || day.is_short);
     page.replaceChildren(h("div", {}, draw(state, day)));
   };
   const reload = async () => {
@@ -39,7 +39,7 @@ function draw(state, day) {
   const { included, pending } = day.totals;
   const taken = day.snapshot_s && clock(day.snapshot_s * 1000);
   return [
-    caveats([day.waiting_for, ...day.health.map((reason) => reason.message)].filter(Boolean)),
+    caveats([...day.caveats, day.waiting_for, ...day.health.map((reason) => reason.message)].filter(Boolean)),
     figures(
       ["Packets included", included.packets], ["Windows included", included.windows], ["Files included", included.files],
       ["Packets waiting", pending.packets], ["Windows waiting", pending.windows],
@@ -51,7 +51,7 @@ function draw(state, day) {
         card("close", day.close ? `The close of ${day.close.day}, version ${day.close.version}` : "The last close",
           timeline(day.close?.timeline ?? [])),
         card("files", "Newest files", table(["Tap", "File", "Windows", "State", "Packets"], day.files.map((file) =>
-          [file.tap, file.name, file.windows && `#${file.windows}`, file.included ? "included" : "waiting", file.packets]))))),
+          [file.tap, file.name, file.windows && `#${file.windows}`, file.state, file.packets]))))),
   ];
 }
 

@@ -1,32 +1,54 @@
 // The filters above a view, and the way that a form shows a mistake at its field.
 
 import { h } from "./dom.js";
-import { FILTERS, filtersOf, go, href } from "./link.js";
+import { FILTERS, go, href } from "./link.js";
 
-const PLACEHOLDERS = { hour: "0-23", tap: "all" };
+const LINES_SHOWN = 4;
 
-export const field = (name, value, error, attributes = {}) =>
-  h("input", { name, value, spellcheck: "false", "aria-invalid": error?.field === name && "true", ...attributes });
+const common = (name, error) => ({ name, spellcheck: "false", "aria-invalid": error?.field === name && "true" });
+
+export const field = (name, value, error, attributes = {}) => h("input", { ...common(name, error), value, ...attributes });
+
+// An <input> would turn a pasted list's line breaks into spaces, and so change its meaning.
+function listField(name, value, error, placeholder) {
+  const fit = () => (area.rows = area.value.split("\n", LINES_SHOWN).length);
+  const onkeydown = (event) => {
+    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    event.preventDefault();
+    area.form.requestSubmit();
+  };
+  const area = h("textarea", { ...common(name, error), placeholder, wrap: "off", onkeydown, oninput: fit }, value?.replace(/\r\n?/g, "\n"));
+  fit();
+  return area;
+}
 
 export const mistake = (error) => error && h("p", { class: "mistake", role: "alert" }, error.message);
 
+const isEdited = (field) => (field.options ? !field.selectedOptions[0].defaultSelected : field.value !== field.defaultValue);
+
+// What has been typed or chosen in any of these forms, and is yet to be applied.
+export const edits = (element) =>
+  Object.fromEntries([...element.querySelectorAll("form [name]")].filter(isEdited).map(({ name, value }) => [name, value]));
+
+// Any form applies what was typed in the others too, so no text is lost or left above figures that ignore it.
 export const submitTo = (state) => (event) => {
   event.preventDefault();
-  go({ ...state, ...Object.fromEntries(new FormData(event.target)) });
+  const typed = edits(event.target.closest(".content"));
+  // The map fits itself to new sources or destinations, which its old window may not hold.
+  const moved = ["src", "dst", "either"].some((name) => name in typed);
+  go({ ...state, ...(moved && { rows: null, columns: null }), ...Object.fromEntries(new FormData(event.target)), ...typed });
 };
 
 export function filterForm(state, error) {
   const { view, day, version, address, against, against_version } = state;
-  const apply = (event) => {
-    const typed = Object.fromEntries(new FormData(event.target));
-    // The map fits itself to new sources or destinations, which its old window may not hold.
-    const moved = ["src", "dst", "either"].some((name) => typed[name] !== (filtersOf(state)[name] ?? ""));
-    submitTo(moved ? { ...state, rows: null, columns: null } : state)(event);
-  };
-  return h("form", { class: "filters", onsubmit: apply },
+  // If no filter is in force, the link stays the same and nothing is drawn again.
+  const clear = (event) => event.target.closest(".content").querySelectorAll("form").forEach((form) => form.reset());
+  return h("form", { class: "filters", onsubmit: submitTo(state) },
     Object.entries(FILTERS).map(([name, label]) => h("label", {}, label,
-      field(name, state[name], error, { placeholder: PLACEHOLDERS[name] ?? "addresses, prefixes" }),
+      name === "hour"
+        ? field(name, state[name], error, { placeholder: "0-23" })
+        : listField(name, state[name], error, name === "tap" ? "all" : "addresses, prefixes"),
       error?.field === name && mistake(error))),
     h("button", { class: "primary" }, "Apply"),
-    h("a", { class: "button", href: href({ view, day, version, address, against, against_version }) }, "Clear"));
+    h("a", { class: "button", href: href({ view, day, version, address, against, against_version }), onclick: clear }, "Clear"));
 }

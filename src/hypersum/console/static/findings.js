@@ -19,7 +19,7 @@ export function findingList(state, { found, notes }) {
   const draw = () => {
     const recurring = chosen().filter((finding) => finding.recurring).length;
     count.textContent = `${exact(chosen().length)} finding${chosen().length === 1 ? "" : "s"}${recurring ? `, ${exact(recurring)} recurring` : ""}`;
-    items.replaceChildren(...chosen().map((finding) => item(state, finding)));
+    items.replaceChildren(...chosen().map((finding) => item(wholeDay(state), finding)));
   };
   const choose = (event) => {
     state.kind = event.target.value;
@@ -35,6 +35,9 @@ export function findingList(state, { found, notes }) {
     h("div", { class: "rows" }, items, remarks),
   ];
 }
+
+// A finding is of the whole day, so the other filters might hide it from the page that it leads to.
+const wholeDay = ({ day, version, exclude }) => ({ day, version, exclude });
 
 const item = (state, { kind, address, peer, hours, hours_text, recurring, why, command }) =>
   h("li", {},

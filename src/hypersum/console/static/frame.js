@@ -20,7 +20,7 @@ export class Frame {
   #picker = h("select", { "aria-label": "Day", onchange: (event) => go({ ...this.#state, day: event.target.value, version: null }) });
   #badge = h("span", { id: "version" });
   #outage = h("p", { class: "failure outage", role: "alert", hidden: true });
-  #newer = h("div");
+  #notices = h("div");
   #content = h("div", { class: "content" });
 
   constructor(state, signOut) {
@@ -35,7 +35,7 @@ export class Frame {
         h("form", { onsubmit: search, role: "search" },
           h("input", { name: "address", placeholder: "Go to an address or prefix", "aria-label": "Address", required: true })),
         h("button", { onclick: signOut }, "Sign out")),
-      h("main", {}, this.#outage, this.#newer, this.#content));
+      h("main", {}, this.#outage, this.#notices, this.#content));
     this.update(null, []);
   }
 
@@ -51,27 +51,26 @@ export class Frame {
 
   update(page, days) {
     const state = (this.#state = page?.state ?? this.#state);
-    const newest = days.find(({ day }) => day === state.day)?.version;
-    const newer = page?.pin && state.version !== "so-far" && newest > page.pin.version && newest;
+    const notices = Object.entries(page?.pins ?? {}).map(([field, pin]) => ({ field, day: pin.day, ...pin.check(days) }));
     if (page && this.#badge !== page.badge) {
       this.#badge.replaceWith(page.badge);
       this.#badge = page.badge;
     }
     // Drawing the same again would close the open picker.
-    const shown = JSON.stringify([state, newer, days.map(({ day, version }) => [day, !version])]);
-    if (newer) {
-      page.badge.textContent = `version ${page.pin.version}, superseded`;
-      page.badge.classList.add("unfinished");
-    }
+    const shown = JSON.stringify([state, notices, days.map(({ day, version }) => [day, !version])]);
     if (this.#shown === (this.#shown = shown)) return;
     document.title = ["hypersum", state.day, state.address].filter(Boolean).join(" · ");
     this.#picker.replaceChildren(...dayOptions(days, state.day));
     this.#nav.replaceChildren(...Object.entries(TABS).map(([view, label]) =>
       h("a", { href: href({ view, ...scope(state), ...(view === "filling" && { version: null }) }), "aria-current": state.view === view && "page" }, label)));
-    this.#newer.replaceChildren(newer
-      ? h("p", { class: "caveat" }, h("a", { href: href({ ...state, version: newer }) }, `Version ${newer}`), " is newer than this.")
-      : "");
+    this.#notices.replaceChildren(...notices.filter(({ deleted, newer }) => deleted || newer).map((each) => notice(state, each)));
   }
+}
+
+function notice(state, { field, day, deleted, newer }) {
+  if (deleted) return h("p", { class: "caveat" }, `${day} has been deleted since these figures were read.`);
+  return h("p", { class: "caveat" },
+    h("a", { href: href({ ...state, [field]: newer }) }, `Version ${newer}`), ` of ${day} is newer than this.`);
 }
 
 export function signInForm(error, signIn) {

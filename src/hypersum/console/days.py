@@ -1,0 +1,46 @@
+"""The list of days that open pages look at, to learn whether what they show still stands."""
+
+from time import time
+
+from msgspec import Struct
+
+from hypersum.client.cluster import Cluster
+from hypersum.console.access import PROMPT_S
+from hypersum.periods import DAY_S, start_s
+from hypersum.protocol import api
+from hypersum.store.source import Source
+
+
+class Day(Struct, frozen=True):
+    day: str
+    version: int  # The newest, or 0 while it fills.
+    unpublished: int  # The receipts that its newest snapshot adds to that.
+    life: int  # It changes when the day is deleted.
+    marks: object  # They change when its caveats may have, with no new snapshot.
+    begun: bool  # A wrong clock can make a day that hasn't.
+    ended: bool
+
+
+def days(source: Source) -> list[Day]:
+    if not isinstance(source, Cluster):
+        # A folder can be removed and built again, with the same numbers for its versions.
+        return [Day(info.day, info.version, 0, 0, info.packets, *_phase(info.day)) for info in source.days()]
+    return [
+        Day(
+            state.day,
+            state.version,
+            state.included - state.published,
+            state.life,
+            (state.signed_off, state.doubtful, len(state.left_out)),
+            *_phase(state.day),
+        )
+        for state in source.call(api.GetStatus(), patience_s=PROMPT_S).days
+    ]
+
+
+def has_begun(day: str) -> bool:
+    return start_s(day) <= time()
+
+
+def _phase(day: str) -> tuple[bool, bool]:
+    return has_begun(day), start_s(day) + DAY_S <= time()

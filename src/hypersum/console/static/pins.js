@@ -1,0 +1,56 @@
+// A pin is one snapshot of a day, which all of a page's panels read. It has:
+//   query, panel(name)   how to ask for its figures
+//   badge                what it is, kept true by `check`
+//   check(days)          `{deleted}` or `{newer}`, if it isn't the day's current version
+//   isBehind(days)       whether its page should be opened again,
+//   isWrong(days)        and whether that can't wait
+
+import { get } from "./api.js";
+import { h } from "./dom.js";
+import { filtersOf } from "./link.js";
+
+const find = (days, day) => days.find((each) => each.day === day);
+
+export const differ = (one, other) => JSON.stringify(one) !== JSON.stringify(other);
+
+// "So far" ends when the day has, and all of it is published. After an early publication every snapshot is a version.
+const isWhole = (day) => Boolean(day?.version && day.ended && !day.unpublished);
+
+export async function pinDay(day, version, state, days, signal) {
+  const known = find(days, day);
+  if (known?.version === 0) version ||= "so-far";
+  else if (version === "so-far" && isWhole(known)) version = null;
+  const pin = await get("pin", { day, version, ...filtersOf(state) }, signal);
+  const soFar = version === "so-far";
+  const query = { day: pin.day, version: soFar ? version : String(pin.version), snapshot: pin.snapshot };
+  const name = soFar ? `so far · ${pin.files} file${pin.files === 1 ? "" : "s"}` : `version ${pin.version}`;
+  const badge = h("span", { class: "badge" });
+  const then = find(days, pin.day);
+  let failed = false;
+
+  const isDeleted = (now) => Boolean(then) && (!now || now.life !== then.life || now.version < then.version);
+  const isWrong = (all) => {
+    const now = find(all, pin.day);
+    return isDeleted(now) || (soFar ? isWhole(now) && differ(now, then) : differ(now?.marks, then?.marks));
+  };
+  return {
+    ...pin,
+    query,
+    badge,
+    panel: (panel, more = {}) => get(panel, { ...query, ...filtersOf(state), ...more }, signal).catch((error) => {
+      failed ||= error.status !== 400; // Only a mistake in the question is sure to fail again.
+      throw error;
+    }),
+    check(all) {
+      const now = find(all, pin.day);
+      const deleted = isDeleted(now);
+      const newer = !deleted && !soFar && now?.version > pin.version && now.version;
+      const text = `${name}${deleted ? ", deleted" : newer ? ", superseded" : ""}`;
+      if (badge.textContent !== text) badge.textContent = text;
+      badge.classList.toggle("unfinished", Boolean(soFar || deleted || newer));
+      return { deleted, newer };
+    },
+    isWrong,
+    isBehind: (all) => failed || isWrong(all) || (soFar && differ(find(all, pin.day), then)),
+  };
+}

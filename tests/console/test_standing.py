@@ -1,0 +1,148 @@
+"""A page says when its day is incomplete, replaced or deleted, and mends what failed."""
+
+import time
+
+import pytest
+
+from hypersum.periods import DAY_S, parse_day, start_s
+from hypersum.protocol import api
+from tests.analysis.stores import pcap
+from tests.client.commands import wait_for as eventually
+from tests.console.browsing import click, link, open_link, sign_in, texts, wait_for
+from tests.console.test_following import MONDAY, TUESDAY, admin, cluster, running, send  # noqa: F401
+
+# ruff: noqa: F811
+
+
+@pytest.fixture
+def today():
+    """A day that won't end during the test."""
+    if (left_s := -time.time() % DAY_S) < 120:
+        time.sleep(left_s + 1)
+    return parse_day("today")
+
+
+def block(browser, *patterns):
+    browser.execute_cdp_cmd("Network.enable", {})
+    browser.execute_cdp_cmd("Network.setBlockedURLs", {"urls": list(patterns)})
+
+
+@pytest.fixture(autouse=True)
+def unblocked(browser):
+    yield
+    block(browser)
+
+
+def test_filling_says_that_a_day_was_published_before_its_end(browser, admin, running, today):
+    send(admin, today, 3)
+    admin.publish(today)
+    sign_in(browser, running, "view=filling")
+    wait_for(browser, ".figures", "Packets included3")
+    assert "before the day had ended" in "".join(texts(browser, ".caveat"))
+    assert texts(browser, "#version.unfinished") == ["version 1"]
+
+
+def test_so_far_is_followed_after_an_early_publication(browser, admin, running, today):
+    send(admin, today, 3)
+    admin.publish(today)
+    sign_in(browser, running, "version=so-far")
+    wait_for(browser, ".figures", "Packets3L")
+    assert link(browser)["version"] == "so-far"
+    send(admin, today, 4)
+    admin.publish(today)
+    wait_for(browser, ".figures", "Packets7L")
+    assert (link(browser)["version"], texts(browser, "#version")) == ("so-far", ["so far · 2 files"])
+
+
+def test_the_day_that_is_compared_against_is_marked_when_superseded(browser, admin, running):
+    for day in MONDAY, TUESDAY:
+        send(admin, day, 3)
+        admin.publish(day)
+    sign_in(browser, running, "view=compare")
+    wait_for(browser, ".compared .badge", "version 1")
+    send(admin, MONDAY, 4)
+    admin.publish(MONDAY)
+    wait_for(browser, ".compared .badge.unfinished", "version 1, superseded")
+    assert texts(browser, "#version") == ["version 1"]
+    click(browser, ".caveat a", "Version 2")
+    wait_for(browser, ".totals tr", "Packets37-4")
+
+    open_link(browser, running, "view=compare&against_version=9")
+    click(browser, ".content a", "Open the newest version")
+    wait_for(browser, ".totals tr", "Packets37-4")
+
+
+@pytest.mark.parametrize("published_again", [False, True])
+def test_a_deleted_version_is_never_shown_as_current(browser, admin, running, published_again):
+    send(admin, MONDAY, 3)
+    admin.publish(MONDAY)
+    sign_in(browser, running)
+    wait_for(browser, ".figures", "Packets3L")
+    # Selected text holds the page as it is, and it misses the moment when the day isn't there.
+    browser.execute_script("getSelection().selectAllChildren(document.querySelector('.figures'))")
+    block(browser, "*api/days")
+    wait_for(browser, ".outage", "Not live")
+    admin.call(api.Delete(MONDAY))
+    send(admin, MONDAY, 4)
+    if published_again:
+        admin.publish(MONDAY)
+    block(browser)
+    wait_for(browser, "#version.unfinished", "version 1, deleted")
+    wait_for(browser, ".caveat", f"{MONDAY} has been deleted")
+    browser.execute_script("getSelection().empty()")
+    click(browser, ".content a", "Open the newest version")
+    wait_for(browser, ".figures", "Packets4L")
+
+
+def test_a_withdrawn_sign_off_reaches_an_open_page(browser, admin, running):
+    admin.call(api.SetTap("east", listed=True))
+    send(admin, MONDAY, 3)
+    admin.call(api.SignOff("east", MONDAY), busy_s=30)
+    admin.publish(MONDAY)
+    sign_in(browser, running)
+    wait_for(browser, ".figures", "Packets3L")
+    assert texts(browser, ".caveat") == []
+    admin.call(api.WithdrawSignOff("east", MONDAY), busy_s=30)
+    wait_for(browser, ".caveat", "no sign-off from east")
+    assert "no sign-off from east" in "".join(running.get("filling", day=MONDAY)[1]["caveats"])
+
+
+def test_a_failed_panel_is_asked_for_again(browser, admin, running):
+    send(admin, MONDAY, 3)
+    admin.publish(MONDAY)
+    block(browser, "*api/overview")
+    sign_in(browser, running)
+    wait_for(browser, ".content .failure", "can't be reached")
+    block(browser)
+    wait_for(browser, ".figures", "Packets3L")
+
+
+def test_filling_has_one_row_for_a_file_that_grew(browser, admin, running):
+    packets = [(start_s(MONDAY) + n, "10.0.0.1", "10.0.0.2", 200) for n in range(3)]
+    for count in 1, 2, 3:
+        admin.upload("east", "one.pcap", pcap(packets[:count]))
+    admin.upload("east", "one.pcap", pcap([(start_s(MONDAY) + 9, "10.0.0.3", "10.0.0.2", 5)]))
+    admin.publish(MONDAY)
+    sign_in(browser, running, "view=filling")
+    wait_for(browser, ".figures", "Packets included605")
+    assert texts(browser, ".files tbody tr") == [f"eastone.pcap#0included{n}" for n in (5, 600)]
+    assert (texts(browser, ".figures dd")[2], texts(browser, "#version:not(.unfinished)")) == (
+        "2",
+        ["version 1"],
+    )
+
+
+def test_a_day_from_a_wrong_clock_takes_no_page_over(browser, admin, running):
+    future = time.strftime("%F", time.gmtime(time.time() + 3000 * DAY_S))
+    for day in MONDAY, future:
+        send(admin, day, 3)
+        admin.publish(day)
+    send(admin, TUESDAY, 4)
+    eventually(lambda: len(running.get("days")[1]) == 3, "three days")
+    sign_in(browser, running, "view=filling")
+    wait_for(browser, ".figures")
+    assert texts(browser, "header option:checked") == [f"{TUESDAY} (filling)"]
+    assert texts(browser, ".close h2") == [f"The close of {MONDAY}, version 1"]
+    open_link(browser, running)
+    wait_for(browser, ".figures")
+    assert texts(browser, "header option:checked") == [MONDAY]
