@@ -158,7 +158,8 @@ def test_a_table_without_ipv6_fits_any_length_of_ipv6(tmp_path):
     export(view := view_of(HOURS, rollup="24,48", **IPV4), "csv", tmp_path / "file")
     found, day = hypersum.read(tmp_path / "file"), Day(view, 10**6)
     assert found.equals(day) and day.equals(found) and (found * 2 - day).equals(day)
-    assert (found @ day.T).to_dict() == (day @ found.T).to_dict() == (day @ day.T).to_dict()
+    ones, links = found.logical(), day.logical()
+    assert (ones @ links.T).to_dict() == (links @ ones.T).to_dict() == (links @ links.T).to_dict()
     assert not found.equals(Day(view_of(HOURS, rollup="16,48", **IPV4), 10**6))
 
 
