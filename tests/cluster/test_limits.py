@@ -176,7 +176,7 @@ def test_a_crowd_of_whole_files_is_taken_in_turn(node):
     token, data = node.token("tap"), Traffic(DAY, 60_000).pcap()
     assert len(data) > 2 * MIB
     links = [node.begin(f"PUT /v1/captures/t/{n}", token, len(data), data[:-1]) for n in range(300)]
-    assert node.takes_a_file() and node.grown_mib() < 400
+    assert node.takes_a_file() and node.grown_mib() < 250
 
     def end(link):
         link.sendall(data[-1:])
@@ -184,7 +184,8 @@ def test_a_crowd_of_whole_files_is_taken_in_turn(node):
 
     with ThreadPoolExecutor(4) as pool:
         assert set(pool.map(end, links[:8])) == {200}
-    assert reply_on(links[-1])[0] == 503
+    status, reply = reply_on(links[-1])
+    assert status == 503 and token[:8] in reply["error"]
     assert reply_on(node.begin("PUT /v1/captures/t/again", token, len(data), data))[0] == 200
 
 

@@ -38,6 +38,9 @@ RETRY_S = 1.0
 # After so many failures in a row, a day rests for twice as long as its last try took, and is no close.
 QUICK_TRIES, MAX_RETRY_S = 3, 30.0
 SETTLE_S = 10.0  # Once a day has had no receipt for this long, its bare pages get their summaries.
+# Each receipt writes its day's record, which lists every kept version, and etcd holds thousands of writes.
+# So while files keep coming, only the first versions are prompt. The rest are spread over `keep_versions_s`.
+PROMPT_VERSIONS, PACED_VERSIONS = 32, 120
 
 
 def _behind(day: Day) -> int:
@@ -206,9 +209,17 @@ class Rounds:
                 cores = sum(member.cores for member in state.layout.ring)
                 if behind < 2 * state.settings.tile_cells * cores:
                     return False
+            if not failure.damaged and now_s < self._due_s[name] + self._version_pace_s(day):
+                return False
             if not failure.damaged and now_s < self._due_s[name] + MAX_REST_S and self._rests(behind):
                 return False
         return True
+
+    def _version_pace_s(self, day: Day) -> float:
+        """How long a version that nobody has asked for is put off."""
+        has_many = sum(bool(snapshot.version) for snapshot in day.snapshots) >= PROMPT_VERSIONS
+        is_busy = self._term.now_s() - day.last_received_s < SETTLE_S
+        return self._state.settings.keep_versions_s / PACED_VERSIONS if has_many and is_busy else 0
 
     def _rests(self, behind: int) -> bool:
         """Whether a day that lacks so many packets is in a backlog that needs every core."""

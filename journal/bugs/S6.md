@@ -1,0 +1,10 @@
+# S6: every kept version is in its day's one record, so etcd swelled
+
+- **Found by** an independent tester of load.
+- **How it showed:** Files that kept coming for a published day made a version every 2 s. At 450 versions each etcd held about 480 MiB, and at 1,640 it held 2.1 GiB.
+- **Cause:** A day's record lists each kept version, in 190 bytes. Every receipt writes the whole record, and etcd holds its last thousands of writes in memory.
+- **Fix:** Once a day keeps 32 versions, one that nobody asked for waits for a 120th of `keep_versions_s`, or for 10 s without a file. So a day whose files keep coming keeps about 150, and not 1,800.
+  Keys of their own for replaced versions would have changed the catalog's format, the merge of a restore and the folders of `build`, and were not tried.
+- **Cost:** In such a stream a late file is published after up to 30 s, and not 2 s.
+- **What is left:** `publish` makes a version at once, however many there are. So an admin who calls it every few seconds during such a stream still swells etcd, as the first script did to save time.
+- **Test:** `tests/placement/test_many_versions.py`.
