@@ -1,10 +1,8 @@
-# R34: `packets` makes a big-endian machine's NFLOG frames unreadable
-
-Status: open. Rank 3, promise.
+# R34: `packets` made a big-endian machine's NFLOG frames unreadable
 
 - Found by: an independent tester of the clients and connectors.
-- Promise: READ-18.
-- How it shows: tshark finds 10.0.0.1 in a big-endian NFLOG capture, and no IP packet in the copy that `packets` writes, with exit 0.
-- Cause: NFLOG's attributes are in the byte order of their file, and `PcapngWriter` in `capture/evidence.py` copies them unchanged into a little-endian one.
-- Suggested fix: Swap each attribute's length and type when copying such a frame, as libpcap does.
-- Script: `tests/finds/readers/r34_packets_spoils_big_endian_nflog.py`.
+- How it showed: tshark found no IP packet in the copy.
+- Cause: NFLOG's attributes are in their file's byte order, and were copied unchanged into a little-endian file.
+- Fix: Each attribute's length and type are swapped when such a frame is copied.
+- Cost: None.
+- Test: `tests/kept/test_firewall_logs.py`.

@@ -18,6 +18,7 @@ Numbers = npt.NDArray[np.int64]
 APPLICATION = b"hypersum packets"  # Marks a file as a copy, which may be written over.
 # The columns of `Copies.table`. The first four put packets in order: by time, and then as they were captured.
 SECOND, NANOSECOND, CAPTURE, INDEX, LINK, WIRE, SIZE, OFFSET = range(COLUMNS := 8)
+_NFLOG = 239
 _END_OF_NANOSECONDS = 2**64 // 10**9  # The year 2554. Later times are written in microseconds.
 
 
@@ -33,7 +34,10 @@ class Copies(Struct, frozen=True):
         columns = (details["second"], nanoseconds, capture, indexes, details["link"], np.maximum(wire, size))
         # Wireshark won't open a file with a longer frame.
         frames = np.minimum(size, USUAL_SNAP_LENGTH), details["frame"]
-        return cls(np.column_stack(np.broadcast_arrays(*columns, *frames)), data)[:]
+        copies = cls(np.column_stack(np.broadcast_arrays(*columns, *frames)), data)[:]
+        for length, offset in copies.table[copies.table[:, LINK] == _NFLOG][:, [SIZE, OFFSET]].tolist():
+            _to_little_endian(memoryview(copies.frames)[offset : offset + length])
+        return copies
 
     @classmethod
     def in_order(cls, parts: Sequence["Copies"]) -> "Copies":
@@ -101,6 +105,15 @@ class PcapngWriter:
     def _block(self, kind: int, body: bytes) -> None:
         size = struct.pack("<I", len(body) + 12)
         self._file.write(struct.pack("<I", kind) + size + body + size)
+
+
+def _to_little_endian(frame: memoryview) -> None:
+    """NFLOG's attributes must be in their file's byte order. The first one's small type shows theirs."""
+    at, length = 4, 4 * (len(frame) >= 8 and not frame[6])
+    while length >= 4 and at + 4 <= len(frame):
+        length, kind = struct.unpack_from(">HH", frame, at)
+        struct.pack_into("<HH", frame, at, length, kind)
+        at += length + -length % 4
 
 
 def _copy_frames(frames: Chunk, table: Numbers, places: Numbers, out: bytearray) -> None:

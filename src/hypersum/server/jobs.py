@@ -83,9 +83,13 @@ class _Site:
         reply = None
         try:
             return (reply := run_job(job, self))
+        except OSError as error:  # As when a disk has turned read-only. Another node then does the job.
+            cause = f"node {self._node.me.id} can't use its disk ({error.strerror or error})"
+            raise DiskFull(f"{cause}: see `hypersum health`") from None
         finally:
             for blob in self._kept if reply is None or self.abandoned else ():
-                self._storage.blobs.delete(blob)
+                with suppress(OSError):  # It must not hide the job's own error.
+                    self._storage.blobs.delete(blob)
 
     def _wait(self, work: Coroutine[Any, Any, T]) -> T:
         return asyncio.run_coroutine_threadsafe(work, self._loop).result()

@@ -27,6 +27,7 @@ from hypersum.analysis.kept.groups import (
 )
 from hypersum.analysis.kept.jobs import Run
 from hypersum.analysis.kept.reading import Reading, twice_if_need_be
+from hypersum.analysis.kept.resuming import resumed
 from hypersum.analysis.kept.sites import Here
 from hypersum.analysis.rows import column_of, row_of
 from hypersum.analysis.threads import each
@@ -91,11 +92,7 @@ def drill(
 
     with Reading(view, conditions) as reading:
         ranked = twice_if_need_be(work)
-        series = list[deque[Run]]()
-        for run in (run for part in ranked for run in part.runs):
-            series += [deque()] * run.marks[0]
-            series[-1].append(run)
-        merged = _merged(reading.site, series, top)
+        merged = resumed(ranked, lambda: twice_if_need_be(work), lambda own: _merged(reading.site, own, top))
         named = (_named(rows, group, reading.taps) for rows in merged)
         yield Drilled(named, sum(part.rows for part in ranked), sum(part.packets for part in ranked))
 
@@ -138,8 +135,12 @@ def _batches(runs: Sequence[Run]) -> list[tuple[Run, ...]]:
     return list(map(tuple, batches))
 
 
-def _merged(site: Here, series: Sequence[deque[Run]], top: int | None) -> Iterator[Words]:
-    """Merge sorted series of runs of ranked rows, holding a stretch of each. It empties them."""
+def _merged(site: Here, ranked: Sequence[Added], top: int | None) -> Iterator[Words]:
+    """Merge sorted series of runs of ranked rows, holding a stretch of each."""
+    series = list[deque[Run]]()
+    for run in (run for part in ranked for run in part.runs):
+        series += [deque()] * run.marks[0]
+        series[-1].append(run)
     step = min(max(FETCHED_BYTES // _ROW_BYTES // (len(series) or 1) // 2, 64), BATCH_ROWS) * _ROW_BYTES
     held, left = [np.empty(0, _RANKED)] * len(series), top
 

@@ -1,5 +1,7 @@
 """What all jobs share, and the one that reads pieces. A job is a pure function of what it names."""
 
+import random
+import zlib
 from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import closing, nullcontext, suppress
 from itertools import product
@@ -36,6 +38,7 @@ FRAMES_CHUNK_BYTES = 2 << 20
 HOUR_US = 3600 * 10**6
 PACK_LEVEL = -1
 INLINE_BYTES = 1 << 16  # Of one job's results, so much comes back in its reply. The rest is scratch.
+BLOCK_BYTES, _CHECKSUM_BYTES = 1 << 13, 4
 
 
 class Job(Struct, Generic[R], frozen=True, tag=True):
@@ -53,26 +56,47 @@ class Job(Struct, Generic[R], frozen=True, tag=True):
 
 
 class Run(Struct, frozen=True, array_like=True):
-    """Some of a job's result, or where it lies. Its maker says what the marks mean."""
+    """Some of a job's result, or where it lies. Its maker says what the marks mean.
+
+    Scratch is read by range, so each block of it is followed by a checksum. A tile has its own.
+    """
 
     data: bytes | Ref
     marks: tuple[int, ...] = ()
     weight: Count = 0  # About how many bytes it takes once it is unpacked.
+    span: tuple[Count, Count] = (0, 0)  # Its start and end in scratch, not counting the checksums.
+    seed: Count = 0  # Of the checksums, so that no other scratch passes for it.
 
     @property
     def size(self) -> int:
-        return len(self.data) if isinstance(self.data, bytes) else self.data.size
+        return len(self.data) if isinstance(self.data, bytes) else self.span[1] - self.span[0]
 
     def part(self, start: int, end: int) -> "Run":
-        weight = self.weight * (size := min(end, self.size) - start) // (self.size or 1)
+        weight = self.weight * ((end := min(end, self.size)) - start) // (self.size or 1)
         if isinstance(self.data, bytes):
             return Run(self.data[start:end], weight=weight)
-        return Run(replace(self.data, offset=self.data.offset + start, size=size), weight=weight)
+        return replace(self, marks=(), weight=weight, span=(self.span[0] + start, self.span[0] + end))
 
     def read(self, site: JobSite) -> bytes:
-        if len(data := self.data if isinstance(self.data, bytes) else site.read(self.data)) != self.size:
-            raise Corrupt("a passing result has been cut short: ask again")
-        return data
+        if isinstance(ref := self.data, bytes):
+            return ref
+        if self.size <= 0:
+            return b""
+        (first, skip), step = divmod(self.span[0], BLOCK_BYTES), BLOCK_BYTES + _CHECKSUM_BYTES
+        size = min(-(-self.span[1] // BLOCK_BYTES) * step, ref.size) - first * step
+        stored = memoryview(site.read(replace(ref, offset=ref.offset + first * step, size=size)))
+        blocks = (stored[at : at + step][:-_CHECKSUM_BYTES] for at in range(0, len(stored), step))
+        if len(stored) != size or _sealed(data := b"".join(blocks), self.seed + first) != stored.tobytes():
+            raise Corrupt("a passing result has been damaged on a disk: ask again")
+        return data[skip : skip + self.size]
+
+
+def _sealed(data: bytes, seed: int) -> bytes:
+    parts, view = list[Chunk](), memoryview(data)
+    for number, at in enumerate(range(0, len(data), BLOCK_BYTES), seed):
+        block = view[at : at + BLOCK_BYTES]
+        parts += block, zlib.crc32(block, number).to_bytes(_CHECKSUM_BYTES)
+    return b"".join(parts)
 
 
 def read_all(site: JobSite, runs: Sequence[Run]) -> list[bytes]:
@@ -110,7 +134,11 @@ class Output:
     def put(self, data: bytes, *marks: int, weight: int = 0) -> None:
         inline = len(data) <= self._inline_bytes
         self._inline_bytes -= inline * len(data)
-        self.runs.append(Run(data if inline else self._site.keep(data), marks, weight))
+        if inline:
+            self.runs.append(Run(data, marks, weight))
+        else:
+            ref = self._site.keep(_sealed(data, seed := random.getrandbits(31)))
+            self.runs.append(Run(ref, marks, weight, (0, len(data)), seed))
 
     def keep(self, data: bytes) -> None:
         """Put it in scratch however small it is, so that it can be sliced."""

@@ -4,20 +4,23 @@ The result is checked against the matrix, so a capture that is gone is never pas
 """
 
 from bisect import bisect_left
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import groupby, pairwise
 from typing import BinaryIO, ClassVar
 
 import numpy as np
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.kept.jobs import Chosen, Collector, Output, Run, packed, unpacked
 from hypersum.analysis.kept.reading import Found, Reading, twice_if_need_be
+from hypersum.analysis.kept.resuming import resumed
 from hypersum.analysis.view import View
 from hypersum.capture.evidence import CAPTURE, COLUMNS, INDEX, SIZE, Copies, PcapngWriter
 from hypersum.capture.threads import in_order
-from hypersum.errors import InvariantError, NotFound
+from hypersum.errors import InvariantError, NotFound, Unavailable
+from hypersum.protocol.jobs import JobSite
 
 SORTED_BYTES = 16 << 20  # A node sorts so much at once,
 FETCHED_RUNS = 8  # At once.
@@ -50,23 +53,40 @@ def _put(parts: list[Copies], output: Output) -> None:
 
 def write_packets(view: View, file: BinaryIO, conditions: Conditions | None = None) -> Found:
     """Write all that are still kept. Raises NotFound if there were some, and none is."""
-    with Reading(view, conditions) as reading, ThreadPoolExecutor(FETCHED_RUNS) as pool:
-        found, site = twice_if_need_be(lambda: reading.read(Copy())), reading.site
+
+    def again() -> Found:
+        anew = twice_if_need_be(lambda: reading.read(Copy()))
+        if (anew.chosen, anew.missing.keys()) != (found.chosen, found.missing.keys()):
+            raise Unavailable("a node lost some of the result, and the kept captures have changed: ask again")
+        return anew
+
+    with Reading(view, conditions) as reading:
+        found, written = twice_if_need_be(lambda: reading.read(Copy())), 0
         if found.missing and not found.selected:
             count = f" {found.expected:,}" if found.expected else ""
             raise NotFound(f"none of the{count} selected packets is still kept: {found.cause}")
-        captures = reading.captures(found.captures)
+        captures = reading.captures({run.marks[CAPTURE] for run in found.runs})
         writer = PcapngWriter(file, [f"{capture.tap}/{capture.name}" for capture in captures])
         places = {capture.number: place for place, capture in enumerate(captures)}
+        for copies in resumed(found, again, lambda own: _merged(reading.site, own.runs, places)):
+            writer.write(copies)
+            written += len(copies)
+    if written != found.chosen:
+        raise InvariantError(f"{found.chosen:,} packets were read, and {written:,} written")
+    return found
 
-        def placed(run: Run) -> Run:
-            return Run(run.data, (*run.marks[:CAPTURE], places[run.marks[CAPTURE]], run.marks[INDEX]))
 
-        runs, held, written = sorted(map(placed, found.runs), key=lambda run: run.marks), list[Copies](), 0
-        fetched_bytes = left_bytes = 0
-        for number, data in enumerate(
-            in_order(pool, FETCHED_RUNS, lambda run: unpacked(run.read(site)), runs), 1
-        ):
+def _merged(site: JobSite, runs: list[Run], places: dict[int, int]) -> Iterator[Copies]:
+    """`places` orders the captures, for packets of the same time."""
+
+    def placed(run: Run) -> Run:
+        return replace(run, marks=(*run.marks[:CAPTURE], places[run.marks[CAPTURE]], run.marks[INDEX]))
+
+    runs, held = sorted(map(placed, runs), key=lambda run: run.marks), list[Copies]()
+    fetched_bytes = left_bytes = 0
+    with ThreadPoolExecutor(FETCHED_RUNS) as pool:
+        fetched = in_order(pool, FETCHED_RUNS, lambda run: unpacked(run.read(site)), runs)
+        for number, data in enumerate(fetched, 1):
             table, frames = astuple(Copies.from_bytes(data))
             held.append(Copies(table.copy(), frames))
             held[-1].table[:, CAPTURE] = runs[number - 1].marks[CAPTURE]
@@ -78,9 +98,6 @@ def write_packets(view: View, file: BinaryIO, conditions: Conditions | None = No
             ready = len(copies)
             if number < len(runs):  # No later run has a packet before the next one's first.
                 ready = bisect_left(copies.table, runs[number].marks, key=lambda row: (*row[: INDEX + 1],))
-            writer.write(Copies(copies.table[:ready], copies.frames))
-            held, written = [left := copies[ready:]], written + ready
+            yield Copies(copies.table[:ready], copies.frames)
+            held = [left := copies[ready:]]
             fetched_bytes, left_bytes = 0, len(left.frames) + left.table.nbytes
-    if written != found.chosen:
-        raise InvariantError(f"{found.chosen:,} packets were read, and {written:,} written")
-    return found

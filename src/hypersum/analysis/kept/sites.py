@@ -12,10 +12,10 @@ from typing import TYPE_CHECKING, BinaryIO, TypeVar
 from msgspec.structs import replace
 
 from hypersum.analysis.kept.jobs import Job
-from hypersum.analysis.kept.teams import Forget, Team
+from hypersum.analysis.kept.teams import MAX_FULL, Forget, Team
 from hypersum.analysis.sites import LOCAL_WORKERS, Clustered
 from hypersum.analysis.spill import Spill
-from hypersum.errors import HypersumError, Unavailable
+from hypersum.errors import DiskFull, HypersumError, Unavailable
 from hypersum.forks import per_process
 from hypersum.plan import records
 from hypersum.plan.bands import teams_of
@@ -61,11 +61,15 @@ class Here:
 
     def lead_all(self, jobs: Sequence[Job[R]]) -> list[R]:
         """Run jobs that have a `team`. Each gets that of the first lead that is free."""
+
+        def ask(first: str, job: Job[R]) -> R | HypersumError:
+            for lead in list(teams[first])[: MAX_FULL + 1]:  # A lead writes scratch too.
+                if not isinstance(result := self.ask(lead, replace(job, team=teams[first])), DiskFull):
+                    break
+            return result
+
         teams = {next(iter(team)): team for team in self.teams}
-        leads = Team(
-            dict.fromkeys(teams, 1), lambda lead, job: self.ask(lead, replace(job, team=teams[lead]))
-        )
-        return leads.run_all(jobs)
+        return Team(dict.fromkeys(teams, 1), ask).run_all(jobs)
 
     def core(self) -> threading.Semaphore:
         return self._cores

@@ -12,7 +12,7 @@ from msgspec import Meta
 
 from hypersum.analysis.kept.jobs import Job
 from hypersum.analysis.threads import each
-from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.protocol.jobs import JOBS_PER_CORE, JobSite
 
 R = TypeVar("R")
@@ -21,12 +21,14 @@ Ask = Callable[[str, Any], Any]  # As `JobSite.ask`.
 
 MAX_REQUESTS = 2048  # At once. Each has a thread and a connection.
 ANYWHERE = None
+MAX_FULL = 2
 
 
 class Team:
     def __init__(self, cores: Mapping[str, int], ask: Ask) -> None:
         self.cores, self._ask = cores, ask
         self._silent: dict[str, Unavailable] = {}
+        self._full: dict[str, DiskFull] = {}  # They can't write scratch, so others do their jobs.
 
     def try_all(
         self, jobs: Sequence[tuple[Job[R], str | None]], *, until_failure: bool = False
@@ -45,10 +47,13 @@ class Team:
             nonlocal ended
             for queue in queues.get(node, deque()), anywhere:
                 with suppress(IndexError):
-                    while not ended and node not in self._silent:
+                    while not ended and node not in self._silent and node not in self._full:
                         at = queue.popleft()
                         try:
                             results[at] = self._ask(node, jobs[at][0])
+                            if isinstance(results[at], DiskFull) and self._passes_over(node, results[at]):
+                                anywhere.append(at)
+                                return
                             ended |= until_failure and isinstance(results[at], HypersumError)
                         except Unavailable as error:
                             self._silent[node] = error
@@ -58,18 +63,26 @@ class Team:
         try:
             while not ended and (drains := self._drains(queues, len(anywhere))):
                 list(pool.map(drain, drains))
+                for node in self._full:
+                    anywhere.extend(queues.pop(node, ()))
         finally:
             ended = True
             pool.shutdown(wait=False, cancel_futures=True)  # After Ctrl-C, closing ends those that run.
         for node, queue in (*queues.items(), (ANYWHERE, anywhere)):
-            error = self._silent.get(node) if node else next(iter(self._silent.values()), None)
+            error = self._silent.get(node) if node else next(iter((self._full | self._silent).values()), None)
             for at in queue:
                 results[at] = error
         return results
 
+    def _passes_over(self, node: str, error: DiskFull) -> bool:
+        """If many have no room, the result is too large, and more tries would only fill the others."""
+        if len(self._full) < max(MAX_FULL, len(self.cores) // 4):
+            self._full[node] = error
+        return node in self._full
+
     def _drains(self, queues: Mapping[Any, deque[int]], free_jobs: int) -> list[str]:
         """Name a node for each request at once. No core gets a second free job while another has none."""
-        live = {node: cores for node, cores in self.cores.items() if node not in self._silent}
+        live = {n: cores for n, cores in self.cores.items() if n not in self._silent and n not in self._full}
         turns = [node for node, cores in live.items() for _ in range(cores)]
         own = ([node] * min(JOBS_PER_CORE * cores, len(queues.get(node, ()))) for node, cores in live.items())
         return sum(own, (random.sample(turns, len(turns)) * JOBS_PER_CORE)[:free_jobs])

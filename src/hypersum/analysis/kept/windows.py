@@ -11,6 +11,7 @@ from hypersum.analysis.kept import shapes
 from hypersum.analysis.kept.conditions import second_text
 from hypersum.analysis.kept.jobs import Run
 from hypersum.analysis.kept.reading import Reading, twice_if_need_be
+from hypersum.analysis.kept.resuming import resumed
 from hypersum.analysis.kept.shapes import KeepKeys, Measure
 from hypersum.analysis.kept.spans import Keys, MeasureSpan, Row
 from hypersum.analysis.query.distributions import Distribution
@@ -88,15 +89,19 @@ def windows(view: View, sizes: Sequence[int], *, degrees: bool = False) -> Itera
             for size, run in zip(job.sizes, own, strict=True)
         ]
 
-    with Reading(view) as reading:
-        found = sorted(twice_if_need_be(work), key=lambda rows: rows[:3])
+    def fetch(found: list[tuple[int, str, int, Run]]) -> Iterator[list[Window]]:
+        found.sort(key=lambda rows: rows[:3])
         with closing(ahead((run.read(reading.site) for *_, run in found), depth=4)) as fetched:
             for (size, tap, first, _), data in zip(found, fetched, strict=True):
                 for index, row in enumerate(records.decode(data, list[Row]), first):
                     stats, seconds = Stats(*row.measured.stats), (second_text(s) + "Z" for s in row.seconds)
                     if stats.n_packets != size and measure.min_packets <= 1:
                         raise InvariantError(f"{tap}: a window of {size:,} packets has {stats.n_packets:,}")
-                    yield Window(tap, size, index, next(seconds), next(seconds), stats, row.measured.laws)
+                    yield [Window(tap, size, index, next(seconds), next(seconds), stats, row.measured.laws)]
+
+    with Reading(view) as reading:
+        for batch in resumed(twice_if_need_be(work), lambda: twice_if_need_be(work), fetch):
+            yield from batch
 
 
 def _spans(keys: Keys, sizes: Sequence[int], measure: Measure) -> Iterator[tuple[int, MeasureSpan]]:
