@@ -276,10 +276,10 @@ def test_a_tap_whose_token_went_with_the_catalog_is_told_to_wait(tmp_path):
     async def scenario(site):
         follower = (await site.found("abca"))[3].host.node.follower
         with pytest.raises(Denied):
-            follower.token("unknown", "tap")
-        follower.heartbeat = replace(follower.heartbeat, halted=True)
-        with pytest.raises(Unavailable, match="restore"):
-            follower.token("unknown", "tap")
+            follower.token("unknown")
+        follower.heartbeat = replace(follower.heartbeat, halted=True, trusted=False)
+        with pytest.raises(Unavailable, match="lost with the catalog"):
+            follower.token("unknown")
 
     run(scenario, tmp_path)
 

@@ -3,15 +3,50 @@
 import asyncio
 from collections import Counter
 from types import SimpleNamespace
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.merging import History, merge
-from hypersum.control.recovery import Doubt, finish_restore
-from hypersum.errors import Unavailable
+from hypersum.control.histories import History, Past
+from hypersum.control.merging import merge
+from hypersum.control.orphans import Orphans
+from hypersum.errors import HypersumError, Unavailable
+from hypersum.protocol.witness import Lineage, Witness
+from hypersum.store.catalog import HEAD
+from hypersum.store.commits import decode_head
 from tests.records.model import DAYS
 from tests.records.test_compaction import PACKETS, chain_of
+
+
+async def join(world, common, ends):
+    def end_of(entries):
+        return Witness((head := decode_head(entries[HEAD])).term_id, head.commit)
+
+    lineage, both = Lineage((end_of(common),)), (ends["main"], ends["side"])
+    found = [History(entries, Past(lineage, end_of(entries)), whole=True) for entries in both]
+    world.commits.stage_encoded({key: value for key, value in merge(found, 10**6).items() if key != HEAD})
+    await world.commits.flush()
+    await world.take_over()
+
+
+async def take_in(world, read):
+    """Give up what is stuck once a refusal has named it. Return whether anything was kept unexplained."""
+    state, storage = SimpleNamespace(down=(), lineage=Lineage()), SimpleNamespace(part=read)
+    term = SimpleNamespace(
+        commits=world.commits, now_s=lambda: 1, storage=storage, state=state, spared=Mock()
+    )
+    orphans = Orphans(term, world.index, world.pieces)
+    with patch.multiple("hypersum.control.orphans", STUCK_S=-1, RETRY_S=0):
+        taking = asyncio.ensure_future(orphans.take_in())
+        while not taking.done():
+            await asyncio.sleep(0)
+            try:
+                orphans.refuse_if_stuck()
+            except HypersumError:
+                orphans.give_up(1)
+        await taking
+    return term.spared.add.called
 
 
 @pytest.mark.parametrize("sent_before_the_fork", [False, True])
@@ -29,13 +64,8 @@ def test_a_capture_that_both_histories_took_keeps_its_whole_copy(sent_before_the
                 await world.commits.flush()
                 ends[name], uploads[name] = dict(world.catalog.entries), list(world.pieces.contents)[-1]
             world.pieces.lost.add(uploads.pop(lost))
-            world.commits.stage_encoded(merge([History(ends[name], True) for name in ("main", "side")]))
-            await world.commits.flush()
-            await world.take_over()
-            term = SimpleNamespace(
-                commits=world.commits, now_s=lambda: 0, storage=SimpleNamespace(part=world.read)
-            )
-            assert await finish_restore(term, world.index, world.pieces, Doubt()) == Doubt()
+            await join(world, common, ends)
+            assert not await take_in(world, world.read)
             [receipt] = (await world.index.ledger(DAYS[0])).receipts
             assert [receipt.segment.upload] == list(uploads.values())
             assert world.index.day(DAYS[0]).packets == 200
@@ -66,12 +96,9 @@ def test_the_archived_receipts_of_a_side_history_are_taken_in_or_leave_a_doubt(r
                     raise Unavailable("no holder answers")
                 return await world.read(part)
 
-            world.commits.stage_encoded(merge([History(ends[name], True) for name in ("main", "side")]))
-            await world.commits.flush()
-            await world.take_over()
-            term = SimpleNamespace(commits=world.commits, now_s=lambda: 1, storage=SimpleNamespace(part=read))
-            doubt = await finish_restore(term, world.index, world.pieces, Doubt())
+            await join(world, common, ends)
+            assert await take_in(world, read) != readable
             day = world.index.day(DAYS[0])
-            assert (day.packets, doubt.covers(day)) == ((400, False) if readable else (200, True))
+            assert (day.packets, day.doubtful) == ((400, False) if readable else (200, True))
 
     asyncio.run(history())

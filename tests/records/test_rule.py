@@ -8,7 +8,8 @@ from contextlib import suppress
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.merging import histories, merge
+from hypersum.control.histories import histories
+from hypersum.control.merging import joined, merge
 from hypersum.errors import ChainEnded, Refused, Unavailable
 from hypersum.plan import records
 from hypersum.plan.compaction import compaction, runs
@@ -16,6 +17,7 @@ from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Manifest, Part
 from hypersum.plan.receipt import Ref
 from hypersum.protocol.witness import Lineage, Witness
+from hypersum.store.blobs import new_owner
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits, decode_head
 from hypersum.store.index import DayIndex
@@ -63,7 +65,7 @@ class World:
     def part(self, value):
         data = records.encode(value)
         self.blobs[digest := records.digest(data)] = data
-        return Part(Ref("", (), 0, 0), digest)
+        return Part(Ref(f"{DAYS[0]}/{new_owner(self.commits.head.commit)}.part", (), 0, 0), digest)
 
     def draw(self, start=()):
         packets, day = list(start), start[-1][0] if start else int(self.random.random() < 0.2)
@@ -182,9 +184,10 @@ class World:
         found = histories(
             replace(empty, changes=type(empty.changes)()),
             self.random.sample(self.journalled, len(self.journalled)),
+            witnesses=(),
         )
         assert found[0].whole
-        assert merge(found) == empty.changes.puts
+        assert merge(joined(found), 0) == empty.changes.puts
 
     async def fail_over(self):
         await self.commits.flush()  # Committed, and perhaps not yet journalled.

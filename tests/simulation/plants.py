@@ -6,7 +6,6 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from hypersum.control import merging
 from hypersum.control.audit import Audit
 from hypersum.control.auditor import Auditor
 from hypersum.control.days import Days
@@ -48,7 +47,7 @@ def _answer_before_journal():
 
 
 def _restore_takes_the_old_catalog():
-    return [patch("hypersum.control.recovery.merge", lambda found, commit: merging.merge(found[-1:], commit))]
+    return [patch("hypersum.control.recovery.joined", lambda found: found[-1:])]
 
 
 def _false_parity():
