@@ -145,7 +145,7 @@ def test_a_cut_packet_may_carry_older_records():
 
 def test_packets_with_no_wire_length_are_not_passed_over_as_filler():
     data = forms.pcap([]) + b"".join(wire.record(p)[:12] + bytes(4) + p.frame for p in BEFORE)
-    assert agreed(data).startswith("offset 24: ")
+    assert agreed(data).startswith("offset 24: a record holds a packet, but has the wire length of 0")
 
 
 @pytest.mark.parametrize("kept", [0, 2, 4, 20, 21])

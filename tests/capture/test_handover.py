@@ -157,6 +157,21 @@ def test_a_match_from_before_the_frames_start_is_refused():
         assert outcome(packed, [len(start)]) == outcome(packed) == expected
 
 
+@pytest.mark.parametrize("level", [1, 3, 19])
+@pytest.mark.parametrize("flush_every", [None, 1500])
+def test_no_reader_takes_a_match_from_beyond_the_window_of_a_frame_with_no_checksum(level, flush_every):
+    noise = np.random.default_rng(level).bytes
+    for distance, is_sound in (2**17, True), (2**17 + 1, False), (2**17 + 9000, False):
+        again = noise(3000)
+        data = again + bytes(distance - len(again) - 20_000) + traffic("flood", 20_000) + again
+        packed = bytearray(zstd(data, level, checksum=False, window_log=18, flush_every=flush_every))
+        assert packed.count(again[2000:2020]) == 1, "the second is a match"
+        packed[5] -= 8  # It names half the window.
+        for cuts in [], every(len(packed) // 7, packed), [len(packed) - 9]:
+            expected = (data, False) if is_sound else "the compressed data is damaged"
+            assert outcome(bytes(packed), cuts) == expected, (distance, cuts)
+
+
 @pytest.mark.parametrize("period", [1, 2, 3, 8, 254, 255, 256, 257, 511, 513, 770, 1023, 1025, 1282, 2047])
 def test_repeat_offsets_near_the_lengths_that_probe_them(period):
     rng = np.random.default_rng(period)

@@ -19,6 +19,7 @@ from hypersum.capture.window import UNTIMED, Position
 RESTART_S = 0.01  # No writer dies and starts again any faster.
 SOON_S = 16  # The first bytes of a record's time suggest a record if they fit a second this near.
 _SAME_TIME_S = 3600
+_INVERTED = bytes(range(255, -1, -1))
 _ASCII = bytes(range(32, 127)) + b"\n\r"
 _LEAST_RUN_BYTES = 8  # Of text or 0xff, where only the run itself suggests that it isn't the packet's.
 _LEAST_TEXT_BYTES = 64  # If it isn't ASCII.
@@ -144,7 +145,7 @@ class Doubt:
             return start >= self._proof.addresses.stop
         if start < packet.frame:
             return False
-        other = self._framing.packet(packet.record[:start] + bytes(b ^ 0xFF for b in packet.record[start:]))
+        other = self._framing.packet(packet.record[:start] + packet.record[start:].translate(_INVERTED))
         return other is not None and (other.ip, other.reason) == (None, packet.reason)
 
     def _begins_record(self, rest: bytes) -> bool:

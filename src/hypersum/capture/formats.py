@@ -48,6 +48,7 @@ FILE_HEADER = re.compile(
 ERF_TYPES = (*range(1, 29), 48)
 ERF_ETHERNET, _ERF_POS, _ERF_IP, _ERF_PROVENANCE = (2, 11, 16, 20), (1, 10, 15, 19), (22, 23), 27
 _ETHERTYPES = (0x0800, 0x86DD, 0x0806, 0x8100, 0x88A8, 0x8847, 0x8864, 0x88CC)
+_IP_VERSIONS = {0x0800: 4, 0x86DD: 6}
 _ERF_STEP_S = 3600  # Between a file's first records.
 _UNPACK = "unpack it, and give the captures in it"
 _CONVERT = "convert it with `editcap -F pcapng`"
@@ -156,7 +157,10 @@ def _has_known_frame(record: bytes, wire: int) -> bool:
         at, more = at + 8, record[at] >> 7
     frame = record[at : at + 2 + wire]
     if kind in ERF_ETHERNET:
-        return int.from_bytes(frame[14:16]) in _ETHERTYPES and len(frame) >= 16
+        ethertype, version = int.from_bytes(frame[14:16]), int.from_bytes(frame[16:17]) >> 4
+        return (
+            ethertype in _ETHERTYPES and _IP_VERSIONS.get(ethertype, version) == version and len(frame) > 16
+        )
     if kind in _ERF_IP and len(frame) >= 20:
         return frame[:1] + frame[2:4] == b"\x45" + wire.to_bytes(2) or (
             frame[0] >> 4 == 6 and int.from_bytes(frame[4:6]) + 40 == wire

@@ -9,7 +9,7 @@ HEAD_BYTES = 3
 RAW, RLE, COMPRESSED = range(3)  # Of blocks, and of literals.
 OLDEST_OFFSET = 3  # An offset value. One above this stands for a distance of that much less.
 
-_PREDEFINED, _ONE_SYMBOL, _DESCRIBED, _REPEATED = range(4)  # Modes of a sequence table.
+PREDEFINED, ONE_SYMBOL, DESCRIBED, REPEATED = range(4)  # Modes of a sequence table.
 _MODE_SHIFTS = (6, 4, 2)  # Literal lengths, offsets and match lengths, in the order of their tables.
 
 Table = tuple[int, bytes]  # A sequence table's mode and description.
@@ -49,7 +49,7 @@ def match(offset_value: int, length: int, *, after_zero: bool = False) -> bytes:
     # The stream is read from its highest bit, which only marks the start and so may be the offset's own.
     stream = offset_value << length_bits | length - 3 - (1 << length_bits)
     literals = b"\x08\0" if after_zero else b"\0"
-    modes = sum(_ONE_SYMBOL << shift for shift in _MODE_SHIFTS)
+    modes = sum(ONE_SYMBOL << shift for shift in _MODE_SHIFTS)
     sequences = bytes([1, modes, after_zero, offset_bits, length_bits + 36])
     return compressed(literals + sequences + stream.to_bytes((stream.bit_length() + 7) // 8, "little"))
 
@@ -76,7 +76,7 @@ def modes_at(block: Chunk) -> int | None:
 
 
 def defined_tables(modes: int) -> list[int]:
-    return [index for index, shift in enumerate(_MODE_SHIFTS) if modes >> shift & 3 != _REPEATED]
+    return [index for index, shift in enumerate(_MODE_SHIFTS) if modes >> shift & 3 != REPEATED]
 
 
 def tables(section: Chunk) -> list[Table]:
@@ -84,7 +84,7 @@ def tables(section: Chunk) -> list[Table]:
     found, at = [], 1
     for shift in _MODE_SHIFTS:
         mode = section[0] >> shift & 3
-        size = _description_size(section[at:]) if mode == _DESCRIBED else int(mode == _ONE_SYMBOL)
+        size = described(section[at:])[1] if mode == DESCRIBED else int(mode == ONE_SYMBOL)
         found.append((mode, bytes(section[at : at + size])))
         at += size
     return found
@@ -94,16 +94,16 @@ def with_tables(block: Chunk, at: int, earlier: list[Table | None]) -> bytes:
     """The same block, with each table that it repeats spelled out. Its modes are at `at`."""
     own = tables(block[at:])
     end = at + 1 + sum(len(description) for _, description in own)
-    new = [old if old and table[0] == _REPEATED else table for table, old in zip(own, earlier, strict=True)]
+    new = [old if old and table[0] == REPEATED else table for table, old in zip(own, earlier, strict=True)]
     modes = sum(mode << shift for (mode, _), shift in zip(new, _MODE_SHIFTS, strict=True)) | block[at] & 3
     parts = block[HEAD_BYTES:at], bytes([modes]), *(description for _, description in new), block[end:]
     return compressed(b"".join(parts), block[0] & 1)
 
 
-def _description_size(data: Chunk) -> int:
-    """The bytes of an FSE table's description: probabilities follow each other until they fill the table."""
+def described(data: Chunk) -> tuple[list[int], int]:
+    """An FSE table's probabilities, which follow each other until they fill it, and their size."""
     bits = int.from_bytes(data[:256], "little")  # At most 53 symbols, of 12 bits.
-    at, left = 4, 1 << (bits & 15) + 5
+    at, left, shares = 4, 1 << (bits & 15) + 5, []
     while left > 0:
         width = (left + 1).bit_length()
         spare = (1 << width) - left - 2  # So many of the lowest values take one bit less.
@@ -113,8 +113,9 @@ def _description_size(data: Chunk) -> int:
             value += (1 << width - 1) - spare
         at += width
         left -= abs(value - 1)
+        shares.append(value - 1)
         if value == 1:  # A probability of zero is followed by how many more there are.
             while bits >> at & 3 == 3:
-                at += 2
-            at += 2
-    return (at + 7) // 8
+                at, shares = at + 2, [*shares, 0, 0, 0]
+            at, shares = at + 2, shares + [0] * (bits >> at & 3)
+    return shares, (at + 7) // 8

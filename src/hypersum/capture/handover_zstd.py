@@ -23,6 +23,7 @@ from hypersum.capture import handover_blocks as blocks
 from hypersum.capture.handover import NoHandOver, OpenMember, PieceEnd
 from hypersum.capture.handover_blocks import BLOCK_BYTES, COMPRESSED, HEAD_BYTES, OLDEST_OFFSET, RAW, RLE
 from hypersum.capture.handover_checksum import Xxh64
+from hypersum.capture.handover_reach import Reach
 from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, not_cut, other_sizes, undecodable
 from hypersum.errors import Refused
 
@@ -87,7 +88,7 @@ def _new_frame(source: Input, buffers: Buffers, header: Chunk) -> Iterator[Chunk
             "decompress it with that dictionary, or compress it without one"
         )
     if source.last:  # The library checks this frame itself, and decodes a small one without a copy.
-        reader = _Blocks(source, _CHECKSUM_BYTES * frame.has_checksum, len(header))
+        reader = _Blocks(source, _CHECKSUM_BYTES * frame.has_checksum, Reach(frame.window_size), len(header))
         decoder = _Decoder(buffers, chain(reader.runs(), reader.rest()))
         yield from buffers.fill(decoder.readinto)
         if not reader.ended or reader.trailer_bytes:
@@ -194,13 +195,14 @@ class _Decoder:
 class _Blocks:
     """Takes a frame's whole blocks from the input. The library doesn't say where a frame ends, or whether."""
 
-    def __init__(self, source: Input, checksum_bytes: int, header_bytes: int = 0) -> None:
+    def __init__(self, source: Input, checksum_bytes: int, reach: Reach, header_bytes: int = 0) -> None:
         """With a header, the runs are the whole frame. Otherwise they are only its blocks."""
         self._source = source
         self._header_bytes, self._checksum_bytes = header_bytes, checksum_bytes
         self.trailer_bytes = checksum_bytes if header_bytes else 0  # Still to be taken.
         self.starts: list[int] = []  # Of the blocks in the last run.
         self.ended = False
+        self._reach = reach if source.wary and not checksum_bytes else None
         self._start, self._taken = source.offset, list[Chunk]()  # The runs, while they are short.
 
     def runs(self) -> Iterator[memoryview]:
@@ -215,6 +217,12 @@ class _Blocks:
                 wanted += 1 if fields >> 1 & 3 == RLE else fields >> 3
                 if at + wanted > len(held):
                     break
+                if (
+                    self._reach
+                    and fields >> 1 & 3 == COMPRESSED
+                    and self._reach.is_exceeded_by(held[at : at + wanted])
+                ):
+                    raise undecodable(self._source, "a match reaches beyond its frame's window")
                 self.starts.append(at)
                 at, self.ended = at + wanted, bool(fields & 1)
             if self.ended and self.trailer_bytes and self.has_trailer(at):
@@ -305,7 +313,8 @@ class _SpanningFrame:
 
     def __init__(self, source: Input, buffers: Buffers, state: _State) -> None:
         self._source, self._buffers, self._state = source, buffers, state
-        self._blocks = _Blocks(source, _CHECKSUM_BYTES if state.checksum else 0)
+        reach = Reach(state.window_bytes, state.tables)
+        self._blocks = _Blocks(source, _CHECKSUM_BYTES if state.checksum else 0, reach)
         self._blocks.ended = state.ended
         self._decoder = _Decoder(buffers)
         self._literals: Chunk | None = None  # The last block to define a Huffman table.

@@ -248,7 +248,9 @@ class Records:
             return
         head = head[: self._needed]
         if form := matrix_form(head):
-            raise NotACapture(f"it is {form}, and no capture: read it with `hypersum.read` in Python")
+            raise NotACapture(
+                f"offset 0: it is {form}, and no capture: read it with `hypersum.read` in Python"
+            )
         if form := other_form(head):
             raise self.refusal(f"it is {form}")
         if (format := format_of(head, trusting=self._trusting)) is None:
@@ -386,7 +388,14 @@ class Records:
             return "zeros stand where a record should, and more data follows: the file is damaged"
         if self._format != Format.PCAPNG and format_of(head) is not None:
             return "another capture's header follows: give the files one by one, or join them with mergecap"
+        if self._format not in (Format.PCAPNG, Format.ERF) and size > 16 and self._lacks_wire_length():
+            return (
+                "a record holds a packet, but has the wire length of 0 that marks filler: the file is damaged"
+            )
         return _CAUSES[stop].format(size=size, link=link, name=_LINK_NAMES.get(link, "unknown"))
+
+    def _lacks_wire_length(self) -> bool:
+        return bytes(self.data[self.at + 12 : self.at + 16]) == bytes(4)
 
     def refusal(self, cause: str, further: int = 0) -> Refused:
         return Refused(f"offset {self.offset + further}: {cause}")

@@ -53,10 +53,10 @@ def whole_records(
 
 def begun_records(framing: Framing, data: bytes, times_s: Sequence[float]) -> Iterator[int]:
     """The offsets of pcap or ERF records of likely times that hold a packet, wherever they end."""
-    for at in _candidates(framing, data)[0].tolist():
+    for at, size in zip(*(numbers.tolist() for numbers in _candidates(framing, data)), strict=True):
         own_s = framing.time_s(data[at : at + 8])
         if any(_is_likely(framing, time_s, own_s) for time_s in times_s) and is_real(
-            framing.completed(data[at:])
+            framing.completed(data[at : at + size])
         ):
             yield at
 
@@ -89,7 +89,8 @@ def _is_likely(framing: Framing, before_s: float, after_s: float) -> bool:
 
 
 def _everywhere(data: bytes, kind: str, offset: int, count: int) -> Numbers:
-    return np.ndarray(count, kind, data, offset, (1,)).astype(np.int64)
+    """A field at every offset, uncopied."""
+    return np.ndarray(count, kind, data, offset, (1,))
 
 
 def _candidates(framing: Framing, data: bytes) -> tuple[Numbers, Numbers]:
@@ -107,7 +108,7 @@ def _candidates(framing: Framing, data: bytes) -> tuple[Numbers, Numbers]:
         sizes, likely = header + captured, (ticks <= MOST_TICKS) & (captured > 0) & (wire > 0)
         likely &= (captured <= wire + MAX_FOOTER_BYTES) & (wire <= USUAL_SNAP_LENGTH)
     starts = 1 + np.flatnonzero(likely[1:])
-    return starts, sizes[starts]
+    return starts, sizes[starts].astype(np.int64)
 
 
 def _blocks(order: str, data: bytes) -> Iterator[int]:
