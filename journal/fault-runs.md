@@ -480,7 +480,7 @@ Every scenario ran from a fresh clone of b435011 with seed 21, and every simulat
 A rehearsal on 19 machines, with power lost on 18, an old disk and a lost catalog, had passed before.
 
 - **`five` failed with 65 violations, all from two files.** The new sender of bundles appended its corrupt record to files that could end inside a record, where the taps use whole ones. The header is then read out of step.
-  With no cluster, 182 of 1,490 such files passed as cut short, and none of 4,510 whole ones did. The manual admits that limit, and the product is unchanged. The sender now spoils only whole files, and the same seed passed.
+  With no cluster, 182 of 1,490 such files passed as cut short, and none of 4,510 whole ones did. The manual admits that limit, and the product is unchanged. The sender then spoiled only whole files, and the same seed passed. [That was undone](bugs/J33.md) when the product was fixed.
 - **Seed 30046 of `losses` found bug 46.** Since da67b29 it passes, as do seeds 0 to 19 and 30,047 to 30,058, and 155 new seeds of `losses`, `restores` and `nodes`. So did `losses` on real processes, with seed 22.
 - **In seed 30042 the operator's `delete` was refused,** because a rebuild that it had asked for earlier was still owed. The refusal is right, and the operator should wait. That is unchanged: the seed passes now only because the fix shifts its schedule.
 - **The second run on machines failed: no new version for 72.5 s.** The gap began at the power loss of a control node, and includes about 20 s without a catalog. The day with most to add gets a round first, and some 60 larger days were waiting, so the clients' days probably starved. That wasn't traced, and isn't fixed.

@@ -66,7 +66,7 @@ that reaches the made-up content before the frame's start. So a frame that is cu
 
 After that, 3,296 damaged files with a checksum had the outcome of one pass, and so had 2,018 of 2,019 without. One more was sent back to be counted whole.
 The odd one had a window of 1 KiB. The library tests matches and blocks against the sizes that it was told, and ours are larger.
-So **a damaged frame with no checksum can, rarely, pass in pieces where one pass refuses it.** Closing that would need our own decoder of sequences.
+So **a damaged frame with no checksum can, rarely, pass in pieces where one pass refuses it.** Closing that took [our own reader of sequences](bugs/P10.md).
 
 ## One large gzip file on many cores
 

@@ -1,10 +1,8 @@
-# P20: A capture whose records have no wire length is acknowledged as empty, with no message
+# P20: a capture whose records had no wire length was acknowledged as empty
 
-Status: open. Rank 2, loss.
-
-- Found by: an independent tester of the clients and connectors.
-- Promise: B2 and CLI-7. The counting rule calls such records filler, but the user is never told that any were passed over.
-- How it shows: A writer leaves the wire length at 0 in 1,000 records that have true times and whole IP packets. `send --remove-sent` reports 0 packets, exits 0 with nothing on standard error, and removes the file.
-- Cause: `walk_records` in `native/walk.c` skips every record with captured bytes and a wire length of 0, and keeps no count of them.
-- Suggested fix: Count the fillers. Refuse a file whose fillers hold IP packets, or at least one that has fillers and no packet.
-- Script: `tests/finds/captures/p20_no_wire_lengths_count_nothing.py`.
+- **Found by** an independent tester of the clients and connectors.
+- **How it showed:** 1,000 whole IP packets gave 0 with no message, and `--remove-sent` removed the file.
+- **Cause:** Every record with bytes and a wire length of 0 was passed over as filler.
+- **Fix:** One that has a time, and holds an IP packet of its own length, refuses the file.
+- **Cost:** None.
+- **Test:** `test_packets_with_no_wire_length_are_not_passed_over_as_filler` in `tests/capture/test_doubts.py`.

@@ -1,0 +1,33 @@
+# Judging a doubtful record, and a file's end
+
+The reader counted a record as soon as its bytes were there, and called a file cut short unless one narrow test found damage. Both now need evidence. [Captures](../docs/captures.md#cut-and-damaged-files) has the rules.
+
+The native walk refuses nothing new of this kind. It holds a record until the next header has come, and stops if that is unusual or the record could end with another. `capture/doubts.py` then decides, by the packet's own lengths and checksums.
+Each decision rests on a fixed stretch of the file, so chunks, threads and pieces can't change it.
+
+| Tried | Why it went |
+| --- | --- |
+| Drop any last record that runs into zeros | It loses sound packets, 7% of generated ones |
+| Count it whenever its key is safe | Its identity may differ from a sound copy's, and then it counts twice. So the identity before it is kept too |
+| Drop a last packet whose zeros reach its checksum | A sound bare header from 0.0.0.0 to 0.0.0.0 was lost. It now takes wiped ports, or right checksums before it |
+| Take any header with sane lengths and a near time for a hidden record | Payloads that are rich in small numbers got 24 of 72 sound files refused. In a file that goes on, it now takes a real packet |
+| Call a time within a year near | In 2027 the text "pack" is such a time. A step of over a day is doubted |
+| Search a record only before a pause | A gap can leave whole records inside one that is followed at once. Every record is searched for its own second, 16 bytes at a time |
+
+`tests/capture/test_spoiling.py` cuts, pads, flips and appends at every offset, for each format and compression. `SPOILING_SEEDS` sets how many captures it tries.
+Beyond its own seed, noise after a cut can still pass by chance: it did at 2 offsets in 10 seeds, once by spelling a time within a day and once a usual EtherType.
+
+## Cost
+
+CPU time on a busy machine, against a2e73b1. The walk is the best of five, in nanoseconds a packet. `build --jobs 1` is the median of five alternated runs.
+
+| | Before | After |
+| --- | ---: | ---: |
+| Walk: pcap, frames of 80 bytes | 13 | 26 |
+| The same as pcapng, and as ERF | 15, 23 | 21, 54 |
+| pcap, frames of 1,512 bytes | 120 | 292 |
+| With 20 ms between packets, 80 and 1,512 bytes | 19, 167 | 91, 1,419 |
+| `build`: 30 million generated packets, zstd | 6.7 s | 8.1 s |
+| `build`: 10 million, uncompressed | 1.8 s | 2.1 s |
+
+Those generated taps have under 100 packets a second, so many of their records get the full search.
