@@ -221,6 +221,7 @@ async def supervise(directory, node_id, kind=EtcdMember):
     config = load(directory / setup.CONFIG_FILE, ClusterConfig)
     identity = Identity(config, directory, directory / node_id, HOST)
     member = kind(config, directory, directory / node_id, node_id, identity)
+    member.is_retired = lambda _host: (directory / "retired").exists()
 
     async def advert(request):
         assert request.headers["Authorization"] == f"Bearer {config.secret}"
@@ -234,6 +235,8 @@ async def supervise(directory, node_id, kind=EtcdMember):
     await web.TCPSite(runner, HOST, port, ssl_context=identity.server_context).start()
     running = asyncio.create_task(member.run())
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, running.cancel)
+    while not (await asyncio.wait([running], timeout=0.2))[0]:
+        (directory / f"count-{node_id}").write_text(str(member.count))
     with contextlib.suppress(asyncio.CancelledError):
         await running
 

@@ -130,13 +130,12 @@ def test_the_largest_commit_fits_and_a_large_read_is_one_moment(run):
 
 
 def test_records_of_very_different_sizes_are_read_whole(run):
-    """Before 3.4.17, etcd's gateway refuses a reply of over 4 MiB."""
-
     async def test(opener):
         catalog, expected = opener(), {}
         for group, (count, size) in enumerate([(300, 10), (1000, 15_000), (4, 3 * 2**20), (2000, 0)]):
             puts = {f"k/{group}/{n:04}": os.urandom(size) for n in range(count)}
-            await commit(catalog, puts)
+            for half in 0, 1:
+                await commit(catalog, dict(list(puts.items())[half::2]))
             expected |= puts
         assert await catalog.read("k/") == expected
         assert await catalog.read("k/2/") == {

@@ -10,7 +10,7 @@ import pytest
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.etcd import process
 from hypersum.etcd.member import EtcdMember
-from hypersum.store.catalog import HEAD
+from hypersum.store.catalog import HEAD, MAX_COMMIT_BYTES
 from tests.ops.etcd_rig import Rig, needs_etcd, under_writes, until
 
 pytestmark = needs_etcd
@@ -19,7 +19,9 @@ pytestmark = needs_etcd
 @pytest.mark.parametrize(
     ("line", "cause"),
     [
-        ("echo etcd Version: 3.3.25; exit", "is etcd 3.3.25; install 3.4.16 or newer"),
+        ("echo etcd Version: 3.3.25; exit", "is etcd 3.3.25; install 3.4.21 or newer"),
+        ("echo etcd Version: 3.4.20; exit", "is etcd 3.4.20; install 3.4.21 or newer"),
+        ("echo etcd Version: 3.5.5; exit", "can lose writes"),
         ("echo etcd Version: 3.5.1; exit", "can lose writes"),
         ("echo hello; exit", "isn't etcd"),
         ("exit 127", r"doesn't start \(status 127\)"),
@@ -109,3 +111,54 @@ def test_a_full_catalog_is_read_and_takes_changes_once_there_is_room(tmp_path, k
         rig.configure(etcd_quota_bytes=4 * 2**20)
         rig.start(0, 1, 2)
         asyncio.run(main(rig, rig.catalog()))
+
+
+def test_etcd_is_told_of_no_proxy(tmp_path, monkeypatch):
+    for name in "https_proxy", "HTTPS_PROXY", "ALL_PROXY":
+        monkeypatch.setenv(name, "http://127.0.0.1:9")
+    Rig(tmp_path).wrap_etcd(f"env > {tmp_path}/environment")
+    process.read_version(str(tmp_path / "wrapped"))
+    assert "127.0.0.1:9" not in (tmp_path / "environment").read_text()
+
+
+def test_a_member_starts_again_after_the_largest_commit(tmp_path):
+    async def main(rig):
+        puts = {"k": os.urandom(MAX_COMMIT_BYTES - 1)}
+        await rig.all_serving()
+        async with asyncio.timeout(120):
+            while await rig.read(0, "k") != puts:
+                with contextlib.suppress(Unavailable):
+                    await (catalog := rig.catalog()).commit(old_head=None, new_head=b"1", puts=puts, deletes=())
+                await catalog.close()
+        rig.kill(0)
+        rig.start(0)
+        reading = asyncio.create_task(rig.read(0, "k"))
+        await until(lambda: reading.done() or "etcd exited" in rig.log(0))
+        assert reading.done() and reading.result() == puts
+
+    with Rig(tmp_path, 1) as rig:
+        rig.start(0)
+        asyncio.run(main(rig))
+
+
+def test_a_folder_goes_to_a_newer_etcd_only_by_the_steps_that_its_makers_support(tmp_path):
+    def run_on(version):
+        rig.wrap_etcd(f'case "$*" in *--version) echo etcd Version: {version}; exit;; esac')
+        rig.start(0)
+        asyncio.run(rig.all_serving())
+        asyncio.run(until(lambda: ".".join(map(str, rig.progress(0).version)) == version))
+        rig.kill(0)
+
+    def offer(version):
+        rig.wrap_etcd(f"echo etcd Version: {version}; exit")
+        EtcdMember(rig.config, tmp_path, tmp_path / "0", "0", rig.identity)
+
+    with Rig(tmp_path, 1) as rig:
+        for version in "3.4.23", "3.5.16":
+            run_on(version)
+            with pytest.raises(HypersumError, match=f"last ran on {version}: first run .* 3.5.26 or a later"):
+                offer("3.6.9")
+        run_on("3.5.26")
+        offer("3.6.9")
+        with pytest.raises(HypersumError, match=r"first run .* 3\.6\.0 or a later"):
+            offer("3.7.0")

@@ -1,0 +1,103 @@
+"""Who etcd's members are, when machines die, return or are retired around a grow or a replacement."""
+
+import asyncio
+import shutil
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, patch
+
+from hypersum.etcd import upkeep
+from hypersum.etcd.process import peer_url
+from hypersum.store.etcd import BARRIER, EtcdReply, Header
+from tests.ops.etcd_rig import needs_etcd, new_control, under_writes, until
+
+
+async def listed(rig, member=0):
+    return (await rig.post(member, "cluster/member/list"))["members"]
+
+
+def grow(rig):
+    rig.configure(control=(*rig.config.control, new_control(3), new_control(4)))
+
+
+@needs_etcd
+def test_a_cluster_grows_while_one_of_its_members_is_dead(tmp_path):
+    async def scenario(rig, writer):
+        rig.kill(2)
+        grow(rig)
+        rig.start(3, 4)
+        await writer.check(rig)
+
+    under_writes(tmp_path, scenario)
+
+
+@needs_etcd
+def test_a_new_member_that_died_before_it_could_vote_holds_up_no_other(tmp_path):
+    async def scenario(rig, writer):
+        grow(rig)
+        rig.wrap_etcd('case "$*" in *--version) ;; *--name=m3*) exec sleep 600;; esac')
+        rig.start(3)
+        await until(lambda: "behind a leader" in rig.log(3))
+        rig.kill(3)
+        rig.start(4)
+        await writer.check(rig)
+        rig.wrap_etcd("")
+        rig.start(3)
+        await writer.check(rig)
+
+    under_writes(tmp_path, scenario)
+
+
+@needs_etcd
+def test_the_members_of_an_abandoned_grow_count_until_they_are_retired(tmp_path):
+    async def scenario(rig, writer):
+        def counted():
+            return [int((tmp_path / f"count-{member}").read_text() or 0) for member in range(3)]
+
+        grow(rig)
+        rig.start(3, 4)
+        await writer.check(rig)
+        rig.kill(3, 4)
+        await until(lambda: counted() == [5, 5, 5])
+        (tmp_path / "retired").touch()
+        await until(lambda: counted() == [3, 3, 3])
+        rig.kill(0)
+        await writer.check(rig)
+        rig.start(3)  # It is wanted after all, and still has its folder.
+        await writer.check(rig)
+
+    under_writes(tmp_path, scenario)
+
+
+@needs_etcd
+def test_a_replaced_machine_that_returns_takes_nothing_from_its_replacement(tmp_path):
+    async def scenario(rig, writer):
+        old = rig.config.control
+        rig.kill(2)
+        rig.spoil(2, "empty")
+        rig.configure(control=(*old[:2], new := new_control(2)))
+        rig.start(2)
+        await writer.check(rig)
+        (site := tmp_path / "old-site").mkdir()
+        for name in "ca.pem", "ca.key":
+            shutil.copy(tmp_path / name, site)
+        with type(rig).__new__(type(rig)) as returned:
+            returned.directory, returned.pids = site, {}
+            returned.configure(rig.config, control=old)
+            returned.start(2)
+            await until(lambda: "has taken its place" in (log := returned.log(2)) or "starting etcd" in log)
+            assert [peer_url(new)] in [member["peerURLs"] for member in await listed(rig)]
+        await writer.check(rig)
+
+    under_writes(tmp_path, scenario)
+
+
+def test_a_stale_read_does_not_make_a_member_seem_damaged():
+    async def post(address, path, body, *_):
+        stale = address == "own" and path != BARRIER[0]
+        return EtcdReply(Header(revision=5 if stale else 9), count=0 if path == BARRIER[0] else 3)
+
+    serving = AsyncMock(return_value=dict.fromkeys(("first", "second")))
+    members = SimpleNamespace(post=post, serving=serving, other_addresses=[], own_address="own", ssl_context=None)
+    with patch.object(upkeep, "EtcdCatalog", return_value=(catalog := AsyncMock())):
+        asyncio.run(upkeep.audit(members))
+    catalog.read.assert_awaited()
