@@ -6,7 +6,7 @@ mkdir -p "$1"
 cd "$1"
 [ ! -x etcd ] || exit 0
 if ! command -v apt-get >/dev/null; then
-    echo "The tests need etcd 3.4.16 or newer, and there is no apt here to fetch it. Put it on PATH." >&2
+    echo "The tests need etcd 3.4.21 or newer, and there is no apt here to fetch it. Put it on PATH." >&2
     exit 1
 fi
 work=$(mktemp -d "$PWD/apt.XXXXXX")

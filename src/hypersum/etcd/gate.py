@@ -25,6 +25,7 @@ class Progress(Struct, frozen=True):
     revision: int = 0  # At least this is on the disk. 0: it has never served.
     seen: tuple[int, ...] = ()  # The highest revision that each member has advertised to this one.
     partial_starts: int = 0  # How often a majority has gone on without the rest.
+    version: tuple[int, ...] = ()  # Of the etcd that last ran on it, if that is known.
 
 
 class Advert(Struct, frozen=True):
@@ -35,6 +36,7 @@ class Advert(Struct, frozen=True):
     progress: Progress = Progress()
     failed: bool = False  # etcd couldn't run on this folder.
     invites: tuple[str, ...] = ()  # From a founder: the nonces of the waits that found with it.
+    named: int = 0  # While it runs: how many members its settings name.
 
 
 class Start(Struct, frozen=True):

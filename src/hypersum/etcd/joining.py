@@ -7,23 +7,11 @@ A member that is new to the cluster enters as a learner, and gets its vote once 
 import asyncio
 import random
 
-from msgspec import Struct
-
 from hypersum.errors import Unavailable
-from hypersum.etcd.members import WRITE_S, Members, Status
+from hypersum.etcd.gate import Advert
+from hypersum.etcd.members import WRITE_S, ListedMember, Members, Status
 from hypersum.etcd.process import member_name, peer_url
 from hypersum.store.etcd import BARRIER, EtcdReply, Json
-
-
-class ListedMember(Struct, rename={"id": "ID", "peer_urls": "peerURLs", "client_urls": "clientURLs"}):
-    id: int
-    peer_urls: list[str]
-    name: str = ""  # A member that was added has neither of these until it first serves.
-    client_urls: tuple[str, ...] = ()
-
-
-class Listing(Struct):
-    members: tuple[ListedMember, ...]
 
 
 async def prepare(members: Members, via: str) -> dict[str, str]:
@@ -49,15 +37,32 @@ async def promote(members: Members) -> None:
 
 
 async def _take_place(members: Members, via: str) -> list[ListedMember]:
-    """Become a member at this address, and return the others. They may be more than the settings name."""
-    urls = [peer_url(members.config.etcd_members[members.me])]
-    listed = (await members.post(via, "cluster/member/list", {}, Listing)).members
+    """Become a member at this address, and return the others."""
+    urls, listed = [peer_url(members.config.etcd_members[members.me])], await members.listed(via)
     mine = next((m for m in listed if m.name == member_name(members.me) or m.peer_urls == urls), None)
+    others = [member for member in listed if member is not mine]
+    if mine and mine.peer_urls != urls:  # This machine replaces one that had another address, or the reverse.
+        if await members.answers(mine):
+            raise Unavailable(f"the machine at {mine.peer_urls[0]} has taken its place, or hasn't left it")
+        if mine.is_learner:  # With a new address, etcd would list it as a voter.
+            await members.remove(via, mine)
+            mine = None
+        else:
+            await members.post(via, "cluster/member/update", {"ID": mine.id, "peerURLs": urls}, Json, WRITE_S)
     if mine is None:
+        for learner in [member for member in others if member.is_learner]:  # etcd allows only one.
+            if not await _is_alive(members, learner):
+                await members.remove(via, learner)
+                others.remove(learner)
         await members.post(via, "cluster/member/add", {"peerURLs": urls, "isLearner": True}, Json, WRITE_S)
-    elif mine.peer_urls != urls:  # This machine replaces one that had another address.
-        await members.post(via, "cluster/member/update", {"ID": mine.id, "peerURLs": urls}, Json, WRITE_S)
-    return [member for member in listed if member is not mine]
+    return others
+
+
+async def _is_alive(members: Members, learner: ListedMember) -> bool:
+    """Its supervisor may be about to start it."""
+    supervised = zip(members.config.etcd_members, await members.adverts(Advert()), strict=True)
+    starting = any(advert and [peer_url(member)] == learner.peer_urls for member, advert in supervised)
+    return starting or await members.answers(learner)
 
 
 async def _move_leadership(members: Members, others: list[ListedMember]) -> None:
@@ -65,7 +70,7 @@ async def _move_leadership(members: Members, others: list[ListedMember]) -> None
 
     That record is what makes etcd panic on a shorter log, or apply writes that were never committed.
     """
-    serving = await members.serving([url.removeprefix("https://") for m in others for url in m.client_urls])
+    serving = await members.serving([address for member in others for address in member.addresses])
     leaders = [address for address, status in serving.items() if status.leader == status.header.member_id]
     followers = [status.header.member_id for address, status in serving.items() if address not in leaders]
     if not leaders or not followers:

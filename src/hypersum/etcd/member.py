@@ -10,6 +10,7 @@ import contextlib
 import logging
 import secrets
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 from time import monotonic
 from typing import NoReturn
@@ -24,10 +25,10 @@ from hypersum.etcd import gate, joining, upkeep
 from hypersum.etcd import process as etcd_process
 from hypersum.etcd.gate import Advert, Progress, Start
 from hypersum.etcd.members import ASK_S, Members, Status
-from hypersum.protocol.config import ClusterConfig
+from hypersum.protocol.config import ClusterConfig, host_of
 from hypersum.protocol.tls import Identity
 from hypersum.store.catalog import Catalog
-from hypersum.store.etcd import EtcdCatalog, EtcdReply, ReplyTooLarge
+from hypersum.store.etcd import EtcdCatalog, EtcdReply
 from hypersum.store.sqlite import SqliteCatalog
 
 log = logging.getLogger(__name__)
@@ -38,6 +39,7 @@ WATCH_POLL_S = 0.5
 CATCH_UP_S = 300.0  # For a member to serve once the others do, with a whole snapshot to fetch.
 GIVE_WAY_S = 5.0
 AUDIT_EVERY_S = 600.0
+COUNT_EVERY_S = 2.0
 AGAIN_S = 5.0  # Before an audit that too few answered, or another try at making room.
 REPORT_EVERY_S = 10.0
 MAX_BACKOFF_S = 30.0
@@ -65,15 +67,19 @@ class EtcdMember:
         self, config: ClusterConfig, config_dir: Path, data_dir: Path, node_id: str, identity: Identity
     ) -> None:
         ids = [member.id for member in config.etcd_members]
-        self.count = len(ids) if node_id in ids else 0
-        self.waiting = bool(self.count)  # While it is, this member adds nothing to the catalog's safety.
+        self._named = len(ids) if node_id in ids else 0
+        self.count = self._named  # Or etcd's voters, if they are more, as during a grow.
+        # Whether the control node on that host has been drained. The node sets this.
+        self.is_retired: Callable[[str], bool] = lambda _: False
+        self.waiting = bool(self._named)  # While it is, this member adds nothing to the catalog's safety.
         self._advert = Advert()
-        if not self.count:
+        if not self._named:
             return
         self._config, self._identity, self._me = config, identity, ids.index(node_id)
         self._folder = data_dir / "etcd"
         self._program = etcd_process.find_program(config, config_dir)
         etcd_process.command(self._program, etcd_process.flags(config, self._me, self._folder, identity))
+        etcd_process.require_step(self._program, etcd_folder.read_progress(self._folder).version)
         self._members = Members(config, self._me, identity.peer_context)
         self._adverts: list[Advert | None] = []  # The latest, since etcd was started.
         self._failures = 0  # In a row.
@@ -83,7 +89,7 @@ class EtcdMember:
         return msgspec.json.encode(self._advert)
 
     async def run(self) -> NoReturn:
-        if not self.count:
+        if not self._named:
             await asyncio.Future()
         lock_path = self._folder.with_suffix(".lock")
         async with contextlib.aclosing(self._members), etcd_process.locked(lock_path) as lock:
@@ -102,7 +108,7 @@ class EtcdMember:
     async def _run_once(self, lock: int) -> str:
         await asyncio.to_thread(etcd_folder.put_back, self._folder)
         progress = await asyncio.to_thread(etcd_folder.read_progress, self._folder)
-        if self.count > 1:
+        if self._named > 1:
             way = await self._pass_gate(progress)
         else:
             way = Start("" if progress.founding else secrets.token_hex(8))
@@ -112,12 +118,14 @@ class EtcdMember:
         )
         # The program may have been replaced since the node started.
         command = await asyncio.to_thread(etcd_process.command, self._program, flags)
+        version = await asyncio.to_thread(etcd_process.require_step, self._program, progress.version)
         progress = await asyncio.to_thread(self._prepare_folder, progress, way)
-        self._advert, self._adverts = Advert("running", progress=progress, invites=start.invites), []
+        self._advert = Advert("running", progress=progress, invites=start.invites, named=self._named)
+        self._adverts = []
         log.info("starting etcd, %s", "behind a leader" if peer_urls else "cold")
         async with etcd_process.running(command, lock) as process, asyncio.TaskGroup() as group:
             ended = asyncio.Event()
-            group.create_task(self._keep_recording(ended))
+            group.create_task(self._keep_recording(ended, version))
             failure = await self._watch(process, joins=bool(peer_urls))
             ended.set()
         return failure
@@ -146,7 +154,7 @@ class EtcdMember:
             adverts = await members.adverts(waiting)
             # Asked last, so that a cold start doesn't meet a leader that remembers a longer log of ours.
             serving = await members.serving(members.other_addresses)
-            if serving or len(gate.present_in(adverts)) < gate.majority(self.count):
+            if serving or len(gate.present_in(adverts)) < gate.majority(self._named):
                 excused_at = monotonic()
             reason = "it is about to join the other members"
             if not serving:
@@ -181,7 +189,7 @@ class EtcdMember:
                 )
         raise Unavailable("their nodes don't answer")
 
-    async def _keep_recording(self, ended: asyncio.Event) -> None:
+    async def _keep_recording(self, ended: asyncio.Event, version: tuple[int, ...]) -> None:
         """Note how far each member has come. Only what is on disk is advertised, or it would seem old."""
         seen = dict(enumerate(self._advert.progress.seen))
         while not ended.is_set():
@@ -198,8 +206,9 @@ class EtcdMember:
             progress = Progress(
                 saved.founding,
                 max(saved.revision, status.header.revision),
-                tuple(seen.get(i, 0) for i in range(self.count)),
+                tuple(seen.get(i, 0) for i in range(self._named)),
                 max(each.partial_starts for each in (saved, *known.values())),
+                version,
             )
             if progress != saved:
                 try:
@@ -218,10 +227,22 @@ class EtcdMember:
         new = any(a and a.state == "running" and not a.progress.revision for a in self._adverts[: self._me])
         return new and not (self._folder / "member" / "wal").exists()
 
+    async def _count_members(self) -> None:
+        """Remove a member that a grow added, once it is drained and off, and the grow has gone no further."""
+        members, named = self._members, set(map(etcd_process.member_name, range(self._named)))
+        listed = await members.listed(members.own_address)
+        self.count = max(self._named, sum(not member.is_learner for member in listed))
+        if all(advert and advert.named == self._named for advert in self._adverts):
+            for member in (member for member in listed if member.name and member.name not in named):
+                host = host_of(member.peer_urls[0].removeprefix("https://"))
+                if self.is_retired(host) and not await members.answers(member):
+                    await members.remove(members.own_address, member)
+                    log.warning("the etcd member on %s is removed, since its node is drained and off", host)
+
     async def _watch(self, process: subprocess.Popen[bytes], *, joins: bool) -> str:
         """Return how etcd failed, or nothing if it should only be started again."""
         members = self._members
-        led_at = excused_at = audit_at = room_at = monotonic()
+        led_at = excused_at = audit_at = room_at = count_at = monotonic()
         while process.poll() is None:
             await asyncio.sleep(WATCH_POLL_S)
             self._adverts = await members.adverts(self._advert)
@@ -232,7 +253,7 @@ class EtcdMember:
                     log.info("etcd gives way to another member that is joining")
                     return ""
                 if (
-                    self.count > 1
+                    self._named > 1
                     and monotonic() - led_at > gate.ABSENT_S
                     and gate.needs_founding(self._adverts)
                 ):
@@ -255,13 +276,16 @@ class EtcdMember:
                 if upkeep.is_over_quota(status) and led_at >= room_at:
                     await upkeep.make_room(members, status)
                     room_at = monotonic() + AGAIN_S
-                if self.count > 1 and led_at >= audit_at:
+                if self._named > 1 and led_at >= count_at:
+                    count_at = led_at + COUNT_EVERY_S
+                    await self._count_members()
+                if self._named > 1 and led_at >= audit_at:
                     audit_at = led_at + AGAIN_S
                     await upkeep.audit(members)
                     audit_at, self._backoff_s = monotonic() + AUDIT_EVERY_S, 0
             except Corrupt as error:
                 return f"is damaged: {error}"
-            except (Unavailable, ReplyTooLarge, OSError) as error:
+            except (Unavailable, OSError) as error:
                 log.info("etcd's upkeep is put off: %s", error)
         if process.returncode in (-9, -15):  # A kill says nothing of the disk.
             log.warning("etcd was killed by signal %d", -process.returncode)

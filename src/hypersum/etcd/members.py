@@ -30,6 +30,25 @@ class Status(Struct, rename="camel"):
     errors: tuple[str, ...] = ()
 
 
+class ListedMember(
+    Struct,
+    rename={"id": "ID", "peer_urls": "peerURLs", "client_urls": "clientURLs", "is_learner": "isLearner"},
+):
+    id: int
+    peer_urls: list[str]
+    name: str = ""  # A member that was added has neither of these until it first serves.
+    client_urls: tuple[str, ...] = ()
+    is_learner: bool = False
+
+    @property
+    def addresses(self) -> list[str]:
+        return [url.removeprefix("https://") for url in self.client_urls]
+
+
+class Listing(Struct):
+    members: tuple[ListedMember, ...]
+
+
 class Members:
     """The members that the settings name, as member `me` sees them."""
 
@@ -62,6 +81,17 @@ class Members:
         """Return the status of those that vote, and have a leader."""
         statuses = zip(addresses, await asyncio.gather(*map(self.status, addresses)), strict=True)
         return {at: status for at, status in statuses if status and status.leader and not status.is_learner}
+
+    async def listed(self, via: str) -> tuple[ListedMember, ...]:
+        """Return etcd's own members. They may be more than the settings name."""
+        return (await self.post(via, "cluster/member/list", {}, Listing)).members
+
+    async def answers(self, member: ListedMember) -> bool:
+        statuses = await asyncio.gather(*map(self.status, member.addresses))
+        return any(status and status.header.member_id == member.id for status in statuses)
+
+    async def remove(self, via: str, member: ListedMember) -> None:
+        await self.post(via, "cluster/member/remove", {"ID": member.id}, Json, WRITE_S)
 
     async def adverts(self, mine: Advert) -> list[Advert | None]:
         others = (i for i in range(len(self.config.etcd_members)) if i != self.me)

@@ -28,8 +28,10 @@ HEARTBEAT_MS = 100
 ELECTION_MS = 1000
 STOP_S = 1.0  # Time for a leader to hand over and close its files. After that it only waits for its peers.
 POLL_S = 0.02
-OLDEST_VERSION = (3, 4, 16)
-UNSOUND_VERSIONS = [(3, 5, 0), (3, 5, 1), (3, 5, 2)]  # A crash can leave their members with different data.
+# With an older or an unsound one, a crash can lose a write, or leave members with different data.
+OLDEST_VERSION = (3, 4, 21)
+UNSOUND_VERSIONS = [(3, 5, patch) for patch in range(6)]
+LAST_STEP_TO_3_6 = (3, 5, 26)  # Earlier ones keep changes of members where 3.6 doesn't read them.
 VERSION_S = 60.0
 
 # Asks the kernel for SIGKILL when the parent dies, checks that it hasn't already, and becomes etcd.
@@ -66,6 +68,19 @@ def read_version(program: str) -> tuple[int, ...]:
     return version
 
 
+def require_step(program: str, last: tuple[int, ...]) -> tuple[int, ...]:
+    """Return the program's version, if it can take over a folder from the `last`, which may be unknown."""
+    version = read_version(program)
+    needed = LAST_STEP_TO_3_6 if version[:2] == (3, 6) else (version[0], version[1] - 1, 0)
+    if last and last < needed:
+        new, old, step = (".".join(map(str, one)) for one in (version, last, needed))
+        raise HypersumError(
+            f"{program}: is etcd {new}, and this node last ran on {old}: first run every control node on "
+            f"{step} or a later release of that series"
+        )
+    return version
+
+
 def command(program: str, flags: Mapping[str, object]) -> list[str]:
     """Return the command line, once this etcd has shown that it takes every flag."""
     # A machine with several addresses may dial from one that its certificate doesn't name.
@@ -97,7 +112,9 @@ def _ask_version(program: str, words: list[str]) -> str:
 def _environment() -> dict[str, str]:
     # etcd would take settings from other ETCD variables. 3.4 won't start on Arm without this one.
     environment = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if os.uname().machine == "aarch64" else {}
-    return environment | {name: value for name, value in os.environ.items() if not name.startswith("ETCD")}
+    # It would also send its members' traffic to a proxy.
+    kept = (name for name in os.environ if not (name.startswith("ETCD") or name.lower().endswith("_proxy")))
+    return environment | {name: os.environ[name] for name in kept}
 
 
 def member_name(index: int) -> str:
@@ -143,8 +160,10 @@ def flags(
         "heartbeat-interval": HEARTBEAT_MS,
         "election-timeout": ELECTION_MS,
         "pre-vote": "true",
+        # Or no member is added while one is away. Only learners are added, and only silent members removed.
+        "strict-reconfig-check": "false",
         "max-txn-ops": MAX_COMMIT_KEYS + 1,  # And the head.
-        "max-request-bytes": MAX_COMMIT_BYTES + 2**20,  # And checksums and framing.
+        "max-request-bytes": MAX_COMMIT_BYTES + 2**19,  # And checksums and framing.
         "quota-backend-bytes": config.etcd_quota_bytes,
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "2m",  # A read's pages share one revision, and take seconds.

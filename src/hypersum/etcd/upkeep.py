@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.etcd.members import WRITE_S, Members, Status
-from hypersum.store.etcd import EtcdCatalog, EtcdReply, Json
+from hypersum.store.etcd import BARRIER, EtcdCatalog, EtcdReply, Json
 
 log = logging.getLogger(__name__)
 
@@ -25,16 +25,15 @@ async def audit(members: Members) -> None:
     if len(others) < 2:
         raise Unavailable("too few members serve to compare with")
 
-    async def count(revision: int) -> list[EtcdReply]:
-        everything = {"key": b"\0", "range_end": b"\0", "count_only": True, "revision": revision}
-        return [
-            await members.post(at, "kv/range", everything, EtcdReply) for at in (*others, members.own_address)
-        ]
+    async def ask(path: str, body: Json) -> list[EtcdReply]:
+        return [await members.post(at, path, body, EtcdReply, WRITE_S) for at in (*others, members.own_address)]
 
-    *theirs, ours = (answer.header.revision for answer in await count(0))
+    # A plain read can be stale after a pause, which would look like missed commits.
+    *theirs, ours = (answer.header.revision for answer in await ask(*BARRIER))
     if ours < min(theirs):
         raise Corrupt("it has missed commits that two others have made")
-    first, second, ours = (answer.count for answer in await count(min(theirs)))
+    everything = {"key": b"\0", "range_end": b"\0", "count_only": True, "revision": min(theirs)}
+    first, second, ours = (answer.count for answer in await ask("kv/range", everything))
     if first == second != ours:
         raise Corrupt(f"it has {ours} records where two others have {first}")
     catalog = EtcdCatalog([members.own_address], members.ssl_context)

@@ -13,7 +13,7 @@ from hypersum.errors import Corrupt, InvariantError
 
 HEAD = "head"
 MAX_COMMIT_KEYS = 4096
-MAX_COMMIT_BYTES = 16 * 2**20
+MAX_COMMIT_BYTES = 9 * 2**20  # etcd 3.4 accepts an entry of over 10 MiB, and then can't read its own log.
 SEAL_BYTES = 8
 
 

@@ -25,8 +25,7 @@ RETRY_S = 0.05  # After a quick refusal, as during an election.
 DEADLINE_S = 4.0
 # A large request gets more time before it is repeated, or the repeats would be what slows it.
 SLOWEST_BYTES_PER_S = 2e6
-# Before etcd 3.4.17, the gateway refuses a reply of over 4 MiB. etcd limits a page only by its keys,
-# so each page's limit follows from the size of the records in the last.
+# etcd limits a page only by its keys, so each page's limit follows from the size of the records in the last.
 PAGE_BYTES = 2 * 2**20
 FIRST_PAGE_KEYS = 128
 MAX_PAGE_KEYS = 4096
@@ -34,10 +33,6 @@ MAX_PAGE_KEYS = 4096
 BARRIER = "kv/deleterange", {"key": b"unused"}
 
 Json = dict[str, Any]
-
-
-class ReplyTooLarge(HypersumError):
-    """The reply passes the gateway's limit."""
 
 
 class Gateway:
@@ -58,10 +53,6 @@ class Gateway:
         except (aiohttp.ClientError, OSError) as error:
             raise Unavailable(f"{url}: {error or type(error).__name__}") from error
         if response.status != 200:
-            if b"received message larger than max" in data:
-                raise ReplyTooLarge(
-                    f"{url}: this etcd can't send a record of over 4 MiB; install 3.4.17 or newer"
-                )
             raise Unavailable(f"{url}: {data[:300].decode(errors='replace').strip()}")
         return data
 
@@ -157,13 +148,7 @@ class EtcdCatalog:
         records: dict[str, bytes] = {}
         totals = set()
         while True:
-            try:
-                page, _ = await self._hedged("kv/range", span, _parse_range, PAGE_BYTES)
-            except ReplyTooLarge:
-                if span["limit"] == 1:
-                    raise
-                span["limit"] = max(1, span["limit"] // 8)
-                continue
+            page, _ = await self._hedged("kv/range", span, _parse_range, PAGE_BYTES)
             totals.add(len(records) + page.remaining)
             records |= page.records
             if len(page.records) >= page.remaining:

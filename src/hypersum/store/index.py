@@ -27,6 +27,7 @@ from hypersum.store.pacing import paced
 
 PartReader = Callable[[Part], Awaitable[bytes]]
 
+MAX_OFFER_BYTES = MAX_COMMIT_BYTES - 2**19  # The rest is for the keys, and the journal's own record.
 DAYS_A_TURN = 4  # Of one file, each of which has all its pieces packed again.
 ARCHIVE_RECEIPTS = 2000  # Fewer stay in the catalog as well as in a snapshot, until their captures expire.
 
@@ -139,8 +140,8 @@ class DayIndex:
         require_parent(offer, self._ledgers)
         days = {name: (self.day(name), self._ledgers[name], own) for name, own in parts.items()}
         decision, puts = judge(offer, days, epoch=self.commits.head.commit + 1), dict[str, object]()
-        sizes = (len(records.encode(one)) for one in (decision.receipts, decision.relocations))
-        if sum(sizes) > MAX_COMMIT_BYTES // 2:
+        changed = decision.receipts, decision.relocations, list(map(self.day, decision.receipts))
+        if sum(len(records.encode(one)) for one in changed) > MAX_OFFER_BYTES:
             raise Refused(f"it is too large to record in {len(names)} days: split it, as with `editcap -i`")
         for name, receipt in decision.receipts.items():
             self._ledgers[name].append(receipt)
