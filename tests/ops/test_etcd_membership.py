@@ -97,7 +97,9 @@ def test_a_stale_read_does_not_make_a_member_seem_damaged():
         return EtcdReply(Header(revision=5 if stale else 9), count=0 if path == BARRIER[0] else 3)
 
     serving = AsyncMock(return_value=dict.fromkeys(("first", "second")))
-    members = SimpleNamespace(post=post, serving=serving, other_addresses=[], own_address="own", ssl_context=None)
+    members = SimpleNamespace(
+        post=post, serving=serving, other_addresses=[], own_address="own", ssl_context=None
+    )
     with patch.object(upkeep, "EtcdCatalog", return_value=(catalog := AsyncMock())):
         asyncio.run(upkeep.audit(members))
     catalog.read.assert_awaited()

@@ -128,7 +128,9 @@ def test_a_member_starts_again_after_the_largest_commit(tmp_path):
         async with asyncio.timeout(120):
             while await rig.read(0, "k") != puts:
                 with contextlib.suppress(Unavailable):
-                    await (catalog := rig.catalog()).commit(old_head=None, new_head=b"1", puts=puts, deletes=())
+                    await (catalog := rig.catalog()).commit(
+                        old_head=None, new_head=b"1", puts=puts, deletes=()
+                    )
                 await catalog.close()
         rig.kill(0)
         rig.start(0)

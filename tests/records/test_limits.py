@@ -71,7 +71,9 @@ def test_a_file_whose_days_have_records_that_fit_in_no_commit_is_refused():
     async def history():
         async with chain_of(100) as world:
             for day in DAYS:
-                world.index.days[day] = replace(world.index.day(day), signed_off=("t" * (MAX_COMMIT_BYTES // 2),))
+                world.index.days[day] = replace(
+                    world.index.day(day), signed_off=("t" * (MAX_COMMIT_BYTES // 2),)
+                )
             with pytest.raises(Refused, match="split it"):
                 await world.index.offer(Offer(world.pieces.segment(((0, "x"), (1, "y")), [])))
             await world.commits.flush()

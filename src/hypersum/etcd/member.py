@@ -79,7 +79,8 @@ class EtcdMember:
         self._folder = data_dir / "etcd"
         self._program = etcd_process.find_program(config, config_dir)
         etcd_process.command(self._program, etcd_process.flags(config, self._me, self._folder, identity))
-        etcd_process.require_step(self._program, etcd_folder.read_progress(self._folder).version)
+        with contextlib.suppress(OSError):  # A node serves with a folder that can't be read, and says so.
+            etcd_process.require_step(self._program, etcd_folder.read_progress(self._folder).version)
         self._members = Members(config, self._me, identity.peer_context)
         self._adverts: list[Advert | None] = []  # The latest, since etcd was started.
         self._failures = 0  # In a row.

@@ -26,7 +26,9 @@ async def audit(members: Members) -> None:
         raise Unavailable("too few members serve to compare with")
 
     async def ask(path: str, body: Json) -> list[EtcdReply]:
-        return [await members.post(at, path, body, EtcdReply, WRITE_S) for at in (*others, members.own_address)]
+        return [
+            await members.post(at, path, body, EtcdReply, WRITE_S) for at in (*others, members.own_address)
+        ]
 
     # A plain read can be stale after a pause, which would look like missed commits.
     *theirs, ours = (answer.header.revision for answer in await ask(*BARRIER))
