@@ -166,6 +166,7 @@ def simulate(main, seed, loop=None):
                 stack.enter_context(patch.object(module, attribute, replacements[attribute]))
         stack.enter_context(patch("time.time", wall_s))
         stack.enter_context(patch("time.monotonic", loop.time))
+        stack.enter_context(patch("time.clock_gettime", lambda _: loop.time()))
         stack.enter_context(patch("time.process_time", lambda: 0.0))
         stack.enter_context(patch("os.urandom", random.randbytes))
         stack.enter_context(patch("asyncio.run_coroutine_threadsafe", _wait_in_thread))

@@ -204,7 +204,10 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
         if hung := [m.id for m in lost if m.id in status.reports and status.reports[m.id].hung]:
             message = f"the disk of {_some(hung)} hangs, so it counts as down: check it, and restart the node"
             yield Reason(level, "hung-disk", message)
-        if silent := [m.id for m in lost if m.id not in hung]:
+        if mute := [m.id for m in lost if m.id in status.reports and status.reports[m.id].mute]:
+            message = f"{_some(mute)} can call no other node, so it counts as down: check its network"
+            yield Reason(level, "mute-node", message)
+        if silent := [m.id for m in lost if m.id not in hung + mute]:
             message = f"no heartbeat from {_some(silent)}: start again, or `cluster drain` for good"
             yield Reason(level, "lost-node", message)
     if stalled := [node for node, report in _live_reports(status).items() if report.stalled]:
@@ -231,7 +234,7 @@ def _control_nodes(status: api.ClusterStatus) -> Iterator[Reason]:
         advice = ["it can spare one more" if spare > 0 else "stop no other control node"]
         if serving + len(waiting) < members:
             down = [m.id for m in status.roster.members if m.control and m.id not in reports]
-            advice.append(f"start or replace {_some(down) or 'the others in cluster.toml'}")
+            advice.append(f"start or replace {_some(down) or 'the others'}")
         if waiting:
             advice.append(f"etcd isn't serving on {_some(waiting)}, whose log says why")
         message = f"{serving} of {members} control nodes serve the catalog: {'; '.join(advice)}"

@@ -220,8 +220,11 @@ class Coordinator:
             return await self._handlers[type(call)](call)  # type: ignore[no-any-return]
 
         reply = await self._decisions.once(call, carry_out)
-        if isinstance(call, api.CreateToken | api.RevokeToken):
-            await self.heartbeats.fresh()  # The nodes have heard of it, also when this is a repeat.
+        # The nodes have heard of it, also when this is a repeat.
+        if isinstance(call, api.CreateToken):
+            await self.heartbeats.tell_all()
+        elif isinstance(call, api.RevokeToken):
+            await self.heartbeats.fresh()
         return reply
 
     def _halt(self) -> str:

@@ -6,7 +6,7 @@ from hypersum.control import events
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.redundancy import Redundancy
 from hypersum.control.term import Term
-from hypersum.errors import HypersumError, NotFound
+from hypersum.errors import Busy, HypersumError, NotFound
 from hypersum.protocol import api
 
 SETTLE_S = 15.0  # In this time the audits let go of a node whose copies have all moved.
@@ -18,10 +18,25 @@ class Draining:
         self._dead: set[str] = set()  # Silent ever since their drains began.
         self._waits: dict[str, float] = {}  # Since when each has had nothing but a lost day to wait for.
 
+    def _require_spare_vote(self, node: str) -> None:
+        """A control node that is on may be switched off only if the catalog serves without it."""
+        state = self._state
+        live = {n: r for n, r in state.reports.items() if r.etcd_members and n not in state.down}
+        if node not in live:
+            return
+        voters = max(report.etcd_members for report in live.values())
+        others = [report for n, report in live.items() if n != node and state.members[n].state == "in"]
+        if 2 * (serving := sum(not report.etcd_waiting for report in others)) <= voters:
+            raise (Busy if 2 * len(others) > voters else HypersumError)(
+                f"without node {node}, {serving} of {voters} control nodes would serve the catalog, which "
+                "would stop the cluster: first start or replace the others that are off or drained"
+            )
+
     async def drain(self, call: api.Drain) -> bool:
         state, redundancy, node = self._state, self._redundancy, call.node
         if not (member := state.members.get(node)):
             raise NotFound(f"there is no node {node!r}: see `hypersum status`")
+        self._require_spare_vote(node)
         if member.drained:
             return True
         if member.state != "draining":

@@ -1,5 +1,6 @@
 """A control node's watch on the catalog. When the head stops moving, it takes over as coordinator.
 
+It also does when most nodes can't work with the coordinator: see `canvass.py`.
 Timing decides only who tries. The compare-and-swap on the head decides who may write.
 """
 
@@ -9,23 +10,27 @@ import random
 from time import monotonic
 from typing import Any, TypeVar
 
+from hypersum.control.canvass import Canvassing
 from hypersum.control.coordinator import Coordinator
 from hypersum.control.heartbeat import HEARTBEAT_S
 from hypersum.control.migration import UNMOVED, move_aside
 from hypersum.control.proving import FOLLOWED_S, UNPROVEN
 from hypersum.control.recovery import Restored
 from hypersum.control.state import HALTED, LINEAGE, speaks_truly
+from hypersum.control.tables import MEMBERS
 from hypersum.errors import Unavailable
 from hypersum.node.joining import Crowd
+from hypersum.node.reach import reaches
 from hypersum.node.storage import Storage
 from hypersum.node.transport import as_error
 from hypersum.plan import records
-from hypersum.protocol.api import Call
+from hypersum.protocol.api import Call, Member
 from hypersum.protocol.messages import Join
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store.catalog import HEAD, Catalog
-from hypersum.store.commits import Commits, decode_head
+from hypersum.store.commits import Commits, Head, decode_head
 from hypersum.work.pieces import Pieces
+from hypersum.work.site import all_of
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -44,7 +49,7 @@ class Election:
         self._restored: Restored | None = None
         self._me = storage.follower.me.id
         self._term_ended: asyncio.Future[None] | None = None
-        self._crowd = Crowd()
+        self._crowd, self._canvassing = Crowd(), Canvassing(storage.follower)
 
     async def answer(self, call: Call[T]) -> T:
         if not self.coordinator or not self._term_ended:
@@ -64,6 +69,9 @@ class Election:
             answering.add_done_callback(lambda task: task.cancelled() or task.exception())
 
     async def run(self) -> None:
+        await all_of([self._stand(), self._canvassing.run()])
+
+    async def _stand(self) -> None:
         try:
             while True:
                 try:
@@ -90,14 +98,16 @@ class Election:
     async def _vacancy(self) -> bytes | None:
         """Return the head once its writer seems to be gone."""
         seen, changed_s, reads = b"", monotonic(), 0
-        follower, told = self._storage.follower, None
+        follower, canvassing, told = self._storage.follower, self._canvassing, None
         while True:
             while self._is_unfit():
                 told, reads = None, 0
                 await asyncio.sleep(POLL_S)
             # A heartbeat follows a commit. Reading the head as well would cost each member a tenth of a core.
             beat, heard_s = follower.heartbeat, follower.heard_s
-            if beat and beat.coordinator != follower.me.address and monotonic() - heard_s < TOLD_S:
+            is_told = monotonic() - heard_s < TOLD_S and not canvassing.outvoted
+            if beat and beat.coordinator != follower.me.address and is_told:
+                canvassing.incumbent = beat.witness.term_id, beat.coordinator
                 told, reads = (beat.witness, heard_s), 0
                 await asyncio.sleep(POLL_S / 2)
                 continue
@@ -106,10 +116,15 @@ class Election:
             except Unavailable:
                 reads = 0  # The coordinator couldn't commit either, and gets a moment to.
             else:
-                if head is None or decode_head(head).writer == self._me:
+                if (
+                    head is None
+                    or self._is_own(last := decode_head(head))
+                    or last.term_id == canvassing.outvoted
+                ):
                     return head
+                canvassing.incumbent = last.term_id, last.machine
                 if told:  # Any later commit came before the next heartbeat was due, or more will follow.
-                    later = decode_head(head).commit != told[0].commit
+                    later = last.commit != told[0].commit
                     seen, changed_s, told = head, told[1] + later * HEARTBEAT_S, None
                 if head != seen:
                     seen, changed_s = head, monotonic()
@@ -118,7 +133,20 @@ class Election:
                     return head
             await asyncio.sleep(POLL_S * random.uniform(0.5, 1))
 
+    def _is_own(self, head: Head) -> bool:
+        return head.writer == self._me and head.machine in ("", self._storage.follower.me.endpoint)
+
+    async def _require_no_rival(self) -> None:
+        """A coordinator admits itself, so a replaced machine that returns would put out its replacement."""
+        follower, key = self._storage.follower, MEMBERS + self._me
+        if stored := (await self._catalog.read(key)).get(key):
+            listed = records.decode(stored, Member)
+            if listed.address != follower.me.address and await reaches(follower.peers, listed.endpoint):
+                raise Unavailable(f"the node at {listed.address} has the id {self._me}")
+
     async def _term(self, old_head: bytes | None) -> None:
+        if not self._storage.follower.has_followed(FOLLOWED_S):
+            await self._require_no_rival()
         found = await asyncio.gather(*map(self._catalog.read, (LINEAGE, HALTED, UNPROVEN)))
         stored, flags = found[0].get(LINEAGE), found[1] | found[2]
         lineage = records.decode(stored, Lineage) if stored else Lineage()
@@ -126,12 +154,14 @@ class Election:
             # To forget commits of a catalog that may be an old one would silence the nodes that know better.
             lineage = lineage.after(Witness(before.term_id, before.commit), may_forget=speaks_truly(flags))
         # It was worked out from this node's last term, so it is void if another has coordinated since.
-        restored, self._restored = self._restored if before and before.writer == self._me else None, None
+        restored, self._restored = self._restored if before and self._is_own(before) else None, None
         puts = {LINEAGE: records.encode(lineage)} | ({UNMOVED: b""} if before and before.format == 1 else {})
         followed = self._storage.follower.has_followed(FOLLOWED_S)
         if not before or not (followed or UNPROVEN in flags):
             puts[UNPROVEN] = records.encode(not before)
-        commits = await Commits.take_over(self._catalog, old_head, self._me, puts)
+        machine = self._storage.follower.me.endpoint
+        commits = await Commits.take_over(self._catalog, old_head, self._me, puts, machine)
+        self._canvassing.incumbent = None
         log.info("coordinating term %d", commits.head.term)
         self._term_ended = asyncio.get_running_loop().create_future()
         try:

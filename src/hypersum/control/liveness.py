@@ -37,7 +37,7 @@ class Liveness:
         if not before or _condition(before) != _condition(report):
             yield Recheck([node])
         (self.full.add if report.full or report.failing else self.full.discard)(node)
-        if not report.hung:
+        if not report.is_stuck:
             yield from self.on_heard(node, steady_s)
             return
         # It is taken for paused, and not for failing, which would cost a slow disk its slots at once.
@@ -45,7 +45,8 @@ class Liveness:
         self.quiet.add(node)
         if node not in self.down:
             self.down.add(node)
-            yield from (Log(WARNING, f"node {node} is down, since its disk hangs"), Recheck([node]))
+            cause = "its disk hangs" if report.hung else "it can call no other"
+            yield from (Log(WARNING, f"node {node} is down, since {cause}"), Recheck([node]))
 
     def on_heard(self, node: str, steady_s: float) -> Iterator[Effect]:
         self.heard_s[node], self.misses[node] = steady_s, 0

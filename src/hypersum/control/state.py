@@ -213,18 +213,21 @@ class State:
             self._unaware[node] = echo.term_id
         self.clock.heard(node, echo.report.clock_s, steady_s)
         yield from self._liveness.on_report(node, echo.report, steady_s)
-        if member.state == "out" and not echo.report.hung:
+        if member.state == "out" and not echo.report.is_stuck:
             yield from self._tables.put_member(replace(member, state="in"))
 
     def _on_join(self, joined: events.Joined, steady_s: float) -> Iterator[Effect]:
         replaced = [old for old in joined.replaces if old in self.down]
         member, restarted = joined.call.member, joined.call.restarted or bool(replaced)
         before = self.members.get(member.id)
-        # A drained node goes back into service when it is started again.
-        if not before or before.state != "draining" or restarted:
-            yield from self._tables.put_member(member)
-        if not before or restarted or before.state != "in" or before.disk != member.disk:
-            yield from self._liveness.on_heard(member.id, steady_s)
+        if before and before.state == "out":  # Only an echo shows that it can be called again.
+            yield from self._tables.put_member(replace(member, state="out"))
+        else:
+            # A drained node goes back into service when it is started again.
+            if not before or before.state != "draining" or restarted:
+                yield from self._tables.put_member(member)
+            if not before or restarted or before.disk != member.disk:
+                yield from self._liveness.on_heard(member.id, steady_s)
         for old in replaced:
             yield from self._tables.replace_member(old, member.id)
 
@@ -261,8 +264,12 @@ class State:
         self.clock.settle([node for node, member in self.members.items() if member.state == "in"])
         if self.halted:
             return
-        for settings, count in Counter(self.wished_settings().values()).items():
-            if 2 * count > control_count and (settings != self.settings or not self.settings_agreed):
+        # During a grow there are more of them than this node's own file names.
+        listed = sum(member.control and not member.drained for member in self.members.values())
+        wishes = self.wished_settings()
+        voters = max(control_count, listed, len(wishes), *(self.reports[n].etcd_members for n in wishes))
+        for settings, count in Counter(wishes.values()).items():
+            if 2 * count > voters and (settings != self.settings or not self.settings_agreed):
                 self.settings, self.settings_agreed = settings, True
                 yield Stage({SETTINGS: settings})
         gone = [n for n in self.down if self.members[n].state == "in" and self.is_long_gone(n, steady_s)]

@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 import logging
 import random
+import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
@@ -17,9 +18,10 @@ from msgspec.structs import replace
 from hypersum.errors import Busy, Denied, HypersumError, Stale, Unavailable
 from hypersum.node.joining import ASKS_A_SECOND, ask_in_turn, pause_s
 from hypersum.node.label import copy_refusal, incarnation_of, read_label, write_label
+from hypersum.node.reach import Voice
 from hypersum.node.transport import Peers, first_answer
 from hypersum.protocol import api
-from hypersum.protocol.config import ClusterConfig
+from hypersum.protocol.config import ClusterConfig, host_of
 from hypersum.protocol.messages import Echo, GetView, Heartbeat, HeartbeatTeam, Join, Refusal
 from hypersum.protocol.placement import Layout
 from hypersum.protocol.view import Tokens, View
@@ -34,6 +36,12 @@ REJOIN_S = 3.0
 PROMPT_NODES = 8
 WARN_S = 10.0
 TRUST_VIEW_S = 60.0  # A node cut off for longer may have missed a revocation.
+SURE_S = 4.0  # And after this long, a new token. The making of one waits that out: see `Heartbeats.tell_all`.
+
+
+def running_s() -> float:
+    """Unlike the monotonic clock, this one goes on while the machine is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 def token_digest(secret: str) -> bytes:
@@ -58,6 +66,8 @@ class Follower:
         self.journal_blobs: Callable[[], Iterable[str]] = list  # Those on its disk.
         self.is_hung: Callable[[], bool] = lambda: False  # Its disk.
         self.control_count, self.quorum = len(config.control), config.quorum
+        self.control_addresses = [control.address for control in config.control]
+        self.voice = Voice(peers, self._listeners)
         self.layout = Layout([self.me])
         self.down: frozenset[str] = frozenset()
         self.quiet: frozenset[str] = frozenset()  # Worth asking only when no other node will do.
@@ -68,6 +78,7 @@ class Follower:
         self._fetched: View | None = None
         self._served: tuple[View, int, bytes] | None = None
         self.heard_s = self._saved_s = -TRUST_VIEW_S
+        self._current_s = running_s()  # Its view is at least as new as this.
         self._saving, self._save_now = asyncio.Lock(), asyncio.Event()
         self._joined_s: float | None = None
         self._warn_s = 0.0
@@ -76,10 +87,11 @@ class Follower:
         self._checked_term = ""  # The last that its journal blobs were compared with.
         self._late: dict[str, asyncio.Task[Echo | None]] = {}  # Heartbeats that it has passed on.
         self._crowds: dict[str, int] = {}  # How many nodes each control node last said were asking.
+        self._denied: set[str] = set()  # The control nodes that refuse its secret.
         self._stagger = random.uniform(1, 2)  # All nodes lose the heartbeats at the same moment.
 
     def has_followed(self, within_s: float) -> bool:
-        return self.view is not None and monotonic() - self.heard_s <= within_s
+        return self.view is not None and running_s() - self._current_s <= within_s
 
     @property
     def is_following(self) -> bool:
@@ -113,6 +125,8 @@ class Follower:
                 "the token is revoked, or was lost with the catalog, which is halted or waits for its nodes: "
                 "an operator must run `hypersum health` with the cluster's first client.toml"
             )
+        if not self.has_followed(SURE_S):
+            raise Unavailable(f"node {self.me.id} doesn't know the token, which may be new: try another node")
         raise Denied("the token is unknown or revoked: ask an admin for one (`hypersum token create`)")
 
     def roster(self) -> api.Roster:
@@ -125,6 +139,17 @@ class Follower:
         drawn = random.choices(ring, k=4 * count) if (ring := self.layout.ring) else ()
         return [m for m in drawn if not (m.control or m.id in self.down or m.id in self.quiet)][:count]
 
+    def _listeners(self) -> list[str]:
+        """A node that can call only the coordinator is of no more use than one that can call nobody."""
+        others = (m for m in self.layout.members.values() if m.id not in self.down and m.id not in self.quiet)
+        apart = self.me.address, self.heartbeat and self.heartbeat.coordinator
+        return [member.endpoint for member in others if member.state == "in" and member.address not in apart]
+
+    def is_retired(self, host: str) -> bool:
+        """Whether there has been a control node on that host, and each one there is drained."""
+        members = self.layout.members.values() if self.is_following and self.is_trusting else ()
+        return {m.drained for m in members if m.control and host_of(m.address) == host} == {True}
+
     async def _fetch_view(self, heartbeat: Heartbeat) -> View:
         view, wanted = self._fetched, (heartbeat.witness.term_id, heartbeat.view)
         if view and (view.term_id, view.number) != wanted:
@@ -135,7 +160,11 @@ class Follower:
         return view
 
     async def on_heartbeat(self, heartbeat: Heartbeat) -> Echo:
+        self.voice.on_heartbeat()
         view, witness = await self._fetch_view(heartbeat), heartbeat.witness
+        last = self.heartbeat.witness if self.heartbeat else witness
+        if last.term_id == witness.term_id and last.commit > witness.commit:
+            raise Unavailable(f"node {self.me.id} has had a later heartbeat")
         if witness.term_id not in (self.disk.witness.term_id, self._checked_term):
             known = self.disk.witness, *map(witness_of, self.journal_blobs())
             if lost := [one for one in known if not view.lineage.includes(one, witness.term_id)]:
@@ -149,11 +178,13 @@ class Follower:
             self._follow(heartbeat, view)
         if ahead:
             remembered = disk.journalled, disk.down, disk.in_service, disk.tokens, disk.witness.term_id
-            return Echo(self._report(), disk.witness.commit, *remembered)
+            return Echo(self._report(), disk.witness.commit, *remembered, sent_s=running_s())
         if not heartbeat.trusted:  # It tells nobody anything, and mustn't make an old disk a witness.
-            return Echo(self._report(), 0, term_id=self._noted.term_id if self._noted else "")
+            return Echo(
+                self._report(), 0, term_id=self._noted.term_id if self._noted else "", sent_s=running_s()
+            )
         self._note(heartbeat, view)
-        return Echo(self._report(), 0)
+        return Echo(self._report(), 0, sent_s=running_s())
 
     def _note(self, heartbeat: Heartbeat, view: View) -> None:
         """Have the label remember what a restore will ask."""
@@ -184,19 +215,23 @@ class Follower:
                 for nodes in (self.down, self.quiet)
             )
         self.view, self.heartbeat, self.heard_s = view, heartbeat, monotonic()
+        if heartbeat.follows_s <= running_s():  # Or it is from before the machine's last boot.
+            self._current_s = max(self._current_s, heartbeat.follows_s)
         # The view is right, and the echo's `boot` tells of the restart. A join that came a long pause
         # later would cost the coordinator a connection, and undo a drain that had begun in between.
         listed = self.layout.members.get(self.me.id)
         if self._joined_s is None and listed and replace(listed, changed=0) == self.me:
             self._joined_s = monotonic()
 
-    async def on_heartbeat_team(self, call: HeartbeatTeam) -> dict[str, Echo | None]:
-        echoes: dict[str, Echo | None] = {self.me.id: await self.on_heartbeat(call.heartbeat)}
-        heartbeat = replace(call.heartbeat, via=self.me.address)
+    async def on_heartbeat_team(self, call: HeartbeatTeam) -> dict[str, Echo | float]:
+        heartbeat, follows_s = call.heartbeat, dict(zip(call.team, call.follows_s, strict=True))
+        own = await self.on_heartbeat(replace(heartbeat, follows_s=follows_s.get(self.me.id, 0)))
+        echoes: dict[str, Echo | float] = {self.me.id: own}
 
-        async def echo_of(address: str) -> Echo | None:
+        async def echo_of(node: str) -> Echo | None:
             with suppress(HypersumError):
-                return await self.peers.call(address, heartbeat)
+                passed = replace(heartbeat, via=self.me.address, follows_s=follows_s[node])
+                return await self.peers.call(call.team[node], passed)
             return None
 
         # In a backlog a late call is left running. To cut it would cost the busy node a handshake.
@@ -204,10 +239,10 @@ class Follower:
         for node, task in late.items():
             if not task.done():
                 self._late[node] = task
-            elif task.result() and node in call.team:
-                echoes.setdefault(node, None)
+            elif (echo := task.result()) and node in call.team:
+                echoes.setdefault(node, echo.sent_s)
         others = call.team.keys() - {self.me.id} - (self._late.keys() if heartbeat.pause_s else set())
-        tasks = {node: asyncio.create_task(echo_of(call.team[node])) for node in call.team if node in others}
+        tasks = {node: asyncio.create_task(echo_of(node)) for node in call.team if node in others}
         try:
             if tasks:
                 await asyncio.wait(tasks.values(), timeout=ECHO_S)
@@ -272,7 +307,7 @@ class Follower:
                 )
             await asyncio.sleep(1.0)
 
-    def _cluster_size(self) -> int:
+    def cluster_size(self) -> int:
         """Return the most nodes that this one has heard of, or 0."""
         known = len(self.view.members) if self.view else self.disk.in_service
         return max([known, *self._crowds.values()])
@@ -280,7 +315,7 @@ class Follower:
     def _crowd(self) -> int:
         """A few workers never hold back, so that a catalog which has been emptied soon hears of its past."""
         workers = (m.id for m in self.view.members if m.state == "in" and not m.control) if self.view else ()
-        size = self._cluster_size()
+        size = self.cluster_size()
         return (
             min(size, PROMPT_NODES)
             if size > PROMPT_NODES and self.me.id in nsmallest(PROMPT_NODES, workers)
@@ -300,15 +335,22 @@ class Follower:
 
     async def _join(self, address: str) -> None:
         """Ask one control node until it agrees, or there is no more need."""
+        drain = None
         while self._is_adrift():
-            call = Join(self.me, restarted=self._joined_s is None)
+            call = Join(self.me, restarted=self._joined_s is None, drain=drain)
             try:
-                refusal = await ask_in_turn(self.peers, address, call, self._cluster_size())
+                refusal = await ask_in_turn(self.peers, address, call, self.cluster_size())
             except Unavailable as error:
                 refusal = Refusal(str(error))
+            except Denied as error:
+                refusal = self._on_denied(address, error)
             if refusal is None:
+                self._denied.clear()
                 self._joined_s, self._mislisted = monotonic(), False
                 return
+            if refusal.drain not in (None, drain):
+                drain = refusal.drain
+                continue
             if refusal.rival:
                 await self._give_way(refusal.rival, refusal.reason)
             if monotonic() > self._warn_s:
@@ -316,7 +358,14 @@ class Follower:
                 self._warn_s = monotonic() + WARN_S
             self._crowds[address] = refusal.crowd or self._crowds.get(address, 0)
             # Those that never hold back ask once a second, or eight of them would double the asking.
-            await asyncio.sleep(pause_s(max(self._crowd(), min(self._cluster_size(), ASKS_A_SECOND))))
+            await asyncio.sleep(pause_s(max(self._crowd(), min(self.cluster_size(), ASKS_A_SECOND))))
+
+    def _on_denied(self, address: str, error: Denied) -> Refusal:
+        """Stop this node if most others refuse its secret. One of them may have the wrong file itself."""
+        self._denied.add(address)
+        if 2 * len(self._denied) > len(set(self.control_addresses) - {self.me.address}):
+            raise error
+        return Refusal(str(error))
 
     async def _give_way(self, rival: api.Member, reason: str) -> None:
         """Stop this node. A copy of a disk stays stopped, or it would take over when its rival reboots."""

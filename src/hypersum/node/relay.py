@@ -32,25 +32,37 @@ async def pass_on(peers: Peers, relay: Relay) -> list[bytes | None]:
     return await asyncio.gather(*(make(*call) for call in relay.calls))
 
 
+def is_mostly_silent(team: Sequence[str], silent: Sequence[str]) -> bool:
+    """Then the fault may be its relay's, which always hears itself."""
+    return 2 * len(silent) > len(team) - 1
+
+
 async def ask_each(follower: Follower, calls: Mapping[str, Call[T]]) -> dict[str, T]:
     """Return the replies of the nodes that gave one, by id."""
     members, replies = follower.layout.members, {}
     teams = follower.layout.teams(calls.keys() - follower.down)
     bodies = {node: records.encode(call) async for node, call in paced(calls.items(), stride=ENCODED_A_TURN)}
 
-    async def ask(team: Sequence[str]) -> None:
+    async def ask_through(address: str, team: Sequence[str]) -> tuple[str, list[bytes | None]]:
         relay = Relay(tuple((members[n].endpoint, peer_route(type(calls[n])), bodies[n]) for n in team))
+        return address, await follower.peers.call(address, relay)
+
+    async def ask(team: Sequence[str]) -> None:
         relays = (
             [members[n].endpoint for n in team[:RELAY_TRIES]] if len(teams) > 1 else [follower.me.address]
         )
-        try:
-            # A relay that is merely slow is waiting for slow work, which another would only repeat.
-            answers = await first_answer((partial(follower.peers.call, a, relay) for a in relays), None)
-        except Unavailable:
-            return
-        async for node, answer in paced(zip(team, answers, strict=True), stride=DECODED_A_TURN):
-            if answer is not None:
-                replies[node] = records.decode(answer, calls[node].reply())
+        while relays:
+            try:
+                # A relay that is merely slow is waiting for slow work, which another would only repeat.
+                relay, answers = await first_answer((partial(ask_through, a, team) for a in relays), None)
+            except Unavailable:
+                return
+            async for node, answer in paced(zip(team, answers, strict=True), stride=DECODED_A_TURN):
+                if answer is not None:
+                    replies[node] = records.decode(answer, calls[node].reply())
+            if not is_mostly_silent(team, silent := [node for node in team if node not in replies]):
+                return
+            team, relays = silent, relays[relays.index(relay) + 1 :]
 
     await asyncio.gather(*map(ask, teams))
     return replies

@@ -36,6 +36,8 @@ log = logging.getLogger(__name__)
 KEEPALIVE_S = 0.5
 SILENCE_S = 10.0
 SILENCE_IF_DOWN_S = 1.5
+SUSPECT_S = 3.0
+KEEP_ADDRESS_S = 10  # A machine that replaces another under its name may have a new one.
 BUFFER_BYTES = 2**19  # aiohttp holds up to twice this for each stream.
 POOLED_BYTES = 2**19  # Moving this much costs more than a new handshake.
 POOLED_COPY_BYTES = 2**23
@@ -82,6 +84,7 @@ class Peers:
         self.down: frozenset[str] = frozenset()  # Addresses.
         self.quiet: frozenset[str] = frozenset()
         self.disk = ""  # This node's label.
+        self.has_failed = False  # A call has been long silent, or had no connection: see `reach.Voice`.
         self._address, self._secret, self._context, self._handlers = address, secret, context, handlers
         self._lines: set[Line] = set()
 
@@ -97,8 +100,15 @@ class Peers:
             read_bufsize=BUFFER_BYTES,
         )
 
+    def _open_session(self) -> aiohttp.ClientSession:
+        if self._session.closed:
+            raise Unavailable("this node is stopping")
+        return self._session
+
     def _connector(self) -> aiohttp.BaseConnector:
-        return aiohttp.TCPConnector(ssl=self._context, limit=0, keepalive_timeout=300, ttl_dns_cache=300)
+        return aiohttp.TCPConnector(
+            ssl=self._context, limit=0, keepalive_timeout=300, ttl_dns_cache=KEEP_ADDRESS_S
+        )
 
     async def watch(self) -> None:
         """End the requests that have been silent too long."""
@@ -111,6 +121,7 @@ class Peers:
                 for line in self._lines:
                     doubted = line.address in self.down or (line.hasty and line.address in self.quiet)
                     limit_s = SILENCE_IF_DOWN_S if doubted else SILENCE_S
+                    self.has_failed |= not doubted and now_s - line.heard_s > SUSPECT_S
                     if now_s - line.heard_s > limit_s and not line.deadline.expired():
                         line.deadline.reschedule(0)
         finally:
@@ -129,6 +140,7 @@ class Peers:
         except TimeoutError:
             raise Unavailable(f"{address} doesn't answer") from None
         except aiohttp.ClientError as error:
+            self.has_failed |= address not in self.down and address not in self.quiet
             raise Unavailable(f"{address} can't be reached: {error}") from error
 
     async def exchange(
@@ -136,7 +148,7 @@ class Peers:
     ) -> AsyncGenerator[bytes, None]:
         """Yield the body of a successful response as it comes."""
         url, headers = f"https://{line.address}{route}", {DISK_HEADER: line.disk} if line.disk else None
-        async with self._session.request(method, url, data=body, headers=headers) as response:
+        async with self._open_session().request(method, url, data=body, headers=headers) as response:
             if response.status != 200:
                 raise from_status(response.status, f"{line.address}: {await response.text()}")
             if response.connection and (response.content_length or 0) > POOLED_COPY_BYTES:

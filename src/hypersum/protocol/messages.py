@@ -23,6 +23,7 @@ class Echo(Struct, frozen=True):
     tokens: Tokens | None = None  # The same.
     # That commit's term. With none, under an untrusted catalog: the last that this run followed.
     term_id: str = ""
+    sent_s: float = 0  # By the node's own clock, for a later heartbeat's `follows_s`.
 
     @property
     def witness(self) -> Witness:
@@ -43,16 +44,29 @@ class Heartbeat(Call[Echo], frozen=True):
     strained: bool = False  # By that or a large rebuild. A standby would fare no better, so it waits longer.
     rebuilding: bool = False
     trusted: bool = True  # The catalog is proven, and not known to be an old one.
+    follows_s: float = 0  # It was made after this time on its receiver's clock, however late it arrives.
 
 
-class HeartbeatTeam(Call[dict[str, Echo | None]], frozen=True):
+class HeartbeatTeam(Call[dict[str, Echo | float]], frozen=True):
     """Take a heartbeat, pass it on, and return the echoes that come in time.
 
-    None stands for a node that has only answered an earlier heartbeat, too late.
+    A node that has only answered an earlier heartbeat, too late, has just that echo's `sent_s`.
     """
 
     heartbeat: Heartbeat
     team: dict[str, str]  # Endpoints by id.
+    follows_s: tuple[float, ...] = ()  # Each one's, in that order.
+
+
+class Ping(Call[None], frozen=True):
+    back: str = ""  # An address to ping in turn.
+
+
+class Canvass(Call[bool], frozen=True):
+    """Return whether the links with the coordinator fail in either direction, and the candidate's work."""
+
+    coordinator: str
+    candidate: str
 
 
 class GetView(Call[bytes], frozen=True):
@@ -91,11 +105,13 @@ class Refusal(Struct, frozen=True):
     reason: str
     crowd: int = 0  # How many nodes have lately asked to join.
     rival: Member | None = None  # A running node that has the asker's id. Asking again won't help.
+    drain: int | None = None  # The asker is draining. To end that, it must ask again and name this.
 
 
 class Join(Call[Refusal | None], frozen=True):
     member: Member
     restarted: bool
+    drain: int | None = None  # From a refusal, which shows that this call was made since the drain began.
 
 
 class ReserveFrom(Call[str], frozen=True):

@@ -36,6 +36,7 @@ class Head(Struct, frozen=True):
     commit: int
     format: int = CATALOG_FORMAT
     counts: Counts | None = None
+    machine: str = ""  # The writer's `Member.endpoint`. A replaced machine has its replacement's id.
 
 
 class _OldHead(Struct, frozen=True):
@@ -82,14 +83,22 @@ class Commits:
 
     @classmethod
     async def take_over(
-        cls, catalog: Catalog, old_head: bytes | None, writer: str, puts: Mapping[str, bytes]
+        cls,
+        catalog: Catalog,
+        old_head: bytes | None,
+        writer: str,
+        puts: Mapping[str, bytes],
+        machine: str = "",
     ) -> "Commits":
         """Start a new term, if nothing has been committed since `old_head` was read."""
         old = decode_head(old_head) if old_head else Head(0, "", "", 0)
         commits = cls(catalog, old)
         await commits.catalog.load(old.counts)
         counts = commits.catalog.change(puts, ())
-        head = commits.head = Head(old.term + 1, os.urandom(8).hex(), writer, old.commit + 1, counts=counts)
+        term_id = os.urandom(8).hex()
+        head = commits.head = Head(
+            old.term + 1, term_id, writer, old.commit + 1, counts=counts, machine=machine
+        )
         if not await catalog.commit(old_head=old_head, new_head=records.encode(head), puts=puts, deletes=()):
             raise Deposed("another coordinator took over first")
         commits.catalog.confirm()
