@@ -1,0 +1,140 @@
+"""A node or a coordinator that can only call, or only be called, is passed over."""
+
+import asyncio
+import time
+
+import pytest
+
+from hypersum.client import health
+from hypersum.node.relay import ask_each
+from hypersum.plan.bands import TEAM
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+from hypersum.protocol.messages import ListFolders
+from tests.simulation.captures import draw_files
+from tests.simulation.loop import simulate
+from tests.simulation.whole_nodes import Cluster
+
+
+async def started(nodes, files=(), **settings):
+    """Its network drops the calls in `dropped`, as a firewall does, and passes the replies to others."""
+    cluster = Cluster(list(files), ("abc" * nodes)[:nodes], Settings(**settings))
+    cluster.dropped, request = set(), cluster.network.request
+
+    def filtered(sender, address, *rest):
+        if (sender, address) in cluster.dropped:
+            return asyncio.Queue(), lambda: None
+        return request(sender, address, *rest)
+
+    cluster.network.request = filtered
+    await cluster.start_all()
+    await asyncio.sleep(8)
+    return cluster
+
+
+def links(callers, called):
+    return {(caller.address, other.address) for caller in callers for other in called}
+
+
+def coordinators(cluster):
+    elections = {member: cluster.host(member).node.election for member in cluster.members[:3]}
+    return {member: election.coordinator for member, election in elections.items() if election.coordinator}
+
+
+async def until(condition, within_s):
+    async with asyncio.timeout(within_s):
+        while not condition():
+            await asyncio.sleep(0.1)
+
+
+@pytest.mark.parametrize("fault", ["deaf", "mute", "deaf to workers", "cut from workers"])
+def test_a_coordinator_that_most_nodes_cannot_work_with_is_replaced_for_good(fault):
+    async def scenario():
+        cluster = await started(7, files := draw_files(1, midnight=False))
+        [first], everyone, workers = coordinators(cluster), cluster.members, cluster.members[3:]
+        cluster.dropped = {
+            "deaf": links(everyone, [first]),
+            "mute": links([first], everyone),
+            "deaf to workers": links(workers, [first]),
+            "cut from workers": links(workers, [first]) | links([first], workers),
+        }[fault]
+        await until(lambda: coordinators(cluster).keys() - {first}, 40)
+        await asyncio.wait_for(cluster.send(files[0]), 60)
+        second = coordinators(cluster)
+        await asyncio.sleep(60)
+        assert coordinators(cluster) == second and len(second) == 1 and not cluster.judge.broken
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("fault", ["deaf", "mute", "cut from the coordinator"])
+def test_a_standby_with_bad_links_deposes_nobody(fault):
+    async def scenario():
+        cluster = await started(5)
+        [first] = before = coordinators(cluster)
+        standby, everyone = next(m for m in cluster.members if m != first), cluster.members
+        cluster.dropped = {
+            "deaf": links(everyone, [standby]),
+            "mute": links([standby], everyone),
+            "cut from the coordinator": links([standby], [first]) | links([first], [standby]),
+        }[fault]
+        await asyncio.sleep(60)
+        assert coordinators(cluster) == before
+
+    simulate(scenario(), 0)
+
+
+def test_a_relay_that_cannot_call_takes_none_of_its_team_out_of_service():
+    async def scenario():
+        cluster = await started(TEAM + 5)
+        [coordinator] = coordinators(cluster).values()
+        follower, by_id = coordinator.term.follower, {member.id: member for member in cluster.members}
+        vias = {cluster.host(member).node.follower.heartbeat.via for member in cluster.members[3:]}
+        relay = next(member for member in cluster.members[3:] if member.address in vias)
+        cluster.dropped = links([relay], cluster.members)
+        for _ in range(40):
+            await asyncio.sleep(0.5)
+            assert coordinator.state.down <= {relay.id}
+
+        cluster.dropped = set()
+        await until(lambda: not follower.down, 20)
+        mute = by_id[follower.layout.teams(by_id)[0][0]]
+        cluster.dropped = links([mute], cluster.members)
+        asking = ask_each(follower, dict.fromkeys(by_id, ListFolders()))
+        assert (await cluster.host(by_id[follower.me.id]).process.spawn(asking)).keys() == by_id.keys()
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("reaches_coordinator", [False, True])
+def test_a_worker_that_cannot_call_is_down_and_named_until_it_can(reaches_coordinator):
+    async def scenario():
+        cluster = await started(7)
+        [(first, coordinator)], mute = coordinators(cluster).items(), cluster.members[5]
+        cluster.dropped = links([mute], cluster.members) - links([mute] * reaches_coordinator, [first])
+        host = cluster.host(mute)
+        call = host.process.spawn(host.node.peers.call(cluster.members[4].address, ListFolders()))
+        await until(lambda: coordinator.state.down, 20)
+        await asyncio.sleep(20)
+        reasons = health.judge(await coordinator.answer(api.GetStatus()), [], time.time())
+        assert [(reason.kind, reason.message[:2]) for reason in reasons] == [("mute-node", "5 ")]
+        assert call.exception() and host.node.is_stuck()
+        cluster.dropped = set()
+        await until(lambda: not coordinator.state.down, 5)
+
+    simulate(scenario(), 0)
+
+
+def test_a_worker_that_nobody_can_call_stays_given_up_until_it_answers():
+    async def scenario():
+        cluster = await started(7, give_up_node_s=15)
+        [coordinator], deaf = coordinators(cluster).values(), cluster.members[5]
+        cluster.dropped, members = links(cluster.members, [deaf]), coordinator.state.members
+        await until(lambda: members[deaf.id].state == "out", 30)
+        for _ in range(300):
+            await asyncio.sleep(0.1)
+            assert members[deaf.id].state == "out" and deaf.id in coordinator.state.down
+        cluster.dropped = set()
+        await until(lambda: members[deaf.id].state == "in", 10)
+
+    simulate(scenario(), 0)
