@@ -32,8 +32,8 @@ def test_a_heartbeat_that_waited_for_a_paused_node_makes_no_old_token_good():
         assert host.node.follower.token(SECRET).name == "ana"
         host.process.paused, heard_s = True, host.node.follower.heard_s
         await asyncio.sleep(0.7)
-        cluster.network.cut |= links([cluster.members[4]], cluster.members)
         cut_off(cluster, cluster.members[4])
+        cluster.network.cut |= cluster.dropped  # Or it would hear that the heartbeat's sender has left.
         await cluster.host(cluster.members[3]).node.follower.ask(api.RevokeToken("ana"), 10)
         await asyncio.sleep(TRUST_VIEW_S)
         host.process.resume()

@@ -74,7 +74,7 @@ class ProcessLink(Peers):
         """Relay the reply as it comes, so that the caller hears a stalled process's silence."""
         url = request.rel_url.raw_path
         headers = {name: request.headers[name] for name in PASSED_HEADERS if name in request.headers}
-        async with self._session.request(
+        async with self._open_session().request(
             request.method, f"http://node{url}", data=body, headers=headers
         ) as reply:
             kind = {"Content-Type": reply.headers["Content-Type"]}
