@@ -3,7 +3,7 @@
 from hypersum.control import events
 from hypersum.control.term import Term
 from hypersum.errors import Denied
-from hypersum.node.follower import token_digest
+from hypersum.node.follower import first_digest, token_digest
 from hypersum.plan.receipt import Segment
 from hypersum.protocol import api
 from hypersum.protocol.view import Grant
@@ -13,10 +13,10 @@ class Admin:
     def __init__(self, term: Term, admin_token: str) -> None:
         self._term, self._state = term, term.state
         if not term.state.grants:
-            self._make_token(api.Token("admin", "admin", None, term.now_s()), admin_token)
+            self._make_token(api.Token("admin", "admin", None, term.now_s()), first_digest(admin_token))
 
-    def _make_token(self, token: api.Token, secret: str) -> None:
-        self._term.handle(events.TokenMade(Grant(token, token_digest(secret))))
+    def _make_token(self, token: api.Token, digest: bytes) -> None:
+        self._term.handle(events.TokenMade(Grant(token, digest)))
 
     def require_grant(self, digest: bytes) -> None:
         """The node that took the request checked its token, but that may be long ago."""
@@ -35,7 +35,8 @@ class Admin:
         return [tap for _, tap in sorted(self._state.taps.items())]
 
     async def create_token(self, call: api.CreateToken) -> None:
-        self._make_token(api.Token(call.name, call.grants, call.tap, self._term.now_s()), call.secret)
+        token = api.Token(call.name, call.grants, call.tap, self._term.now_s())
+        self._make_token(token, token_digest(call.secret))
 
     async def list_tokens(self, _: api.ListTokens) -> list[api.Token]:
         return [grant.token for _, grant in sorted(self._state.grants.items())]

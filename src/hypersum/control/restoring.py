@@ -12,7 +12,7 @@ from hypersum.control.recovery import RESTORING, Restored, plan_restore
 from hypersum.control.state import MIGRATING
 from hypersum.control.term import Term
 from hypersum.errors import Busy, HypersumError
-from hypersum.node.follower import token_digest
+from hypersum.node.follower import first_digest
 from hypersum.protocol import api
 from hypersum.protocol.view import Grant
 from hypersum.store.waiting import wait_at_most
@@ -78,7 +78,7 @@ class Restoring:
         raise Busy(state.halted if state.halted == MIGRATING else RESTORING)
 
     async def _plan(self, call: api.Restore) -> None:
-        first = Grant(api.Token("admin", "admin", None, self._term.now_s()), token_digest(self._admin_token))
+        first = Grant(api.Token("admin", "admin", None, self._term.now_s()), first_digest(self._admin_token))
         try:
             restored = await plan_restore(self._term, self._heartbeats, call, first)
         except HypersumError as error:

@@ -9,8 +9,10 @@ from msgspec.structs import replace
 
 from hypersum.deploy import service
 from hypersum.errors import HypersumError
+from hypersum.node.follower import token_digest
 from hypersum.protocol.config import (
     CONTROL_COUNTS,
+    DIGEST,
     CatalogKind,
     ClientConfig,
     ClusterConfig,
@@ -63,7 +65,11 @@ def save(directory: Path, config: ClusterConfig, token: str) -> None:
 def admin_token(directory: Path, config: ClusterConfig) -> str:
     """Return the token in the admin's client file, which may have replaced the first."""
     client = directory / CLIENT_FILE
-    return load(client, ClientConfig).token if client.exists() else config.admin_token
+    if client.exists():
+        return load(client, ClientConfig).token
+    if config.admin_token.startswith(DIGEST):
+        raise HypersumError(f"{client}: is missing; put an admin's client file there")
+    return config.admin_token
 
 
 def init(
@@ -85,7 +91,12 @@ def init(
     (directory / UNIT_FILE).write_text(service.unit(program, port, ipv6=ipv6))
     shutil.copy(ALERTS, directory)
     (directory / UNFOUNDED_FILE).write_text("`hypersum cluster found` needs this file, and removes it.\n")
-    save(directory, config, config.admin_token)
+    # Every machine gets this file, and none needs the token itself.
+    token, config = (
+        config.admin_token,
+        replace(config, admin_token=DIGEST + token_digest(config.admin_token).hex()),
+    )
+    save(directory, config, token)
     return config
 
 

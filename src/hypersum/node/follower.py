@@ -21,7 +21,7 @@ from hypersum.node.label import copy_refusal, incarnation_of, read_label, write_
 from hypersum.node.reach import Voice
 from hypersum.node.transport import Peers, first_answer
 from hypersum.protocol import api
-from hypersum.protocol.config import ClusterConfig, host_of
+from hypersum.protocol.config import DIGEST, ClusterConfig, host_of
 from hypersum.protocol.messages import Echo, GetView, Heartbeat, HeartbeatTeam, Join, Refusal
 from hypersum.protocol.placement import Layout
 from hypersum.protocol.view import Tokens, View
@@ -46,6 +46,12 @@ def running_s() -> float:
 
 def token_digest(secret: str) -> bytes:
     return hashlib.sha256(secret.encode(errors="replace")).digest()
+
+
+def first_digest(admin_token: str) -> bytes:
+    """Take `ClusterConfig.admin_token` in either form."""
+    is_digest = admin_token.startswith(DIGEST)
+    return bytes.fromhex(admin_token.removeprefix(DIGEST)) if is_digest else token_digest(admin_token)
 
 
 class Follower:

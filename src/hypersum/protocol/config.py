@@ -17,6 +17,7 @@ T = TypeVar("T")
 
 CatalogKind = Literal["sqlite", "etcd"]
 DEFAULT_CONTROL = 3
+DIGEST = "sha256:"
 CONTROL_COUNTS = (1, 3, 5)  # The catalog survives the loss of none, one or two of them.
 
 
@@ -75,7 +76,7 @@ class ClusterConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
     name: str  # Unique, so that a disk from another cluster is refused.
     secret: str  # The token that nodes show each other.
-    admin_token: str  # The first admin token. It can be revoked like any other.
+    admin_token: str  # The first admin token, or `DIGEST` and its digest. It can be revoked like any other.
     control: tuple[Control, ...]
     catalog: CatalogKind
     ca_certificate: str = "ca.pem"
@@ -90,6 +91,10 @@ class ClusterConfig(Struct, frozen=True, forbid_unknown_fields=True):
             raise ValueError("there must be a control node, and each needs an id of its own")
         if self.catalog == "etcd" and len(self.etcd_members) not in CONTROL_COUNTS:
             raise ValueError("one, three or five control nodes must have etcd ports")
+        if self.admin_token.startswith(DIGEST) and not re.fullmatch(
+            DIGEST + "[0-9a-f]{64}", self.admin_token
+        ):
+            raise ValueError(f"admin_token must have 64 small hexadecimal digits after {DIGEST}")
         if self.etcd_quota_bytes < 2**20:
             raise ValueError(f"etcd_quota_bytes is {self.etcd_quota_bytes}, but must be at least {2**20}")
 
