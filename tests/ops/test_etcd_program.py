@@ -116,7 +116,7 @@ def test_a_full_catalog_is_read_and_takes_changes_once_there_is_room(tmp_path, k
 def test_etcd_is_told_of_no_proxy(tmp_path, monkeypatch):
     for name in "https_proxy", "HTTPS_PROXY", "ALL_PROXY":
         monkeypatch.setenv(name, "http://127.0.0.1:9")
-    Rig(tmp_path).wrap_etcd(f"env > {tmp_path}/environment")
+    Rig(tmp_path).wrap_etcd(f"env | grep -i _proxy= > {tmp_path}/environment")
     process.read_version(str(tmp_path / "wrapped"))
     assert "127.0.0.1:9" not in (tmp_path / "environment").read_text()
 

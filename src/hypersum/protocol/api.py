@@ -152,14 +152,19 @@ class NodeReport(Struct, frozen=True, gc=False):
     clock_s: float = 0  # What its clock says.
     failing: bool = False  # Its disk can't be written, though it has room.
     hung: bool = False  # A call on its disk has lasted for seconds, so it counts as down.
+    mute: bool = False  # Its calls to other nodes fail, so it counts as down too.
     stalled: int = 0  # Its processes that answer no heartbeat.
     repairs: int = 0  # Blobs that it has yet to fetch or check.
     settings: Settings | None = None  # On a control node, what its cluster.toml says for the whole cluster.
     etcd_waiting: bool = False  # It has an etcd member, which isn't serving.
-    etcd_members: int = 0  # How many its settings name, if it has one of them.
+    etcd_members: int = 0  # How many etcd lists or its settings name, if it has one of them.
     shards: int = 0  # Those of stripes that it has stored since it started.
     waiting: int = 0  # Senders that wait for it to take a shard.
     busy: float = 0  # The share of its machine's time that has lately not been idle.
+
+    @property
+    def is_stuck(self) -> bool:
+        return self.hung or self.mute
 
 
 class Roster(Struct, frozen=True):
