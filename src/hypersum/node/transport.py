@@ -2,7 +2,7 @@
 
 A slow handler sends a byte now and then, so silence means a paused node or a cut link, however
 long the work takes. Silence from a node that heartbeats have found down is given up on sooner.
-A node whose disk hangs cuts its slow replies instead, since their work may never end.
+A node whose disk hangs, or whose own calls fail, cuts its slow replies instead, since they may never end.
 Wherever an address is taken, `Member.endpoint` is better: then no other disk can answer in its place.
 """
 
@@ -45,7 +45,7 @@ WRITE_BYTES = 2**17  # A reply leaves in parts of this size, so that its connect
 SHARD_BUFFER_BYTES = 2**19
 NEARBY_S = 0.02  # From further away, so small a buffer would slow a stream.
 STAYS_POOLED = web.RequestKey("stays_pooled", bool)
-IS_HUNG = web.AppKey[Callable[[], bool]]("is_hung")  # Whether the node's disk is.
+IS_STUCK = web.AppKey[Callable[[], bool]]("is_stuck")
 PROTOCOL_HEADER = "Hypersum-Protocol"
 
 
@@ -206,8 +206,8 @@ async def keep_alive(
         response.content_length = len(task.result()) if task.done() else None
         await response.prepare(request)
         while not task.done():
-            if IS_HUNG in request.app and request.app[IS_HUNG]():
-                raise Unavailable("this node's disk hangs")
+            if IS_STUCK in request.app and request.app[IS_STUCK]():
+                raise Unavailable("this node's disk hangs, or it can call no other")
             await response.write(pad)
             await asyncio.wait([task], timeout=KEEPALIVE_S)
         body = memoryview(task.result())

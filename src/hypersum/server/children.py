@@ -96,10 +96,10 @@ async def _serve(
     node.follower.front = front
     fronts = node.handlers.keys() - {*JOBS, *LOCAL, messages.Heartbeat}
     node.handlers.update(dict.fromkeys(fronts, front.ask))
-    public = await start(_ChildRoutes(node, scanner, front, children).application(), node.is_hung)
+    public = await start(_ChildRoutes(node, scanner, front, children).application(), node.is_stuck)
     node.handlers[CountAcknowledged] = lambda _: node.acknowledged_packets()
     # Unreferenced, it would stop listening.
-    private = await start(Routes(node, scanner).application(), node.is_hung)
+    private = await start(Routes(node, scanner).application(), node.is_stuck)
     await web.SockSite(private, child.link.listener, backlog=BACKLOG).start()
     door = Door(public, node.identity.server_context)
 

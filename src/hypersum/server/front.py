@@ -84,6 +84,7 @@ class Front(Node):
             shards=sum(report.shards for report in reports),
             waiting=sum(report.waiting for report in reports),
             damaged=sum(report.damaged for report in reports),
+            mute=any(report.mute for report in reports),
             stalled=sum(child.stalled for child in self._children),
             memory_bytes=sum(report.memory_bytes for report in reports),
             cpu_s=sum(report.cpu_s for report in reports),

@@ -26,7 +26,7 @@ from hypersum.control.election import Election
 from hypersum.control.state import shape_of
 from hypersum.errors import DiskFull, HypersumError, Unavailable
 from hypersum.etcd.member import EtcdMember, open_catalog
-from hypersum.node import memory, relay
+from hypersum.node import memory, reach, relay
 from hypersum.node.bundles import Bundles
 from hypersum.node.captures import Captures
 from hypersum.node.counting import Counting
@@ -39,7 +39,7 @@ from hypersum.node.readiness import Readiness
 from hypersum.node.recounting import NodePieces
 from hypersum.node.repair import Repairer
 from hypersum.node.storage import Storage
-from hypersum.node.transport import BUFFER_BYTES, IS_HUNG, Peers
+from hypersum.node.transport import BUFFER_BYTES, IS_STUCK, Peers
 from hypersum.node.usage import Usage
 from hypersum.plan import records
 from hypersum.plan.bands import Band
@@ -73,9 +73,9 @@ def _time_a_probe() -> float:
     return time.monotonic() - started_s
 
 
-async def start(app: web.Application, is_hung: Callable[[], bool] = lambda: False) -> web.AppRunner:
+async def start(app: web.Application, is_stuck: Callable[[], bool] = lambda: False) -> web.AppRunner:
     """Return what serves `app` once it is given connections."""
-    app[IS_HUNG] = is_hung
+    app[IS_STUCK] = is_stuck
     runner = web.AppRunner(
         app,
         access_log=None,
@@ -130,7 +130,9 @@ class Node:
         bundles = Bundles(self.ingest, self.counting, shape_of(config.settings).sample_stride)
         importer = Importer(self.ingest)
         self.etcd = EtcdMember(config, config_dir, folder, me.id, self.identity)
+        self.etcd.is_retired = self.follower.is_retired
         self.election: Election | None = None
+        self.handlers[messages.Join] = self._refuse_join
         if me.control:
             catalog = open_catalog(config, config_dir, self.identity)
             self.election = Election(catalog, self.storage, self.pieces, config.admin_token)
@@ -140,6 +142,8 @@ class Node:
                 messages.Heartbeat: self.follower.on_heartbeat,
                 messages.HeartbeatTeam: self.follower.on_heartbeat_team,
                 messages.GetView: self.follower.on_get_view,
+                messages.Ping: partial(reach.on_ping, self.peers),
+                messages.Canvass: partial(reach.on_canvass, self.peers, me.address),
                 messages.Relay: partial(relay.pass_on, self.peers),
                 messages.Forward: self.ingest.funnel.on_forward,
                 messages.Lead: self._on_lead,
@@ -181,6 +185,14 @@ class Node:
     def is_hung(self) -> bool:
         return self.blobs.is_hung
 
+    def is_stuck(self) -> bool:
+        """Whether work that it has begun may never end."""
+        return self.is_hung() or self.follower.voice.is_mute
+
+    async def _refuse_join(self, _: messages.Join) -> messages.Refusal:
+        """During a grow, others' files name a machine as a control node before it has that file itself."""
+        return messages.Refusal(f"node {self.me.id} isn't a control node yet")
+
     def report(self) -> api.NodeReport:
         (free_bytes, spare_bytes), used = self.storage.room(), resource.getrusage(resource.RUSAGE_SELF)
         return api.NodeReport(
@@ -204,6 +216,7 @@ class Node:
             clock_s=self.clock_s(),
             failing=self._failing,
             hung=self.is_hung(),
+            mute=self.follower.voice.is_mute,
             repairs=self.repairer.queued,
             settings=self.config.settings.shared() if self.me.control else None,
         )
@@ -279,7 +292,7 @@ class Node:
         for number in signal.SIGTERM, signal.SIGINT:
             loop.add_signal_handler(number, self.stop.set)
         server = await self.listen(
-            runner := await start(app, self.is_hung), listen, int(self.me.address.rpartition(":")[2])
+            runner := await start(app, self.is_stuck), listen, int(self.me.address.rpartition(":")[2])
         )
         # Connections inherit these. A sender that lost power would otherwise pin its draft for two hours.
         for listener in server.sockets:
