@@ -89,7 +89,7 @@ def test_a_drain_is_refused_if_the_catalog_needs_the_node():
         first, second = (member for member in cluster.members[:3] if member not in coordinators(cluster))
         await drain(cluster, first)
         for _ in "on", "off":
-            with pytest.raises(HypersumError, match="1 of 3 control nodes .* would stop the cluster"):
+            with pytest.raises(HypersumError, match=r"1 of 3 control nodes .* would stop the cluster"):
                 await cluster.ask(api.Drain(second.id))
             cluster.host(first).kill(silent=False)
             await asyncio.sleep(5)
