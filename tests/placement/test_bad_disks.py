@@ -130,7 +130,9 @@ def test_a_whole_file_that_its_node_has_no_room_to_hold_is_refused(tmp_path):
 
         with pytest.raises(DiskFull):
             await site.on(machines[4], machines[4].host.node.ingest.upload("tap", "unannounced", read))
-        assert not machines[4].host.node.blobs.claims.held_bytes
+        async with asyncio.timeout(2):  # A batch of the journal may be on its way to the disk.
+            while machines[4].host.node.blobs.claims.held_bytes:
+                await asyncio.sleep(0.01)
 
     run(scenario, tmp_path, disk_bytes=2_500_000)
 
