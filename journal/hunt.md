@@ -78,6 +78,11 @@ packet total finds the same prefixes, and brought it to 2.1 to 3.2 s against 1.9
 
 `--follow` runs this same hunt on each new snapshot. A hunt of only the new cells would be cheaper, but every rule compares with other hours.
 
+## Half of the earlier days
+
+The latest and the oldest day missed an event that both had and most days between didn't, though the rule speaks of most days. Surveying every day would mend that, but half is enough,
+since every majority includes one of any half. The pass has the oldest day and the latest ones: four of seven. See [J12](bugs/J12.md).
+
 ## A smaller day of the query benchmark
 
 `python -m bench.queries DIR --cells 4e7 --nodes 4 --clients 4` failed its check that `hunt` finds only the scanner, at `546a8e5`. The scanner came first, and was followed by floods on ordinary hosts

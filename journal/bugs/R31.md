@@ -1,10 +1,9 @@
-# R31: The commands of Python's findings drop the `Day`'s address filter
+# R31: the commands of Python's findings dropped the `Day`'s address filter
 
-Status: open. Rank 3, promise.
+An independent tester of the clients and connectors found it. `day.exclude("10.9.9.9").hunt()` found a scan of 1,500 packets, whose command showed 6,500.
 
-- Found by: an independent tester of the clients and connectors.
-- Promise: PY-3 and READ-13.
-- How it shows: `day.exclude("10.9.9.9").hunt()` finds a scan of 1,500 packets, and its `command` shows 6,500. That of `hunt --exclude` shows 1,500.
-- Cause: `Day.hunt` in `analysis/algebra/day.py` passes only the taps as `narrowed`.
-- Suggested fix: Write the view's filter as options too, when its sets are short enough to type.
-- Script: `tests/finds/readers/r31_python_hunt_commands_drop_the_filter.py`.
+Each caller of the hunt had to supply the filter's words, and Python supplied only the taps.
+
+The hunt writes them from its view, unless the command line gives the words that were typed. A set of over 200 ranges becomes `@FILE`, with a note, so that command fails until it is given the list.
+
+`tests/analysis/test_follow.py::test_the_commands_of_pythons_findings_keep_the_filter` shows it.

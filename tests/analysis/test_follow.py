@@ -1,6 +1,7 @@
 """`hunt --follow` reports each finding once, through restarts and a webhook that fails."""
 
 import json
+import shlex
 import subprocess
 import sys
 import threading
@@ -11,12 +12,16 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 import msgspec
 import pytest
 
+import hypersum
+from hypersum.analysis.hunt import follow
 from hypersum.analysis.hunt.follow import Follower, Webhook
 from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
-from hypersum.errors import HypersumError
+from hypersum.errors import Denied, HypersumError, NotFound
 from tests.analysis.stores import pcap, publish
+from tests.analysis.test_commands import read
+from tests.client.commands import wait_for
 
 
 def scan(source, peers):
@@ -98,3 +103,90 @@ def test_the_command_follows_a_cluster_s_snapshots(start_cluster, tmp_path, hook
                 while len({each["id"] for each in hook.accepted}) < count:
                     time.sleep(0.05)
                 assert hook.accepted[-1] == finding
+
+
+DAY = "2026-06-01"
+MANY = {
+    (f"20.{n // 200}.{n % 200}.1", f"{30 + to}.{n // 200}.{n % 200}.1"): 1
+    for n in range(260)
+    for to in range(110)
+}
+USUAL = {(DAY, hour): {("10.0.0.1", "10.9.9.9"): 1000 + 37 * hour} for hour in range(24)}
+
+
+@contextmanager
+def command(folder, *options):
+    """Yield functions that return the follower's findings and notes so far."""
+    words = [sys.executable, "-m", "hypersum", "hunt", DAY, "--follow", "--state", folder / "state", *options]
+    out, err = folder / "out", folder / "err"
+    with out.open("w") as o, err.open("w") as e, subprocess.Popen(words, stdout=o, stderr=e) as process:
+        try:
+            yield (
+                lambda: [json.loads(line) for line in out.read_text().split("\n")[:-1]],
+                lambda: err.read_text().splitlines()[1:],
+            )
+        finally:
+            process.terminate()
+
+
+def test_a_follower_reports_past_200_and_python_warns_of_the_cut(tmp_path):
+    store = publish(tmp_path, USUAL | {(DAY, 9): MANY})
+    with pytest.warns(UserWarning, match="over 200 of a kind stand out"):
+        assert sum(f.kind == "scan" for f in hypersum.open(store).day(DAY).hunt()) == 200
+    with command(tmp_path, "--store", store) as (found, _):
+        wait_for(lambda: sum(f["kind"] == "scan" for f in found()) == 260, "every scan")
+
+
+def test_a_follower_hunts_the_taps_that_are_there_and_names_the_others_once(tmp_path):
+    store = publish(tmp_path, {(DAY, 1): scan("192.0.2.1", 1200)})
+    with command(tmp_path, "--store", store, "--tap", "tap", "--tap", "west") as (found, notes):
+        (first,) = wait_for(found, "the scan")
+        publish(tmp_path, {(DAY, 2): scan("192.0.2.2", 1200)})
+        wait_for(lambda: len(found()) == 2, "the next scan")
+        assert notes() == [f"{DAY} has nothing from the tap 'west' so far"]
+    assert subprocess.run([sys.executable, "-m", *shlex.split(first["command"])], capture_output=True).stdout
+
+
+def failing_follower(tmp_path, monkeypatch, error, notes):
+    source = open_source(publish(tmp_path, {(DAY, 1): scan("192.0.2.1", 1200)}))
+    follower = Follower(
+        source,
+        Selection((DAY,)),
+        lambda _: [],
+        tmp_path / "state",
+        webhook=None,
+        on_finding=print,
+        on_note=notes.append,
+    )
+    follower.turn()
+
+    def fail(*_, **__):
+        raise error
+
+    monkeypatch.setattr(source, "manifest", fail)
+    return closing(follower)
+
+
+def test_a_follower_says_when_a_snapshot_is_lost(tmp_path, monkeypatch):
+    with failing_follower(tmp_path, monkeypatch, NotFound("no such blob"), notes := []) as follower:
+        follower.turn()
+    assert notes == ["no such blob; trying again"]
+
+
+def test_a_follower_ends_only_when_its_token_stays_refused(tmp_path, monkeypatch):
+    with failing_follower(tmp_path, monkeypatch, Denied("unknown token"), notes := []) as follower:
+        follower.turn()
+        assert notes == ["unknown token; trying again"]
+        monkeypatch.setattr(follow, "DENIED_S", 0)
+        with pytest.raises(Denied):
+            follower.turn()
+
+
+def test_the_commands_of_pythons_findings_keep_the_filter(tmp_path):
+    store = publish(tmp_path, {(DAY, 9): scan("192.0.2.1", 1500) | {("192.0.2.1", "10.9.9.9"): 5000}})
+    day = hypersum.open(store).day(DAY)
+    (found,) = day.exclude("10.9.9.9").hunt()
+    assert sum(row["packets"] for row in read(store, found.command.removeprefix("hypersum "))) == 1500
+    with pytest.warns(UserWarning, match="too long to write out"):
+        (found,) = day.exclude(["10.9.9.9", *(f"11.{n // 200}.{n % 200}.1" for n in range(300))]).hunt()
+    assert "--exclude @FILE" in found.command

@@ -186,3 +186,88 @@ def test_quiet_taps():
         "absent": list(HOURS),
         "vanished": list(HOURS),
     }
+
+
+@pytest.mark.parametrize("others", [0, 1, 2])
+@pytest.mark.parametrize("trickle", [(5,) + (0,) * 23, (3,) * 24])
+def test_a_few_packets_do_not_hide_a_dead_tap(trickle, others):
+    hours = {hour: [ipv4_cells([1], 2, 1000 + hour**2)] for hour in HOURS}
+    taps = {name: TapHours((1500,) * 24, 1) for name in ["west", "east", "north"][: others + 1]}
+    store = Memory().publish(EARLIER[1], hours, taps)
+    store.publish(DAY, hours, taps | {"west": TapHours(trickle, 1)})
+    assert [(f.kind, f.address, f.hours) for f in findings(store)] == [("quiet-tap", "west", list(HOURS))]
+    holiday = dict.fromkeys(taps, TapHours((200,) * 24, 1))
+    assert findings(store.publish(DAY, hours, holiday)) == []
+
+
+def changes(store):
+    return {f.address: f.hours for f in findings(store) if f.kind == "change" and "198.18." in f.address}
+
+
+@pytest.mark.parametrize("scanner", ["198.18.7.200", "198.18.7.201"])
+def test_a_small_scan_does_not_hide_a_transfer_from_its_subnet(quiet, scanner):
+    transfer = planted.Event("", "", {14: ipv4_cells([0xC61207C8], 0x0B000001, 60_000)})
+    events = [planted.subnet("198.18.7.0", 2400, HOURS), transfer, planted.scan(scanner, 120)]
+    assert changes(store_with(quiet, events)) == {"198.18.7.0/24": [14]}
+
+
+def test_a_scan_explains_its_subnets_rise_but_not_its_fall(quiet):
+    events = [
+        planted.subnet("198.18.7.0", 2400, [hour for hour in HOURS if hour not in (3, 4)]),
+        planted.subnet("198.18.8.0", 2400, HOURS),
+        *(planted.scan(f"198.18.{net}.201", 30_000) for net in (7, 8)),
+    ]
+    assert changes(store_with(quiet, events)) == {"198.18.7.0/24": [3, 4]}
+
+
+def test_a_carpet_does_not_hide_its_subnets_fall(quiet):
+    usual = {h: ipv4_cells([1], 0xC6120401, 4000 + 10 * h**2) for h in HOURS if h not in (3, 4)}
+    store = store_with(quiet, [planted.Event("", "", usual), planted.carpet("198.18.4.0/24", 400)])
+    assert changes(store) == {"198.18.4.0/24": [3, 4]}
+
+
+def test_a_busy_server_with_short_exchanges_is_no_flood(quiet):
+    def clients(address, packets):
+        cells = {}
+        for hour in HOURS:
+            counts = np.random.default_rng(hour).geometric(1 / packets, 2000)
+            cells[hour] = ipv4_cells(np.arange(1, 2001) << 16, address, counts)
+        return planted.Event("", "", cells)
+
+    store = store_with(quiet, [clients(0xC6120101, 1.75), clients(0xC6120201, 1.45)])
+    assert [f.address for f in findings(store) if f.kind == "flood"] == ["198.18.2.1"]
+
+
+WEEK = [*(f"2026-12-{n}" for n in range(28, 32)), "2027-01-01", *EARLIER]
+SMALL = {hour: [ipv4_cells([1], 2, 10_000 + 100 * hour**2)] for hour in HOURS}
+
+
+@pytest.mark.parametrize("also_on", [(0, 6), (0, 5, 6), (0, 1, 6)])
+def test_an_event_that_most_earlier_days_lack_is_found_whichever_had_it(also_on):
+    store, event = Memory(), planted.subnet("198.18.7.0", 3000, HOURS)
+    for n, day in enumerate([*WEEK, DAY]):
+        store.publish(day, planted.with_events(SMALL, [event] * (n in also_on or day == DAY)))
+    assert changes(store) == {"198.18.7.0/24": list(HOURS)}
+
+
+def test_a_slow_scan_is_found_among_thousands_that_might_be_one():
+    store, crowd = Memory(), np.arange(2100 * 60)
+    for n, day in enumerate([*EARLIER, DAY]):
+        # They have more peers on the last two days than the scanner has on the last but one.
+        passing = {
+            h: ipv4_cells((30 << 24) + (crowd[h::24] // 60 << 8), (40 + n << 24) + (crowd[h::24] << 5), 1)
+            for h in (HOURS if n else ())
+        }
+        scan = planted.slow_scan("198.18.0.1", (300, 30, 90)[n], day)
+        store.publish(day, planted.with_events(SMALL, [scan, planted.Event("", "", passing)]))
+    assert [(f.address, f.value) for f in findings(store) if f.kind == "scan"] == [("198.18.0.1", 420)]
+
+
+@pytest.mark.parametrize(("count", "is_cut"), [(140, False), (420, True)])
+def test_every_carpet_is_a_flood_or_a_note_says_that_there_were_more(count, is_cut):
+    events = [planted.carpet(f"{200 + n // 256}.{n % 256}.1.0/24", 10, sources=500) for n in range(count)]
+    view = View.open(Memory().publish(DAY, planted.with_events(SMALL, events)), Selection((DAY,)))
+    notes = []
+    floods = {f.address for f in hunt(view, on_note=notes.append) if f.kind == "flood"}
+    assert len(floods) >= min(count, 200) and floods <= {event.address for event in events}
+    assert any("stand out" in note for note in notes) == is_cut

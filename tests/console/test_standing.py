@@ -4,6 +4,8 @@ import time
 
 import pytest
 
+from hypersum.capture.writers import Past
+from hypersum.client.chain import Chain
 from hypersum.periods import DAY_S, parse_day, start_s
 from hypersum.protocol import api
 from tests.analysis.stores import pcap
@@ -117,10 +119,19 @@ def test_a_failed_panel_is_asked_for_again(browser, admin, running):
     wait_for(browser, ".figures", "Packets3L")
 
 
-def test_filling_has_one_row_for_a_file_that_grew(browser, admin, running):
+@pytest.mark.parametrize("as_appends", [True, False])
+def test_filling_has_one_row_for_a_file_that_grew(browser, admin, running, tmp_path, as_appends):
     packets = [(start_s(MONDAY) + n, "10.0.0.1", "10.0.0.2", 200) for n in range(3)]
+    (path := tmp_path / "one.pcap").touch()
+    chain = Chain(path, Past.GROWING)
     for count in 1, 2, 3:
-        admin.upload("east", "one.pcap", pcap(packets[:count]))
+        with path.open("ab") as file:
+            file.write(pcap(packets[:count])[file.tell() :])
+        if as_appends:
+            append = chain.cut(closed=count == 3)
+            chain.advance(append, admin.upload("east", path.name, append.body, parent=append.parent))
+        else:
+            admin.upload("east", path.name, path)
     admin.upload("east", "one.pcap", pcap([(start_s(MONDAY) + 9, "10.0.0.3", "10.0.0.2", 5)]))
     admin.publish(MONDAY)
     sign_in(browser, running, "view=filling")

@@ -5,6 +5,7 @@ import os
 import shlex
 import signal
 import sys
+from functools import cache
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -153,7 +154,7 @@ def hunt(
     as_json: Json = False,
 ) -> None:
     """Find scans, floods, hourly beacons, changed subnets and quiet taps."""
-    from hypersum.analysis.hunt import search
+    from hypersum.analysis.hunt import search, signals
 
     if not follow and (state or (webhook and webhook != os.environ.get("HYPERSUM_WEBHOOK"))):
         raise typer.BadParameter("--webhook and --state go with --follow")
@@ -161,18 +162,23 @@ def hunt(
         raise typer.BadParameter("give a DAY, or --follow")
     choice = dataclasses.replace(choice, exclude=[*(choice.exclude or ()), *(ignore or ())])
     # A finding's command must work when pasted, and read the same cells.
-    sets = ("src", "dst", "either", "exclude", "tap")
+    sets = ("src", "dst", "either", "exclude")
     options = [word for name in sets for item in getattr(choice, name) or () for word in (f"--{name}", item)]
     named = any(word.startswith("--store") for word in sys.argv)
     ending = f" --store {shlex.quote(str(choice.store))}" if named else ""
     days, names = search.parse_baseline(baseline), open_labels(labels)
+    note_once = cache(note)
 
     def findings(view: "View") -> list[dict[str, Any]]:
-        found = search.hunt(view, days, narrowed=options, on_note=(lambda _: None) if follow else note)
+        if follow:  # A new finding must not rank below a list's worth that were reported long ago.
+            found = search.hunt(view, days, most=signals.MAX_CANDIDATES, narrowed=options, on_note=note_once)
+        else:
+            found = search.hunt(view, days, narrowed=options, on_note=note, on_baseline=note)
         return list(names.added_to([replace(each, command=each.command + ending) for each in found]))
 
     if follow:
-        identity = [str(choice.store.resolve()), choice.days, choice.hour, options, days, webhook]
+        taps = [word for tap in choice.tap or () for word in ("--tap", tap)]
+        identity = [str(choice.store.resolve()), choice.days, choice.hour, options + taps, days, webhook]
         _follow(choice, findings, state or _state_file(identity), webhook)
     elif as_json:
         print_json(findings(choice.open()))

@@ -211,10 +211,11 @@ class Cluster:
         return self._read(ref, ask)
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
-        return self._read(ref, self._asker(f"{_blob_path(ref)}&lo={lo.hex()}&hi={hi.hex()}", None))
+        ask = self._asker(f"{_blob_path(ref)}&lo={lo.hex()}&hi={hi.hex()}", None)
+        return self._read(ref, ask, only_up=_is_sum(ref))
 
     def scan(self, near: Ref, request: bytes) -> bytes:
-        return self._read(near, self._asker("/v1/scan", request), SCAN_SILENCE_S)
+        return self._read(near, self._asker("/v1/scan", request), SCAN_SILENCE_S, only_up=_is_sum(near))
 
     def read(self, ref: Ref, patience_s: float | None = None) -> bytes:
         return self._read(ref, self._asker(_blob_path(ref), None), patience_s=patience_s)
@@ -370,18 +371,22 @@ class Cluster:
         silence_s: float = READ_SILENCE_S,
         any_node: bool = False,
         patience_s: float | None = None,
+        only_up: bool = False,
     ) -> T:
         return Race(ref.blob, ask, self._suspects).run(
-            self._near(ref, any_node),
+            self._near(ref, any_node, only_up),
             silence_s=silence_s,
             patience_s=patience_s or self._patience_s,
             local_errors=(NotFound, Corrupt, InvariantError),
         )
 
-    def _near(self, ref: Ref, any_node: bool) -> Callable[[bool], list[str]]:
+    def _near(self, ref: Ref, any_node: bool, only_up: bool = False) -> Callable[[bool], list[str]]:
         def find(again: bool) -> list[str]:
-            layout, down = self._get_map(again)
-            holders = [member.address for member in layout.candidates(ref, down)]
+            layout, down = self._get_map(again or only_up)
+            members = layout.candidates(ref, down)
+            if only_up and all(member.id in down for member in members):
+                raise Unavailable(f"{ref.blob}: the node that has it is down: ask again")
+            holders = [member.address for member in members]
             return holders + self._addresses if any_node else holders
 
         return find
@@ -401,6 +406,13 @@ class Cluster:
 
 
 _encode = msgspec.json.encode
+
+
+def _is_sum(tile: Ref) -> bool:
+    """Whether a reader had this tile added up, and so would rather do that again than wait for its node."""
+    from hypersum.store.blobs import SCRATCH  # It needs NumPy, which a tap has no use for.
+
+    return tile.blob.startswith(f"{SCRATCH}/")
 
 
 def _decode(reply: bytes, kind: type[T]) -> T:

@@ -68,10 +68,9 @@ def ranking(view: View, query: Query) -> object:
     return {"entries": top.top(view, query.get("by", ""), _length(query))}
 
 
-def findings(view: View, query: Query) -> object:
+def findings(view: View, _: Query) -> object:
     notes: list[str] = []
-    ignored = [query["exclude"]] if query.get("exclude") else []
-    found = hunt.hunt(view, ignored=ignored, on_note=notes.append)
+    found = hunt.hunt(view, on_note=notes.append, on_baseline=notes.append)
     spans = [{"hours_text": hours_text(finding.hours)} for finding in found]
     return {"found": [asdict(one) | span for one, span in zip(found, spans, strict=True)], "notes": notes}
 

@@ -94,8 +94,12 @@ class Day(Assoc):
             return list(found.rows)
 
     def hunt(self, baseline_days: int = 7) -> list[Finding]:
-        taps = [word for tap in self._view.selection.taps for word in ("--tap", tap)]
-        return hunt.hunt(self._view, baseline_days, narrowed=taps)
+        """Warns if findings may be missing, as when more stand out than are listed."""
+        notes: list[str] = []
+        found = hunt.hunt(self._view, baseline_days, on_note=notes.append)
+        for note in notes:
+            warnings.warn(note, stacklevel=2)
+        return found
 
     def _narrowed(self, term: Term) -> Self:
         if isinstance(term, Stored):

@@ -1,6 +1,6 @@
 """A flood that is spread over a prefix is one finding, and not one for each host, subnet and source."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -19,7 +19,6 @@ from hypersum.periods import WHOLE_DAY
 
 MIN_HOSTS = 16
 MIN_HOST_PACKETS = 4  # A scan tries each address fewer times.
-MAX_TRIED = 64  # Prefixes of each length: the largest.
 STRAY_SHARE = 0.03  # Of the packets, at each side, that the named prefix may leave out.
 
 
@@ -53,14 +52,21 @@ def explained(
 
 
 def find_carpets(
-    history: History, judge: Judge, section: Section, risen: Mapping[Lengths, Rows]
+    history: History,
+    judge: Judge,
+    section: Section,
+    risen: Mapping[Lengths, Rows],
+    allow: Callable[[int], int],
 ) -> list[Carpet]:
-    """`risen` has the destination prefixes of each length whose packets and links rose, the widest first."""
+    """`risen` has the destination prefixes of each length whose packets and links rose, the widest first.
+
+    `allow` says how many may be tried, of so many of one length.
+    """
     width = section.address_size
     found: list[tuple[Range, set[int]]] = []
     for lengths, rows in risen.items():
         rows = rows[~Addresses.of(prefix for prefix, _ in found).holds(rows.addresses)]
-        rows = rows[largest(rows.packets[:, WHOLE_DAY], MAX_TRIED)]
+        rows = rows[largest(rows.packets[:, WHOLE_DAY], allow(len(rows)))]
         tried = [(rows[at : at + 1], lengths) for at in range(len(rows))]
         for prefix, hours in filter(None, each(lambda pair: _bombed(history, judge, section, *pair), tried)):
             for other in list(found):  # Neighbours that are hit at the same time are one target.

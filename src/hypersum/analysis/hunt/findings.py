@@ -1,7 +1,7 @@
 """Turns what stands out into findings: why each fired, how it ranks, and the command that shows it."""
 
 import shlex
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from hashlib import sha256
 from math import log, log10
@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Words, packed
 from hypersum.analysis.hunt.signals import DAY_RATIO, MIN_PEERS, SLOW_DAYS, SUBNET, Marks, Rules
-from hypersum.analysis.notation import parse_range
 from hypersum.analysis.rows import Rows
 from hypersum.analysis.selection import Lengths, hours_text
 from hypersum.matrix.keys import Section
@@ -23,7 +22,9 @@ from hypersum.plan.manifest import Manifest
 Kind = Literal["scan", "flood", "beacon", "change", "quiet-tap"]
 
 RECURRING_RATIO = 2  # An event recurs if the earlier days' totals are within this factor.
+SCAN_PACKETS = 10  # For each destination. What a scanner sends beyond that may be a transfer.
 QUIET_RATIO = 4
+DEAD_SHARE = 0.01  # A tap with less of its usual hour says nothing of how busy the network is.
 QUIET_PACKETS = 100  # Expected in an hour. With fewer, a silence may be chance.
 
 
@@ -79,18 +80,39 @@ class Judge:
             findings += [found] if found else []
         return findings
 
-    def subnets(self, section: Section, rows: Rows, hosts: Sequence[Finding]) -> list[Finding]:
-        """A rise that a host's own finding explains is not reported again."""
-        explained = {
-            (SUBNET.text(parse_range(host.address)[0]), hour) for host in hosts for hour in host.hours
-        }
+    def explained(self, section: Section, rows: Rows, hosts: Sequence[Finding]) -> dict[str, Words]:
+        """Return the packets of each subnet that the findings of its hosts, among `rows`, account for."""
+        hours = {host.address: host.hours for host in hosts}
+        packets = rows.packets.copy()
+        if not section.by_destination:
+            packets = np.minimum(packets, SCAN_PACKETS * rows.degree)
+        sums: dict[str, Words] = {}
+        for address, own, usual in zip(
+            map(packed, rows.addresses), packets, self.rules.usual(packets), strict=True
+        ):
+            if during := hours.get(Lengths().text(address)):
+                # Its usual traffic goes too, so that what is left is compared with its like.
+                others = np.setdiff1d(HOURS, during)
+                own[others] = np.minimum(own[others], usual)
+                own[WHOLE_DAY] = own[:WHOLE_DAY].sum()
+                prefix = SUBNET.text(address)
+                sums[prefix] = sums[prefix] + own if prefix in sums else own
+        return sums
+
+    def subnets(
+        self, section: Section, rows: Rows, explained: Mapping[str, Words], bombed: Marks
+    ) -> list[Finding]:
+        """A rise is reported if it is still one without the `explained` packets, and is no carpet's."""
         did = "received {:,} packets" if section.by_destination else "sent {:,} packets"
         findings = []
         for at in range(len(rows)):
             packets, prefix = rows.packets[at : at + 1], SUBNET.text(packed(rows.addresses[at]))
-            found = self._rise("change", prefix, packets, self.rules.min_packets, did)
-            if found and all((prefix, hour) in explained for hour in found.hours):
-                continue
+            left = packets - explained[prefix] if prefix in explained else packets
+            found = (
+                None
+                if bombed[at]
+                else self._rise("change", prefix, packets, self.rules.min_packets, did, left)
+            )
             if found := found or self._fall(prefix, packets, did):
                 side = "to" if section.by_destination else "from"
                 # A fall has few packets to show in its own hours.
@@ -139,11 +161,14 @@ class Judge:
             recurring=RECURRING_RATIO * before >= int(packets.sum()),
         )
 
-    def _rise(self, kind: Kind, address: str, values: Words, least: int, did: str) -> Finding | None:
-        rules = self.rules
-        if hours := _hours(rules.surges(values, least)[0]):
+    def _rise(
+        self, kind: Kind, address: str, values: Words, least: int, did: str, left: Words | None = None
+    ) -> Finding | None:
+        """`left` is a part of the values, which must rise too."""
+        rules, both = self.rules, values if left is None else np.vstack([values, left])
+        if hours := _hours(np.asarray(rules.surges(both, least).all(axis=0))):
             return self._surge(kind, address, values, hours, least, did)
-        if rules.rose(values, least)[0]:
+        if rules.rose(both, least).all():
             return self._by_day(kind, address, values, rules.lower_days(values, least)[0], least, did)
         return None
 
@@ -238,7 +263,8 @@ def quiet_taps(
     usual = {tap: _busy_hour(seen.packets) for old in reversed(earlier) for tap, seen in old.taps.items()}
     # A tap that has been gone since before the latest earlier day was reported then.
     usual = {tap: packets for tap, packets in usual.items() if tap in earlier[0].taps}
-    usual |= {tap: _busy_hour(seen.packets) for tap, seen in manifest.taps.items() if any(seen.packets)}
+    # The larger, since a dead tap's few packets would otherwise pass for its usual traffic.
+    usual |= {tap: max(_busy_hour(seen.packets), usual.get(tap, 0)) for tap, seen in manifest.taps.items()}
     names = sorted({*usual, *manifest.unsigned_taps})
     busy = sorted(hour for hour in manifest.periods if hour != WHOLE_DAY)
     if not busy or not names:
@@ -248,8 +274,8 @@ def quiet_taps(
     )
     rates = np.array([usual.get(tap, 0) for tap in names])[:, None]
     # The median tap that was heard sets each hour's level, so a flood on one can't make the rest look quiet.
-    shares = (seen / np.maximum(rates, 1)).T
-    expected = rates * [min(np.median(hour[hour > 0]), 1) if hour.any() else 1 for hour in shares]
+    heard = [hour[hour > DEAD_SHARE] for hour in (seen / np.maximum(rates, 1)).T]
+    expected = rates * [min(np.median(shares), 1) if len(shares) else 1 for shares in heard]
     # Without earlier days, a day may simply be short.
     first, last = (0, HOURS[-1]) if earlier else (busy[0], busy[-1])
     watched = np.isin(HOURS, range(first, min(arrived, last + 1)))

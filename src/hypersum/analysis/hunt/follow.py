@@ -4,11 +4,13 @@ A finding is recorded only after it is printed, and marked only after the webhoo
 in between repeats it, under the same id, and never loses it.
 """
 
+import math
 import sqlite3
 import time
 import urllib.request
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing
+from functools import cache
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any, NoReturn
@@ -21,7 +23,8 @@ from msgspec.structs import replace
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
 from hypersum.client.cluster import Cluster
-from hypersum.errors import Denied, HypersumError, NotFound
+from hypersum.client.watch import DENIED_S
+from hypersum.errors import Denied, HypersumError
 from hypersum.periods import parse_day
 from hypersum.protocol import api
 from hypersum.store.source import Source
@@ -81,7 +84,9 @@ class Follower:
     ) -> None:
         self._source, self._selection, self._search, self._state = source, selection, search, state
         self._webhook, self._on_finding, self._on_note = webhook, on_finding, on_note
+        self._note_once = cache(on_note)
         self._troubles: list[str] = []
+        self._denied_s: float | None = -math.inf  # Since when. A token that has never worked gets no time.
         try:
             state.parent.mkdir(parents=True, exist_ok=True)
             state.touch(0o600)
@@ -104,12 +109,16 @@ class Follower:
     def turn(self) -> None:
         """Hunt what has changed. A store or a webhook that fails is tried again in the next turn."""
         troubles: list[str] = []
+        denied_s, self._denied_s = self._denied_s, None
 
         def tolerating(action: Callable[..., Any], *arguments: str) -> Any:
             try:
                 return action(*arguments)
-            except Denied:
-                raise
+            except Denied as error:
+                self._denied_s = time.monotonic() if denied_s is None else denied_s
+                if time.monotonic() - self._denied_s >= DENIED_S:
+                    raise
+                troubles.append(str(error))
             except HypersumError as error:
                 troubles.append(str(error))
 
@@ -121,7 +130,7 @@ class Follower:
             raise HypersumError(
                 f"{self._state}: {error}: findings would repeat, so this has stopped"
             ) from None
-        for trouble in troubles:
+        for trouble in dict.fromkeys(troubles):
             if trouble not in self._troubles:
                 self._on_note(f"{trouble}; trying again")
         self._troubles = troubles
@@ -146,16 +155,26 @@ class Follower:
             }
         return sorted(recent, reverse=True)
 
+    def _has_snapshot(self, day: str) -> bool:
+        if isinstance(self._source, Cluster):
+            return self._source.call(api.GetDay(day)).included > 0
+        return any(info.day == day for info in self._source.days())
+
     def _hunt(self, day: str) -> None:
-        try:
-            view = View.open(self._source, replace(self._selection, days=(day,), so_far=True))
-        except NotFound:  # Nothing of it has arrived yet.
+        if not self._has_snapshot(day):
             return
-        manifest = view.manifests[day]
+        view = View.open(self._source, replace(self._selection, days=(day,), so_far=True, taps=()))
+        manifest, wanted = view.manifests[day], set(self._selection.taps)
+        for tap in sorted(wanted - manifest.taps.keys()):
+            self._note_once(f"{day} has nothing from the tap {tap!r} so far")
+        for caveat in () if view.is_unfinished(day) else view.where(so_far=False).shortfalls():
+            self._note_once(caveat)
         stamp = day, manifest.version, manifest.created_s
         if stamp == self._db.execute("SELECT * FROM hunted WHERE day = ?", [day]).fetchone():
             return
-        for finding in self._search(view):
+        if taps := wanted & view.known_taps:
+            view = view.of_taps(taps)
+        for finding in self._search(view) if taps or not wanted else ():
             if not self._db.execute("SELECT 1 FROM findings WHERE id = ?", [finding["id"]]).fetchone():
                 self._on_finding(finding)
                 with self._db:

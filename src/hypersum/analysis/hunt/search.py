@@ -1,12 +1,13 @@
 """Finds scans, floods, beacons, changed subnets and quiet taps, and ranks them.
 
-One pass over both orientations looks at every row of every hour, and at the latest and the oldest earlier
-day. Only what stands out is then looked up in the days between. docs/hunting.md states each rule.
+One pass over both orientations looks at every row of every hour, and at half of the earlier days.
+Only what stands out is then looked up in the other days. docs/hunting.md states each rule.
 """
 
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import date
+from functools import cache
 from statistics import median_low
 
 import numpy as np
@@ -17,6 +18,7 @@ from hypersum.analysis.hunt.carpets import Carpet, explained, find_carpets
 from hypersum.analysis.hunt.findings import Finding, Judge, quiet_taps
 from hypersum.analysis.hunt.history import History
 from hypersum.analysis.hunt.signals import (
+    MAX_CANDIDATES,
     MIN_PEERS,
     SUBNET,
     WIDER,
@@ -27,9 +29,10 @@ from hypersum.analysis.hunt.signals import (
     steadiness,
 )
 from hypersum.analysis.kept.tap import OfTaps
+from hypersum.analysis.notation import range_text
 from hypersum.analysis.reductions import Tabulate
-from hypersum.analysis.rows import Rows, concatenate, joined, largest
-from hypersum.analysis.selection import MAX_DAYS, Lengths, Rollup, Selection
+from hypersum.analysis.rows import Rows, concatenate, find, joined, largest
+from hypersum.analysis.selection import MAX_DAYS, Filter, Lengths, Rollup, Selection
 from hypersum.analysis.threads import each
 from hypersum.analysis.view import View, pages_of
 from hypersum.errors import HypersumError
@@ -38,7 +41,8 @@ from hypersum.periods import HOURS, WHOLE_DAY, start_s
 from hypersum.plan.manifest import Manifest
 
 MAX_FINDINGS = 200  # Of hosts, of subnets and of beacons, in each section.
-MAX_CANDIDATES = 2000  # Of each kind, that are looked up in the earlier days: the largest.
+MAX_WRITTEN = 200  # Ranges of a set that is written out in each command.
+LOOK_UP_TABLE = 2_000_000  # Rows times days, in one look-up.
 MIN_PACKETS = 2000  # In an hour, for a flood or a change,
 MIN_SHARE = 0.0005  # and at least this much of an ordinary hour's traffic.
 FULL_SHARE = 4  # An hour or an earlier day with under a quarter of the usual traffic is no baseline.
@@ -58,16 +62,19 @@ def hunt(
     view: View,
     baseline_days: int = 7,
     *,
-    ignored: Sequence[str] = (),
-    narrowed: Sequence[str] = (),
+    most: int = MAX_FINDINGS,
+    narrowed: Sequence[str] | None = None,
     on_note: Note = lambda _: None,
+    on_baseline: Note = lambda _: None,
 ) -> list[Finding]:
     """Return the findings that touch the view's hours, most notable first. All hours are the baseline.
 
-    The findings' commands repeat the view's filter: the addresses in `ignored`, and the words in `narrowed`.
+    The findings' commands repeat the view's taps and filter, for which `narrowed` may give the words.
+    `on_note` is told why findings may be missing or wrong, and `on_baseline` which days were compared.
     """
-    hours = set(view.selection.hours)
-    narrowed = [*narrowed, *(word for item in ignored for word in ("--exclude", item))]
+    hours, on_note = set(view.selection.hours), cache(on_note)  # Each note once.
+    narrowed = _options_of(view.selection.filter, on_note) if narrowed is None else narrowed
+    narrowed = [*narrowed, *(word for tap in view.selection.taps for word in ("--tap", tap))]
     view = view.where(hours=tuple(HOURS), rollup=Rollup(), min_packets=1)
     published = [info.day for info in view.source.days()] if baseline_days else []
     findings: list[Finding] = []
@@ -83,16 +90,31 @@ def hunt(
         opened = View.open(view.source, Selection(tuple(earlier), filter=view.selection.filter))
         for caveat in opened.caveats():
             on_note(caveat)
-        findings += _hunt_day(view.where(days=(day,)), opened, narrowed, on_note)
+        findings += _hunt_day(view.where(days=(day,)), opened, narrowed, most, on_note, on_baseline)
     findings = [finding for finding in findings if hours.intersection(finding.hours)]
     return sorted(findings, key=_rank)
+
+
+def _options_of(by: Filter, on_note: Note) -> list[str]:
+    words: list[str] = []
+    for name in "src", "dst", "either", "exclude":
+        if (chosen := getattr(by, name)) is None or not chosen.count():
+            continue
+        if chosen.count() > MAX_WRITTEN:
+            on_note(f"the set for --{name} is too long to write out: the commands need it as their FILE")
+            words += f"--{name}", "@FILE"
+        else:
+            words += f"--{name}", ",".join(range_text(*ends) for ends in chosen.ranges())
+    return words
 
 
 def _rank(finding: Finding) -> tuple[bool, float]:
     return finding.recurring, -finding.score
 
 
-def _hunt_day(view: View, past: View, narrowed: Sequence[str], on_note: Note) -> Iterator[Finding]:
+def _hunt_day(
+    view: View, past: View, narrowed: Sequence[str], most: int, on_note: Note, on_baseline: Note
+) -> Iterator[Finding]:
     ((day, manifest),) = view.manifests.items()
     newest, arrived = len(HOURS), len(HOURS)  # The hours before these are whole, and have had time to come.
     if view.is_unfinished(day):
@@ -105,9 +127,11 @@ def _hunt_day(view: View, past: View, narrowed: Sequence[str], on_note: Note) ->
     }
     volume = usual_hour * len(full_hours)
     comparable = [old for old in reversed(volumes) if volumes[old] * FULL_SHARE >= max(volume, 1)]
-    on_note(f"{day}: compared hour with hour, and with {', '.join(sorted(comparable)) or 'no earlier day'}")
+    on_baseline(
+        f"{day}: compared hour with hour, and with {', '.join(sorted(comparable)) or 'no earlier day'}"
+    )
     if small := sorted(volumes.keys() - set(comparable)):
-        on_note(
+        on_baseline(
             f"{day}: {', '.join(small)} had under 1/{FULL_SHARE} of its traffic, too little for a baseline"
         )
     options = ["--so-far"] if view.selection.so_far else []
@@ -126,18 +150,22 @@ def _hunt_day(view: View, past: View, narrowed: Sequence[str], on_note: Note) ->
         arrived=arrived,
     )
     history = History(view, [past.where(days=(old,)) for old in comparable])
-    yield from _Search(history, Judge(day, rules, [*options, *narrowed]), on_note).findings()
+    yield from _Search(history, Judge(day, rules, [*options, *narrowed]), most, on_note).findings()
 
 
 class _Search:
-    def __init__(self, history: History, judge: Judge, on_note: Note) -> None:
-        self._history, self._judge, self._on_note = history, judge, on_note
+    def __init__(self, history: History, judge: Judge, most: int, on_note: Note) -> None:
+        self._history, self._judge, self._most, self._on_note = history, judge, most, on_note
+        # The survey has the latest days and the oldest. Together they are half, so any majority has one.
         growth = judge.rules.growth
-        self._first_look = replace(judge.rules, growth=(*growth[:1], *growth[1:][-1:]), first_look=True)
+        self._latest = latest = max((len(growth) - 1) // 2, 1)
+        self._first_look = replace(
+            judge.rules, growth=(*growth[:latest], *growth[latest:][-1:]), first_look=True
+        )
 
     def findings(self) -> Iterator[Finding]:
         history, sections = self._history, list(Section)[1:]
-        layers = [*history.today, *history.earlier[:1], *history.earlier[1:][-1:]]
+        layers = [*history.today, *history.earlier[: self._latest], *history.earlier[self._latest :][-1:]]
         pages_of([*layers, *history.earlier])
         surveys = each(lambda at: list(history.view.reduce(at, Survey(self._first_look), layers)), sections)
         seen = {section: parts for section, parts in zip(sections, surveys, strict=True) if parts}
@@ -160,41 +188,47 @@ class _Search:
             lengths: self._with_history(rows[self._first_look.spread_rises(rows)], section, lengths)
             for lengths, rows in levels.items()
         }
-        return find_carpets(self._history, self._judge, section, risen)
+        return find_carpets(self._history, self._judge, section, risen, self._allow)
 
     def _judged(
         self, section: Section, seen: Sequence[Sightings], carpets: Sequence[Carpet]
     ) -> list[Finding]:
-        def candidates(rows: Rows, lengths: Lengths) -> Rows:
-            rows = rows[~explained(self._history, carpets, section, rows, lengths)]
-            return self._with_history(rows, section, lengths)
-
+        history, judge, first_look = self._history, self._judge, self._first_look
         hosts, subnets = _whole(part.hosts for part in seen), _whole(part.subnets for part in seen)
-        hosts = candidates(hosts[self._first_look.odd_hosts(hosts, section.by_destination)], Lengths())
-        subnets = candidates(subnets[self._first_look.odd_subnets(subnets)], SUBNET)
-        found = self._judge.hosts(section, hosts)
-        changes = self._judge.subnets(section, subnets, found)
+        hosts = hosts[first_look.odd_hosts(hosts, section.by_destination)]
+        hosts = hosts[~explained(history, carpets, section, hosts, Lengths())]
+        hosts = self._with_history(hosts, section, Lengths())
+        found = judge.hosts(section, hosts)
+
+        subnets = subnets[first_look.odd_subnets(subnets)]
+        bombed = explained(history, carpets, section, subnets, SUBNET)
+        judged = self._with_history(subnets[~bombed | first_look.falls(subnets.packets)], section, SUBNET)
+        bombed = bombed[find(judged.addresses, subnets.addresses)[1]]
+        changes = judge.subnets(section, judged, judge.explained(section, hosts, found), bombed)
         known = {finding.address for finding in found}
         found += (scan for scan in self._slow_scans(section, seen) if scan.address not in known)
         return [*self._first(found), *self._first(changes), *self._beacons(section, seen)]
 
     def _first(self, findings: list[Finding]) -> list[Finding]:
-        self._note_excess(len(findings), MAX_FINDINGS)
-        return sorted(findings, key=_rank)[:MAX_FINDINGS]
+        return sorted(findings, key=_rank)[: self._allow(len(findings))]
 
-    def _note_excess(self, count: int, most: int) -> None:
-        if count > most:
+    def _allow(self, count: int, most: int | None = None) -> int:
+        """Return how many are kept, and say so if that isn't all."""
+        if count > (most := most or self._most):
             day = self._judge.day
-            self._on_note(f"{day}: {count:,} of a kind stand out, and {most:,} are kept: --ignore the known")
+            self._on_note(
+                f"{day}: over {most:,} of a kind stand out, and only so many are kept: --ignore the known"
+            )
+        return most
 
     def _with_history(self, rows: Rows, section: Section, lengths: Lengths) -> Rows:
         """Keep the largest rows, and give them a column for each earlier day that the survey left out."""
-        self._note_excess(len(rows), MAX_CANDIDATES)
         sizes = np.maximum(rows.packets // np.uint64(MIN_PACKETS // MIN_PEERS), rows.degree).max(axis=1)
-        rows = rows[largest(sizes, MAX_CANDIDATES)]
-        more = self._history.look_up(section, rows.addresses, lengths, self._history.earlier[1:-1])
+        rows = rows[largest(sizes, self._allow(len(rows), MAX_CANDIDATES))]
+        unseen, at = self._history.earlier[self._latest : -1], WHOLE_DAY + 1 + self._latest
+        more = self._history.look_up(section, rows.addresses, lengths, unseen)
         packets, degree = (
-            np.hstack([known[:, : WHOLE_DAY + 2], between, known[:, WHOLE_DAY + 2 :]])
+            np.hstack([known[:, :at], between, known[:, at:]])
             for known, between in ((rows.packets, more.packets), (rows.degree, more.degree))
         )
         return Rows(rows.addresses, packets, degree)
@@ -204,14 +238,13 @@ class _Search:
         if not parts:
             return []
         rows = _whole(parts)
-        rows = rows[never_twice(rows)]
-        self._note_excess(len(rows), MAX_CANDIDATES)
-        # Those that did the same on the day before go first, or one flood's sources would crowd them out.
-        both = rows.degree[:, :2].min(axis=1)
-        rows = rows[largest(both << np.uint64(32) | rows.degree[:, 0], MAX_CANDIDATES)]
-        days = history.look_up(
-            section, rows.addresses, Lengths(), [history.view, *history.earlier, history.all]
-        )
+        addresses, each_day = rows.addresses[never_twice(rows)], [history.view, *history.earlier]
+        # Every source of a flood may be among them. Few are left for the days' sum, which costs far more.
+        step, likely = LOOK_UP_TABLE // len(each_day), [addresses[:0]]
+        for start in range(0, len(addresses), step):
+            days = history.look_up(section, addresses[start : start + step], Lengths(), each_day)
+            likely.append(days.addresses[self._judge.rules.may_scan_slowly(days.degree)])
+        days = history.look_up(section, np.concatenate(likely), Lengths(), [*each_day, history.all])
         days = days[self._judge.rules.slow_scans(days)]
         return self._judge.slow_scans(
             days, history.look_up(section, days.addresses, Lengths(), history.today)
@@ -222,7 +255,6 @@ class _Search:
         packets = np.concatenate([part.beacon_packets for part in seen])
         if not len(keys):
             return []
-        self._note_excess(len(keys), MAX_FINDINGS)
         judge, days = self._judge, self._history.earlier
         chances = steadiness(packets[:, judge.rules.full_hours])
 
@@ -235,7 +267,7 @@ class _Search:
                     before = int(np.median(row.packets))
             return judge.beacon(src, dst, packets[at], float(chances[at]), before)
 
-        return each(finding, np.argsort(chances, kind="stable")[:MAX_FINDINGS].tolist())
+        return each(finding, np.argsort(chances, kind="stable")[: self._allow(len(keys))].tolist())
 
 
 def _whole(parts: Iterable[Rows]) -> Rows:

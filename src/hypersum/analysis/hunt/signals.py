@@ -40,7 +40,8 @@ SLOW_PACKETS = 3  # with at most this many tries for each.
 BEACON_HOURS = 8  # With fewer hours of traffic, steadiness proves nothing.
 BEACON_SLIPS = 2  # Hours in which a beacon may be absent or off its count.
 BEACON_PACKETS = 3600  # An hour. More than one a second is a stream.
-MAX_BEACONS = 1000  # From one scan.
+MAX_CANDIDATES = 2000  # Of each kind, that are looked up in the earlier days: the largest.
+MAX_BEACONS = MAX_CANDIDATES + 1  # From one scan. The one more shows that there was a cut.
 
 
 class Rules(Struct, frozen=True):
@@ -52,7 +53,7 @@ class Rules(Struct, frozen=True):
     beacon_chance: float
     growth: tuple[float, ...] = ()  # The day's traffic over each earlier day's, the latest first.
     arrived: int = len(HOURS)  # From this hour on, what is missing may still come.
-    first_look: bool = False  # With only two of the earlier days, a difference from either is enough.
+    first_look: bool = False  # With only some of the earlier days, a difference from any is enough.
 
     def usual(self, values: Words) -> Words:
         """The lower quartile of the hours, so that an event of up to 17 hours is not its own baseline."""
@@ -115,10 +116,15 @@ class Rules(Struct, frozen=True):
         lasting = days.any(axis=1) & (days[:, 1:] >= days[:, :-1]).all(axis=1)
         return np.asarray(lasting | (2 * days.sum(axis=1) > len(self.growth)))
 
+    def may_scan_slowly(self, days: Words) -> Marks:
+        """Judge by the destinations of each day. A slow scan also meets `never_twice`."""
+        steady = (days >= SLOW_PEERS).sum(axis=1) >= SLOW_DAYS
+        return np.asarray(steady & (days.sum(axis=1) >= DAY_RATIO * MIN_PEERS))
+
     def slow_scans(self, days: Rows) -> Marks:
         """The columns are the day, each earlier day, and their sum."""
-        steady = (days.degree[:, :-1] >= SLOW_PEERS).sum(axis=1) >= SLOW_DAYS
-        return np.asarray(never_twice(days) & steady & (days.degree[:, -1] >= DAY_RATIO * MIN_PEERS))
+        enough = days.degree[:, -1] >= DAY_RATIO * MIN_PEERS
+        return np.asarray(never_twice(days) & self.may_scan_slowly(days.degree[:, :-1]) & enough)
 
     def odd_hosts(self, rows: Rows, by_destination: bool) -> Marks:
         odd = self._rises(rows.degree, MIN_PEERS) | self.thin(rows).any(axis=1) | self.fresh(rows).any(axis=1)
@@ -133,9 +139,11 @@ class Rules(Struct, frozen=True):
     def _rises(self, values: Words, least: int) -> Marks:
         return np.asarray(self.surges(values, least).any(axis=1) | self.rose(values, least))
 
+    def falls(self, values: Words) -> Marks:
+        return np.asarray(self.slumps(values).any(axis=1) | self.fell(values))
+
     def odd_subnets(self, rows: Rows) -> Marks:
-        falls = self.slumps(rows.packets).any(axis=1) | self.fell(rows.packets)
-        return np.asarray(self._rises(rows.packets, self.min_packets) | falls)
+        return np.asarray(self._rises(rows.packets, self.min_packets) | self.falls(rows.packets))
 
 
 def never_twice(days: Rows) -> Marks:
