@@ -4,6 +4,6 @@ An independent tester of the console found it. "Most destinations" showed 19,003
 
 The lists stood in a grid of five columns whatever they held. Their cells don't wrap, so a row that was too wide scrolled sideways, and its right-aligned number went first.
 
-Each list's card starts at the width of its widest row, with room for a scroll bar, and moves to the next line if it doesn't fit. The same holds for Compare's lists. The cost is a longer page in a narrow window.
+Each list's card starts at the width of its widest row, with room for a scroll bar, and moves to the next line if it doesn't fit. The same holds for Compare's lists. A drill by many fields wraps its text instead. The cost is a longer page in a narrow window.
 
-`tests/console/test_layout.py` measures every cell of four pages in Chromium, at nine widths.
+`tests/console/test_layout.py` measures every cell of five pages in Chromium, at nine widths.

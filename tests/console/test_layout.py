@@ -8,6 +8,7 @@ from tests.console.browsing import click, console, sign_in, wait_for
 MONDAY, TUESDAY = "2020-02-03", "2020-02-04"
 WIDE = {("192.168.100.100", f"203.100.{100 + n // 100}.{100 + n % 100}"): 1 for n in range(1200)}
 LONG = {("2001:db8:aaaa:bbbb:cccc:dddd:eeee:1111", "2001:db8:ffff:eeee:dddd:cccc:bbbb:2222"): 1234}
+DRILL = "view=drill&fields=src,dst,sport,dport,proto,tap,hour,minute"
 CUT = """return [...document.querySelectorAll("td, th, dd")].filter((cell) => {
     const text = document.createRange();
     text.selectNodeContents(cell);
@@ -26,7 +27,7 @@ def running(tmp_path_factory):
 
 
 @pytest.mark.parametrize(
-    "page", [f"day={TUESDAY}", f"day={MONDAY}", "view=compare", "view=host&address=192.168.100.100"]
+    "page", [f"day={TUESDAY}", f"day={MONDAY}", "view=compare", "view=host&address=192.168.100.100", DRILL]
 )
 def test_every_digit_is_in_sight(browser, running, page):
     sign_in(browser, running, page)
