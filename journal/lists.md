@@ -12,4 +12,5 @@ Without one, values can only cause a refusal. The one exception is two rising co
 | Apply every column headed `length` | A packet has a length too, as in Wireshark's CSV. It is applied only if every row is a network of that length |
 | Take `from,to` for ranges | Tables of links have those headings too |
 
-The price is time: the rows are read twice, and again for each column that may hold lengths or a second address.
+The price is time: the rows are read twice, and again if a column may hold lengths or a second address. On a busy machine, in one run each,
+a million plain addresses took 3 s for 1.8, and a CSV feed of a million rows 14 s for 1.6. That misses the feed's target of 4.8 s.

@@ -5,4 +5,4 @@
 - Cause: A job's reply is padded for as long as it runs, and a node didn't report a disk that hangs.
 - Fix: That of [C5](C5.md): a node whose disk hangs takes itself down after 10 s, and its jobs then go to others. The bug's script then got all three answers.
 - Cost: None.
-- Test: Those of C5. None of the project's tests asks these readers during a hang.
+- Test: `tests/kept/test_hung_disk.py`, which was written after that fix and has not been run without it.

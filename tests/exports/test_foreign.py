@@ -163,6 +163,11 @@ def test_a_table_without_ipv6_fits_any_length_of_ipv6(tmp_path):
     assert not found.equals(Day(view_of(HOURS, rollup="16,48", **IPV4), 10**6))
 
 
+def test_a_list_that_is_missing_is_an_error_of_ours(tmp_path):
+    with pytest.raises(hypersum.HypersumError, match="missing: No such file"):
+        Day(view_of(HOURS), 10**6)[tmp_path / "missing", :]
+
+
 def test_caveats_outlast_loading_and_parquet(tmp_path, monkeypatch):
     monkeypatch.setattr(View, "caveats", lambda _: ["a tap is missing"])
     export(view := view_of(HOURS), "parquet", tmp_path / "file")

@@ -32,7 +32,10 @@ def written(keys: Keys) -> Addresses | None:
     if len(keys) > MAX_KEYS:
         raise HypersumError(f"an index may list {MAX_KEYS:,} keys: use prefixes, or a vector")
     words = (f"@{key}" if isinstance(key, Path) else str(key) for key in keys)
-    return Addresses.parse((word for word in words if word != "unaddressed"), files=True)  # As a table has.
+    try:  # A table has that word among its sources.
+        return Addresses.parse((word for word in words if word != "unaddressed"), files=True)
+    except OSError as error:
+        raise HypersumError(f"{error.filename}: {error.strerror}") from None
 
 
 def rows_of(vector: Term, max_cells: int) -> Addresses:

@@ -21,6 +21,7 @@ MAY_BE_RANGE = (
     "or else put one on each line or choose @FILE:COLUMN"
 )
 LISTED_COLUMNS = 8
+_PLAIN = re.compile(r"(?!0|255)[0-9]{1,3}(?:\.[0-9]{1,3}){3}(?<!\.0)").fullmatch  # No mask.
 
 
 @dataclass
@@ -31,22 +32,27 @@ class _Tally:
     addresses: int = 0  # Those that start with one, masks too.
     masks: int = 0
     sure_masks: int = 0  # Which can't be addresses.
+    numbers: int = 0  # Those that start as one does.
     lengths: int = 0
     slashes: int = 0
     line: int = 0  # Of the first that holds addresses and nothing else.
 
     def add(self, cell: str, line: int) -> None:
         self.filled += 1
-        if starts_with_address(cell):
+        if self.line and _PLAIN(cell):  # Most are, and a list can have a million.
+            self.addresses += 1
+        elif starts_with_address(cell):
             self.addresses += 1
             self.masks += bool(is_mask(cell) or SHORT_MASK(cell))
             self.sure_masks += is_mask(cell) and cell not in DHCP_HOSTS
             if not self.line:
                 with suppress(Unreadable):
                     self.line = line * all(map(parse_range, words_in(cell)))
-        elif LENGTH(cell):
-            self.lengths += 1
-            self.slashes += cell.startswith("/")
+        elif cell[0].isdigit() or cell[0] in "/+-":
+            self.numbers += cell.lstrip("/+- ")[:1].isdigit()
+            if LENGTH(cell):
+                self.lengths += 1
+                self.slashes += cell.startswith("/")
 
 
 class Columns:
@@ -65,20 +71,25 @@ class Columns:
         self._is_headed = any(headings.is_of_addresses(grid.heading(at)) for at in found)
         masks = [at for at in found if self._holds_masks(at)]
         masks = masks if masks != found else masks[1:]
-        self._all = [at for at in found if at not in masks]
+        self._all = sorted({*found} - {*masks})
         self.lasts = self._headed_ranges()  # For the column of a range's first addresses.
-        self._all = [at for at in self._all if at not in self.lasts.values()]
-        self.others = [at for at in sorted(self._tallies) if at not in found]
+        self._all = sorted({*self._all} - {*self.lasts.values()})
+        self.others = sorted({*self._tallies} - {*found})
         self.read = self._all if chosen is None else [self._named(chosen, width)]
         self._are_apart = len(self._all) < 2 or not any(self._pairs())
+        is_unexplained = (
+            chosen is None and len(self._all) == 2 and not (self._are_apart or masks or self.lasts)
+        )
+        if is_unexplained and self._are_ranges():
+            self.lasts, self._all, self._are_apart = {self._all[0]: self._all[1]}, self._all[:1], True
+            self.read = self._all
         self.lengths = defaultdict[int, list[int]](list)  # For a column of addresses.
-        for at in (*masks, *self.others):
-            if owners := self._owners(at) if at in masks or self._holds_lengths(at) else ():
-                for owner in owners:
-                    self.lengths[owner].append(at)
-        self.others = [at for at in self.others if not any(at in own for own in self.lengths.values())]
-        if not self._are_apart:
-            self._judge_pairs(is_chosen=chosen is not None)
+        for at in (*masks, *self._of_lengths()):
+            for owner in self._owners(at):
+                self.lengths[owner].append(at)
+        self.others = sorted(set(self.others).difference(*self.lengths.values()))
+        if chosen is None and not self._are_apart:
+            self._require_no_choice()
 
     def is_named(self, at: int) -> bool:
         return self._is_headed and bool(self._grid.heading(at))
@@ -94,34 +105,38 @@ class Columns:
             return False
         return headings.is_length(self._grid.heading(at)) or (tally.sure_masks > 0 and self.is_named(at))
 
-    def _holds_lengths(self, at: int) -> bool:
-        tally, heading = self._tallies[at], self._grid.heading(at)
-        if not tally.lengths:
-            return False
-        if tally.slashes == tally.filled or headings.is_length(heading):
-            return True
-        is_likely = headings.may_be_length(heading) or bool(tally.slashes)
-        if self.is_named(at) and not (is_likely or headings.hints_at_length(heading)):
-            return False
-        count = Counter[str]()
-        for _, cells in self._grid:
-            address = next(filter(None, (cell_at(cells, own) for own in self.read)), "")
-            if (cell := cell_at(cells, at)) and (host := _host(address)):
-                count["rows"] += 1
+    def _of_lengths(self) -> list[int]:
+        """Return the columns of prefix lengths. Raises if numbers may or may not be that."""
+        found, doubtful = list[int](), dict[int, Counter[str]]()
+        read = [at for at in self.read if at not in self.lasts]
+        for at in self.others if read else ():
+            tally, heading = self._tallies[at], self._grid.heading(at)
+            if tally.slashes == tally.filled or (tally.numbers and headings.is_length(heading)):
+                found.append(at)
+            elif tally.lengths and (self._is_likely(at) or (at > read[0] and not headings.is_count(heading))):
+                doubtful[at] = Counter()
+        for _, cells in self._grid if doubtful else ():
+            host = _host(next(filter(None, (cell_at(cells, at) for at in read)), ""))
+            for at, count in doubtful.items() if host else ():
+                count["rows"] += bool(cell := cell_at(cells, at))
                 if (length := LENGTH(cell)) and (bits := int(length[1])) <= 8 * len(host):
                     count["fit"] += 1
                     count["networks"] += (is_network := prefix_range(host, bits)[0] == host)
                     count["wide"] += is_network and bits < 8 * len(host) and any(host)
-        if is_likely and count["networks"] == count["rows"] > 0:
-            return True
-        doubts = count["fit"] if is_likely else count["wide"] and count["networks"]
-        if doubts and 2 * doubts >= count["rows"]:
-            raise Unreadable(
-                f"the numbers in column {self._name(at)} may be prefix lengths: write ADDRESS/LENGTH, "
-                "or give the columns headings such as address,prefix_length or address,count",
-                self._line,
-            )
-        return False
+        for at, count in doubtful.items():
+            doubts = count["fit"] if self._is_likely(at) else count["wide"] and count["networks"]
+            if self._is_likely(at) and count["networks"] == count["rows"] > 0:
+                found.append(at)
+            elif doubts and 2 * doubts >= count["rows"]:
+                raise Unreadable(
+                    f"the numbers in column {self._name(at)} may be prefix lengths: write ADDRESS/LENGTH, "
+                    "or give the columns headings such as address,prefix_length or address,count",
+                    self._line,
+                )
+        return found
+
+    def _is_likely(self, at: int) -> bool:
+        return headings.may_be_length(self._grid.heading(at)) or bool(self._tallies[at].slashes)
 
     def _owners(self, at: int) -> list[int]:
         """Return the columns of addresses that a column of lengths or masks is about."""
@@ -155,12 +170,7 @@ class Columns:
             if len(own) > 2 or (len(own) == 2 and (self.is_named(self._all[-1]) or not is_mask(own[1]))):
                 yield number, own
 
-    def _judge_pairs(self, *, is_chosen: bool) -> None:
-        if is_chosen:
-            return
-        if len(self._all) == 2 and not self.lengths and not self.lasts and self._are_ranges():
-            self.read, self.lasts = self._all[:1], {self._all[0]: self._all[1]}
-            return
+    def _require_no_choice(self) -> None:
         mixed = [own for at in self._all if (own := self._tallies[at]).addresses <= own.filled / 2]
         if self.others or (mixed and self._grid.header):
             raise Unreadable(

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from itertools import chain, islice
 from typing import Any
 
-from hypersum.analysis.lists.headings import is_of_addresses
+from hypersum.analysis.lists.headings import is_first, is_length, is_of_addresses
 from hypersum.analysis.lists.words import BARE, first_word, mentions_address, starts_with_address, words_in
 from hypersum.analysis.notation import Unreadable, is_like_address
 
@@ -90,6 +90,15 @@ class _Text(Grid):
             _, line, self.header = named[-1]
             if self.is_spaced and len(aligned := re.split(r"\s\s+", line.strip())) >= max(len(first), 2):
                 self.header = aligned
+        else:  # Feeds write their headings as a remark. Any remark may stand there, so it must say much.
+            _, line = next(islice(_lines(self._text), max(self._start - 2, 0), None))
+            names = line.lstrip("#").split(None if self.is_spaced else self._separator)
+            if (
+                len(names) == len(first)
+                and is_of_addresses(line)
+                and any(is_length(n) or is_first(n) for n in names)
+            ):
+                self.header = [name.strip(' "') for name in names]
 
     def _rows(self) -> Iterator[tuple[int, str, list[str]]]:
         separator, lines = self._separator, islice(_lines(self._text), max(self._start - 1, 0), None)
@@ -232,7 +241,9 @@ class _Json(Grid):
     def _records(self, value: Any, name: str, around: Record) -> Iterator[Record]:
         """A string in an array goes by the array's name, and has the other values of the object around it."""
         if isinstance(value, dict):
-            record = _scalars(value.items())
+            record = {key: text for key, text in around.items() if is_length(str(key))} | _scalars(
+                value.items()
+            )
             for key, item in value.items():
                 if starts_with_address(key):
                     record.pop(key, None)

@@ -1,6 +1,7 @@
 """What a column's heading says. It counts only as a whole, so `first_hop` starts no range."""
 
 import re
+from functools import lru_cache
 
 _OF_ADDRESS = r"ip(?:v?[46])?|v[46]|address(?:es)?|addr|subnet|network|net|host|range|block|pool|inet6?"
 _SIDES = {"src": "src|source", "dst": "dst|dest", "v4": "v4|ip4", "v6": "v6|ip6"}
@@ -36,8 +37,10 @@ def may_be_length(heading: str) -> bool:
     return _says(heading, f"{_LENGTH}|subnet")
 
 
-def hints_at_length(heading: str) -> bool:
-    return bool(re.search("pr.fi|cidr|mas[kq]|len|bits", heading, re.IGNORECASE))
+def is_count(heading: str) -> bool:
+    """Whether its numbers are surely no lengths."""
+    words = "count|packets|bytes|port|vlan|hits|score|total|peers|links|flows|fan|asn|proto|ttl|hour|day"
+    return bool(re.search(f"{words}|(?<![a-z])(?:n|no|id)$", heading, re.IGNORECASE))
 
 
 def is_router(heading: str) -> bool:
@@ -49,6 +52,7 @@ def sides(heading: str) -> set[str]:
     return {side for side, pattern in _SIDES.items() if re.search(pattern, heading, re.IGNORECASE)}
 
 
+@lru_cache(1024)
 def _says(heading: str, pattern: str) -> bool:
     filler, letters = f"(?:{_OF_ADDRESS}|{_SIDE}){{0,4}}", re.sub(r"[\W_]", "", heading.lower())
     return bool(re.fullmatch(f"{filler}(?:{pattern}){filler}", letters))

@@ -18,12 +18,13 @@ BARE = re.compile(r"[0-9a-fA-F.:/]+").fullmatch
 SHORT_MASK = re.compile(r"(128|192|224|240|248|252|254)\.0\.0\.0").fullmatch  # Or an address.
 DHCP_HOSTS = ("0.0.0.0", "255.255.255.255")  # Or masks.
 
-_SEPARATORS = re.compile(r"""[\s,;|"']+""")
+_SEPARATORS = re.compile(r"""(?:[\[({]["']|["'][\])}]|[\s,;|"'])+""")  # As Python prints a list.
 _WORD = r"""[^-\s,;|"'\N{EN DASH}\N{EM DASH}]+"""
 _DASH = re.compile(rf"(?<![\w.:])({_WORD})(\s*[-\N{{EN DASH}}\N{{EM DASH}}]\s*)(?=({_WORD}))")
 _SLASH = re.compile(r"(?<=[0-9a-fA-F:])\s*/\s*(?=[0-9])")
 _QUAD = re.compile(r"[0-9]\.[0-9]{1,3}\.[0-9]{1,3}\.[0-9]")
-_MAYBE = re.compile(r"[0-9]\.[0-9*]|:[0-9a-fA-F]*:|[\[({]").search  # Far quicker than the whole test.
+# Far quicker than the whole test, and it rules out times too.
+_MAYBE = re.compile(r"[0-9]\.[0-9*]|::|:\w*:\w*:|\w{3}:\w{3}|[\[({]").search
 
 
 def words_in(text: str) -> list[str]:
