@@ -53,6 +53,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [identity](identity.md) | A capture is identified by its packets, so a converted copy counts once and pieces can be counted apart. That costs 2 to 11 ns a packet |
 | [late-binding](late-binding.md) | A shard goes to the first node of its group that is ready, and small buffers let a walk stop the network. A slow tap's core and the nodes' still hold equal files above the target |
 | [last-second](last-second.md) | The hour and the day share their new cells, teams are smaller, and workers keep their tiles. Answers come 0.7 to 1.0 s after the last acknowledgement on 36 machines, 1.2 to 1.8 s on 120, and 4 s with ten times the cells |
+| [lists](lists.md) | A list's columns are judged by every row and by whole headings, since guesses from a sample lost entries without a word |
 | [one-way-links](one-way-links.md) | Standbys canvass the nodes, a node pings after a failed call, and a view's age runs from the node's own last echo |
 | [late-calls](late-calls.md) | A call that changes something has a stamp, and the coordinator keeps its outcome, so one that a partition held up undoes nothing |
 | [limits](limits.md) | A process closes its oldest connection without a token, and lets a token hold three times the memory that it leaves free, so no caller crowds out the rest |
