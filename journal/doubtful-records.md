@@ -15,7 +15,7 @@ Each decision rests on a fixed stretch of the file, so chunks, threads and piece
 | Search a record only before a pause | A gap can leave whole records inside one that is followed at once. Every record is searched for its own second, 16 bytes at a time |
 
 `tests/capture/test_spoiling.py` cuts, pads, flips and appends at every offset, for each format and compression. `SPOILING_SEEDS` sets how many captures it tries.
-Beyond its own seed, noise after a cut can still pass by chance: it did at 2 offsets in 10 seeds, once by spelling a time within a day and once a usual EtherType.
+Beyond its own seed, noise after a cut can still pass by chance: it did at 3 offsets in 17 seeds, by spelling a time within a day or a usual EtherType.
 
 ## Cost
 
@@ -31,3 +31,8 @@ CPU time on a busy machine, against a2e73b1. The walk is the best of five, in na
 | `build`: 10 million, uncompressed | 1.8 s | 2.1 s |
 
 Those generated taps have under 100 packets a second, so many of their records get the full search.
+
+## Fuzzing
+
+After the last change to C, `python -m tests.capture.fuzz 240 SEED` ran with both sanitizers, for seeds 31 and 32: 6,567 rounds, and no finding. An earlier try of those seeds had stopped at a refusal that named no offset, which was fixed.
+Another 19,952 rounds ran without sanitizers.
