@@ -95,7 +95,7 @@ def test_appends_stay_with_their_file(cluster, tmp_path):
     assert links(cluster.client_file, NEXT_DAY) == expected(*after)
 
 
-def test_a_compacted_append_is_read_from_its_own_file(cluster, tmp_path, monkeypatch):
+def test_a_compacted_append_is_read_from_its_own_file(start_cluster, tmp_path, monkeypatch):
     def whole(run, number):
         pieces = [piece for receipt in run for piece in receipt.segment.pieces]
         segment = replace(run[-1].segment, parent=None, packed=pack(pieces))
@@ -106,6 +106,7 @@ def test_a_compacted_append_is_read_from_its_own_file(cluster, tmp_path, monkeyp
             raise NotFound("its shards are gone")
         return receipt.name
 
+    cluster = start_cluster(1)  # Its day must have no other receipts.
     for own in TWINS.items():
         with appended(cluster, tmp_path, dict([own])):
             pass
