@@ -10,6 +10,7 @@ import gc
 import json
 import logging
 import os
+import re
 import resource
 import sys
 import traceback
@@ -57,6 +58,7 @@ def main():
     parser.add_argument("end", type=int, nargs="?")
     parser.add_argument("--log", action="store_true")
     parser.add_argument("--plant", choices=PLANTS, help="plant a bug, and stop when it is noticed")
+    parser.add_argument("--complaint", default="", help="with --plant, a pattern for what counts as noticing")
     args, tally, traces = parser.parse_args(), Counter(), []
     logging.basicConfig(level=logging.INFO, handlers=[log := _Log(args.log)], format="%(message)s")
     # Collecting a killed process's tasks would run their `finally` blocks, at no fixed moment.
@@ -79,7 +81,7 @@ def main():
             print(f"seed {seed} breaks {broken[0]}", flush=True)
             tally["failed"] += 1
             log.errors.clear()
-            if args.plant:
+            if args.plant and re.match(args.complaint, broken[0]):
                 break
     print(json.dumps({"tally": dict(sorted(tally.items())), "last trace": "".join(traces[-1:])}))
     sys.exit(bool(tally["failed"]))

@@ -2,11 +2,17 @@
 
 import asyncio
 from collections import defaultdict
+from contextvars import ContextVar
 from itertools import combinations
 from math import inf
 from typing import NamedTuple
+from unittest.mock import patch
 
+from hypersum.node.repair import Repairer
 from hypersum.protocol import stripes
+
+SURVEY_S = 30  # An order to delete may be on its way for this long after the survey that it rests on.
+_ORDER = ContextVar("the ticket of the order to delete that is being carried out", default=None)
 
 
 class Thing(NamedTuple):
@@ -32,6 +38,25 @@ class Copies:
         self.data = {}  # Of all that was ever written.
         self.spared = defaultdict(set)  # The nodes that have synced each blob, and not deleted it since.
         self._taken_s = defaultdict(dict)
+        self._surveyed_s = defaultdict(dict)  # By ticket and node.
+
+    def watching_audits(self):
+        """Return a patch that notes when each node is surveyed, and which survey a deletion rests on."""
+        survey, remove = Repairer.on_survey, Repairer.on_remove
+
+        async def on_survey(repairer, call):
+            now_s = asyncio.get_running_loop().time()
+            self._surveyed_s[call.ticket].setdefault(repairer._follower.me.id, now_s)
+            return await survey(repairer, call)
+
+        async def on_remove(repairer, call):
+            _ORDER.set(call.ticket)
+            try:
+                return await remove(repairer, call)
+            finally:
+                _ORDER.set(None)
+
+        return patch.multiple(Repairer, on_survey=on_survey, on_remove=on_remove)
 
     def taken(self, node, blobs):
         for blob in blobs:
@@ -41,8 +66,23 @@ class Copies:
         """Return a function that gives a blob's nodes. It counts copies that a fault took after `since_s`."""
 
         def nodes(blob):
-            found = {n for n, disk in self.disks.items() if blob in disk.blobs and blob not in disk.unsynced}
+            found = {node for node, disk in self.disks.items() if disk.has_sound(blob)}
             return found | {node for node, at_s in self._taken_s[blob].items() if at_s >= since_s}
+
+        return nodes
+
+    def as_surveyed(self, deleted):
+        """The same for a deletion, counting a copy only if it was lost after that very audit had asked for it.
+
+        No audit reads the other shards of a stripe, so their flipped bits are beyond its knowledge.
+        """
+        asked_s, oldest_s = self._surveyed_s[_ORDER.get()], asyncio.get_running_loop().time() - SURVEY_S
+
+        def nodes(blob):
+            taken_s = self._taken_s[blob]
+            late = {n for n in taken_s if taken_s[n] >= max(asked_s.get(n, inf), oldest_s)}
+            unread = {n for n, disk in self.disks.items() if blob != deleted and disk.is_rotten(blob)}
+            return self.on_disks()(blob) | late | unread
 
         return nodes
 

@@ -18,9 +18,15 @@ class Disk:
         self.blobs, self.unsynced, self.label = {}, set(), None
         judge.copies.disks[node] = self
 
+    def has_sound(self, name):
+        return name in self.blobs and name not in self.unsynced and not self.is_rotten(name)
+
+    def is_rotten(self, name):
+        return name in self.blobs and xxhash.xxh3_128_digest(self.blobs[name][0]) != self.blobs[name][1]
+
     def swap(self, blobs):
         """Have a fault change what is on it."""
-        self.judge.copies.taken(self.node, self.blobs.keys() - blobs.keys() - self.unsynced)
+        self.judge.copies.taken(self.node, filter(self.has_sound, self.blobs.keys() - blobs.keys()))
         self.blobs = blobs
 
     def lose(self, *parts):
@@ -32,6 +38,7 @@ class Disk:
         self.label = None
 
     def rot(self):
+        self.judge.copies.taken(self.node, list(filter(self.has_sound, self.blobs)))
         for name, (data, checksum) in self.blobs.items():
             self.blobs[name] = bytes(byte ^ 1 for byte in data[:1]) + data[1:], checksum
 

@@ -19,7 +19,6 @@ from tests.simulation.captures import truth
 from tests.simulation.copies import Copies, Thing
 
 BY_SOURCE = 2  # Keys with a higher first byte are the same cells by destination.
-UNNOTICED_S = 30  # A deletion may rest on a survey that a fault this long ago has overtaken.
 
 
 def now_s():
@@ -59,7 +58,7 @@ class Judge:
         for thing, promise in self._named.items():
             if name in thing.blobs:
                 self.tally["deletions of a surplus copy"] += 1
-                self._check_deleted(thing, promise, self.copies.on_disks(now_s() - UNNOTICED_S))
+                self._check_deleted(thing, promise, self.copies.as_surveyed(name))
 
     def _check_deleted(self, thing, promise, nodes_of):
         if (lost := self.copies.fatal_loss(thing, nodes_of)) is not None:

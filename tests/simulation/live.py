@@ -7,6 +7,7 @@ import asyncio
 import random
 import tempfile
 from functools import partial
+from os.path import commonprefix
 from pathlib import Path
 from unittest.mock import patch
 
@@ -14,6 +15,7 @@ from hypersum.capture.writers import Past
 from hypersum.client.chain import Chain
 from hypersum.errors import ChainEnded, Refused, Unavailable
 from hypersum.plan import compaction
+from hypersum.plan.day import Day
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import ReserveFrom
 from hypersum.protocol.uploads import PutFile
@@ -47,10 +49,25 @@ class LiveJudge(RestoreJudge):
     def on_ack(self, file, ack, began_s, days, first=0):
         self.tally["acknowledgements"] += 1
         self.require(ack.packets == len(file.packets), "P4", f"{file.name} is acknowledged as {ack}")
-        for receipt in (r for name in ack.days for r in self.kept(name) if r.id == ack.receipt and r.stored):
-            for thing in Thing.of_capture(receipt.stored) if receipt.segment.first == first else ():
-                lost = self.copies.fatal_loss(thing, self.copies.on_disks(began_s))
-                self.require(lost is None, "P1", f"{thing.blobs[0]} wouldn't survive {lost}")
+        for name in file.days:
+            if self.day(name).deleted == days.get(name, Day(name)).deleted:
+                self._check_kept(name, file, ack, first, self.copies.on_disks(began_s))
+
+    def _check_kept(self, name, file, ack, first, nodes_of):
+        """Each packet must survive any two machines and any zone, in whichever receipt holds it by now."""
+        owed = {at for at in range(first, ack.packets) if name in File("", file.packets[at : at + 1]).days}
+        for number, receipt in enumerate(self.receipts(name)):
+            if not receipt.name:
+                continue
+            is_kept = number >= self.day(name).expired and receipt.stored
+            things = Thing.of_capture(receipt.stored) if is_kept else ()
+            weak = [(t.blobs[0], lost) for t in things if (lost := self.copies.fatal_loss(t, nodes_of)) is not None]
+            is_own = (receipt.id, receipt.segment.first) == (ack.receipt, first)
+            self.require(not (is_own and weak), "P1", f"of {file.name}, these wouldn't survive: {weak}")
+            (other,) = self.files_of([receipt])
+            if not weak:
+                owed -= set(range(receipt.segment.first, len(commonprefix([file.packets, other.packets]))))
+        self.require(not owed, "P1", f"packets {sorted(owed)} of {file.name} wouldn't survive in {name}")
 
 
 class Tap:
@@ -105,8 +122,9 @@ class Followed(History):
     async def append(self, label, name, append, prefix):
         host, chunks = self.network.hosts[await self.ask(ReserveFrom(()))], [b"", append.body]
         head, began_s = PutFile(tap=label, name=name, size=len(append.body), parent=append.parent), now_s()
+        days = self.judge.days
         ack = await self.on(host, host.node.ingest.upload_small(head, partial(_next, chunks), b""))
-        self.judge.on_ack(prefix, ack, began_s, None, append.parent.packets if append.parent else 0)
+        self.judge.on_ack(prefix, ack, began_s, days, append.parent.packets if append.parent else 0)
         return ack
 
     def is_whole(self, day):

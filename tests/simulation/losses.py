@@ -246,6 +246,8 @@ class Operated(Cluster):
         await self.is_complete()
         await self.all_copies_are_back()
         for day in self.days:
+            while self.judge.day(day).awaited:  # A rebuild that was asked for earlier may still be owed.
+                await asyncio.sleep(1)
             with suppress(NotFound):
                 await self.ask(api.Delete(day))
 

@@ -32,7 +32,8 @@ class Cluster:
             api.Member(str(n), f"n{n}:1", zone, cores[n % len(cores)], control=n < 3)
             for n, zone in enumerate(zones)
         ]
-        for patches in in_memory(), on_network(self.network, self.stored, piece_bytes):
+        wired = on_network(self.network, self.stored, piece_bytes)
+        for patches in in_memory(), wired, self.judge.copies.watching_audits():
             asyncio.get_running_loop().patches.enter_context(patches)
         self.judge.copies.zones = {member.id: member.zone for member in self.members}
         control = tuple(Control(m.id, m.address) for m in self.members if m.control)
