@@ -11,11 +11,13 @@ from hypersum.control.auditor import Auditor
 from hypersum.control.days import Days
 from hypersum.control.losses import Losses
 from hypersum.control.redundancy import Loss
+from hypersum.control.running import Runner
 from hypersum.plan import snapshot
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.schedule import Schedule
 from hypersum.protocol import stripes
 from hypersum.protocol.placement import Layout
+from hypersum.protocol.repairs import Stock
 from hypersum.protocol.watermark import Watermark
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex
@@ -103,6 +105,26 @@ def _surplus_deleted_too_soon():
     return [patch.object(Audit, "_mend", eager)]
 
 
+def _stale_survey():
+    """A copy that an earlier survey found is taken to be there still."""
+    survey, seen = Auditor._survey, {}
+
+    async def remembering(self, nodes, sections):
+        stocks = await survey(self, nodes, sections)
+        for node, stock in stocks.items() if sections is None else ():
+            before = seen.get((self, node), stock)
+            stocks[node] = seen[self, node] = Stock(before.sizes | stock.sizes, before.verified | stock.verified)
+        return stocks
+
+    return [patch.object(Auditor, "_survey", remembering)]
+
+
+def _unread_taken_for_lost():
+    """A snapshot that a round couldn't read may be replaced by one that lacks some of it."""
+    always = property(lambda _: lambda day: True, lambda *_: None)
+    return [patch.object(Runner, "is_matrix_lost", always, create=True)]
+
+
 def _false_progress():
     """A day with any publication is reported as having all its receipts in it."""
     status = Days.status
@@ -139,5 +161,6 @@ PLANTS = {
         *(_acknowledgement_before_commit, _answer_before_journal, _restore_takes_the_old_catalog),
         *(_deletion_without_abort, _surplus_deleted_too_soon, _one_zone_holds_all, _false_parity),
         *(_false_progress, _give_up_unchecked, _salvage_drops_receipts),
+        *(_stale_survey, _unread_taken_for_lost),
     )
 }
