@@ -12,6 +12,7 @@ from tests.faults import runs
 from tests.faults.history import History
 from tests.faults.judge import judge
 from tests.faults.load import Shape
+from tests.faults.machines import first_traceback
 from tests.faults.readers import CAVEAT
 from tests.faults.report import summary
 
@@ -70,7 +71,10 @@ def parse():
     for mode in (local, one, clients, peak):
         mode.add_argument("--out", type=Path, required=True, help="a new folder")
         mode.add_argument("--seed", type=int, default=1)
-    modes.add_parser("judge", help="judge histories again").add_argument("folders", type=Path, nargs="+")
+    again = modes.add_parser("judge", help="judge histories again")
+    again.add_argument("folders", type=Path, nargs="+")
+    for mode in (clients, peak, again):
+        mode.add_argument("--logs", type=Path, nargs="+", default=[], help="the nodes' logs, read at the end")
     return parser.parse_args()
 
 
@@ -87,7 +91,7 @@ def judge_folder(folder):
     return judge(History(folder))
 
 
-def verdict(folders):
+def verdict(folders, logs=()):
     with ProcessPoolExecutor(min(len(folders), os.cpu_count())) as pool:
         verdicts = list(pool.map(judge_folder, folders))
     broken = sum(map(len, verdicts))
@@ -95,7 +99,13 @@ def verdict(folders):
         print(f"{folder}: {len(violations)} violations")
         for violation in violations[:SHOWN]:
             print(f"  {violation.promise} at {violation.at_s:.1f} s: {violation.text[:900]}")
+    for log in logs:
+        if problem := first_traceback(log):
+            broken += 1
+            print(f"  errors: {log} has {problem}")
     print(summary(map(History, folders)))
+    if not logs and not all(History(folder).of("paths") for folder in folders):
+        print("UNCHECKED: the nodes' logs were not read. Give them with --logs, here or to `judge`")
     print(f"FAILED: {broken} violations" if broken else "PASSED: no promise was broken")
     return bool(broken)
 
@@ -118,11 +128,11 @@ def main():
     if options.mode == "clients":
         shape = Shape(files_per_s=options.files_per_s)
         runs.clients(options.store, options.out, options.seed, options.seconds, shape, options.max_gap_s)
-        return verdict([options.out])
+        return verdict([options.out], options.logs)
     if options.mode == "peak":
         runs.peak(options.store, options.out, options.days, options.seconds)
-        return verdict([options.out])
-    return verdict(options.folders)
+        return verdict([options.out], options.logs)
+    return verdict(options.folders, options.logs)
 
 
 if __name__ == "__main__":

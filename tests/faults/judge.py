@@ -188,7 +188,9 @@ class Judge:
             for receipt, _, tap, _ in self.listing(event):
                 if (receipt, tap) not in checked:
                     checked.add((receipt, tap))
-                    acks = (e["end"] for e in sends[receipt] if "reply" in e and not self.history.restored)
+                    # An overridden restore may have lost the receipts that were given before it.
+                    since = (e for e in sends[receipt] if e["start"] >= self.history.begin_s)
+                    acks = (e["end"] for e in since if "reply" in e)
                     by_s = min([event["end"], *acks])
                     if not any(e["tap"] == tap and e["start"] < by_s for e in sends[receipt]):
                         self.report("credit", event, f"receipt {receipt} is credited to {tap}")

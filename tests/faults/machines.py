@@ -57,6 +57,12 @@ def ports(machines):
     return "{" + ",".join(str(port) for machine in machines for port in machine.ports) + "}"
 
 
+def first_traceback(log):
+    """Return the end of the first one in a node's log."""
+    lines = log.read_text(errors="replace").splitlines()
+    return next((line[-600:] for line in lines if "Traceback" in line), "")
+
+
 class Machine:
     def __init__(self, index, entry, ports, folder, isolated):
         self.id, self.address, self.control = entry["id"], entry["address"], entry["control"]
@@ -133,9 +139,7 @@ class Machine:
         return total
 
     def traceback(self):
-        """Return the end of the first that it has logged."""
-        lines = self.log.read_text(errors="replace").splitlines()
-        return next((line[-600:] for line in lines if "Traceback" in line), "")
+        return first_traceback(self.log)
 
     def paths_taken(self):
         text = self.log.read_text(errors="replace")

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.faults import runs, service
+from tests.faults.__main__ import verdict
 from tests.faults.history import History, Recorder
 from tests.faults.judge import judge
 from tests.faults.load import Shape, wait_until_clear
@@ -78,6 +79,19 @@ def test_a_load_with_a_long_gap_in_service_fails(tmp_path, moments_s, violations
     record.note("send", end=50, reply={"duplicate": True})
     record.note("cells", end=50, error="no answer")
     assert len(list(service.stoppages(History(tmp_path)))) == violations
+
+
+def test_a_peak_fails_if_a_node_has_logged_a_traceback(tmp_path, capsys):
+    record, log = Recorder(tmp_path), tmp_path / "node.log"
+    record.note("peak")
+    for kind in "peak-send", "peak-read":
+        record.note(kind, of="2020-01-01", packets=1, reply=None)
+    record.note("finished")
+    log.write_text("all is well\n")
+    assert not verdict([tmp_path], [log]) and "UNCHECKED" not in capsys.readouterr().out
+    assert not verdict([tmp_path]) and "UNCHECKED" in capsys.readouterr().out
+    log.write_text("Traceback (most recent call last)\n")
+    assert verdict([tmp_path], [log])
 
 
 def test_a_recovery_that_is_seen_only_after_its_limit_fails():

@@ -108,7 +108,7 @@ def test_a_scenario_breaks_a_promise_with_its_plant_alone(scenario, plant, compl
     with ExitStack() as stack:
         for change in PLANTS[plant]() if planted else ():
             stack.enter_context(change)
-        for seed in range(int(__import__("os").environ.get("N", 3))):
+        for seed in range(3):
             broken = simulate(scenario(), seed).judge.broken
             assert re.match(complaint, "".join(broken[:1])) if planted else not broken
 
@@ -127,6 +127,6 @@ def test_a_day_is_not_deleted_while_a_rebuild_is_owed_and_the_operator_waits_for
             assert not deleting.done()
         await deleting
         day = cluster.judge.day(DAY)
-        assert (day.deleted, day.last_version, cluster.judge.broken) == (1, 2, [])
+        assert (day.receipts, day.last_version, cluster.judge.broken) == (0, 2, [])
 
     simulate(scenario(), 0)

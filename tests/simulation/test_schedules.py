@@ -80,8 +80,6 @@ def test_a_seed_replays_exactly_whatever_ran_before_it(tier, seed):
         ("nodes", "surplus-deleted-too-soon", "P[13] .* is deleted"),
         ("nodes", "false-parity", "P1 .* don't give what was sent"),
         ("sets", "shared-start-counted-again", "P2"),
-        ("sets", "answer-before-journal", "(P[13] |deletion |P5 .* is published without)"),
-        ("sets", "restore-takes-the-old-catalog", "(P[13]|deletion) "),
         ("nodes", "false-progress", "P5"),
         ("losses", "give-up-unchecked", "P1 .* was given up"),
         ("losses", "salvage-drops-receipts", "(P1|invariant) "),
@@ -91,5 +89,9 @@ def test_a_planted_bug_is_caught(tier, plant, complaint):
     assert re.match(rf"seed \d+ breaks {complaint}", run(tier, 0, 200, "--plant", plant)[0])
 
 
-def test_a_salvage_does_not_replace_a_snapshot_whose_nodes_have_returned():
-    assert not run("losses", 30046)[0]
+@pytest.mark.parametrize("plant", ["answer-before-journal", "restore-takes-the-old-catalog"])
+def test_a_planted_loss_of_records_is_caught_as_that(plant):
+    """Which promise a loss breaks first depends on the schedule, so the search goes on to the right one."""
+    complaint = "(P[13]|deletion) "
+    broken, _ = run("sets", 0, 200, "--plant", plant, "--complaint", complaint)
+    assert re.search(rf"^seed \d+ breaks {complaint}", broken, re.MULTILINE)

@@ -1,0 +1,104 @@
+"""No crowd of offers, large rebuild or stuck journal keeps the coordinator from its other work."""
+
+import asyncio
+from unittest.mock import patch
+
+from msgspec.structs import replace
+
+from hypersum.control import opening
+from hypersum.control.coordinator import Coordinator
+from hypersum.errors import Unavailable
+from hypersum.node import recounting
+from hypersum.plan import records
+from hypersum.plan.admission import Offer
+from hypersum.plan.receipt import VOID, Recount
+from hypersum.protocol import api
+from hypersum.protocol.messages import Admit, AskAll
+from hypersum.store.journal import Journal
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.test_restores import FILES, publish, started
+
+
+def test_a_crowd_has_at_most_two_hundred_offers_before_the_next_heartbeat():
+    async def scenario():
+        cluster, inside, peaks = await started(), set(), []
+        host = cluster.host(await cluster.coordinator())
+
+        async def commit_slowly(_, call):
+            inside.add(call.offer.segment.upload)
+            peaks.append(len(inside))
+            await asyncio.sleep(0.5)
+            inside.remove(call.offer.segment.upload)
+
+        offers = (Admit("0", Offer(replace(VOID.segment, upload=str(n)))) for n in range(1000))
+        crowd = AskAll(Admit.__name__, tuple(map(records.encode, offers)))
+        with patch.object(Coordinator, "answer", commit_slowly):
+            await host.process.spawn(host.node.election.coordinator._answer_all(crowd))
+        assert len(peaks) == 1000 and max(peaks) <= 200
+
+    simulate(scenario(), 0)
+
+
+def test_the_loop_turns_while_the_results_of_a_large_rebuild_are_taken_in():
+    async def scenario():
+        await publish(cluster := await started(), FILES[:1])
+        host, segment, turns = cluster.host(cluster.members[0]), cluster.judge.receipts(DAY)[0].segment, [0]
+
+        async def answer_at_once(_, calls):
+            return {node: [segment.pieces[0]] * len(call.jobs) for node, call in calls.items()}
+
+        def take_in(*_):
+            turns[-1] += 1
+            return True
+
+        with patch.multiple(recounting, ask_each=answer_at_once, _same_packets=take_in):
+            jobs = [Recount(segment, 0, 0)] * 5000
+            counting = host.process.spawn(host.node.ingest._pieces.count(jobs, None))
+            while not counting.done():
+                turns.append(0)
+                await asyncio.sleep(0)
+        assert all(counting.result()) and sum(turns) == 5000 and max(turns) <= 500
+
+    simulate(scenario(), 0)
+
+
+def test_copies_are_restored_while_the_journal_cannot_be_written_and_nothing_is_deleted():
+    async def scenario():
+        await publish(cluster := await started("aaaa"), FILES[:1], DAY)
+        await asyncio.sleep(40)
+        judge, disks = cluster.judge, cluster.disks.values()
+        lost, *_, surplus = sorted(judge.blobs_of(judge.day(DAY).newest))
+        home = next(disk for disk in disks if disk.has_sound(lost))
+        spare = next(disk for disk in disks if not disk.has_sound(surplus))
+        with patch.object(Journal, "secure", side_effect=Unavailable("no node answers")) as securing:
+            spare.blobs[surplus] = next(disk.blobs[surplus] for disk in disks if disk.has_sound(surplus))
+            await asyncio.sleep(20)
+            assert securing.called
+            home.lose(lost)
+            await asyncio.sleep(20)
+            assert home.has_sound(lost) and spare.has_sound(surplus)
+        await asyncio.sleep(20)
+        assert not spare.has_sound(surplus) and not judge.broken
+
+    simulate(scenario(), 0)
+
+
+def test_a_cluster_is_not_called_halted_once_its_last_control_node_has_reported():
+    """`cluster up` asks just then, and would advise a restore."""
+
+    async def scenario():
+        cluster = await started("abc")
+        for member in cluster.members:
+            cluster.host(member).kill(silent=False)
+        await asyncio.sleep(5)
+        for member in cluster.members[:2]:
+            cluster.start(member)
+        with patch.object(opening, "POLL_S", 100):
+            await asyncio.sleep(20)
+            assert (await cluster.ask(api.GetStatus())).halted
+            cluster.start(cluster.members[2])
+            while len((status := await cluster.ask(api.GetStatus())).reports) < 3:
+                await asyncio.sleep(0.01)
+        assert not status.halted
+
+    simulate(scenario(), 0)
