@@ -8,6 +8,7 @@ from hypersum.control.compactor import Compactor
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.captures import File, file_of
+from tests.simulation.judge import now_s
 from tests.simulation.live import Followed
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.test_lost_data import failing_rounds, lose
@@ -51,5 +52,24 @@ def test_a_salvage_tells_the_sound_appends_that_it_leaves_out_from_the_lost_one(
             await send_in_four_parts(cluster, file)
             await lose(cluster, cluster.judge.receipts(DAY)[1].segment.upload)
         assert [one.lost for one in (await cluster.ask(api.Salvage(DAY))).left_out] == [True, False, False]
+
+    simulate(scenario(), 0)
+
+
+def test_the_judge_follows_an_append_into_the_receipt_that_has_replaced_it(tmp_path):
+    async def scenario():
+        file = file_of(23, start_s=0, packets=130, cells=5)
+        cluster = Followed([file], tmp_path, [file], "abca", Settings(audit_every_s=1))
+        with patch.object(judge := cluster.judge, "on_ack", wraps=judge.on_ack) as acks:
+            await send_in_four_parts(cluster, file)
+        await asyncio.sleep(60)
+        (joined,) = (receipt for receipt in judge.receipts(DAY) if receipt.name)
+        blob = joined.stored.stripes[0].shard(0)
+        prefix, ack, _, days, first = acks.call_args.args
+        judge.on_ack(prefix, ack, now_s(), days, first)
+        assert not judge.broken
+        next(disk for disk in cluster.disks.values() if disk.has_sound(blob)).rot()
+        judge.on_ack(prefix, ack, now_s() + 1, days, first)
+        assert "wouldn't survive" in judge.broken[0]
 
     simulate(scenario(), 0)

@@ -43,3 +43,10 @@ def test_a_second_copy_must_equal_its_shard():
     assert len(stored_as("1", [[*own, (slot, copy)]]).stripes[0].holders) == 6
     with pytest.raises(Corrupt, match="copies"):
         stored_as("1", [[*own, (slot, replace(copy, checksum=b"other"))]])
+
+
+def test_a_stripe_may_not_name_a_slot_twice():
+    """Audits go by the slots, and would put both shards on one node."""
+    (slot, first), (_, second), *rest = sent(enumerate(range(6)))
+    with pytest.raises(Corrupt, match="slot twice"):
+        stored_as("1", [[(slot, first), (slot, second), *rest]])
