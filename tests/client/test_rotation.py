@@ -36,9 +36,8 @@ def test_the_next_files_first_append_lets_the_sign_off_go_first(tap, monkeypatch
     tap.open("b.pcap")
     tap.grow(after.data(200))
     for _ in range(100):
-        assert "b.pcap" not in str(tap.link.sent)
         tap.watcher.step()
         tap.now_s += 0.05
         if tap.link.signed:
             break
-    assert tap.link.signed == [tap.day]
+    assert tap.link.signed == [tap.day] and "b.pcap" not in str(tap.link.sent)

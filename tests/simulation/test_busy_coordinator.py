@@ -14,6 +14,7 @@ from hypersum.plan.admission import Offer
 from hypersum.plan.receipt import VOID, Recount
 from hypersum.protocol import api
 from hypersum.protocol.messages import Admit, AskAll
+from hypersum.store.blobs import new_owner
 from hypersum.store.journal import Journal
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.test_restores import FILES, publish, started
@@ -67,18 +68,17 @@ def test_copies_are_restored_while_the_journal_cannot_be_written_and_nothing_is_
         await publish(cluster := await started("aaaa"), FILES[:1], DAY)
         await asyncio.sleep(40)
         judge, disks = cluster.judge, cluster.disks.values()
-        lost, *_, surplus = sorted(judge.blobs_of(judge.day(DAY).newest))
+        lost, garbage = judge.day(DAY).newest.manifest.ref.blob, f"{DAY}/{new_owner(0)}.tile"
         home = next(disk for disk in disks if disk.has_sound(lost))
-        spare = next(disk for disk in disks if not disk.has_sound(surplus))
         with patch.object(Journal, "secure", side_effect=Unavailable("no node answers")) as securing:
-            spare.blobs[surplus] = next(disk.blobs[surplus] for disk in disks if disk.has_sound(surplus))
+            home.blobs[garbage] = home.blobs[lost]
             await asyncio.sleep(20)
             assert securing.called
             home.lose(lost)
             await asyncio.sleep(20)
-            assert home.has_sound(lost) and spare.has_sound(surplus)
+            assert home.has_sound(lost) and home.has_sound(garbage)
         await asyncio.sleep(20)
-        assert not spare.has_sound(surplus) and not judge.broken
+        assert not home.has_sound(garbage) and not judge.broken
 
     simulate(scenario(), 0)
 
