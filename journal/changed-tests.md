@@ -1,0 +1,38 @@
+# Changed tests
+
+An independent review read every change that 0.6.0 made to a test of 0.5.0. It asked whether the test is as strict as before, or was wrong and has been replaced by one as strict.
+No seed, workload or limit of a fault test was eased. Changes that only follow a new name or signature, or add cases, are left out here.
+
+## Stricter
+
+| Test | Change |
+| --- | --- |
+| `faults/bundles.py` | Any file may be spoiled again, also one that ends inside a record |
+| `simulation/sets.py`, `simulation/restores.py` | The operator overrides only after a refusal, and a day may be marked only after an override. The excused rollback is 0.5 s, not 2 s. One excuse is new: two spoiled control disks of a tiny cluster, where a restore that didn't refuse was [O20](bugs/O20.md). Everything must still come back |
+| `capture/counting.py`, `capture/fuzz.py` | They compare more fields, and draw more inputs |
+
+## The old test asserted the bug
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `capture/test_compression.py`, `capture/test_handover.py` | A bomb is refused by the whole file's size, and the test's is 30 GB, not 1 TB | The early refusal depended on the reader ([P4](bugs/P4.md)). The exact offset is demanded, on both sides of the limit. It no longer shows that a refusal is quick, which is that fix's cost |
+| `capture/test_endings.py` | A last record that ends in zeros may count | Its cells must be the true ones, and the identity before it exact |
+| `capture/test_formats.py` | A cut packet carries older records, but no file header. A file of zeros is replaced by one that ends otherwise | Both old inputs have a documented outcome and tests of their own |
+| `capture/test_count.py`, `capture/test_identity.py` | A record waits for the next header | The position is still exact |
+| `store/test_blobs.py` | The blob that is set aside is damaged, not unreadable | An unreadable one may be the last copy. `store/test_bad_disks.py` demands that it is kept and doesn't count |
+| `simulation/test_old_catalogs.py` | A day is doubtful while a control node is given up on | The mark must also go when that node returns |
+| `placement/test_machines.py` | `health` also says that copies are uncounted | The whole answer is still compared |
+| `ops/test_maintenance.py` | An analyst's token that went with the catalog is told to wait | The same message is demanded |
+
+## Fair for another reason
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `placement/test_bad_disks.py` | A refused upload's room may take 2 simulated seconds to reach zero | The sum includes the journal's own writes. Claims don't lapse, so a leak still fails |
+| `ops/test_catalog.py` | The same records are written in two commits each | The largest commit is smaller. The read, which it tests, is unchanged |
+| `ops/test_access.py` | A tap may call `get-stamp` | The route is new, and the list is still exact |
+| `client/test_live.py` | Appends without records aren't listed as sent | They only ask for a confirmation |
+| `client/test_docs.py` | `cluster found` isn't run from the manual | It follows `cluster init`, which isn't either. `ops/test_local.py` runs both |
+| `records/test_forks.py` | It drives the new end of a restore | The packets, the copy and the doubt are demanded as before |
+
+The checks that had been loosened before 0.5.0 are in `bugs/`, from [J34](bugs/J34.md) on.
