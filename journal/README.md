@@ -39,6 +39,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [export-speed](export-speed.md) | Addresses become text through tables and one native loop, at about 50 ns a cell against 2,500, and Parquet is written on threads |
 | [false-catalogs](false-catalogs.md) | An empty catalog serves only once it is founded, one that may be old grants only its status and a restore, and two histories are joined by where they parted |
 | [fault-checks](fault-checks.md) | The promises are checked by a model that shares no code with the product. It lists each bug that this found, with its cause |
+| [changed-tests](changed-tests.md) | An independent review of each change to an existing test, with its verdict |
 | [fault-runs](fault-runs.md) | Every run of those checks, with the ones that failed or were void |
 | [finding-copies](finding-copies.md) | Records named their first holders, and the roster named each leaver's successors, so repairs changed no record. [placement-groups](placement-groups.md) has replaced it |
 | [found-by-reading](found-by-reading.md) | Reading the rewritten data path found eleven faults that its tests had missed, five of them in migrating days that had already lost something |
