@@ -61,7 +61,11 @@ class LiveJudge(RestoreJudge):
                 continue
             is_kept = number >= self.day(name).expired and receipt.stored
             things = Thing.of_capture(receipt.stored) if is_kept else ()
-            weak = [(t.blobs[0], lost) for t in things if (lost := self.copies.fatal_loss(t, nodes_of)) is not None]
+            weak = [
+                (t.blobs[0], lost)
+                for t in things
+                if (lost := self.copies.fatal_loss(t, nodes_of)) is not None
+            ]
             is_own = (receipt.id, receipt.segment.first) == (ack.receipt, first)
             self.require(not (is_own and weak), "P1", f"of {file.name}, these wouldn't survive: {weak}")
             (other,) = self.files_of([receipt])

@@ -113,7 +113,9 @@ def _stale_survey():
         stocks = await survey(self, nodes, sections)
         for node, stock in stocks.items() if sections is None else ():
             before = seen.get((self, node), stock)
-            stocks[node] = seen[self, node] = Stock(before.sizes | stock.sizes, before.verified | stock.verified)
+            stocks[node] = seen[self, node] = Stock(
+                before.sizes | stock.sizes, before.verified | stock.verified
+            )
         return stocks
 
     return [patch.object(Auditor, "_survey", remembering)]
