@@ -72,7 +72,7 @@ class Copies:
         return nodes
 
     def as_surveyed(self, deleted):
-        """The same for a deletion, counting a copy only if it was lost after that very audit had asked for it.
+        """The same for a deletion: a lost copy counts only if it went after that very audit asked for it.
 
         No audit reads the other shards of a stripe, so their flipped bits are beyond its knowledge.
         """

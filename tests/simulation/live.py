@@ -7,7 +7,8 @@ import asyncio
 import random
 import tempfile
 from functools import partial
-from os.path import commonprefix
+from itertools import takewhile
+from operator import eq
 from pathlib import Path
 from unittest.mock import patch
 
@@ -70,7 +71,8 @@ class LiveJudge(RestoreJudge):
             self.require(not (is_own and weak), "P1", f"of {file.name}, these wouldn't survive: {weak}")
             (other,) = self.files_of([receipt])
             if not weak:
-                owed -= set(range(receipt.segment.first, len(commonprefix([file.packets, other.packets]))))
+                shared = sum(takewhile(bool, map(eq, file.packets, other.packets)))
+                owed -= set(range(receipt.segment.first, shared))
         self.require(not owed, "P1", f"packets {sorted(owed)} of {file.name} wouldn't survive in {name}")
 
 

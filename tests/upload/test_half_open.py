@@ -17,7 +17,8 @@ def relay_all_but_the_end(listener, address, size):
     with socket.create_connection((host, int(port))) as node:
         while True:
             ready = select.select([sender, node], [], [], PATIENCE_S)[0][0]
-            assert (data := ready.recv(2**20))
+            data = ready.recv(2**20)
+            assert data
             if ready is sender and (size := size - len(data)) <= 0:
                 return sender
             (node if ready is sender else sender).sendall(data)
