@@ -152,3 +152,5 @@ class Restores(Episodes):
         for day in days:
             load.insist(lambda day=day: load.publish(day))
         self.record.note("era-begins", days=days)
+        # The restore has kept what it couldn't explain. The days must stay whole without that.
+        load.insist(lambda: load.wire.command("discard"))
