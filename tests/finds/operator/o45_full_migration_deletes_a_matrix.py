@@ -1,8 +1,8 @@
-"""O45: a migration that is short of room deletes the only copies of a published matrix. Needs etcd, HYPERSUM_OLD.
+"""O45: a migration that is short of room deletes the only copies of a published matrix.
 
-Three nodes of 0.4.0 hold a published day whose captures are gone, and a later day that was deleted. The disks are
-70% used, so the matrix can't be copied. The operator raises `disk_bytes`, as `health` advises, and the migration
-ends. With --control there is no later day.
+Three nodes of 0.4.0 hold a published day whose captures are gone, and a later day that was deleted. The disks
+are 70% used, so the matrix can't be copied. The operator raises `disk_bytes`, as `health` advises, and the
+migration ends. With --control there is no later day. Needs etcd, HYPERSUM_OLD.
 """
 
 import time
@@ -48,7 +48,7 @@ def case(root):
     time.sleep(3)
     say("export:", words[-300:], "; health:", *site.health())
     return cells != captures.truth[DAY], (
-        f"expected the published day's {captures.total(DAY)} packets; {sum((cells or {}).values())} can be read"
+        f"expected the day's {captures.total(DAY)} packets; {sum((cells or {}).values())} can be read"
     )
 
 

@@ -1,8 +1,8 @@
 """O46: one kill in the middle of a migration leaves it without room for good. Needs etcd, HYPERSUM_OLD.
 
-Three nodes of 0.4.0 hold a published day whose captures are gone. Its matrix takes 40% of each disk, so there is
-room for one and a half more. The coordinator is killed once, late in the copying, and started again.
-With --control it is not killed. With --later there is also a later, deleted day, and O45 then deletes tiles.
+Three nodes of 0.4.0 hold a published day whose captures are gone. Its matrix takes 40% of each disk, so there
+is room for one and a half more. The coordinator is killed once, late in the copying, and started again. With
+--control it is not killed. With --later there is also a later, deleted day, and O45 then deletes tiles.
 """
 
 import sys

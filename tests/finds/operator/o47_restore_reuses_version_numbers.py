@@ -1,8 +1,8 @@
 """O47: after a restore, a version's number stands for two matrices, and numbers go down. Needs etcd.
 
-Two of five machines come back from images, and serve with a third that was off. They publish two days without the
-files that the lost history has. The other two machines return, and the cluster is restored.
-With --control the old catalog also takes a new file for each day, which makes the restore publish again.
+Two of five machines come back from images, and serve with a third that was off. They publish two days without
+the files that the lost history has. The other two machines return, and the cluster is restored. With
+--control the old catalog also takes a new file for each day, which makes the restore publish again.
 """
 
 import time

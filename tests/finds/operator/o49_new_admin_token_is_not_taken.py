@@ -1,7 +1,8 @@
-"""O49: a new `admin_token` in cluster.toml can't restore an emptied catalog, and leaves no admin. Needs etcd.
+"""O49: a new `admin_token` in cluster.toml can't restore an emptied catalog, and leaves no admin.
 
-The catalog is lost, and so is site/client.toml. The operator sees the halt, and puts a new token in cluster.toml as
-the manual says. With --early that is done before the nodes first start. With --control the first token isn't lost.
+The catalog is lost, and so is site/client.toml. The operator sees the halt, and puts a new token in
+cluster.toml as the manual says. With --early that is done before the nodes first start. With --control the
+first token isn't lost. Needs etcd.
 """
 
 import re
