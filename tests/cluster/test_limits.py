@@ -24,6 +24,7 @@ from hypersum.deploy.local_processes import spawn
 from hypersum.plan import receipt
 from hypersum.plan.receipt import Parent
 from hypersum.protocol import api, uploads
+from hypersum.server import door
 from tests.capture import forms, wire
 from tests.client.commands import Traffic, wait_for
 from tests.ops.days import connect
@@ -248,3 +249,15 @@ def test_appends_of_a_file_with_many_interfaces_are_taken(node, tmp_path):
             append = chain.cut(closed=True)
             chain.advance(append, ack := node.client.upload("east", "a", append.body, parent=append.parent))
             assert (ack.packets, ack.new_packets) == (first + 200, 200)
+
+
+def test_only_some_connections_are_kept_with_the_buffers_of_a_shard(node):
+    token, data, kept = node.token("tap"), bytes(MIB), 0
+    for _ in range(door.MAX_SWOLLEN + 10):
+        lease = node.client.call(uploads.OpenUpload("east", (1,)))
+        path = uploads.PutShard(lease.ticket, "0", 0, 1, 0, len(data)).path("/v1")
+        with closing(HTTPResponse(node.begin(f"PUT {path}", token, len(data), data))) as reply:
+            reply.begin()
+            assert uploads.unwrap(reply.read())
+            kept += not reply.will_close
+    assert kept == door.MAX_SWOLLEN

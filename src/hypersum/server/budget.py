@@ -11,13 +11,13 @@ from hypersum.plan.admission import MAX_FRAMING_BYTES
 from hypersum.protocol import api, uploads
 
 MIB = 2**20
-BUDGET_BYTES = 512 * MIB
+BUDGET_BYTES = 384 * MIB
 # A token may hold so many times what it leaves free. So one that is alone gets three quarters of the budget,
 # and whatever some tokens do, there is room for another's.
 GREED = 3
 LARGEST_BYTES = BUDGET_BYTES // 2  # No request counts for more, so that even a large restore gets its turn.
-# What a stream takes in buffers. A whole file also has some for each shard that it sends on.
-SHARD_BYTES, FILE_BYTES = 3 * MIB, 6 * MIB
+# What a stream takes in buffers. A whole file also has some for each shard that it sends on, here and there.
+SHARD_BYTES, FILE_BYTES = 3 * MIB, 7 * MIB
 DECODED, UNPACKED = 2, 4  # So many times its size is taken by a call, and by a receipt's list of pieces.
 
 CALL_BYTES, PEER_CALL_BYTES = MIB // 4, 1024 * MIB

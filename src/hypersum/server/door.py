@@ -20,6 +20,7 @@ from hypersum.node.transport import BUFFER_BYTES
 from hypersum.protocol.uploads import MAX_LINE_BYTES
 
 MAX_STRANGERS, MAX_CLIENTS = 2048, 4096
+MAX_SWOLLEN = 64  # A connection that has carried a shard keeps about 1 MiB of buffers until it is closed.
 STRANGER_S = 30.0  # For the handshake and the first request's head.
 LINGER_S = 10.0
 MAX_HEADERS, MAX_HEADER_BYTES = 32, 1024
@@ -61,6 +62,7 @@ class Door:
         self._strangers: dict[_Connection, asyncio.TimerHandle] = {}
         self._idle: dict[_Connection, None] = {}
         self._clients: set[_Connection] = set()
+        self.swollen: set[_Connection] = set()
 
     def take(self, accepted: socket.socket) -> None:
         connection = _Connection(self, self._server)
@@ -151,6 +153,7 @@ class _Connection(web.RequestHandler):
 
     def connection_lost(self, exc: BaseException | None) -> None:
         self.link = None
+        self.door.swollen.discard(self)
         self.door.forget(self)
         super().connection_lost(exc)
 
@@ -179,6 +182,15 @@ class _Connection(web.RequestHandler):
             return super().handle_error(request, status, exc, message)
         (response := failure_reply(HypersumError(_MALFORMED))).force_close()
         return response
+
+
+def may_stay_swollen(request: web.Request) -> bool:
+    """Whether the connection may be kept for another request, though this one has a large body."""
+    if not isinstance(connection := request.protocol, _Connection) or not connection.link:
+        return False
+    if len(swollen := connection.door.swollen) < MAX_SWOLLEN:
+        swollen.add(connection)
+    return connection in swollen
 
 
 @contextmanager

@@ -18,6 +18,7 @@ from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.node.follower import token_digest
 from hypersum.node.seals import Ticket
 from hypersum.node.transport import (
+    POOLED_BYTES,
     PROTOCOL_HEADER,
     STAYS_POOLED,
     as_error,
@@ -25,6 +26,7 @@ from hypersum.node.transport import (
     keep_buffer_small,
     peer_route,
     respond,
+    unpooled_if_large,
 )
 from hypersum.periods import parse_day
 from hypersum.plan import records
@@ -262,7 +264,8 @@ class Routes:
         self._check_ticket(request, (head := uploads.PutShard.parse(request.match_info["head"])).ticket)
         request[_SHARE].cover(budget.stream_bytes(head.size, budget.SHARD_BYTES))
         # The call to count it follows, or the tap's next append.
-        request[STAYS_POOLED] = head.index < head.pieces or head.pieces == 1
+        is_followed = head.index < head.pieces or head.pieces == 1
+        request[STAYS_POOLED] = is_followed and head.size > POOLED_BYTES and door.may_stay_swollen(request)
         keep_buffer_small(request.transport)
         return await respond(
             request, partial(self._node.ingest.shards.keep, head, partial(read_body, request))
@@ -280,7 +283,7 @@ class Routes:
             upload = partial(
                 self._node.ingest.upload, tap, name, size=request.content_length, grant=_grant(request)
             )
-            return _json(await unless_stripped(upload, request.content.readany))
+            return unpooled_if_large(request, _json(await unless_stripped(upload, request.content.readany)))
         except Refused as error:
             raise Refused(f"{name}: {error}") from error
 
