@@ -7,4 +7,5 @@
   Keys of their own for replaced versions would have changed the catalog's format, the merge of a restore and the folders of `build`, and were not tried.
 - **Cost:** In such a stream a late file is published after up to 30 s, and not 2 s.
 - **What is left:** `publish` makes a version at once, however many there are. So an admin who calls it every few seconds during such a stream still swells etcd, as the first script did to save time.
+- **The script** was changed to call `publish` once, and to let the day make its own versions for 1,000 s. Without the fix an etcd reached 701 MiB, at 366 versions. With it, 234 MiB, at 61. No run has lasted the hour.
 - **Test:** `tests/placement/test_many_versions.py`.

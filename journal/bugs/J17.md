@@ -1,0 +1,26 @@
+# J17: 959 nodes did not take a full day, and the fixes had met only stand-ins
+
+- **Found by** a review of the project's own records.
+- **How it showed:** In the only run on 959 machines no coordinator held, and the senders were stopped at 44% of the day. The [changes since](../crowds.md) had been tried without packets, rounds or audits.
+- **What was tried:** `bench/overload.py` offers real files without rest to real nodes, all on eight cores. It then kills the senders, sends one more file, publishes, and checks the receipts and the total.
+- **Result:** The collapse did not return. In all ten runs the coordinator stayed, a new file was taken within 3 s of the load's end, and the day was published within 4 s.
+
+| Nodes | Senders | MB in a file | Seconds | Files acknowledged | Most MiB of a node | Limits |
+| --- | --- | --- | --- | --- | --- | --- |
+| 24 | 480 | 3.6 | 60 | 3,446 | Not measured apart from etcd | First |
+| 40 | 1,600 | 0.36 | 60 | 4,832 | 468 | First |
+| 8 | 400 | 22 | 60 | 302 | 701 | First |
+| 64 | 3,200 | 0.36 | 90 | 4,009 | 521 | First |
+| 3 of one core, on four | 600 | 3.6 | 30 | 400 | 1,082 | First |
+| 3 of two cores | 900 | 3.6 | 40 | 795 | 2,696 | First |
+| 3 of one core, on four | 600 | 3.6 | 30 | 390 | 778 | Second |
+| 3 of two cores | 900 | 3.6 | 40 | 824 | 2,269 | Second |
+| 3 of two cores | 900 | 3.6 | 40 | 1,172 | 2,085 | Final |
+| 64 | 3,200 | 0.36 | 90 | 4,825 | 637 | Final |
+
+- **What it did show:** With the first [limits](../limits.md), a small cluster passed its gibibyte for each core. The second kept only 64 connections after a shard, and took 42 whole files at once in place of 64. The final ones also have a budget of 384 MiB in place of 512.
+  Each row is one run on a busy machine, so what each step gained is uncertain. With 900 senders, nodes of two cores are still at their limit, and what holds the rest was not traced.
+- **Fix:** Those limits. Also, each sender that left a node's queue woke all the others, and each of them looked through the whole queue. Only the first is woken (`node/readiness.py`). That was found by reading, and its gain was not measured.
+- **Cost:** Past 64 kept connections, a shard costs a handshake.
+- **What is left:** The senders shared the nodes' cores, so they slowed down with them. This code has not run on 1,000 machines.
+- **Test:** The benchmark fails if the coordinator changes or a file is missing. It is too large for CI, which has `test_only_some_connections_are_kept_with_the_buffers_of_a_shard` in `tests/cluster/test_limits.py`.
