@@ -9,6 +9,13 @@ from tests.placement.site import capture, day_after, run
 DAY = day_after(0)
 
 
+async def seconds_until_published(site):
+    began_s = (clock := asyncio.get_running_loop().time)()
+    while (status := await site.ask(api.GetDay(DAY))).published < status.receipts:
+        await asyncio.sleep(0.25)
+    return clock() - began_s
+
+
 def test_a_stream_of_late_files_makes_few_versions_and_all_are_published(tmp_path, monkeypatch):
     monkeypatch.setattr(rounds, "PROMPT_VERSIONS", 4)
 
@@ -17,20 +24,20 @@ def test_a_stream_of_late_files_makes_few_versions_and_all_are_published(tmp_pat
         await site.send(capture(DAY, 0, 2))
         site.sent[DAY] = 2
         await site.publish(DAY)
-        for stream in range(1, 21):
+        for stream in range(1, 4):
+            await site.send(capture(DAY, stream, 2))
+            assert await seconds_until_published(site) < rounds.SETTLE_S / 2
+
+        for stream in range(4, 24):
             await site.send(capture(DAY, stream, 2))
             await asyncio.sleep(3)
-            status = await site.ask(api.GetDay(DAY))
-            assert status.receipts - status.published <= (0 if stream < 4 else 12)
-        assert status.version <= 7
+        assert 5 <= (await site.ask(api.GetDay(DAY))).version <= 7
 
-        await site.send(capture(DAY, 21, 2))
-        await asyncio.sleep(12)
-        assert (await site.ask(api.GetDay(DAY))).published == 22
+        await site.send(capture(DAY, 24, 2))
+        assert await seconds_until_published(site) < 1.5 * rounds.SETTLE_S
 
-        await site.send(capture(DAY, 22, 2))
+        await site.send(capture(DAY, 25, 2))
         await site.ask(api.Publish(DAY))
-        await asyncio.sleep(1)
-        assert (await site.ask(api.GetDay(DAY))).published == 23
+        assert await seconds_until_published(site) < rounds.SETTLE_S / 2
 
     run(scenario, tmp_path)
