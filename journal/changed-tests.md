@@ -3,6 +3,12 @@
 An independent review read every change that 0.6.0 made to a test of 0.5.0. It asked whether the test is as strict as before, or was wrong and has been replaced by one as strict.
 No seed, workload or limit of a fault test was eased. Changes that only follow a new name or signature, or add cases, are left out here.
 
+## Loosened, and made strict again
+
+`test_a_cut_is_not_mistaken_for_damage`, in `capture/test_formats.py`, had lost the file headers from the capture that its cut packet carries. With them the file is refused, where 0.5.0 counted it.
+The same bytes are a capture that was appended after a cut with an earlier clock, and to count them would drop its packets unseen. So the refusal is right, at a cost to such sound files.
+But no test had that input any more. A new one demands the exact count or the exact refusal at each byte.
+
 ## Stricter
 
 | Test | Change |
@@ -17,7 +23,7 @@ No seed, workload or limit of a fault test was eased. Changes that only follow a
 | --- | --- | --- |
 | `capture/test_compression.py`, `capture/test_handover.py` | A bomb is refused by the whole file's size, and the test's is 30 GB, not 1 TB | The early refusal depended on the reader ([P4](bugs/P4.md)). The exact offset is demanded, on both sides of the limit. It no longer shows that a refusal is quick, which is that fix's cost |
 | `capture/test_endings.py` | A last record that ends in zeros may count | Its cells must be the true ones, and the identity before it exact |
-| `capture/test_formats.py` | A cut packet carries older records, but no file header. A file of zeros is replaced by one that ends otherwise | Both old inputs have a documented outcome and tests of their own |
+| `capture/test_formats.py` | A file of zeros is cut short, so the one that is no capture ends otherwise | Files of zeros have tests of their own |
 | `capture/test_count.py`, `capture/test_identity.py` | A record waits for the next header | The position is still exact |
 | `store/test_blobs.py` | The blob that is set aside is damaged, not unreadable | An unreadable one may be the last copy. `store/test_bad_disks.py` demands that it is kept and doesn't count |
 | `simulation/test_old_catalogs.py` | A day is doubtful while a control node is given up on | The mark must also go when that node returns |
@@ -34,5 +40,10 @@ No seed, workload or limit of a fault test was eased. Changes that only follow a
 | `client/test_live.py` | Appends without records aren't listed as sent | They only ask for a confirmation |
 | `client/test_docs.py` | `cluster found` isn't run from the manual | It follows `cluster init`, which isn't either. `ops/test_local.py` runs both |
 | `records/test_forks.py` | It drives the new end of a restore | The packets, the copy and the doubt are demanded as before |
+
+## Changed by the review itself
+
+The `emptied` scenario failed, since an overridden restore keeps the data that it can't explain. Its operator now runs `discard` after sending everything again, as the manual says.
+It still demands that nothing outlives every day, and the days must stay whole without that data.
 
 The checks that had been loosened before 0.5.0 are in `bugs/`, from [J34](bugs/J34.md) on.

@@ -136,6 +136,18 @@ def test_a_cut_is_not_mistaken_for_damage():
         assert count(data[:size]).census.end == 1
 
 
+def test_a_cut_packet_that_carries_a_file_header_is_refused_once_that_shows():
+    """The same bytes are a capture that was appended after a cut, by a machine whose clock went back."""
+    older = pcap([(NOON - 10**6, FRAME)] * 3) + forms.pcapng(PACKETS[:2])
+    data = pcap([(NOON, FRAME), (NOON, FRAME + older)], snap_length=64)
+    start = len(data) - len(older)
+    for size in range(75, start + 8):  # Its magic number and its version.
+        assert count(data[:size]).census.end == 1
+    for size in range(start + 8, len(data)):
+        with pytest.raises(Refused, match=f"offset {start}: .* split the file"):
+            count(data[:size])
+
+
 def test_a_record_may_hold_a_little_more_than_its_wire_length():
     assert count(patched(pcap([(NOON, FRAME)] * 2), 36, 20)).cells == {(HOUR, *V4): 2}
 
