@@ -16,5 +16,5 @@ The migration from format 1 copied a whole day before it deleted any of it, and 
 | Count `out` members as needed | Three machines that died long ago would stop every upgrade. They only stop a blob from being called lost |
 | Only spare a capture that the new parser refuses | Spared blobs are not repaired, and its day may be unpublished |
 
-Imports that fail part way leave shards, which take room until the migration ends. So a day's imports all run to their ends, and a day's next try reuses the tiles that it has copied.
+Imports that fail part way leave shards, which take room until the migration ends. So a day's imports all run to their ends, and a day's next try reuses the tiles that it has copied, even under another coordinator.
 `tests/releases/0.5.0-migrating.tar.xz` is `0.4.0-history.tar.xz` after commit a2e73b1 had migrated two of its five days and was killed.

@@ -4,7 +4,7 @@ import asyncio
 import json
 from collections import Counter
 from pathlib import Path
-from unittest.mock import Mock, patch
+from unittest.mock import MagicMock, patch
 
 import xxhash
 from msgspec.structs import replace
@@ -24,7 +24,7 @@ class OldCluster(Cluster):
     def __init__(self, release, zones, out=(), **settings):
         """Unpack it into the current folder. Nodes past the archive's own have empty disks."""
         unpack(release)
-        judge = Mock(sent={}, tally=Counter(), copies=Mock(disks={}))
+        judge = MagicMock(sent={}, tally=Counter(), copies=MagicMock(disks={}))
         super().__init__([], zones, replace(SETTINGS, **settings), judge=lambda *_: judge)
         spools_here = patch.object(Disk, "__str__", lambda _: ".")
         asyncio.get_running_loop().patches.enter_context(spools_here)

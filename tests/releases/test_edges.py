@@ -6,15 +6,19 @@ from types import SimpleNamespace
 import pytest
 import xxhash
 
-from hypersum.errors import HypersumError, Refused
+from hypersum.control.migration import Migration
+from hypersum.errors import DiskFull, HypersumError, Refused
 from hypersum.node.importing import Importer
 from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import ImportCapture
+from hypersum.store.blobs import owner_of
 from tests.client.commands import Traffic
 from tests.releases import edges
-from tests.releases.edges import AFTER, AMBIGUOUS, EARLY, FILES, LARGE, LATE, PACKETS
+from tests.releases.edges import AFTER, AMBIGUOUS, BEFORE, EARLY, FILES, LARGE, LATE, PACKETS
+from tests.releases.history import EXPIRED, MISCOUNTED, NEXT
 from tests.releases.simulated import OldCluster
+from tests.simulation.disks import _Draft
 from tests.simulation.loop import simulate
 
 EDGES = "0.4.0-edges"
@@ -127,3 +131,80 @@ def test_a_copy_whose_damage_the_parser_meets_first_gives_way_to_the_next():
     )
     assert asyncio.run(importer.on_import_capture(call)) is None
     assert taken == [sound]
+
+
+async def without_room_for_the_second_matrix(monkeypatch):
+    """Return a cluster that has copied some of that day's tiles, and what makes room for the rest."""
+    cluster, copy, copied = OldCluster("0.4.0-history", "abcabc"), Importer.on_copy_old_blob, []
+
+    async def copy_a_few(importer, call):
+        if call.blob.startswith(MISCOUNTED) and len(copied) >= 3:
+            await asyncio.sleep(0.1)
+            raise DiskFull("no room")
+        copied.extend([call] * call.blob.startswith(MISCOUNTED))
+        return await copy(importer, call)
+
+    async def copy_all(importer, call):
+        copied.extend([call] * call.blob.startswith(MISCOUNTED))
+        return await copy(importer, call)
+
+    way = [copy_a_few]
+    monkeypatch.setattr(Importer, "on_copy_old_blob", lambda *arguments: way[0](*arguments))
+    monkeypatch.setattr(Migration, "_is_stuck", lambda *_: True)
+    cluster.start_some(range(6))
+    assert "full" in await cluster.halt_after(30)
+    return cluster, lambda: way.insert(0, copy_all), copied
+
+
+def test_a_day_that_waits_for_room_keeps_its_old_tiles_while_later_days_go_on(monkeypatch):
+    async def scenario():
+        old = tiles_of(OldCluster("0.4.0-history", "abcabc"), MISCOUNTED)
+        cluster, *_ = await without_room_for_the_second_matrix(monkeypatch)
+        assert NEXT in [day.day for day in (await cluster.ask(api.GetStatus())).days]
+        assert old <= tiles_of(cluster, MISCOUNTED)
+
+    simulate(scenario(), 0)
+
+
+def test_the_next_coordinator_uses_the_copies_that_the_last_one_made(monkeypatch):
+    async def scenario():
+        cluster, make_room, copied = await without_room_for_the_second_matrix(monkeypatch)
+        await cluster.crash(await cluster.coordinator(), 5)
+        make_room()
+        assert not any(usage.lost for usage in (await cluster.migrated()).usage)
+        assert len({call.ref.blob for call in copied}) == len(copied) > 3
+
+    simulate(scenario(), 0)
+
+
+def test_no_two_days_share_an_owner_since_one_would_explain_the_other_away_after_a_restore():
+    async def scenario():
+        (cluster := OldCluster("0.4.0-history", "abcabc")).start_some(range(6))
+        await cluster.migrated()
+        owners = [set(map(owner_of, tiles_of(cluster, day))) for day in (EXPIRED, MISCOUNTED, NEXT)]
+        assert all(owners) and len(set().union(*owners)) == sum(map(len, owners))
+
+    simulate(scenario(), 0)
+
+
+def tiles_of(cluster, day):
+    names = (name for disk in cluster.disks.values() for name in disk.blobs)
+    return {name for name in names if name.startswith(day) and ".tile" in name}
+
+
+def test_waiting_for_one_full_disk_does_not_fill_the_others(monkeypatch):
+    async def scenario():
+        cluster, commit = OldCluster(EDGES, "abc"), _Draft.commit
+
+        def commit_unless_full(draft, name, **options):
+            if ".tile" in name and draft._disk.node == "2":
+                raise DiskFull("no room")
+            commit(draft, name, **options)
+
+        monkeypatch.setattr(_Draft, "commit", commit_unless_full)
+        old = tiles_of(cluster, BEFORE)
+        cluster.start_some(range(3))
+        assert "waits" in await cluster.halt_after(60)
+        assert len(tiles_of(cluster, BEFORE)) <= 2 * len(old)
+
+    simulate(scenario(), 0)

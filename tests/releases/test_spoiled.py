@@ -79,10 +79,10 @@ def test_a_folder_reads_its_captures_as_it_took_them(acks):
 @pytest.mark.parametrize("release", ["0.4.0"])
 def test_what_format_1_took_is_not_counted_again(stopped, acks):
     store = local.up(stopped).client_file
-    # The migration has dated its last packet in the next day, which had no receipt for it.
-    assert send_again(store, acks) == {ROUNDED: 1}
+    # Today's parser dates the rounded file's last packet in the next day, which has no receipt for it.
+    assert send_again(store, acks) == {}
     run("rebuild", DAY, "--store", store)
     run("verify", DAY, "--deep", "--store", store)
     cells = cells_of(store, DAY)
-    assert sum(n for key, n in cells.items() if key[0] % 24 == 23) == acks[ROUNDED] - 1
+    assert sum(n for key, n in cells.items() if key[0] % 24 == 23) == acks[ROUNDED]
     assert sum(acks.values()) - acks[ZEROS] < cells.total() < sum(acks.values())

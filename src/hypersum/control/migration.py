@@ -8,6 +8,7 @@ only once the record of its new copies is in the journal, so none is ever less r
 import asyncio
 import dataclasses
 import logging
+from collections import defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
 from math import inf
@@ -18,7 +19,7 @@ from msgspec.structs import replace
 from hypersum.control import events
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.listing import list_blobs, list_folders
-from hypersum.control.old_disks import IMPORTED, OldDisks, absence
+from hypersum.control.old_disks import ADOPTED, IMPORTED, OldDisks, absence
 from hypersum.control.old_records import Noted, noted_receipts, recovered_day
 from hypersum.control.proving import is_tolerated
 from hypersum.control.state import HALTED, MIGRATING
@@ -85,7 +86,8 @@ class Migration:
         self.waits_for = ""
         self._term, self._state, self._heartbeats, self._index = term, term.state, heartbeats, index
         self._journal, self._pieces, self._catalog = journal, pieces, self._term.commits.catalog
-        self._owner = new_owner(term.commits.head.commit)  # Nothing is aborted while the cluster is halted.
+        # One for each day, as for a round. Nothing is aborted while the cluster is halted.
+        self._owners = defaultdict[str, str](lambda: new_owner(term.commits.head.commit))
         self._stuck = (-1, -1), inf  # How far it had got when it last found no room, and since when.
 
     async def is_owed(self) -> bool:
@@ -94,7 +96,8 @@ class Migration:
     async def run(self) -> None:
         """Return when it is done, or the catalog has turned out to be an old one."""
         state, from_disks = self._state, bool(await self._catalog.read(FROM_DISKS))
-        self.disks = disks = OldDisks(self._term, await self._catalog.read(IMPORTED), self._journal.secure)
+        made = await self._catalog.read(IMPORTED) | await self._catalog.read(ADOPTED)
+        self.disks = disks = OldDisks(self._term, made, self._journal.secure)
         members = under(await self._catalog.read(OLD + MEMBERS), OLD, api.Member)
         absent = [member for member in members if member.id not in state.members and not member.drained]
         # More than that, a restore has given up.
@@ -191,6 +194,7 @@ class Migration:
     async def _migrate_day(
         self, disks: OldDisks, name: str, noted: Noted | None, *, makes_room: bool = False
     ) -> None:
+        await disks.drop_unfinished()
         disks.forget_listings()
         prefixes = [OLD + layout.day_key(name), OLD + layout.receipts_prefix(name)]
         found = await self._catalog.read(prefixes[0]) | await self._catalog.read(prefixes[1])
@@ -199,9 +203,9 @@ class Migration:
         let_go = max((count for count, _ in old.secured), default=0) * makes_room
         site, now_s = self._term.storage, self._term.now_s()
         if olds is None:
-            done = await migrate_matrix(old, disks, site, self._owner)
+            done = await migrate_matrix(old, disks, site, self._owners[name])
         else:
-            done = await migrate_day(old, olds, disks, site, self._pieces, self._owner, now_s, let_go)
+            done = await migrate_day(old, olds, disks, site, self._pieces, self._owners[name], now_s, let_go)
         if let_go and not done.is_whole:
             raise DiskFull(f"the matrix of {name} needs its captures")
         if uploads := [segment.upload for segment in left_out if segment]:
@@ -216,7 +220,7 @@ class Migration:
         self._index.days[name], self.waits_for = done.day, ""
         await self._journal.secure()
         log.log(logging.WARNING if done.notice else logging.INFO, done.notice or f"{name} is migrated")
-        await disks.drop_tiles()
+        await disks.drop_tiles(name)
         if let_go and olds:
             log.warning(GO_EARLY, name)
             await disks.drop_captures(

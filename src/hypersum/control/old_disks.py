@@ -7,7 +7,7 @@ the journal is deleted.
 import asyncio
 import os
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from hypersum.control.listing import Listing, list_blobs, list_folders
 from hypersum.control.proving import is_tolerated
+from hypersum.control.tables import under
 from hypersum.control.term import Term
 from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.node.relay import ask_each
@@ -33,6 +34,7 @@ from hypersum.store.format1 import OldReceipt, OldStored
 T = TypeVar("T")
 
 IMPORTED = "old/imported/"  # The segment that each old capture has become, by its blob's name.
+ADOPTED = "old/adopted/"  # The copy of each tile of a day that is not yet migrated.
 JOBS_A_NODE = 2
 NAMED_NODES = 8
 
@@ -49,18 +51,25 @@ def absence(nodes: Collection[Member], what: str) -> Unavailable:
 class OldDisks:
     """The `OldStore` of a cluster."""
 
-    def __init__(
-        self, term: Term, imported: Mapping[str, bytes], secure: Callable[[], Awaitable[None]]
-    ) -> None:
-        """`secure` returns once all that is staged is in the journal."""
+    def __init__(self, term: Term, made: Mapping[str, bytes], secure: Callable[[], Awaitable[None]]) -> None:
+        """`made` has earlier terms' records. `secure` returns once all that is staged is in the journal."""
         self.tap = os.urandom(16).hex()  # Only uploads under this name are taken while the migration runs.
         self.drops = 0  # How often it has deleted something.
         self._term, self._state, self._secure = term, term.state, secure
-        self._imported = {key.removeprefix(IMPORTED): value for key, value in imported.items()}
+        self._imported = {k.removeprefix(IMPORTED): v for k, v in made.items() if k.startswith(IMPORTED)}
         self._folders: dict[str, Listing[dict[str, Ref]]] = {}
         self._listing = asyncio.Lock()
         self._turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(JOBS_A_NODE))
-        self._adopted: dict[tuple[Ref, str], Ref] = {}  # So that a day's next try takes no more room.
+        # Each blob's copy, by the start of the copy's name. So a day's next try takes no more room.
+        self._adopted = {(old, start): new for old, start, new in under(made, ADOPTED, tuple[Ref, str, Ref])}
+        self._unfinished: set[str] = set()  # Copies that nothing will name, once their try has ended.
+
+    async def drop_unfinished(self) -> None:
+        """Call it between tries, or a wait for one full disk would fill the others."""
+        names, self._unfinished = self._unfinished, set()
+        for folder in sorted(set(map(folder_of, names))):
+            listed = (await list_blobs(self._term, folder)).found
+            await self._delete(listed[name] for name in sorted(names & listed.keys()))
 
     def forget_listings(self) -> None:
         self._folders = {}
@@ -131,13 +140,22 @@ class OldDisks:
 
     async def adopt(self, ref: Ref, prefix: str) -> Ref:
         """A blob that is lost keeps its old name, so that it is missed, and kept if its node comes back."""
-        if (ref, prefix) not in self._adopted and (found := await self._found(ref)).holders:
+        # A leaf lasts as long as its upload, so its copy must have that owner. A tile's may have any.
+        key = ref, folder_of(prefix) if (is_tile := ".tile" in ref.blob) else prefix
+        holders, copy = (found := await self._found(ref)).holders, self._adopted.get(key)
+        if copy and (not holders or len((await self._found(copy)).holders) >= self._state.layout.copies):
+            return copy
+        if holders:
             with suppress(NotFound, Corrupt):
-                call = CopyOldBlob(found, f"{prefix}.tile-{os.urandom(6).hex()}")
-                self._state.require_all_copies([copy := await self._ask(found.holders[0], call)])
-                self._adopted[ref, prefix] = copy
-        if copy_ := self._adopted.get((ref, prefix)):
-            return copy_
+                self._unfinished.add(name := f"{prefix}.tile-{os.urandom(6).hex()}")
+                self._state.require_all_copies(
+                    [copy := await self._ask(holders[0], CopyOldBlob(found, name))]
+                )
+                self._unfinished.remove(name)
+                self._adopted[key] = copy
+                if is_tile:
+                    self._term.commits.stage({f"{ADOPTED}{ref.blob}/{ref.offset}": (*key, copy)})
+                return copy
         await self._give_up(ref.blob)
         return self.lost(ref)
 
@@ -173,9 +191,11 @@ class OldDisks:
         self._term.commits.stage_encoded({IMPORTED + blob: self._imported[blob]})
         return Verdict(Ack.of(segment, 0))
 
-    async def drop_tiles(self) -> None:
-        """Make room for the next day, once the day that names their copies is staged."""
-        tiles, self._adopted = [ref for ref, _ in self._adopted if ".tile" in ref.blob], {}
+    async def drop_tiles(self, day: str) -> None:
+        """Make room for the next day, once this one is staged with its copies. Others may be half done."""
+        tiles = [ref for ref, start in self._adopted if start == day]
+        self._adopted = {key: copy for key, copy in self._adopted.items() if key[1] != day}
+        self._term.commits.stage({}, [f"{ADOPTED}{day}/"])
         await self._drop([await self._found(ref) for ref in tiles])
 
     async def drop_captures(self, receipts: Iterable[OldReceipt]) -> None:
@@ -192,14 +212,17 @@ class OldDisks:
         listed = (await list_blobs(self._term, CAPTURES)).found if uploads else {}
         await self._drop([ref for ref in listed.values() if owner_of(ref.blob) in uploads])
 
-    async def _drop(self, refs: Iterable[Ref]) -> None:
+    async def _drop(self, refs: Sequence[Ref]) -> None:
+        """Delete blobs that what is staged has made needless."""
+        if any(ref.holders for ref in refs):
+            self.drops += 1
+            await self._secure()
+            if self._state.is_trusted:
+                await self._delete(refs)
+
+    async def _delete(self, refs: Iterable[Ref]) -> None:
         shares = defaultdict[str, list[str]](list)
         for ref in refs:
             for node in ref.holders:
                 shares[node].append(ref.blob)
-        if shares:
-            self.drops += 1
-            await self._secure()
-            if self._state.is_trusted:
-                calls = {node: DropOldBlobs(tuple(own)) for node, own in shares.items()}
-                await ask_each(self._term.follower, calls)
+        await ask_each(self._term.follower, {node: DropOldBlobs(tuple(own)) for node, own in shares.items()})

@@ -89,11 +89,10 @@ def _equal(offer: Offer, day: Day, ledger: Ledger, shared: Mapping[str, int]) ->
     return None
 
 
-def _is_counted(segment: Segment, ledgers: Sequence[Ledger]) -> bool:
+def _is_counted(segment: Segment, ledgers: Sequence[Ledger], equals: Sequence[int | None]) -> bool:
     """Whether some of its days have all its packets, from a copy or a rule that dated a few otherwise."""
     packets = 0
-    for ledger in ledgers:
-        index = ledger.index_of(segment.key)
+    for ledger, index in zip(ledgers, equals, strict=True):
         if receipt := ledger.in_other_form(segment) if index is None else ledger.receipts[index]:
             packets += sum(hour.packets for hour in receipt.segment.census.hours)
     return packets >= segment.end - segment.first
@@ -106,9 +105,10 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: 
         return Decision(Verdict(wants_old_start=True))
     relatives, equals, recounts = dict[str, Segment](), dict[str, Segment](), set[tuple[int, int]]()
     receipts, relocations, added = dict[str, Receipt](), dict[str, tuple[int, Segment]](), list[Receipt]()
-    is_counted = _is_counted(segment, [ledger for _, ledger, _ in days.values()])
-    for name, (day, ledger, own) in days.items():
-        if (index := _equal(offer, day, ledger, shared)) is not None:
+    indexes = [_equal(offer, day, ledger, shared) for day, ledger, _ in days.values()]
+    is_counted = _is_counted(segment, [ledger for _, ledger, _ in days.values()], indexes)
+    for (name, (day, ledger, own)), index in zip(days.items(), indexes, strict=True):
+        if index is not None:
             equal = ledger.receipts[index].segment
             if equal.upload == segment.upload:
                 # The answer to this very upload was lost.

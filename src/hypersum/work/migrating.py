@@ -7,11 +7,11 @@ the snapshot stands. If not, format 1 miscounted, and the day is asked to be pub
 
 import asyncio
 import os
-from collections.abc import Collection, Sequence
+from collections.abc import Awaitable, Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import count
-from typing import Protocol
+from typing import Protocol, TypeVar, cast
 
 from msgspec.structs import asdict, replace
 
@@ -30,7 +30,9 @@ from hypersum.work.comparing import compare
 from hypersum.work.gathering import CapturesMissing, gather
 from hypersum.work.pieces import Pieces
 from hypersum.work.round import save_parts
-from hypersum.work.site import Site, all_of
+from hypersum.work.site import Site
+
+T = TypeVar("T")
 
 
 class OldStore(Protocol):
@@ -62,6 +64,15 @@ class Migrated:
         day, numbered = self.day, list(enumerate(self.receipts, 1))[self.day.archived :]
         receipts = {layout.receipt_key(day.day, number): receipt for number, receipt in numbered}
         return {**receipts, layout.day_key(day.day): day}
+
+
+async def _each_to_its_end(copyings: Iterable[Awaitable[T]]) -> list[T]:
+    """One that was cut off by another's failure would leave blobs that nothing collects for now."""
+    outcomes = await asyncio.gather(*copyings, return_exceptions=True)
+    for outcome in outcomes:
+        if isinstance(outcome, BaseException):
+            raise outcome
+    return cast(list[T], outcomes)
 
 
 def _record_of(old: OldDay) -> Day:
@@ -101,7 +112,9 @@ class _Snapshots:
         """`listed` is None if its receipts are lost."""
         prefix, number, tiles = self._prefix, os.urandom(6).hex(), self._tiles  # Each try has the same owner.
         refs = list({tile.ref for page in pages.values() for tile in page.tiles} - tiles.keys())
-        tiles.update(zip(refs, await all_of(self._store.adopt(ref, prefix) for ref in refs), strict=True))
+        tiles.update(
+            zip(refs, await _each_to_its_end(self._store.adopt(ref, prefix) for ref in refs), strict=True)
+        )
         moved = [
             replace(p, tiles=tuple(replace(t, ref=tiles[t.ref]) for t in p.tiles)) for p in pages.values()
         ]
@@ -215,12 +228,12 @@ async def _identified(
 ) -> Ledger:
     """Return the receipts as they added, but each with today's identity if its capture could be read."""
     kept = [at for at in range(len(olds)) if at not in gone]
-    # Each runs to its end, since one that was cut off would leave blobs that nothing deletes for now.
-    taken = await asyncio.gather(*(store.capture(olds[at]) for at in kept), return_exceptions=True)
+    taken = await _each_to_its_end(store.capture(olds[at]) for at in kept)
     segments = dict[int, Segment | None]()
     for at, outcome in zip(kept, taken, strict=True):
-        if isinstance(outcome, BaseException):
-            raise outcome
+        if outcome and olds[at].days and (strays := set(outcome.days) - {old.day, *olds[at].days}):
+            # No receipt would add those packets, so they stay where they were acknowledged.
+            outcome = replace(outcome, refusal=outcome.refusal or f"it would date packets in {min(strays)}")
         segments[at] = outcome
     ledger, keys = Ledger(), dict[str, str]()
     for index, receipt in enumerate(converted(old, olds)):
