@@ -1,14 +1,19 @@
 """Data goes early only when the disks stay full, with every machine in its place and all else gone."""
 
 import asyncio
+from contextlib import suppress
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from hypersum.control.running import Runner
+from hypersum.errors import Unavailable
+from hypersum.node.storage import RESERVE_SHARE
 from hypersum.periods import start_s
+from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol import api
+from hypersum.store.blobs import owner_of
 from tests.faults.captures import FILE_HEADER, record
 from tests.placement.disks import kept_captures, until
 from tests.placement.site import STRIPED, capture, day_after, run
@@ -96,10 +101,15 @@ def test_a_quota_below_what_the_disks_hold_costs_no_capture_and_an_operator_can_
     run(scenario, tmp_path)
 
 
-def test_one_small_quota_costs_no_replaced_version(tmp_path):
+@pytest.mark.parametrize("nearly_full", [False, True])
+def test_one_small_quota_costs_no_replaced_version(tmp_path, nearly_full):
     async def scenario(site):
         machines = await site.found("aaa")
         await site.fill([-1, -1], sizes=[20])
+        if nearly_full:
+            await site.fill(range(-5, -1), sizes=[5000])
+            await asyncio.sleep(15)
+            fill_to(0.75, machines)
         await restart_with_quota(site, machines[2:], 4000)
         await asyncio.sleep(30)
         await site.ask(api.FindManifest(DAY, version=1))
@@ -147,5 +157,121 @@ def test_a_rebuild_that_waits_for_one_capture_does_not_count_the_others_again_an
         assert "no copy can be reached" in (await site.ask(api.GetDay(DAY))).waiting_for
         await site.send(capture(DAY, 0, 20))
         await site.publish(DAY, api.Rebuild)
+
+    run(scenario, tmp_path)
+
+
+async def offer(site, data):
+    """Send a file once, as `curl` does, and return whether it was taken."""
+    machine, chunks = site.running[0], [data]
+
+    async def read():
+        return chunks.pop() if chunks else b""
+
+    with suppress(Unavailable):
+        return await machine.host.process.spawn(
+            machine.host.node.ingest.upload("tap", "file", read, len(data))
+        )
+    return None
+
+
+def leave_spare(size, machines):
+    """Give all disks the same capacity, which leaves the fullest this much for uploads."""
+    used = max(machine.used_bytes() for machine in machines)
+    for machine in machines:
+        machine.capacity = int((used + size) / (1 - 1.25 * RESERVE_SHARE))
+
+
+def test_room_is_made_for_a_file_whose_first_pieces_fill_the_disks(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill(range(-4, 0), sizes=[20_000])
+        await asyncio.sleep(15)
+        data = capture(day_after(0), 0, 16_000)
+        leave_spare(len(data) // 2, machines)
+        await asyncio.sleep(3)
+        assert await offer(site, data) or await offer(site, data)
+        assert await expired(site) == [day_after(-4)]
+
+    run(scenario, tmp_path)
+
+
+def test_a_file_that_could_never_fit_costs_no_capture(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-2, -1], sizes=[5000])
+        await site.send(capture(day_after(0), 0, 40_000))
+        await asyncio.sleep(15)
+        data = capture(day_after(0), 1, 20_000)
+        leave_spare(len(data) // 5, machines)
+        await asyncio.sleep(3)
+        for _ in range(3):
+            assert not await offer(site, data)
+        assert not await expired(site)
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize(("zones", "first"), [("aaa", [2]), ("ababab", [1, 3, 5])])
+def test_room_is_made_when_the_first_of_equal_disks_to_fill_stop_the_uploads(tmp_path, zones, first):
+    async def scenario(site):
+        machines = await site.found(zones)
+        await site.fill(range(-4, 0), sizes=[STRIPED] * 3)
+        await asyncio.sleep(15)
+        size = max(machine.used_bytes() for machine in machines)
+        for number in first:
+            await hold_leaves(site, machines[number], size * 3 // 2 - machines[number].used_bytes())
+        leave_spare(-size // 8, machines)
+        await asyncio.sleep(3)
+        await site.send(capture(day_after(0), 0))
+        assert await expired(site) == [day_after(-4)]
+
+    run(scenario, tmp_path)
+
+
+async def hold_leaves(site, machine, size):
+    """As if it had counted the last file, and that had so many bytes of cells."""
+    owner = owner_of(max(kept_captures(site)))
+    machine.host.node.blobs.put(f"{CAPTURES}/{owner}.leaf-{machine.id}", bytes(size))
+
+
+@pytest.mark.parametrize("cause", ["small disk", "other program", "lone zone"])
+def test_one_machine_that_stops_the_uploads_costs_no_capture_and_health_says_why(tmp_path, cause):
+    async def scenario(site):
+        machines = await site.found("aaax" if cause == "lone zone" else "aaa")
+        await site.fill(range(-4, 0), sizes=[20] * 6)
+        await asyncio.sleep(15)
+        last = machines[-1]
+        fill_to(0.87 if cause == "lone zone" else 0.55, machines)
+        if cause == "small disk":
+            fill_to(0.87, [last])
+        elif cause == "other program":
+            last.foreign_bytes = int(0.87 * last.capacity) - last.used_bytes()
+        await asyncio.sleep(90)
+        assert not await expired(site)
+        assert "no capture is deleted early" in (await site.health())["full-disk"]
+
+    run(scenario, tmp_path)
+
+
+def test_days_that_free_nothing_do_not_put_off_the_one_that_makes_room(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        strays = [day_after(-100 - n) for n in range(20)]
+        # This file is kept for its last day, which isn't published.
+        records = (
+            record(start_s(day), n, ("10.0.0.1", "10.1.0.1")) for n, day in enumerate([*strays, DAY] * 50)
+        )
+        await site.send(FILE_HEADER + b"".join(records))
+        for day in strays:
+            site.sent[day] = 50
+            await site.publish(day)
+        await site.fill([-3, -2], sizes=[5000])
+        await asyncio.sleep(15)
+        leave_spare(-20_000, machines)
+        await asyncio.sleep(3)
+        async with asyncio.timeout(30):
+            await site.send(capture(day_after(0), 0))
+        assert set(await expired(site)) - set(strays) == {day_after(-3)}
 
     run(scenario, tmp_path)

@@ -198,6 +198,7 @@ class Spreading:
             avoid=avoid,
             wary=wary,
             day=progress.day,
+            size=self._size or 0,
         )
 
     def _puts(self, run: Run, *, held: bool) -> Iterator[tuple[Shard, Put]]:

@@ -12,9 +12,10 @@ from collections.abc import Collection, Mapping, Sequence
 
 from hypersum.control import events
 from hypersum.control.audit import Audit, Trouble
+from hypersum.control.crowding import Litter
 from hypersum.control.holdings import Holdings
 from hypersum.control.reading import CatalogReader
-from hypersum.control.redundancy import Redundancy
+from hypersum.control.redundancy import Days, Redundancy
 from hypersum.control.term import Term
 from hypersum.errors import Unavailable
 from hypersum.node.relay import ask_each
@@ -73,37 +74,38 @@ class Auditor:
 
     async def audit_sections(
         self, sections: Sequence[str], watermark: Watermark
-    ) -> tuple[int, dict[str, Counter[str]]]:
+    ) -> tuple[int, dict[str, Litter]]:
         """Delete garbage, and owe an audit of each group that has something wrong.
 
-        Returns how many blobs there were, and by section and node the bytes that were or may yet be garbage.
+        Returns how many blobs there were, and by section the bytes that were or may yet be garbage.
         """
         state, holdings, redundancy = self._state, self._holdings, self._redundancy
         stocks = await self._survey(state.members, sections)
-        audit, sizes = Audit(state.layout, stocks, self._failing()), defaultdict[str, Counter[str]](Counter)
+        audit, sizes = Audit(state.layout, stocks, self._failing()), defaultdict[str, Counter[Days]](Counter)
         async for node in paced(stocks, self._rest_s, 10):
             audit.take_stock(node)
         count, spared = len(audit.unclaimed), self._term.spared
         unexplained = defaultdict[str, Counter[str]](Counter)
         for section in sections:
             async for kept in paced(holdings.kept([section], None), self._rest_s):
-                sizes[section].update(dict.fromkeys(kept.days, audit.add(kept)))
+                sizes[section][kept.days] += audit.add(kept)
                 spared.note_named(kept.stripe.blob)
-        garbage, litter = defaultdict[str, list[str]](list), defaultdict[str, Counter[str]](Counter)
+        garbage, litter = defaultdict[str, list[str]](list), defaultdict[str, Litter](Counter)
         unlisted = self._reader.unread_snapshots.keys() | (
             {CAPTURES} if self._reader.unread_ledgers else set()
         )
         async for blob, nodes in paced(audit.unclaimed.items(), self._rest_s):
             size = sum(stocks[node].sizes[blob] for node in nodes)
             if days := holdings.days_keeping(blob):
-                sizes[section_of(blob)].update(dict.fromkeys(days, size))
+                sizes[section_of(blob)][days] += size
             elif record := spared.keeping(blob):
                 unexplained[section_of(blob)][record] += size
             elif folder_of(blob) in unlisted:
                 litter[section_of(blob)].update(())  # It is looked at again, but can't be counted on.
             else:
-                litter[section_of(blob)].update({node: stocks[node].sizes[blob] for node in nodes})
-                for node in nodes if watermark.is_aborted(owner_of(blob)) else ():
+                upload = owner if (owner := owner_of(blob)) in self._term.leases else ""
+                litter[section_of(blob)].update({(upload, n): stocks[n].sizes[blob] for n in nodes})
+                for node in nodes if watermark.is_aborted(owner) else ():
                     garbage[node].append(blob)
         await self._remove(garbage)
         self._term.handle(events.StraysFound(audit.strays))

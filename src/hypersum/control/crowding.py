@@ -3,10 +3,16 @@
 They are not if something passing has filled them, or if what could go would make no room.
 """
 
-from collections.abc import Mapping
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Mapping, Sequence
 
 from hypersum.control.redundancy import Redundancy
 from hypersum.control.state import State
+from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
+
+# Bytes that no record names, by the open upload that has stored them, or "", and by node.
+Litter = Counter[tuple[str, str]]
 
 
 def fault(state: State, redundancy: Redundancy) -> str:
@@ -44,3 +50,36 @@ def shares(state: State, size: int) -> dict[str, float]:
     used = {node: report.used_bytes for node, report in state.reports.items() if node not in state.down}
     total = max(1, sum(used.values()))
     return {node: size * own / total for node, own in used.items()}
+
+
+def least_stored(state: State, size: int) -> float:
+    """Return what a file takes on all disks together, without its leaves."""
+    is_coded = len(state.layout.ring) >= SHARDS and state.settings.data_stripes > 1
+    return size * (SHARDS / DATA_SHARDS if is_coded else state.layout.copies)
+
+
+def spare_bytes(state: State) -> list[int]:
+    return [
+        state.reports[member.id].spare_bytes for member in state.layout.ring if member.id in state.reports
+    ]
+
+
+def garbage(state: State, litter: Litter, waiting: Mapping[str, int], capture_bytes: int) -> Counter[str]:
+    """Return by node the litter that will go by itself.
+
+    That of an upload which is `waiting` for room would only be sent again, so it needs its room like any
+    capture. But not if its file is too large to fit even with all else gone.
+    """
+    most = sum(spare_bytes(state)) + litter.total() + capture_bytes
+    found = Counter[str]()
+    for (upload, node), size in litter.items():
+        if upload not in waiting or least_stored(state, waiting[upload]) > most:
+            found[node] += size
+    return found
+
+
+def days_to_go(state: State, redundancy: Redundancy, days: Sequence[str]) -> int:
+    """Return how many of these must lose their captures. If all would make no room, it is only the first."""
+    sizes = redundancy.freed_bytes(days)
+    count = 1 + bisect_left(sizes, True, key=lambda size: would_make_room(state, shares(state, size)))
+    return count if count <= len(days) else 1

@@ -1,7 +1,7 @@
 """When replaced snapshots and published captures are let go. No I/O.
 
 A capture expires only after an audit has seen its publication at full redundancy. When the cluster is out
-of room, replaced versions go first, and then the oldest day's captures, one day at a time.
+of room, replaced versions go first, and then the oldest days' captures.
 """
 
 import math

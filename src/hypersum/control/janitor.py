@@ -80,9 +80,7 @@ class Janitor:
         self._moved_at: dict[str, int] = {}  # By group, a commit by which every node knew its placement.
         self._runs: dict[str, tuple[str, int]] = {}  # How each node was when last searched for strays.
         self._rotation: deque[str] = deque()
-        self._litter: dict[
-            str, Counter[str]
-        ] = {}  # By section and node, bytes that are or may become garbage.
+        self._litter: dict[str, crowding.Litter] = {}  # By section.
         self._sections_due: list[str] = []
         self._batch_sections = 1
         self._routine_s = self._swept_s = self._passed_s = self._roomy_s = monotonic()
@@ -93,11 +91,12 @@ class Janitor:
         unchecked = self.redundancy.unchecked()
         if monotonic() > self._routine_s + OVERDUE_S:
             unchecked = "no audit has ended for minutes, and the coordinator's log says why"
+        is_short = self._state.short_of_room or self._state.fullness.stopped
         return replace(
             found,
             unexplained=self._term.spared.report(),
             unchecked=unchecked,
-            kept_though_full=self._why_captures_stay() if self._state.short_of_room else "",
+            kept_though_full=self._why_captures_stay() if is_short else "",
         )
 
     async def discard(self, call: api.Discard) -> None:
@@ -339,28 +338,33 @@ class Janitor:
         if fault := crowding.fault(state, redundancy):
             return fault
         if not state.crowded:
-            return "that takes most disks to be full, and the uploads to have stopped"
+            return state.fullness.why_roomy
         if self._reader.unread_ledgers:
             return f"the receipts of {min(self._reader.unread_ledgers)} can't be read"
         if not self._rounds.is_idle or self._rounds.ended:
             return "a day is being added up"
         if self._index.has_superseded or expiry.pruned(days, inf, state.settings, redundancy.is_redundant):
             return "replaced snapshots and appends go first"
-        if crowding.would_make_room(state, sum(self._litter.values(), Counter[str]())):
-            return "garbage goes first"
-        size = sum(redundancy.capture_bytes(day.day) for day in expiry.expired(days, inf, lambda _: True))
+        names = [day.day for day in expiry.expired(days, inf, lambda _: True)]
+        size, litter = max(redundancy.freed_bytes(names), default=0), crowding.Litter()
+        for some in self._litter.values():
+            litter.update(some)
+        waiting = self._term.leases.waiting_for_room()
+        if crowding.would_make_room(state, crowding.garbage(state, litter, waiting, size)):
+            return "garbage goes first, as do the parts of files that are stalled or could never fit"
         if not crowding.would_make_room(state, crowding.shares(state, size)):
             return "that might make no room, as when `disk_bytes` is below what the disks hold"
         return ""
 
     async def _make_room(self) -> None:
-        """Let the oldest published captures go, one day at a time."""
+        """Let the oldest published captures go, up to the first day with which there will be room."""
         if monotonic() > self._roomy_s + CROWDED_S and self._state.crowded:
             await self._journal.secure()  # Without it, nothing would be deleted.
         redundancy = self.redundancy
         if monotonic() <= self._roomy_s + CROWDED_S or not self._state.crowded:
             return
         if not (redundancy.owed_sections or self._sections_due or self._why_captures_stay()):
-            for day in expiry.expired(self._index.days.values(), inf, redundancy.is_redundant)[:1]:
+            days = expiry.expired(self._index.days.values(), inf, redundancy.is_redundant)
+            for day in days[: crowding.days_to_go(self._state, redundancy, [day.day for day in days])]:
                 log.warning("the disks are full, so the published captures of %s go early", day.day)
                 self._expire(day)

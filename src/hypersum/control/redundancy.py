@@ -5,9 +5,10 @@ So the work follows what has changed, and not the number of days that are kept.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import accumulate
 
 from hypersum.control.audit import Trouble
 from hypersum.control.holdings import Holding, Holdings
@@ -19,6 +20,8 @@ from hypersum.protocol import api
 from hypersum.store.index import DayIndex
 
 NAMED_LOSSES = 20
+
+Days = tuple[str, ...]  # All that keep some blob.
 
 
 @dataclass(frozen=True)
@@ -33,7 +36,7 @@ class Loss:
 class _Totals:
     """The groups' troubles and the sections' sizes, by day."""
 
-    def __init__(self, troubles: Iterable[Trouble], sizes: Mapping[str, Mapping[str, int]]) -> None:
+    def __init__(self, troubles: Iterable[Trouble], sizes: Mapping[str, Mapping[Days, int]]) -> None:
         self.missing, self.capture_bytes = Counter[str](), Counter[str]()
         self.weak, self.lost = set[str](), defaultdict[str, dict[Holding, int]](dict)
         for trouble in troubles:
@@ -42,8 +45,13 @@ class _Totals:
             for kept, copies in trouble.lost.items():
                 for day in kept.days:
                     self.lost[day][kept] = copies
-        for section, by_day in sizes.items():
-            self.capture_bytes.update({day: size for day, size in by_day.items() if day != section})
+        self.captures = Counter[Days]()
+        for section, by_days in sizes.items():
+            self.captures.update(
+                {days: size for days, size in by_days.items() if days and section not in days}
+            )
+        for days, size in self.captures.items():
+            self.capture_bytes.update(dict.fromkeys(days, size))
 
 
 class Redundancy:
@@ -66,7 +74,7 @@ class Redundancy:
         self.thin_groups: set[str] = set()  # As in `Audit`.
         self.urgent: set[str] = set()  # Days for which an operator is waiting.
         self.has_begun = self.has_seen_all = False  # In this term, some section or each has had an audit.
-        self._sizes: dict[str, Mapping[str, int]] = {}  # By section and day.
+        self._sizes: dict[str, Mapping[Days, int]] = {}  # By section.
 
     @cached_property
     def _totals(self) -> _Totals:
@@ -97,7 +105,7 @@ class Redundancy:
         # What was lost may have been let go since, or sent again.
         self.owed_groups.update(group for group, trouble in self.troubles.items() if trouble.lost)
 
-    def record_section(self, section: str, sizes: Mapping[str, int]) -> None:
+    def record_section(self, section: str, sizes: Mapping[Days, int]) -> None:
         self.owed_sections.discard(section)
         self._sizes[section] = sizes
         if not sizes:
@@ -131,8 +139,13 @@ class Redundancy:
             return f"the records of {unread[0]} can't be read, so its copies can't be counted"
         return ""
 
-    def capture_bytes(self, day: str) -> int:
-        return self._totals.capture_bytes[day]
+    def freed_bytes(self, days: Sequence[str]) -> list[int]:
+        """Return the bytes freed as each of these loses its captures. A file goes with its last day."""
+        places, freed = {day: place for place, day in enumerate(days)}, [0] * len(days)
+        for keepers, size in self._totals.captures.items():
+            if all(day in places for day in keepers):
+                freed[max(places[day] for day in keepers)] += size
+        return list(accumulate(freed))
 
     def is_audited(self, day: Day) -> bool:
         """Whether the findings speak for the day as it is now."""
@@ -168,7 +181,7 @@ class Redundancy:
     def usage(self, day: Day) -> api.DayUsage:
         name, totals, gone = day.day, self._totals, self.lost(day.day)
         lost = {f"{k.origin} (receipt {k.receipt})" if k.receipt else k.stripe.blob for k in gone}
-        capture_bytes, matrix_bytes = totals.capture_bytes[name], self._sizes.get(name, {}).get(name, 0)
+        capture_bytes, matrix_bytes = totals.capture_bytes[name], self._sizes.get(name, {}).get((name,), 0)
         seen = bool(capture_bytes or matrix_bytes or lost or not day.receipts)
         return api.DayUsage(
             day=name,

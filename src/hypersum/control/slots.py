@@ -17,7 +17,7 @@ from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Place
 from hypersum.protocol.placement import COPIES, Layout
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
-from hypersum.protocol.uploads import COMPACTION, Lease, Placement, Target
+from hypersum.protocol.uploads import COMPACTION, Lease, OpenUpload, Placement, Target
 
 STEP_S = 0.6  # About how long a tap takes to send four pieces.
 CHOICES = 8  # Groups to compare, unless all are busy. Looking at all would cost nodes times stripes.
@@ -56,13 +56,11 @@ class Slots:
 
     def lease(self, call: Place) -> Lease:
         state, request, upload = self._state, call.request, call.upload
-        step = self._prepare()
-        if request.runs == (1,) and not request.avoid | request.doubted:
-            placements: tuple[tuple[Placement, ...], ...] = ((self._place_small(request.tap, step),),)
-        else:
-            runs = zip(request.runs, count(step))
-            place = self._place_compaction if request.tap == COMPACTION else self._place
-            placements = tuple(tuple(place(pieces, due, request.avoid)) for pieces, due in runs)
+        try:
+            placements = self._place_runs(request)
+        except DiskFull:
+            self._term.leases.note_refused(upload, request)
+            raise
         lapsed = request.resumed and upload not in self._term.leases  # Or it is from another catalog.
         if not upload or request.nonce or lapsed or state.watermark.is_aborted(upload):
             self._term.leases.end(upload)
@@ -71,6 +69,14 @@ class Slots:
         # One missed heartbeat is enough where the sender has missed the node too.
         down = state.down | (state.quiet & request.doubted) if request.wary else ()
         return Lease(upload, placements, frozenset(down), absent_zones=self._absent_zones)
+
+    def _place_runs(self, request: OpenUpload) -> tuple[tuple[Placement, ...], ...]:
+        step = self._prepare()
+        if request.runs == (1,) and not request.avoid | request.doubted:
+            return ((self._place_small(request.tap, step),),)
+        runs = zip(request.runs, count(step))
+        place = self._place_compaction if request.tap == COMPACTION else self._place
+        return tuple(tuple(place(pieces, due, request.avoid)) for pieces, due in runs)
 
     def _place_small(self, tap: str, step: int) -> Placement:
         return self.lasting.place(

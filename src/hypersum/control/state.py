@@ -15,6 +15,7 @@ from hypersum.control import events
 from hypersum.control.balance import grown
 from hypersum.control.clock import Clock
 from hypersum.control.events import Effect, Event, Stage
+from hypersum.control.fullness import Fullness, fullness
 from hypersum.control.liveness import Liveness
 from hypersum.control.proving import UNPROVEN, newest
 from hypersum.control.tables import Tables, under
@@ -83,8 +84,8 @@ class State:
         (self.settings,) = under(entries, SETTINGS, Settings) or [own_settings]
         self.settings_agreed = SETTINGS in entries  # Until then they are this node's, and nothing expires.
         self.clock = Clock(wall_s, steady_s)
-        self.short_of_room = False  # Several disks are full: a third, or so many that uploads have stopped.
-        self.crowded = False  # Most are, and the others can't take an upload between them.
+        self.fullness = Fullness()
+        self.short_of_room = self.crowded = False  # As in that.
         self.closing = False  # Someone is waiting for a publication.
         self.rebuilding = self.rebuilding_much = False  # Any day, and a large one.
         self.bands: tuple[tuple[str, tuple[bytes, ...]], ...] = ()  # As in `Heartbeat`.
@@ -255,12 +256,8 @@ class State:
             yield Stage({HALTED: self.halted})
         if (last := newest(self.ahead.values())) and last.tokens:
             self._tables.honour_admins(last.tokens.admins)
-        ring, full = self.layout.ring, {node for node in self.full if self.reports[node].full}
-        roomy = [member for member in ring if member.id not in full]
-        stopped = len(roomy) < len(ring) and not self.layout.is_safe(roomy)
-        several = len(ring) - len(roomy) >= min(2, len(ring))  # No one machine has anything deleted.
-        self.short_of_room = several and (stopped or 3 * len(roomy) <= 2 * len(ring))
-        self.crowded = stopped and 2 * len(roomy) < len(ring)
+        self.fullness = fullness(self.layout, self.reports)
+        self.short_of_room, self.crowded = self.fullness.short, self.fullness.crowded
         self.clock.settle([node for node, member in self.members.items() if member.state == "in"])
         if self.halted:
             return
