@@ -1,10 +1,8 @@
-# C33: the first disk to fill stops a cluster of three for good, since the others then never fill
-
-Status: open. Rank 1, hang.
+# C33: the first disk to fill stopped a cluster of three for good
 
 - **Found by** an independent tester of the fixes to storage.
-- **Promise:** "A full cluster can make room" (docs/architecture.md), and `keep_captures_s` holds "while disks have room". docs/placement.md says that most disks must be full, but not that plain use seldom gets there.
-- **How it shows:** Plain use, with no fault. Three nodes with equal quotas took small files, and each day was published. One disk reached 87% with the others at 80%, and no file was taken from then on, though three published days could have gone. `health` is critical, but doesn't say why no capture goes. The stop lasts until `keep_captures_s` passes or an operator deletes something. With files of few cells the disks fill evenly, and room is made.
-- **Cause:** Leaves have one copy, on the node that counted them, so equal disks fill unevenly, and three nodes have no slot to move. An upload needs all three, but `State._on_beat_end` sets `crowded` only with two full. By the same rule, four nodes stop with two full, and two equal zones with one full. With one full disk `short_of_room` is false too, so replaced snapshots stay, and `kept_though_full` is empty.
-- **Suggested fix:** When uploads have stopped, count a disk as full if it is nearly so, such as within one more reserve. That still keeps one machine with a small or foreign-filled disk from costing captures. Have `health` give the reason whenever uploads have stopped.
-- **Script:** `tests/finds/core/c33_first_full_disk_stops_uploads.py`.
+- **How it showed:** One of three equal disks reached 87% with the others at 80%, and no file was taken from then on. `health` didn't say why no capture went.
+- **Cause:** Captures went early only when most disks were full. But leaves fill equal disks unevenly, and once uploads have stopped the others never fill.
+- **Fix:** A cluster also [lacks room](../lack-of-room.md) when uploads have stopped, a full disk is like most in size, and half of all room is taken. `health` gives a reason whenever uploads have stopped.
+- **Cost:** Another program that fills one disk can cost captures, if the cluster was within a fifth of being full anyway. A cluster that one much smaller disk or a lone zone has stopped still waits for an operator.
+- **Test:** `test_room_is_made_when_the_first_of_equal_disks_to_fill_stop_the_uploads` and `test_one_machine_that_stops_the_uploads_costs_no_capture_and_health_says_why`, in `tests/placement/test_room.py`.
