@@ -115,8 +115,10 @@ async def measure(meter: Meter, nodes: int, files: int) -> None:
             await asyncio.sleep(seconds / count)
         await asyncio.gather(*started)
 
-    def ask(call: api.Call) -> asyncio.Task:
-        return fleet.ask(fleet.workers[0], call)
+    async def ask(call: api.Call):
+        if isinstance(call, api.Change):
+            call = call.stamped(await ask(api.GetStamp()))
+        return await fleet.ask(fleet.workers[0], call)
 
     async def publish(kind: type[api.Call] = api.Publish) -> None:
         goal = await ask(kind(DAY))

@@ -36,7 +36,7 @@ from hypersum.protocol import api, messages, repairs
 from hypersum.protocol.config import ClusterConfig, Control
 from hypersum.protocol.placement import COPIES
 from hypersum.protocol.uploads import OpenUpload
-from hypersum.store.blobs import folder_of, section_of
+from hypersum.store.blobs import Blobs, folder_of, section_of
 from hypersum.work.band import drive
 from tests.simulation.loop import DAY, Process
 from tests.simulation.network import Host, MemoryCatalog, MemoryPeers, Records
@@ -76,7 +76,9 @@ def _follower(fleet: "Fleet", me: api.Member, handlers: dict) -> Follower:
 class _ControlNode(Storage):
     def __init__(self, fleet: "Fleet", me: api.Member) -> None:
         self.fleet, self.me, self.process, handlers = fleet, me, Process(me.address), {}
-        super().__init__(None, follower := _follower(fleet, me, handlers), fleet.config.settings)
+        super().__init__(
+            Blobs(Path("/nonexistent")), follower := _follower(fleet, me, handlers), fleet.config.settings
+        )
         catalog = MemoryCatalog(fleet.network, me.address, fleet.records)
         self.election = Election(catalog, self, NodePieces(self, None, None), "token")
         handlers |= dict.fromkeys(coordinator.CALLS, self.election.answer)

@@ -1,5 +1,7 @@
 # O24: a cluster of three never finished its migration with one node absent
 
+Status: open in part. `test_a_cluster_of_three_migrates_with_one_node_off` is expected to fail.
+
 - **Found by** an independent tester of the operator's tools.
 - **How it showed:** Nothing could be read, and the log named no node.
 - **Cause:** Each import is an upload, which needs three nodes. The manual promised to go on after 30 s.

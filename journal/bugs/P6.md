@@ -1,5 +1,7 @@
 # P6: a capture and its `editcap` copy counted twice
 
+Status: open in part. `test_a_rewritten_copy_of_a_files_beginning_counts_once` is expected to fail.
+
 - **Found by** an independent tester of captures and their compression.
 - **How it showed:** 38,815 and 40,000 packets for 20,000.
 - **Cause:** The identity hashes what `editcap` rewrites: binary times, missing times, and big-endian NFLOG and pflog headers.

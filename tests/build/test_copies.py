@@ -79,3 +79,11 @@ def test_a_last_packet_whose_payload_is_overwritten_counts_once(count, zeros, or
     first, second = added(tmp_path, *[wire.pcap(packets), spoiled][::order])
     assert (first, first + second) == (len(packets) if order == 1 else count, len(packets))
     assert cells_of(tmp_path / "out", DAY) == wire.cells(packets)
+
+
+@needs_editcap
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P6: only a whole copy's identity is known")
+def test_a_rewritten_copy_of_a_files_beginning_counts_once(tmp_path):
+    data, packets = REWRITTEN["2^-20"]
+    command = ["editcap", "-F", "pcapng", "-r", write(tmp_path / "original", data), "-", "1-1000"]
+    assert sum(added(tmp_path, data, subprocess.check_output(command))) == len(packets)

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from hypersum.control import rounds
 from hypersum.protocol import api
 from tests.placement.site import capture, day_after, run
@@ -39,5 +41,18 @@ def test_a_stream_of_late_files_makes_few_versions_and_all_are_published(tmp_pat
         await site.send(capture(DAY, 25, 2))
         await site.ask(api.Publish(DAY))
         assert await seconds_until_published(site) < rounds.SETTLE_S / 2
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S6: a day's record lists every kept version")
+def test_a_days_record_stays_small_however_often_it_is_published(tmp_path):
+    async def scenario(site):
+        await site.found("aaa")
+        for stream in range(20):
+            await site.send(capture(DAY, stream, 2))
+            await site.ask(api.Publish(DAY))
+            await seconds_until_published(site)
+        assert len((await site.ask(api.Backup()))[f"day/{DAY}"]) < 1000
 
     run(scenario, tmp_path)

@@ -116,3 +116,13 @@ def test_one_that_the_last_release_left_half_done_goes_on():
         await is_whole(cluster)
 
     simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O24: each new copy needs three nodes")
+def test_a_cluster_of_three_migrates_with_one_node_off():
+    async def scenario():
+        cluster = OldCluster("0.4.0-edges", "abc")
+        cluster.start_some(range(2))
+        assert not await cluster.halt_after(120)
+
+    simulate(scenario(), 0)
