@@ -211,3 +211,65 @@ def test_the_rest_of_a_tag_may_stand_before_any_payload(link, cook, payload, out
     rest = payload(wire.ip(*forms.V4, wire.udp(b"x" * 30)))
     frames = [cook(outer(rest[:2] + tag.to_bytes(2) + inner(rest))) for tag in range(0, 65536, 67)]
     assert pairs_of([*frames, cook(outer(rest))], link) == {forms.V4: len(frames) + 1}
+
+
+def carrying(data, *, snap=None):
+    one = wire.packet(NOON_US + 9000, data)
+    return one._replace(frame=one.frame[:snap], wire=len(one.frame))
+
+
+def blocks(packets):
+    return b"".join(wire.block(one, forms.Ng()) for one in packets)
+
+
+@pytest.mark.xfail(strict=True, reason="P30: any two equal lengths pass for a block")
+@pytest.mark.parametrize(
+    "carried",
+    [
+        *(
+            struct.pack("<12I", kind, 48, n, 0, 0, 4 * n, 4 * n, 0, 0, 0, 0, 48)
+            for kind in range(1, 7)
+            for n in (0, 4)
+        ),
+        struct.pack("<12I", 6, 48, 0, 0, 0, 16, 16, 0, 0, 0, 0, 48),
+        blocks(wire.traffic(3, start_us=NOON_US - 600 * 10**6)),
+    ],
+    ids=lambda carried: f"{carried[0]}-{len(carried)}",
+)
+def test_a_cut_block_may_carry_a_programs_tables_or_older_blocks(carried):
+    data, whole = wire.pcapng([*BEFORE, carrying(carried + b"x" * 20)]), len(wire.pcapng(BEFORE))
+    for size in range(whole + 1, len(data)):
+        counted = outcome(data[:size])
+        assert not isinstance(counted, str), counted
+        assert (counted["cells"], counted["left_over"]) == (wire.cells(BEFORE), size - whole)
+
+
+@pytest.mark.parametrize("later_s", [0, 5, 10**8])
+def test_a_cut_block_hides_no_later_packets(later_s):
+    data, whole = wire.pcapng([*BEFORE, carrying(b"x" * 1400)]), len(wire.pcapng(BEFORE))
+    for hidden in wire.traffic(7, start_us=NOON_US + 9001 + later_s * 10**6):
+        for kept in range(28, 200, 3):
+            assert "damaged" in outcome(data[: whole + kept] + blocks([hidden])), kept
+
+
+@pytest.mark.xfail(strict=True, reason="P32: a packet before a rare block is searched for headers")
+@pytest.mark.parametrize(
+    "following",
+    [forms.Ng().block(0xBAD, b"a custom one"), forms.Ng().block(0x80000001, bytes(8))],
+    ids=["custom", "local"],
+)
+def test_a_sliced_packet_may_carry_a_header_before_any_block(following):
+    packets = [*BEFORE, carrying(wire.pcap(BEFORE), snap=128)]
+    check(wire.pcapng(packets) + following, packets)
+    check(wire.pcapng(packets) + following + wire.pcapng(BEFORE), packets + BEFORE)
+
+
+@pytest.mark.xfail(strict=True, reason="P31: a last block of nothing but zeros is called cut")
+@pytest.mark.parametrize("beyond", [1, 4, 8])
+def test_an_lz4_frame_with_no_checksum_may_end_with_a_block_of_zeros(beyond):
+    packets = wire.traffic(500)
+    room = 2**16 + beyond - len(wire.pcap([*packets, carrying(b"")]))
+    packets.append(wire.packet(NOON_US + 10**6, b"x" * (room - 20) + bytes(20)))
+    packed = lz4.frame.compress(wire.pcap(packets), block_size=lz4.frame.BLOCKSIZE_MAX64KB)
+    assert packed.endswith(struct.pack("<I", 2**31 + beyond) + bytes(beyond + 4))
+    assert outcome(packed) == outcome(wire.pcap(packets))

@@ -155,3 +155,11 @@ def test_links_to_what_is_sent_anyway_neither_name_a_tap_nor_hold_it_back(spool,
     paths = sorted(spool.parent.iterdir()) if named else [spool.parent]
     sending.send(sending.Sender(cluster, on_note=notes.append), paths, done=[MONDAY])
     assert cluster.signed == [("east", MONDAY)] and "current: skipped: a link to a folder" in str(notes)
+
+
+@pytest.mark.xfail(strict=True, reason="T43: its name passes for macOS's or a wastebasket's")
+@pytest.mark.parametrize("name", ["._b.pcap.Qx81Lm", "._incoming/b.pcap", ".Trashcan.pcap.Qx81Lm"])
+def test_a_copy_holds_the_day_back_whatever_its_name_begins_with(spool, name):
+    with write(spool / name, TRAFFIC.pcap(9)).open("ab"):
+        _, signed, failure = send(spool)
+    assert signed == [] and name in failure

@@ -4,11 +4,15 @@ import os
 import random
 import re
 import shutil
+import sqlite3
+import struct
 import time
 from collections import Counter
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
 
 from hypersum.client import chain, following
 from hypersum.client.cluster import Cluster
@@ -437,3 +441,35 @@ def test_publish_counts_a_file_once_however_many_appends_it_came_in(tap):
     done = run("publish", tap.day, "--store", tap.store)
     assert re.fullmatch(rf"{tap.day} is published as version \d+, from 1 file\n", done.out)
     assert "a snapshot of 1 file, taken" in run("top", tap.day, "--so-far", "--store", tap.store).err
+
+
+def with_another_link_type(mark):
+    link = struct.pack("qq", 1, 262144)
+    assert link in mark.parent.framing
+    return replace(
+        mark, parent=replace(mark.parent, framing=mark.parent.framing.replace(link, b"\0" + link[1:]))
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="T45: a mark is taken on trust")
+@pytest.mark.parametrize(
+    "damage",
+    [with_another_link_type, lambda mark: replace(mark, ack=replace(mark.ack, days=("2020-01-0v",)))],
+    ids=["link type", "day"],
+)
+def test_a_damaged_mark_is_reported_and_its_file_sent_from_the_beginning(tap, damage):
+    capture = Capture(tap.noon_s)
+    tap.follow(capture, [200])
+    tap.watcher.close()
+    with closing(sqlite3.connect(next(state_folder().glob("*.sqlite")))) as db, db:
+        [(mark,)] = db.execute("SELECT mark FROM marks")
+        db.execute(
+            "UPDATE marks SET mark = ?", [msgpack.encode(damage(msgpack.decode(mark, type=chain.Mark)))]
+        )
+    tap.grow(capture.data())
+    tap.restart()
+    tap.wait()
+    tap.close()
+    tap.wait()
+    assert (tap.link.sent[1:], tap.names(), tap.cells()) == ([("a.pcap", 0, 600)], [], capture.cells())
+    assert sum("notes" in note for note in tap.notes) == 1

@@ -11,7 +11,7 @@ import pytest
 from hypersum.capture import writers
 from hypersum.client import sending, tapfiles
 from hypersum.client.bodies import stream_body
-from tests.client.commands import write
+from tests.client.commands import run, write
 from tests.client.spools import NotingCluster, pretend_hidden_writers
 from tests.client.test_live import Capture, tap  # noqa: F401
 
@@ -127,3 +127,29 @@ def test_a_pipe_that_does_not_block_is_read_to_its_end(tmp_path):
     with open(reading, "rb", 0) as pipe, open(writing, "wb", 0) as feed, stream_body(pipe) as body:  # noqa: PTH123
         threading.Timer(0.2, lambda: (feed.write(b"late"), feed.close())).start()
         assert list(body.chunks()) == [b"late"]
+
+
+@pytest.mark.xfail(strict=True, reason="T42: packets beyond the writer's offset are left out in silence")
+@pytest.mark.parametrize("offset", [0, 24])
+def test_packets_beyond_a_still_writers_offset_get_their_file_refused(tmp_path, offset):
+    path, cluster = write(tmp_path / "east/a.pcap", b""), NotingCluster()
+    with path.open("r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), Capture(10**9).data(), 0)
+        file.seek(offset)
+        os.utime(path, (10**9, 10**9))
+        result = sending.send(sending.Sender(cluster), [path])
+        built = run("build", path.parent, "--out", tmp_path / "store", "--jobs", 1, code=1)
+    assert cluster.sent == [] and "written in place" in str(result.failures)
+    assert "a.pcap" in built.err and "once it is closed" in built.err
+
+
+@pytest.mark.xfail(strict=True, reason="T42: the watcher doesn't say that the file waits")
+def test_a_file_whose_writer_has_no_offset_waits_aloud_until_it_grows(tap):
+    capture = Capture(tap.noon_s)
+    tap.open("a.pcap")
+    os.pwrite(tap.file.fileno(), capture.data(200), 0)
+    tap.wait()
+    assert tap.link.sent == [] and any("it waits to grow" in note for note in tap.notes)
+    os.pwrite(tap.file.fileno(), capture.data(), 0)
+    tap.wait()
+    assert tap.cells() == capture.cells()

@@ -128,3 +128,21 @@ def test_a_file_that_is_sent_again_as_it_grows_counts_as_one(tap):
     tap.link.publish(tap.day)
     assert len(tap.link.sent) >= 3 and tap.link.manifest(tap.day).files == 1
     run("verify", tap.day, "--store", tap.store)
+
+
+@pytest.mark.xfail(strict=True, reason="T44: any compressed namesake passes for a compressor's copy")
+@pytest.mark.parametrize("followed", [False, True])
+def test_a_finished_file_that_arrives_compressed_beside_its_early_copy_holds_its_day(tap, followed):
+    tap.remove_sent, capture = False, Capture(tap.noon_s)
+    tap.restart()
+    tap.follow(capture, [200]) if followed else write(tap.folder / "a.pcap", capture.data(200))
+    tap.close()
+    tap.wait()
+    tap.now_s, packed = tap.now_s + DAY_S, forms.COMPRESSORS["gzip"](capture.data())
+    tap.open("a.pcap.gz")
+    tap.grow(packed[:-2000])
+    write(tap.folder / "b.pcap", Capture(tap.now_s).data())
+    assert packets_at_sign_off(tap) is None
+    tap.grow(packed)
+    tap.close()
+    assert packets_at_sign_off(tap) == 600
