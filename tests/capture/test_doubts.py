@@ -222,7 +222,6 @@ def blocks(packets):
     return b"".join(wire.block(one, forms.Ng()) for one in packets)
 
 
-@pytest.mark.xfail(strict=True, reason="P30: any two equal lengths pass for a block")
 @pytest.mark.parametrize(
     "carried",
     [
@@ -252,7 +251,6 @@ def test_a_cut_block_hides_no_later_packets(later_s):
             assert "damaged" in outcome(data[: whole + kept] + blocks([hidden])), kept
 
 
-@pytest.mark.xfail(strict=True, reason="P32: a packet before a rare block is searched for headers")
 @pytest.mark.parametrize(
     "following",
     [forms.Ng().block(0xBAD, b"a custom one"), forms.Ng().block(0x80000001, bytes(8))],
@@ -264,7 +262,6 @@ def test_a_sliced_packet_may_carry_a_header_before_any_block(following):
     check(wire.pcapng(packets) + following + wire.pcapng(BEFORE), packets + BEFORE)
 
 
-@pytest.mark.xfail(strict=True, reason="P31: a last block of nothing but zeros is called cut")
 @pytest.mark.parametrize("beyond", [1, 4, 8])
 def test_an_lz4_frame_with_no_checksum_may_end_with_a_block_of_zeros(beyond):
     packets = wire.traffic(500)

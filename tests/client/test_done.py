@@ -128,8 +128,9 @@ def test_an_open_capture_under_a_name_that_is_skipped_holds_the_day_back(spool, 
 
 
 def test_snapshots_logs_and_empty_files_hold_nothing_back(spool):
-    for name in ".snapshot/hourly/a.pcap", ".Trash-1000/files/a.pcap", "._a.pcap":
+    for name in ".snapshot/hourly/a.pcap", ".Trash-1000/files/a.pcap":
         write(spool / name, TRAFFIC.pcap())
+    write(spool / "._a.pcap", b"\0\5\x16\7\0\2\0\0Mac OS X".ljust(4096, b"\0"))
     write(spool / "READY", b"")
     with write(spool / "send.log", b"").open("ab"):
         assert send(spool)[1] == [MONDAY]
@@ -157,7 +158,6 @@ def test_links_to_what_is_sent_anyway_neither_name_a_tap_nor_hold_it_back(spool,
     assert cluster.signed == [("east", MONDAY)] and "current: skipped: a link to a folder" in str(notes)
 
 
-@pytest.mark.xfail(strict=True, reason="T43: its name passes for macOS's or a wastebasket's")
 @pytest.mark.parametrize("name", ["._b.pcap.Qx81Lm", "._incoming/b.pcap", ".Trashcan.pcap.Qx81Lm"])
 def test_a_copy_holds_the_day_back_whatever_its_name_begins_with(spool, name):
     with write(spool / name, TRAFFIC.pcap(9)).open("ab"):

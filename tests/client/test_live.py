@@ -280,8 +280,8 @@ def test_a_day_is_signed_off_while_its_last_file_is_still_being_compressed(tap):
     tap.grow(last.data())
     tap.open("b.pcap")
     tap.grow(Capture(midnight_s).data(3))
-    with (tap.folder / "a.pcap.gz").open("wb", buffering=0) as packed:
-        packed.write(forms.COMPRESSORS["gzip"](last.data())[:-2000])
+    with (tap.folder / "a.pcap").open("rb") as plain, (tap.folder / "a.pcap.gz").open("wb", 0) as packed:
+        packed.write(forms.COMPRESSORS["gzip"](plain.read())[:-2000])
         tap.wait(0.2)
         assert (tap.link.signed, tap.link.sent[1:]) == ([tap.day], [("a.pcap", 200, 600)])
         tap.wait()
@@ -451,7 +451,6 @@ def with_another_link_type(mark):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="T45: a mark is taken on trust")
 @pytest.mark.parametrize(
     "damage",
     [with_another_link_type, lambda mark: replace(mark, ack=replace(mark.ack, days=("2020-01-0v",)))],

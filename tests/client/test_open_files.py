@@ -94,13 +94,24 @@ def test_a_hidden_writers_last_packet_is_sent_though_it_ends_in_zeros(tap, monke
 
 
 @pytest.mark.parametrize("size", [20, 600], ids=["tiny", "larger"])
-def test_send_stops_where_the_writer_stands(tmp_path, size):
+def test_send_never_joins_a_capture_to_the_one_that_it_overwrites(tmp_path, size):
     old, new, cluster = Capture(10**9, size), Capture(10**9 + 600, size), NotingCluster()
     paths = [write(tmp_path / "east/a.pcap", old.data()), write(tmp_path / "east/b.pcap", old.data(3))]
     with paths[0].open("r+b", buffering=0) as file:
         file.write(new.data(10))
-        sending.send(sending.Sender(cluster), paths)
-    assert dict(cluster.sent) == {"a.pcap": 10, "b.pcap": 3}
+        result = sending.send(sending.Sender(cluster), paths)
+    assert dict(cluster.sent) == {"b.pcap": 3} and "written in place" in str(result.failures)
+
+
+@pytest.mark.parametrize("size", [20, 600], ids=["tiny", "larger"])
+def test_send_stops_where_the_writer_stands_in_reserved_room(tmp_path, size):
+    capture, cluster = Capture(10**9, size), NotingCluster()
+    capture.packets[10] = (10**9 + 1, capture.packets[10][1] + b"payload")
+    path = write(tmp_path / "east/a.pcap", bytes(len(capture.data())))
+    with path.open("r+b", buffering=0) as file:
+        file.write(capture.data(11)[:-3])
+        sending.send(sending.Sender(cluster), [path])
+    assert cluster.sent == [("a.pcap", 10)]
 
 
 def test_send_refuses_a_file_that_a_hidden_writer_changes_in_place(tmp_path, monkeypatch):
@@ -129,7 +140,6 @@ def test_a_pipe_that_does_not_block_is_read_to_its_end(tmp_path):
         assert list(body.chunks()) == [b"late"]
 
 
-@pytest.mark.xfail(strict=True, reason="T42: packets beyond the writer's offset are left out in silence")
 @pytest.mark.parametrize("offset", [0, 24])
 def test_packets_beyond_a_still_writers_offset_get_their_file_refused(tmp_path, offset):
     path, cluster = write(tmp_path / "east/a.pcap", b""), NotingCluster()
@@ -143,7 +153,6 @@ def test_packets_beyond_a_still_writers_offset_get_their_file_refused(tmp_path, 
     assert "a.pcap" in built.err and "once it is closed" in built.err
 
 
-@pytest.mark.xfail(strict=True, reason="T42: the watcher doesn't say that the file waits")
 def test_a_file_whose_writer_has_no_offset_waits_aloud_until_it_grows(tap):
     capture = Capture(tap.noon_s)
     tap.open("a.pcap")

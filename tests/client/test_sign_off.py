@@ -130,7 +130,6 @@ def test_a_file_that_is_sent_again_as_it_grows_counts_as_one(tap):
     run("verify", tap.day, "--store", tap.store)
 
 
-@pytest.mark.xfail(strict=True, reason="T44: any compressed namesake passes for a compressor's copy")
 @pytest.mark.parametrize("followed", [False, True])
 def test_a_finished_file_that_arrives_compressed_beside_its_early_copy_holds_its_day(tap, followed):
     tap.remove_sent, capture = False, Capture(tap.noon_s)

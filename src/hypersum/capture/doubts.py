@@ -6,7 +6,7 @@ doubted if no usual header follows it, or if it could hold others. Its own lengt
 """
 
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from enum import Enum, auto
 
 from hypersum.capture import tails
@@ -68,7 +68,9 @@ class Doubt:
         """`following` is the whole next record, or a header that no writer would give."""
         framing, record = self._framing, self._record
         if self._is_block:
-            self._check_headers(following, inside=True)
+            is_whole = framing.size(following) == len(following) and following[4:8] == following[-4:]
+            if not is_whole:
+                self._check_headers(following, inside=True)
             return
         next_s = framing.time_s(following)
         if not framing.is_header(following):  # The walk refuses it, unless it is an empty record.
@@ -228,14 +230,38 @@ def check_left_over(framing: Framing, rest: bytes, zeros: int, before: Position)
         raise Damage(0, NONSENSE)
     for match in tails.file_headers(data):
         raise Damage(match.start(), _APPENDED)
-    times_s = [] if framing.format == Format.PCAPNG else [framing.time_s(data), *_known(before)]
-    # If this is no IP packet, the reader may have been out of step for some records, with false times.
-    any_time = framing.format != Format.PCAPNG and not proof_of(framing.completed(data)).addresses
-    for at in tails.whole_records(framing, data, times_s, any_time=any_time):
-        if not (times_s and _carries(framing, data, at, min(times_s))):
-            raise Damage(0, _FOLLOWED.format(at))
+    if (at := next(_hidden_records(framing, data, before), None)) is not None:
+        raise Damage(0, _FOLLOWED.format(at))
     if (member := appended_member(data)) is not None:
         raise Damage(member, _APPENDED)
+
+
+def _hidden_records(framing: Framing, cut: bytes, before: Position) -> Iterator[int]:
+    """The offsets of whole records in a cut one, but for those that its packet merely carries."""
+    packet = framing.completed(cut)
+    if framing.format == Format.PCAPNG:
+        return (at for at in tails.blocks(framing.order, cut) if not _carries_block(framing, packet, cut, at))
+    times_s = [framing.time_s(cut), *_known(before)]
+    # If this is no IP packet, the reader may have been out of step for some records, with false times.
+    found = tails.whole_records(framing, cut, times_s, any_time=not proof_of(packet).addresses)
+    return (at for at in found if not _carries(framing, cut, at, min(times_s)))
+
+
+def _carries_block(framing: Framing, packet: Packet | None, cut: bytes, at: int) -> bool:
+    """Whether what passes for a block lies in a cut packet's frame, and is no packet, or an older one.
+
+    Programs are full of small numbers that repeat, so two equal lengths show nothing there.
+    """
+    if not packet or not packet.frame <= at < packet.end:
+        return False
+    if not (inner := framing.packet(cut[at : at + framing.size(cut[at : at + 8])])):
+        return True
+    if UNTIMED in (inner.second, packet.second):
+        return not is_real(inner)
+    if not is_real(inner) and abs(inner.second - packet.second) >= EARLIER_S:
+        return True
+    proof = proof_of(packet)
+    return inner.second < packet.second - 1 and proof.fits and proof.addresses.stop <= at < proof.end
 
 
 def _can_be_cut(framing: Framing, rest: bytes, data: bytes) -> bool:

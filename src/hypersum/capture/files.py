@@ -14,6 +14,7 @@ import select
 import stat
 from collections import deque
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -25,10 +26,11 @@ _TEMPORARY = re.compile(r"(\.(tmp|temp|part|partial|filepart|crdownload|swp)|~)$
 _PARTIAL = re.compile(
     r"\.(.+)\.[a-z\d]{6}|\.?(.+?)(?:\.[a-f\d]{8})?\.(?:te?mp|part|partial|filepart|crdownload)", re.IGNORECASE
 )
-# What was once in a folder, and isn't on its way there. macOS keeps ._x beside x, and NFS what is deleted.
+# What was once in a folder, and isn't on its way there. NFS keeps what is deleted.
 _PAST = re.compile(
-    r"\.(snapshots?|snap|zfs|stversions|git|Trash.*|_.*|nfs[\da-f]+)|lost\+found|(?!\.~tmp~).*~"
+    r"\.(snapshots?|snap|zfs|stversions|git|Trash(es|-\d+)?|nfs[\da-f]+)|lost\+found|(?!\.~tmp~).*~"
 )
+_APPLE_DOUBLE = b"\0\5\x16\7"  # macOS keeps ._x beside x. But rsync writes _x as ._x.Qx81Lm.
 _COMPRESSED = re.compile(r"\.(gz|zstd?|lz4|bz2|xz)$", re.IGNORECASE)
 # tcpdump -C and other rotators put a number or a time after the suffix.
 _CAPTURE = re.compile(r"\.(p?cap(ng)?|ntar|erf|dmp|dump)[-_.:\dTZ]*$", re.IGNORECASE)
@@ -153,6 +155,10 @@ def skipped_files(entry: Path, *, deep: bool) -> Iterator[Path]:
 
 def is_like_a_capture(path: Path) -> bool | None:
     """Whether a skipped file is named like a capture or begins like one. None if it is too short to tell."""
+    if path.name.startswith("._"):
+        with suppress(PermissionError), path.open("rb") as file:
+            if file.read(len(_APPLE_DOUBLE)) == _APPLE_DOUBLE:
+                return False
     match = _PARTIAL.fullmatch(path.name)
     names = [_COMPRESSED.sub("", name) for name in (path.name, *(match.groups("") if match else ()))]
     if any(map(_CAPTURE.search, names)):

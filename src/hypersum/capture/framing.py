@@ -60,6 +60,7 @@ class Packet(NamedTuple):
     wire: int
     ip: int | None
     reason: int  # Why it is unaddressed, if it has no `ip`.
+    second: int
 
 
 @dataclass(frozen=True)
@@ -114,9 +115,10 @@ class Framing:
         return bool(captured or wire) and wire <= MAX_RECORD_BYTES and captured <= most
 
     def completed(self, start: bytes) -> Packet | None:
-        """What a pcap or ERF record would count as, with zeros for any of it that is missing."""
+        """What a record would count as, with zeros for any of it that is missing."""
         size = min(self.size(start), MAX_RECORD_BYTES)
-        return self.packet(start[:size].ljust(size, b"\0"))
+        record = start[:size].ljust(size, b"\0")
+        return self.packet(record[:-4] + record[4:8] if self.format == Format.PCAPNG else record)
 
     def packet(self, record: bytes) -> Packet | None:
         """What a whole record would count as."""
@@ -125,7 +127,8 @@ class Framing:
         _loops.walk(self.format, self.big_endian, 0, 1, data, interfaces, detail, *window.views, Trust.ALL)
         if not len(window):
             return None
-        frame, captured, wire, section, ip = detail[["frame", "captured", "wire", "section", "ip"]].item()
+        fields = ["frame", "captured", "wire", "section", "ip", "second"]
+        frame, captured, wire, section, ip, second = detail[fields].item()
         if section == Section.UNADDRESSED:
-            return Packet(record, frame, frame + captured, wire, None, int(window.buffers[0][0, 0]))
-        return Packet(record, frame, frame + captured, wire, ip, 0)
+            return Packet(record, frame, frame + captured, wire, None, int(window.buffers[0][0, 0]), second)
+        return Packet(record, frame, frame + captured, wire, ip, 0, second)

@@ -135,7 +135,7 @@ def _last_lz4_block(
     """Decode a block that the input ends in, if zeros of its own complete it."""
     rest = bytes(source.peek(size))
     missing, is_stored = size - len(rest), len(rest) >= _LZ4_WORD_BYTES and bool(rest[3] >> 7)
-    if missing <= source.zeros and len(rest) > _LZ4_WORD_BYTES:
+    if missing <= source.zeros and len(rest) >= _LZ4_WORD_BYTES:
         block = rest[_LZ4_WORD_BYTES:].ljust(size - _LZ4_WORD_BYTES - check_bytes, b"\0")
         if check_bytes:
             is_own = missing < check_bytes

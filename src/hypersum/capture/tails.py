@@ -32,10 +32,7 @@ def file_headers(data: bytes) -> Iterator[re.Match[bytes]]:
 def whole_records(
     framing: Framing, data: bytes, times_s: Sequence[float], *, any_time: bool = False
 ) -> Iterator[int]:
-    """The offsets, but for 0, of whole records that could belong to a capture with packets at these times."""
-    if framing.format == Format.PCAPNG:
-        yield from _blocks(framing.order, data)
-        return
+    """The offsets, but for 0, of whole pcap or ERF records that could go with packets at these times."""
     starts, sizes = _candidates(framing, data)
     for at, end in zip(starts.tolist(), (starts + sizes).tolist(), strict=True):
         if end > len(data):
@@ -111,7 +108,7 @@ def _candidates(framing: Framing, data: bytes) -> tuple[Numbers, Numbers]:
     return starts, sizes[starts].astype(np.int64)
 
 
-def _blocks(order: str, data: bytes) -> Iterator[int]:
+def blocks(order: str, data: bytes) -> Iterator[int]:
     """Blocks of a usual type whose two lengths agree."""
     for match in re.finditer(b"(?=[\1-\6]\0\0\0)" if order == "<" else b"(?=\0\0\0[\1-\6])", data[:-8]):
         (size,) = struct.unpack_from(order + "I", data, (at := match.start()) + 4)

@@ -10,6 +10,7 @@ import fcntl
 import os
 import signal
 import time
+from collections.abc import Iterator
 from contextlib import suppress
 from enum import Enum, auto
 from pathlib import Path
@@ -77,22 +78,44 @@ def _facts(fdinfo: Path) -> dict[str, str]:
     return {name: value.strip() for name, _, value in lines}
 
 
-def _writers_offset(descriptor: int) -> int | None:
-    """Return where the file's writers stand, or None if they are hidden, as other users' processes are."""
-    status, offsets = os.fstat(descriptor), []
+class _Holder(NamedTuple):
+    process: str
+    writes: bool
+    offset: int
+
+
+def _holders(descriptor: int) -> Iterator[_Holder]:
+    """Yield those that have a file open, unless they are hidden, as other users' processes are."""
+    status = os.fstat(descriptor)
     name = Path(f"/proc/self/fd/{descriptor}").readlink().name
     for process in filter(str.isdigit, os.listdir(PROCESSES)):  # noqa: PTH208
         with suppress(OSError), os.scandir(PROCESSES / process / "fd") as links:
             for link in links:
                 with suppress(OSError, KeyError):
                     # By name first: asking about a file on a dead mount would hang.
-                    if not os.readlink(link).endswith(name):  # noqa: PTH115
-                        continue
-                    facts = _facts(PROCESSES / process / "fdinfo" / link.name)
-                    flags = int(facts["flags"], 8)
-                    if flags & os.O_ACCMODE != os.O_RDONLY and os.path.samestat(link.stat(), status):
-                        offsets.append(status.st_size if flags & os.O_APPEND else int(facts["pos"]))
-    return min(offsets, default=None)
+                    if os.readlink(link).endswith(name) and os.path.samestat(link.stat(), status):  # noqa: PTH115
+                        facts = _facts(PROCESSES / process / "fdinfo" / link.name)
+                        flags = int(facts["flags"], 8)
+                        offset = status.st_size if flags & os.O_APPEND else int(facts["pos"])
+                        yield _Holder(process, flags & os.O_ACCMODE != os.O_RDONLY, offset)
+
+
+def _writers_offset(descriptor: int) -> int | None:
+    """Return where the file's writers stand, or None if they are hidden."""
+    return min((holder.offset for holder in _holders(descriptor) if holder.writes), default=None)
+
+
+def is_written_from(target: Path, source: Path) -> bool:
+    """Return whether a process is seen to write one file with the other open, as a compressor does."""
+    with suppress(OSError), target.open("rb") as file:
+        writing = {holder.process for holder in _holders(file.fileno()) if holder.writes}
+        # Its own descriptor of the source is left out, since a program may both watch and write.
+        with source.open("rb") as other:
+            reading = [holder.process for holder in _holders(other.fileno())]
+        with suppress(ValueError):
+            reading.remove(str(os.getpid()))
+        return not writing.isdisjoint(reading)
+    return False
 
 
 class Past(Enum):
@@ -147,7 +170,8 @@ class Progress:
         if self._past is Past.GROWING and size - self._without_zeros(size) < HEAD_BYTES:
             self._final = size
         elif (offset := _writers_offset(self._descriptor)) is not None:
-            self._final = min(offset, size)
+            if offset or not any(head):  # `pwrite` and `mmap` leave it at 0, however much they write.
+                self._final = min(offset, size)
         elif self._past in (Past.GROWING, Past.EMPTIED) or (
             self._past is Past.UNKNOWN and abs(time.time() - modified_ns / 1e9) >= still_s
         ):
@@ -165,6 +189,10 @@ class Progress:
             time.sleep(STILL_S / 100)
             self._look_again()
         return self._past
+
+    def written_size(self) -> int:
+        """Return the size at the last look, without any zeros at the end."""
+        return self._without_zeros(self._look.size)
 
     def _without_zeros(self, end: int) -> int:
         step = HEAD_BYTES
@@ -186,18 +214,20 @@ class State(NamedTuple):
 
     @classmethod
     def of(cls, descriptor: int) -> "State":
-        """Raises Overwritten if no part of the file is known to be final."""
+        """Raises Overwritten unless all of the file is known to be final, but for zeros at its end."""
         writing, status = has_writer(descriptor), os.fstat(descriptor)
         head, size = os.pread(descriptor, min(status.st_size, HEAD_BYTES), 0), status.st_size
         if writing is False:
             writing = has_writer(descriptor)  # One may have come before `head` was read.
         if writing is not False:
             progress = Progress(descriptor)
+            # Bytes beyond a writer may be an older capture's, or its own if it doesn't move its offset.
+            written = progress.written_size()
             final = progress.final_size(STILL_S) if writing else None
-            if final is None:
+            if final is None or final < written:
                 past = progress.watch()
                 final = progress.final_size(0) if writing or past is not Past.UNKNOWN else size
-            if final is None:
+            if final is None or final < min(size, written):
                 raise Overwritten("it is being written in place: try again once it is closed")
             size = min(size, final)
         state = cls(status, size, head[:size], bool(writing))

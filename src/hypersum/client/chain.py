@@ -4,11 +4,12 @@ An append is a run of the file's own bytes, compressed by itself. So joined agai
 """
 
 import os
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from io import FileIO
+from itertools import chain
 from pathlib import Path
 
 import zstandard
@@ -21,7 +22,7 @@ from hypersum.capture.census import SHARED_START
 from hypersum.capture.compression import codec_of
 from hypersum.capture.writers import HEAD_BYTES, Overwritten, Past, Progress, has_writer
 from hypersum.client.tapfiles import IDLE_S
-from hypersum.errors import InvariantError, Refused
+from hypersum.errors import Corrupt, InvariantError, Refused
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.work.pieces import first_carry
 
@@ -73,13 +74,30 @@ class Chain:
         self.is_blocked = False  # The last `cut` couldn't tell how far the writer had got.
 
     def resume(self, mark: Mark) -> None:
-        """Go on from a mark, if the file has the very bytes that it stands for."""
-        edges, digest = self._edges_at(mark.offset), xxh3_128()
-        for chunk in self._chunks(0, mark.offset):
-            digest.update(chunk)
-        if digest.digest() == mark.digest:
-            self.mark, self._digest, self._edges = replace(mark, whole=b""), digest, edges
-            self.days, self.latest_s = mark.ack.days, mark.parent.latest_s
+        """Go on from a mark, if the file has the very bytes that it stands for.
+
+        Raises Corrupt if it says other things of them than they do. The cluster takes its word for how the
+        next records are laid out.
+        """
+        edges, digest, records = self._edges_at(mark.offset), xxh3_128(), WholeRecords(None, closed=True)
+        try:
+            for chunk in chain(self._chunks(0, mark.offset), [b""]):
+                digest.update(chunk)
+                records.feed(chunk)
+                deque(records.take(), maxlen=0)
+        except Refused:
+            return
+        if digest.digest() != mark.digest:
+            return
+        days = mark.parent.days  # The cluster checks these.
+        if (
+            records.position.packets < SHARED_START
+            or (mark.offset, mark.parent) != (records.offset, _parent_after(records, None, days))
+            or set(mark.ack.days) != dict(days).keys()
+        ):
+            raise Corrupt("the watcher's notes of it are damaged")
+        self.mark, self._digest, self._edges = replace(mark, whole=b""), digest, edges
+        self.days, self.latest_s = mark.ack.days, mark.parent.latest_s
 
     def _chunks(self, offset: int, end: int) -> Iterator[bytes]:
         while chunk := os.pread(self._file.fileno(), max(0, min(READ_BYTES, end - offset)), offset):
@@ -147,10 +165,8 @@ class Chain:
         self.ack = _joined(earlier, ack) if earlier else ack
         self.days, self.latest_s = self.ack.days, position.latest_s
         if position.packets >= SHARED_START:
-            head, start = (before.head, before.start) if before else records.identities.values()
             days = dict(before.days if before else ()) | dict.fromkeys(ack.days, position.identity)
-            ends = position.packets, position.identity, position.latest_s, tuple(days.items())
-            parent = Parent(head, start, *ends, records.framing)
+            parent = _parent_after(records, before, tuple(days.items()))
             self.mark = Mark(parent, records.offset, append.digest.digest(), self.ack)
             self._digest, self._edges = append.digest, append.edges
 
@@ -163,6 +179,14 @@ class Chain:
             digest.update(chunk)
         ack = replace(self.mark.ack, cut_short=self.cut_short, left_over=self._left_over)
         return replace(self.mark, ack=ack, whole=digest.digest())
+
+
+def _parent_after(
+    records: WholeRecords, before: Parent | None, days: tuple[tuple[str, bytes], ...]
+) -> Parent:
+    head, start = (before.head, before.start) if before else records.identities.values()
+    position = records.position
+    return Parent(head, start, position.packets, position.identity, position.latest_s, days, records.framing)
 
 
 def _joined(earlier: Ack, ack: Ack) -> Ack:

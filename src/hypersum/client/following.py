@@ -28,7 +28,7 @@ from hypersum.client.sent_log import SentLog
 from hypersum.client.tapfiles import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.client.transport import Untrusted
 from hypersum.client.workers import each
-from hypersum.errors import ChainEnded, Denied, HypersumError, Refused, Unavailable
+from hypersum.errors import ChainEnded, Corrupt, Denied, HypersumError, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
 
 APPEND_S = 3.0  # With a round every four seconds, this puts a packet in a snapshot within ten.
@@ -174,7 +174,11 @@ class Following:
     def _follow(self, path: Path, mark: Mark | None, due_s: float, past: Past) -> None:
         self._tracks.append(track := _Track(path, self._sender.tap_of(path), Chain(path, past), due_s))
         if mark:
-            track.chain.resume(mark)
+            try:
+                track.chain.resume(mark)
+            except Corrupt as error:
+                self._sender.on_note(f"{path}: sending it afresh: {error}")
+                self._log.drop_mark(track.tap, mark.parent.start)
 
     def _send(self, due: list[_Track]) -> None:
         if not due:

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Literal, TypeVar
 
 from hypersum.capture.files import find_captures, uncompressed_name
-from hypersum.capture.writers import Past
+from hypersum.capture.writers import Past, is_written_from
 from hypersum.client import tapfiles
 from hypersum.client.chain import Mark
 from hypersum.client.following import Following, Unsent
@@ -307,7 +307,10 @@ class Watcher:
         if file.closed or not original or not (source := self._files.get(original)):
             return False
         start = source.state == "acknowledged" and source.closed and tapfiles.start_of(original, source.stamp)
-        return bool(start) and start == tapfiles.start_of(path, file.stamp)
+        # One that comes from elsewhere may be the finished file, of which the source is an early copy.
+        return (
+            bool(start) and start == tapfiles.start_of(path, file.stamp) and is_written_from(path, original)
+        )
 
     def _is_finished(self, tap: str, day: str, today: str) -> bool:
         unsent = [
