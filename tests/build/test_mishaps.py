@@ -64,9 +64,12 @@ def test_a_file_that_is_overwritten_while_it_is_read_is_refused(spool, store, mo
     assert not result.days and "try again" in str(result.refused)
 
 
-def test_an_open_file_is_read_only_as_far_as_its_writer_has_got(spool, store):
+def test_an_open_file_is_not_joined_to_what_it_overwrites(spool, store):
     with (spool / "a.pcap").open("r+b", buffering=0) as file:
         file.write(OTHER.pcap(150))
+        result = build([spool], store)
+        assert not result.days and "once it is closed" in str(result.refused)
+        file.truncate()
         build([spool], store)
     assert cells_of(store, DAY) == OTHER.cells(150)
 
