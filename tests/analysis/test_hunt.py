@@ -271,3 +271,53 @@ def test_every_carpet_is_a_flood_or_a_note_says_that_there_were_more(count, is_c
     floods = {f.address for f in hunt(view, on_note=notes.append) if f.kind == "flood"}
     assert len(floods) >= min(count, 200) and floods <= {event.address for event in events}
     assert any("stand out" in note for note in notes) == is_cut
+
+
+def lone_tap(store, day, counts):
+    hours = {hour: [ipv4_cells([1], 2, count + hour**2 * (count > 2000))] for hour, count in counts.items()}
+    return store.publish(day, hours, {"east": TapHours(tuple(counts.get(hour, 0) for hour in HOURS), 1)})
+
+
+def falling(hour, trickle):
+    return {h: 30_000 if h < hour else trickle for h in HOURS}
+
+
+def kinds(store):
+    return [(f.kind, f.hours) for f in findings(store) if f.kind != "beacon"]
+
+
+@pytest.mark.xfail(strict=True, reason="R41")
+@pytest.mark.parametrize(
+    ("counts", "has_earlier"),
+    [
+        ({0: 1, 3: 1, 9: 30_000, 10: 30_000}, False),
+        ({0: 1, 9: 30_000}, False),
+        (falling(8, 1), False),
+        (falling(2, 1), True),
+        (falling(8, 2000), True),
+    ],
+)
+def test_hours_of_stray_packets_make_no_flood_of_the_others(counts, has_earlier):
+    store = lone_tap(Memory(), EARLIER[1], falling(24, 0)) if has_earlier else Memory()
+    assert not {kind for kind, _ in kinds(lone_tap(store, DAY, counts))} - {"quiet-tap"}
+
+
+@pytest.mark.xfail(strict=True, reason="R41")
+def test_an_earlier_day_with_hours_of_stray_packets_is_still_a_baseline():
+    store, notes = lone_tap(lone_tap(Memory(), EARLIER[1], falling(8, 1)), DAY, falling(24, 0)), []
+    hunt(View.open(store, Selection((DAY,))), on_baseline=notes.append)
+    assert notes == [f"{DAY}: compared hour with hour, and with {EARLIER[1]}"]
+
+
+@pytest.mark.parametrize(("usual", "hours"), [(5, 1), (5, 4), (500, 10)])
+def test_a_flood_does_not_make_strays_of_a_small_networks_hours(usual, hours):
+    counts = {hour: 10**6 if hour < hours else usual for hour in HOURS}
+    assert ("flood", list(range(hours))) in kinds(lone_tap(Memory(), DAY, counts))
+
+
+@pytest.mark.xfail(strict=True, reason="R42")
+@pytest.mark.parametrize(("hour", "trickle"), [(14, 400), (14, 6000), (5, 400)])
+def test_a_lone_tap_that_falls_to_a_trickle_is_quiet_unless_it_does_so_every_day(hour, trickle):
+    store = lone_tap(lone_tap(Memory(), EARLIER[1], falling(24, 0)), DAY, falling(hour, trickle))
+    assert kinds(store) == [("quiet-tap", list(range(hour, 24)))]
+    assert "quiet-tap" not in dict(kinds(lone_tap(store, EARLIER[1], falling(hour, trickle))))
