@@ -286,7 +286,6 @@ def kinds(store):
     return [(f.kind, f.hours) for f in findings(store) if f.kind != "beacon"]
 
 
-@pytest.mark.xfail(strict=True, reason="R41")
 @pytest.mark.parametrize(
     ("counts", "has_earlier"),
     [
@@ -302,7 +301,6 @@ def test_hours_of_stray_packets_make_no_flood_of_the_others(counts, has_earlier)
     assert not {kind for kind, _ in kinds(lone_tap(store, DAY, counts))} - {"quiet-tap"}
 
 
-@pytest.mark.xfail(strict=True, reason="R41")
 def test_an_earlier_day_with_hours_of_stray_packets_is_still_a_baseline():
     store, notes = lone_tap(lone_tap(Memory(), EARLIER[1], falling(8, 1)), DAY, falling(24, 0)), []
     hunt(View.open(store, Selection((DAY,))), on_baseline=notes.append)
@@ -315,7 +313,6 @@ def test_a_flood_does_not_make_strays_of_a_small_networks_hours(usual, hours):
     assert ("flood", list(range(hours))) in kinds(lone_tap(Memory(), DAY, counts))
 
 
-@pytest.mark.xfail(strict=True, reason="R42")
 @pytest.mark.parametrize(("hour", "trickle"), [(14, 400), (14, 6000), (5, 400)])
 def test_a_lone_tap_that_falls_to_a_trickle_is_quiet_unless_it_does_so_every_day(hour, trickle):
     store = lone_tap(lone_tap(Memory(), EARLIER[1], falling(24, 0)), DAY, falling(hour, trickle))

@@ -286,22 +286,18 @@ def test_many_addresses_are_held_as_few_are(count):
     assert (chosen.holds(values) == few).all() and few[len(firsts) : 4 * len(firsts)].all() and not few.all()
 
 
-def open_bug(name, *values):
-    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, reason=name))
-
-
 @pytest.mark.parametrize(
     ("data", "column", "meant"),
     [
-        open_bug("R37", "dhcp_start,dhcp_end\n10.0.0.50,10.0.0.99\n", "", "10.0.0.50-99"),
-        open_bug("R37", "First usable,Last usable\n10.0.0.1,10.0.0.254\n", "", "10.0.0.1-254"),
-        open_bug("R37", "Scope Start,Scope End\n10.0.0.10,10.0.0.19\n10.0.0.20,\n", "", "10.0.0.10-20"),
-        open_bug("R37", "name,vpn_start,vpn_end\na,10.0.0.5,10.0.0.9\n", ":vpn_start", "10.0.0.5-9"),
-        open_bug("R37", '{"lease_start": "10.0.0.50", "lease_end": "10.0.0.99"}', "", "10.0.0.50-99"),
-        open_bug("R38", '{"net": ["10.0.0.0", "255.255.255.0"]}', "", "10.0.0.0/24"),
-        open_bug("R38", '{"start": {"ip": "10.0.0.5"}, "end": {"ip": "10.0.0.9"}}', "", "10.0.0.5-9"),
-        open_bug("R40", 'name,ips\nweb,"10.0.0.1 # old\n10.0.0.2"\ndb,10.0.0.3\n', "", "10.0.0.1-3"),
-        open_bug("R40", 'name,ips\nweb,"# old\n10.0.0.1 // a\n10.0.0.2"\ndb,10.0.0.3\n', "", "10.0.0.1-3"),
+        ("dhcp_start,dhcp_end\n10.0.0.50,10.0.0.99\n", "", "10.0.0.50-99"),
+        ("First usable,Last usable\n10.0.0.1,10.0.0.254\n", "", "10.0.0.1-254"),
+        ("Scope Start,Scope End\n10.0.0.10,10.0.0.19\n10.0.0.20,\n", "", "10.0.0.10-20"),
+        ("name,vpn_start,vpn_end\na,10.0.0.5,10.0.0.9\n", ":vpn_start", "10.0.0.5-9"),
+        ('{"lease_start": "10.0.0.50", "lease_end": "10.0.0.99"}', "", "10.0.0.50-99"),
+        ('{"net": ["10.0.0.0", "255.255.255.0"]}', "", "10.0.0.0/24"),
+        ('{"start": {"ip": "10.0.0.5"}, "end": {"ip": "10.0.0.9"}}', "", "10.0.0.5-9"),
+        ('name,ips\nweb,"10.0.0.1 # old\n10.0.0.2"\ndb,10.0.0.3\n', "", "10.0.0.1-3"),
+        ('name,ips\nweb,"# old\n10.0.0.1 // a\n10.0.0.2"\ndb,10.0.0.3\n', "", "10.0.0.1-3"),
         ("first_seen_ip,last_seen_ip\n10.0.0.1,10.0.0.9\n", ":1", "10.0.0.1"),
         ("address,first,last\n10.0.0.1,2027-01-04T14,2027-01-04T15\n", "", "10.0.0.1"),
         ("start,prefix_length,vlan\n10.0.0.0,24,7\n", "", "10.0.0.0/24"),
@@ -319,28 +315,28 @@ def test_an_entry_keeps_its_whole_extent(tmp_path, data, column, meant):
 @pytest.mark.parametrize(
     ("data", "column", "message"),
     [
-        open_bug("R37", "guest_start,guest_end\n10.0.0.50,10.0.0.99\n", "", "line 2: .*ends of ranges"),
-        open_bug("R37", "name,labstart,labend\na,10.0.0.50,10.0.0.99\n", ":2", "ends of ranges"),
-        open_bug("R37", "ip,end_ip\n10.0.0.50,10.0.0.99\n", "", "ends of ranges"),
-        open_bug("R37", "guest_from,guest_to\n10.0.0.50,10.0.0.99\n", "", "may be a range"),
-        open_bug("R37", "dhcp_start,dhcp_end\n10.0.0.99,10.0.0.50\n", "", "line 2: '10.0.0.99-"),
-        open_bug("R38", "10.0.0.0 (/24)\n", "", "line 1: .*may be a length or a mask"),
-        open_bug("R38", "net,name\n10.0.0.0 (/24),lab\n", "", r"line 2: '\(/24"),
-        open_bug("R38", "10.0.0.0 netmask 0xffffff00\n", "", "may be a length or a mask"),
-        open_bug("R38", "10.0.0.1 - .20\n", "", "line 1: .*may be a range"),
-        open_bug("R38", "Start IP,End IP\n10.0.0.1,20\n", "", "ends of ranges"),
-        open_bug("R38", "start,count\n10.0.0.0,256\n", "", "ends of ranges"),
-        open_bug("R38", "network,netmask\n10.0.0.0,class C\n", "", "line 2: '10.0.0.0/class C"),
-        open_bug("R38", "network,cidr\n10.1.0.0,24\n10.2.0.0,#N/A\n", "", "line 3: '10.2.0.0/#N/A"),
-        open_bug("R38", '{"range": ["10.0.0.5", "10.0.0.9"]}', "", "line 1: .*may be a range"),
-        open_bug("R38", '{"lab": ["10.0.0.0", "10.0.0.255"]}', "", "may be a range"),
-        open_bug("R38", '{"net": ["10.0.0.0", 24]}', "", "may be prefix lengths"),
-        open_bug("R39", "name,ip\nweb,10.0.O.1\ndb,10.0.0.2\n", "", "line 2: '10.0.O.1'"),
-        open_bug("R39", "name,ip\nweb,unknown\ndb,10.0.0.2\n", "", "line 2: 'unknown'"),
-        open_bug("R39", "lab,10.0/24\ndb,10.0.0.2\n", "", "line 1: '10.0/24'"),
-        open_bug("R45", "network,size\n10.0.0.0,16\n10.0.0.64,32\n", "", "numbers of addresses"),
-        open_bug("R45", "network,size\n10.0.0.0,1024\n", "", "numbers of addresses"),
-        open_bug("R45", "network,hosts\n10.0.0.0,254\n", "", "numbers of addresses"),
+        ("guest_start,guest_end\n10.0.0.50,10.0.0.99\n", "", "line 2: .*ends of ranges"),
+        ("name,labstart,labend\na,10.0.0.50,10.0.0.99\n", ":2", "ends of ranges"),
+        ("ip,end_ip\n10.0.0.50,10.0.0.99\n", "", "ends of ranges"),
+        ("guest_from,guest_to\n10.0.0.50,10.0.0.99\n", "", "may be a range"),
+        ("dhcp_start,dhcp_end\n10.0.0.99,10.0.0.50\n", "", "line 2: '10.0.0.99-"),
+        ("10.0.0.0 (/24)\n", "", "line 1: .*may be a length or a mask"),
+        ("net,name\n10.0.0.0 (/24),lab\n", "", r"line 2: '\(/24"),
+        ("10.0.0.0 netmask 0xffffff00\n", "", "may be a length or a mask"),
+        ("10.0.0.1 - .20\n", "", "line 1: .*may be a range"),
+        ("Start IP,End IP\n10.0.0.1,20\n", "", "ends of ranges"),
+        ("start,count\n10.0.0.0,256\n", "", "ends of ranges"),
+        ("network,netmask\n10.0.0.0,class C\n", "", "line 2: '10.0.0.0/class C"),
+        ("network,cidr\n10.1.0.0,24\n10.2.0.0,#N/A\n", "", "line 3: '10.2.0.0/#N/A"),
+        ('{"range": ["10.0.0.5", "10.0.0.9"]}', "", "line 1: .*may be a range"),
+        ('{"lab": ["10.0.0.0", "10.0.0.255"]}', "", "may be a range"),
+        ('{"net": ["10.0.0.0", 24]}', "", "may be prefix lengths"),
+        ("name,ip\nweb,10.0.O.1\ndb,10.0.0.2\n", "", "line 2: '10.0.O.1'"),
+        ("name,ip\nweb,unknown\ndb,10.0.0.2\n", "", "line 2: 'unknown'"),
+        ("lab,10.0/24\ndb,10.0.0.2\n", "", "line 1: '10.0/24'"),
+        ("network,size\n10.0.0.0,16\n10.0.0.64,32\n", "", "numbers of addresses"),
+        ("network,size\n10.0.0.0,1024\n", "", "numbers of addresses"),
+        ("network,hosts\n10.0.0.0,254\n", "", "numbers of addresses"),
     ],
 )
 def test_an_entry_whose_extent_is_in_doubt_is_refused(tmp_path, data, column, message):
@@ -348,7 +344,6 @@ def test_an_entry_whose_extent_is_in_doubt_is_refused(tmp_path, data, column, me
         read(tmp_path, data, column)
 
 
-@pytest.mark.xfail(strict=True, reason="V14")
 def test_one_pasted_row_is_read_as_a_file_is_and_a_typed_mask_is_no_host():
     for row in "10.0.0.0,255.255.255.0\n", "10.0.0.0,10.0.0.255\r\n":
         assert Addresses.parse([row]) == Addresses.parse(["10.0.0.0/24"])

@@ -29,7 +29,7 @@ def read(query: Query, field: str, parse: Callable[[str], T]) -> T | None:
         return None
     try:
         # Pasted lines stay as they are, since a table's first cell may be empty.
-        return parse(text if "\n" in text.strip() else text.strip())
+        return parse(text if "\n" in text else text.strip())
     except Unavailable:  # No mistake of the reader's, and the page asks again.
         raise
     except (HypersumError, ValueError) as error:

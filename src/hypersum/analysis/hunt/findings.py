@@ -12,6 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Words, packed
+from hypersum.analysis.hunt.ordinary import PROVING_HOURS, STRAY_SHARE
 from hypersum.analysis.hunt.signals import DAY_RATIO, MIN_PEERS, SLOW_DAYS, SUBNET, Marks, Rules
 from hypersum.analysis.rows import Rows
 from hypersum.analysis.selection import Lengths, hours_text
@@ -274,7 +275,8 @@ def quiet_taps(
     )
     rates = np.array([usual.get(tap, 0) for tap in names])[:, None]
     # The median tap that was heard sets each hour's level, so a flood on one can't make the rest look quiet.
-    heard = [hour[hour > DEAD_SHARE] for hour in (seen / np.maximum(rates, 1)).T]
+    fallen = [_fallen(own, tap, earlier) for tap, own in zip(names, seen, strict=True)]
+    heard = [hour[hour > DEAD_SHARE] for hour in np.where(fallen, 0, seen / np.maximum(rates, 1)).T]
     expected = rates * [min(np.median(shares), 1) if len(shares) else 1 for shares in heard]
     # Without earlier days, a day may simply be short.
     first, last = (0, HOURS[-1]) if earlier else (busy[0], busy[-1])
@@ -298,6 +300,18 @@ def quiet_taps(
                 day=manifest.day,
                 score=_score(max(baseline, QUIET_PACKETS), value, QUIET_PACKETS),
             )
+
+
+def _fallen(packets: Words, tap: str, earlier: Sequence[Manifest]) -> Marks:
+    """Mark the hours far below both a tap's other hours and the same hours of its latest earlier day.
+
+    A quiet night is like the night before, and a holiday's hours are like each other.
+    """
+    if not earlier or tap not in earlier[0].taps:
+        return np.asarray(STRAY_SHARE * packets < _busy_hour(packets.tolist()))
+    before = np.minimum(earlier[0].taps[tap].packets, _busy_hour(earlier[0].taps[tap].packets))
+    matched = np.sort(np.minimum(packets, before))[-PROVING_HOURS]
+    return np.asarray(QUIET_RATIO * packets < np.minimum(before, matched))
 
 
 def _busy_hour(packets: Sequence[int]) -> float:

@@ -8,7 +8,6 @@ import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import date
 from functools import cache
-from statistics import median_low
 
 import numpy as np
 from msgspec.structs import replace
@@ -17,6 +16,7 @@ from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.carpets import Carpet, explained, find_carpets
 from hypersum.analysis.hunt.findings import Finding, Judge, quiet_taps
 from hypersum.analysis.hunt.history import History
+from hypersum.analysis.hunt.ordinary import FULL_SHARE, ordinary_hours
 from hypersum.analysis.hunt.signals import (
     MAX_CANDIDATES,
     MIN_PEERS,
@@ -38,14 +38,12 @@ from hypersum.analysis.view import View, pages_of
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY, start_s
-from hypersum.plan.manifest import Manifest
 
 MAX_FINDINGS = 200  # Of hosts, of subnets and of beacons, in each section.
 MAX_WRITTEN = 200  # Ranges of a set that is written out in each command.
 LOOK_UP_TABLE = 2_000_000  # Rows times days, in one look-up.
 MIN_PACKETS = 2000  # In an hour, for a flood or a change,
 MIN_SHARE = 0.0005  # and at least this much of an ordinary hour's traffic.
-FULL_SHARE = 4  # An hour or an earlier day with under a quarter of the usual traffic is no baseline.
 ARRIVAL_S = 900  # What an hour's last files get to arrive, before their absence means anything.
 
 Note = Callable[[str], None]
@@ -121,9 +119,12 @@ def _hunt_day(
         age_s = manifest.created_s - start_s(day)  # Packets from after that come from a clock that is wrong.
         newest = max((h for h in manifest.periods if h != WHOLE_DAY and 3600 * h <= age_s), default=0)
         arrived = min(newest, max(int(age_s - ARRIVAL_S) // 3600, newest - 1, 0))
-    usual_hour, full_hours = _ordinary(manifest, before=newest)
+    usual_hour, full_hours = ordinary_hours(manifest, past.manifests.values(), before=newest)
+    days = [manifest, *past.manifests.values()]
     volumes = {
-        old: hour * len(full) for old in past.manifests for hour, full in [_ordinary(past.manifests[old])]
+        old: hour * len(full)
+        for old in past.manifests
+        for hour, full in [ordinary_hours(past.manifests[old], [own for own in days if own.day != old])]
     }
     volume = usual_hour * len(full_hours)
     comparable = [old for old in reversed(volumes) if volumes[old] * FULL_SHARE >= max(volume, 1)]
@@ -274,12 +275,3 @@ def _whole(parts: Iterable[Rows]) -> Rows:
     """Join the scans' tables, and the halves of each row that a cut divided."""
     parts = list(parts)
     return concatenate([parts[0][:0], *joined(parts)])
-
-
-def _ordinary(manifest: Manifest, before: int = len(HOURS)) -> tuple[int, tuple[int, ...]]:
-    """Return the packets of an ordinary hour, and the hours that have nearly as many or more."""
-    packets = {hour: period.packets for hour, period in manifest.periods.items() if hour != WHOLE_DAY}
-    begun = {hour: count for hour, count in packets.items() if hour <= before}
-    packets = {hour: count for hour, count in begun.items() if hour < before} or begun or packets
-    usual = median_low(packets.values()) if packets else 0
-    return usual, tuple(hour for hour in sorted(packets) if packets[hour] * FULL_SHARE >= usual)

@@ -8,11 +8,19 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import pairwise, permutations
 
 from hypersum.analysis.lists import headings
 from hypersum.analysis.lists.grid import Grid, cell_at
-from hypersum.analysis.lists.words import DHCP_HOSTS, SHORT_MASK, is_mask, starts_with_address, words_in
+from hypersum.analysis.lists.words import (
+    DHCP_HOSTS,
+    NOTHING,
+    ODD_LENGTH,
+    SHORT_MASK,
+    is_mask,
+    starts_with_address,
+    words_in,
+)
 from hypersum.analysis.notation import Range, Unreadable, parse_range, prefix_length, prefix_range
 
 LENGTH = re.compile(r"/?\s*([0-9]{1,3})(?:\.0)?").fullmatch  # A column with gaps is often saved as floats.
@@ -35,6 +43,8 @@ class _Tally:
     numbers: int = 0  # Those that start as one does.
     lengths: int = 0
     slashes: int = 0
+    odd_lengths: int = 0
+    blanks: int = 0  # Those that say that they are empty.
     line: int = 0  # Of the first that holds addresses and nothing else.
 
     def add(self, cell: str, line: int) -> None:
@@ -48,6 +58,10 @@ class _Tally:
             if not self.line:
                 with suppress(Unreadable):
                     self.line = line * all(map(parse_range, words_in(cell)))
+        elif NOTHING(cell):
+            self.blanks += 1
+        elif ODD_LENGTH(cell):
+            self.odd_lengths += 1
         elif cell[0].isdigit() or cell[0] in "/+-":
             self.numbers += cell.lstrip("/+- ")[:1].isdigit()
             if LENGTH(cell):
@@ -80,6 +94,7 @@ class Columns:
         is_unexplained = (
             chosen is None and len(self._all) == 2 and not (self._are_apart or masks or self.lasts)
         )
+        self._require_no_doubtful_range(chosen is not None)
         if is_unexplained and self._are_ranges():
             self.lasts, self._all, self._are_apart = {self._all[0]: self._all[1]}, self._all[:1], True
             self.read = self._all
@@ -88,6 +103,7 @@ class Columns:
             for owner in self._owners(at):
                 self.lengths[owner].append(at)
         self.others = sorted(set(self.others).difference(*self.lengths.values()))
+        self._require_no_extent_left()
         if chosen is None and not self._are_apart:
             self._require_no_choice()
 
@@ -111,22 +127,32 @@ class Columns:
         read = [at for at in self.read if at not in self.lasts]
         for at in self.others if read else ():
             tally, heading = self._tallies[at], self._grid.heading(at)
-            if tally.slashes == tally.filled or (tally.numbers and headings.is_length(heading)):
+            if tally.slashes == tally.filled or (tally.filled > tally.blanks and headings.is_length(heading)):
                 found.append(at)
-            elif tally.lengths and (self._is_likely(at) or (at > read[0] and not headings.is_count(heading))):
+            elif (tally.numbers and headings.may_be_size(heading)) or (
+                tally.lengths and (self._is_likely(at) or (at > read[0] and not headings.is_count(heading)))
+            ):
                 doubtful[at] = Counter()
         for _, cells in self._grid if doubtful else ():
             host = _host(next(filter(None, (cell_at(cells, at) for at in read)), ""))
             for at, count in doubtful.items() if host else ():
                 count["rows"] += bool(cell := cell_at(cells, at))
+                count["sizes"] += _is_size(cell, host)
                 if (length := LENGTH(cell)) and (bits := int(length[1])) <= 8 * len(host):
                     count["fit"] += 1
                     count["networks"] += (is_network := prefix_range(host, bits)[0] == host)
                     count["wide"] += is_network and bits < 8 * len(host) and any(host)
         for at, count in doubtful.items():
             doubts = count["fit"] if self._is_likely(at) else count["wide"] and count["networks"]
-            if self._is_likely(at) and count["networks"] == count["rows"] > 0:
+            sizes = count["sizes"] * headings.may_be_size(self._grid.heading(at))
+            if self._is_likely(at) and count["networks"] == count["rows"] > sizes:
                 found.append(at)
+            elif sizes and 2 * sizes >= count["rows"]:
+                raise Unreadable(
+                    f"column {self._name(at)} may give numbers of addresses: write ADDRESS/LENGTH "
+                    "or FIRST-LAST, or head it prefix_length if it has lengths",
+                    self._line,
+                )
             elif doubts and 2 * doubts >= count["rows"]:
                 raise Unreadable(
                     f"the numbers in column {self._name(at)} may be prefix lengths: write ADDRESS/LENGTH, "
@@ -162,6 +188,39 @@ class Columns:
         firsts = [at for at in self._all if headings.is_first(heading(at))]
         lasts = [at for at in self._all if headings.is_last(heading(at))]
         return dict(zip(firsts, lasts, strict=True)) if len(firsts) == len(lasts) else {}
+
+    def _require_no_doubtful_range(self, is_chosen: bool) -> None:
+        """Columns that are headed as a range's ends are never read as separate addresses."""
+        heading, loose = self._grid.heading, [at for at in self._all if at not in self.lasts]
+        for first, last in permutations(loose, 2):
+            if {first, last} & {*self.read} and (
+                (headings.may_be_first(heading(first)) and headings.may_be_last(heading(last)))
+                or (not is_chosen and (headings.is_first(heading(first)) or headings.is_last(heading(last))))
+            ):
+                raise self._may_be_ends(first, last)
+
+    def _require_no_extent_left(self) -> None:
+        """No column is passed over that may say how far an entry reaches."""
+        heading = self._grid.heading
+        for own in (own for own in self.read if own not in self.lasts and own not in self.lengths):
+            for at in self.others:
+                tally = self._tallies[at]
+                if tally.odd_lengths:
+                    raise Unreadable(
+                        f"column {self._name(at)} may be a length or a mask: write ADDRESS/LENGTH", self._line
+                    )
+                is_last = headings.is_last(heading(at))
+                if (headings.is_first(heading(own)) and (is_last or tally.numbers)) or (
+                    is_last and tally.lengths and headings.is_of_addresses(heading(at))
+                ):
+                    raise self._may_be_ends(own, at)
+
+    def _may_be_ends(self, first: int, last: int) -> Unreadable:
+        return Unreadable(
+            f"the columns {self._names([first, last])} may give the ends of ranges: "
+            "head two columns of whole addresses first and last, or else drop such words from the headings",
+            self._line,
+        )
 
     def _pairs(self) -> Iterator[tuple[int, list[str]]]:
         """Yield the rows that fill several columns of addresses, other than with an address and its mask."""
@@ -227,6 +286,17 @@ def is_whole_block(ends: Range) -> bool:
     """Whether they run from a .0 to a .255, as the two ends of a link hardly would."""
     first, last = ends
     return len(first) == len(last) and any(first) and first < last and (first[-1], last[-1]) == (0, 255)
+
+
+def _is_size(cell: str, host: bytes) -> bool:
+    """Whether it is the size of a network that starts there, with or without its two reserved addresses."""
+    if not (found := re.fullmatch(r"([0-9]{1,39})(?:\.0)?", cell.replace(",", ""))) or not (
+        size := int(found[1])
+    ):
+        return False
+    return any(not n & (n - 1) and not host[-1] % min(n, 256) for n in (size, size + 2)) or not (
+        size % 256 or host[-1]
+    )
 
 
 def _host(word: str) -> bytes:

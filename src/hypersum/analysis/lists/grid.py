@@ -8,8 +8,18 @@ from collections.abc import Iterator
 from itertools import chain, islice
 from typing import Any
 
-from hypersum.analysis.lists.headings import is_first, is_length, is_of_addresses
-from hypersum.analysis.lists.words import BARE, first_word, mentions_address, starts_with_address, words_in
+from hypersum.analysis.lists.headings import is_first, is_length, is_of_addresses, may_be_first, may_be_last
+from hypersum.analysis.lists.words import (
+    BARE,
+    DHCP_HOSTS,
+    NOTHING,
+    SHORT_MASK,
+    first_word,
+    is_mask,
+    mentions_address,
+    starts_with_address,
+    words_in,
+)
 from hypersum.analysis.notation import Unreadable, is_like_address
 
 Row = tuple[int, list[str]]  # A line's number, and its cells.
@@ -88,6 +98,7 @@ class _Text(Grid):
         wide = [title for title in titles if len(title[2]) >= len(first)] or titles
         if named := [title for title in wide if is_of_addresses(cell_at(title[2], at))] or wide:
             _, line, self.header = named[-1]
+            self._require_no_entry(titles[titles.index(named[-1]) :], first)
             if self.is_spaced and len(aligned := re.split(r"\s\s+", line.strip())) >= max(len(first), 2):
                 self.header = aligned
         else:  # Feeds write their headings as a remark. Any remark may stand there, so it must say much.
@@ -99,6 +110,17 @@ class _Text(Grid):
                 and any(is_length(n) or is_first(n) for n in names)
             ):
                 self.header = [name.strip(' "') for name in names]
+
+    def _require_no_entry(self, rows: list[tuple[int, str, list[str]]], first: list[str]) -> None:
+        """Judge the headings, and the rows between them and the first address, as later rows are."""
+        for at in (at for at, cell in enumerate(first) if starts_with_address(cell)):
+            for number, _, cells in rows:
+                cell = cell_at(cells, at)
+                is_row = number > rows[0][0] and len(cells) == len(first) > 1 and not self.is_spaced
+                if (is_row and not NOTHING(cell)) or (_MISTYPED(cell) and not _DATE(cell)):
+                    raise Unreadable(
+                        f"{cell[:80]!r} is not an address: correct it, or put # before it", number
+                    )
 
     def _rows(self) -> Iterator[tuple[int, str, list[str]]]:
         separator, lines = self._separator, islice(_lines(self._text), max(self._start - 1, 0), None)
@@ -122,7 +144,10 @@ class _Text(Grid):
         return words
 
     def _cells(self, line: str, later: Iterator[tuple[int, str]]) -> list[str]:
-        cells = [cell.strip() for cell in _split(line, self._separator, later)]
+        cells = [
+            _in_one_line(cell) if "\n" in cell else cell.strip()
+            for cell in _split(line, self._separator, later)
+        ]
         if not _REMARK.search(line):
             return cells
         is_whole = len(cells) == len(self.header) > 1  # Then no remark has swallowed a separator.
@@ -133,7 +158,7 @@ class _Text(Grid):
             has_address |= is_address
             # In any other text, and before the address, # is a character like any other.
             begins = not kept and (at == len(cells) - 1 or (not is_whole and re.match(r"#\s|//", cell)))
-            if kept != cell and has_address and (is_address or begins):
+            if kept != cell and has_address and (is_address or begins) and not _FAILED_FORMULA(cell):
                 cells[at] = _before_remark(cell).strip()
                 if not is_whole:
                     return cells[: at + 1]
@@ -184,12 +209,20 @@ def _before_remark(text: str) -> str:
     return kept
 
 
+def _in_one_line(cell: str) -> str:
+    """A remark among addresses ends with its line."""
+    lines = cell.split("\n")
+    if starts_with_address(" ".join(_REMARK.split(line, 1)[0] for line in lines).strip()):
+        lines = list(map(_before_remark, lines))
+    return " ".join(lines).strip()
+
+
 def _split(line: str, separator: str, later: Iterator[tuple[int, str]]) -> list[str]:
     if '"' not in line:
         return line.split(separator)
     # A quoted cell may go on in the next lines, but a remark's stray quote must not swallow them.
     runs_on = line.count('"') % 2 == 1 and not re.search(r"(?:#|//)\s|\s[#;]", line[: line.rindex('"')])
-    parts = chain([line], (f" {more}" for _, more in later) if runs_on else ())
+    parts = chain([line], (f"\n{more}" for _, more in later) if runs_on else ())
     try:
         return next(csv.reader(parts, delimiter=separator, skipinitialspace=True, strict=runs_on))
     except csv.Error as error:
@@ -234,6 +267,8 @@ class _Json(Grid):
                 yield from ((number, record) for record in self._records(value, "address", {}))
             except json.JSONDecodeError as error:
                 raise Unreadable(f"the JSON is damaged: {error.msg}", error.lineno) from None
+            except Unreadable as error:
+                raise Unreadable(error.args[0], number) from None
             except RecursionError:
                 raise Unreadable("the JSON is nested too deeply", number) from None
             number += self._text.count("\n", start.start(), at)
@@ -241,6 +276,7 @@ class _Json(Grid):
     def _records(self, value: Any, name: str, around: Record) -> Iterator[Record]:
         """A string in an array goes by the array's name, and has the other values of the object around it."""
         if isinstance(value, dict):
+            value = _with_ends(value)
             record = {key: text for key, text in around.items() if is_length(str(key))} | _scalars(
                 value.items()
             )
@@ -259,6 +295,8 @@ class _Json(Grid):
                     }
                 yield from self._records(item, key, others)
         elif isinstance(value, list):
+            if len(value) == 2 and isinstance(value[0], str) and starts_with_address(value[0]):
+                value = _pair(name, *value)
             for item in value:
                 if isinstance(item, list):
                     yield _scalars(enumerate(item))
@@ -268,6 +306,31 @@ class _Json(Grid):
             if len(self._arrays) < MAX_ARRAY_NAMES:
                 self._arrays.add(name)
             yield {**around, name if name in self._arrays else "address": value.strip()}
+
+
+def _with_ends(value: dict[str, Any]) -> dict[str, Any]:
+    """Bring the ends of a range, where each is an object, into one row."""
+    nested = [key for key, item in value.items() if isinstance(item, dict)]
+    firsts, lasts = list(filter(may_be_first, nested)), list(filter(may_be_last, nested))
+    if not (firsts and lasts):
+        return value
+    ends = {f"{key}_{name}": item for key in (*firsts, *lasts) for name, item in value[key].items()}
+    return ends | {key: item for key, item in value.items() if key not in (*firsts, *lasts)}
+
+
+def _pair(name: str, address: str, other: Any) -> list[Any]:
+    """An array of two may be one entry, so it gets the checks of a line."""
+    if type(other) in (int, str) and str(other).removeprefix("/").isdigit():
+        return [[address, other]]
+    if not isinstance(other, str) or not starts_with_address(other) or other in DHCP_HOSTS or "/" in address:
+        return [address, other]
+    if is_mask(other) or SHORT_MASK(other) or (address.endswith(".0") and other.endswith(".255")):
+        return [f"{address} {other}"]
+    if re.search("range|pool|scope", name, re.IGNORECASE) and not set(address + other) & set("/-"):
+        raise Unreadable(
+            f"the two addresses of {name[:40]!r} may be a range: write FIRST-LAST, or each with /32 or /128"
+        )
+    return [address, other]
 
 
 def _scalars(items: Any) -> Record:

@@ -7,25 +7,43 @@ _OF_ADDRESS = r"ip(?:v?[46])?|v[46]|address(?:es)?|addr|subnet|network|net|host|
 _SIDES = {"src": "src|source", "dst": "dst|dest", "v4": "v4|ip4", "v6": "v6|ip6"}
 _SIDE = "src|source|dst|dest(?:ination)?|local|remote"
 _LENGTH = "len(?:gth)?|bits|size"
+_OF_RANGE = (
+    "dhcp|scope|lease|usable|useable|assignable|available|valid|reserved|excluded|exclusion|static|dynamic"
+    "|allocation|vpn|nat|lan|vlan"
+)
+_NO_RANGE = re.compile(r"hop|seen|login|logon", re.IGNORECASE).search
 
 
 def is_of_addresses(heading: str) -> bool:
     """Whether it shows that its line has the columns' names, and is no title."""
-    words = re.findall(r"[a-z0-9]+", re.sub(r"(?<=[a-z])(?=[A-Z])", " ", heading).lower())
+    words = _words(heading).split()
     return any(re.fullmatch(f"(?:{_OF_ADDRESS}|{_SIDE}|prefix|cidr|orig|resp)+s?", word) for word in words)
 
 
 def is_first(heading: str) -> bool:
-    return _says(heading, "start(?:ing)?|first|begin|low|min|rangefrom")
+    return _says(heading, "start(?:ing)?|first|begin|low|min|rangefrom", _OF_RANGE)
 
 
 def is_last(heading: str) -> bool:
-    return _says(heading, "end(?:ing)?|stop|last|high|max|rangeto")
+    return _says(heading, "end(?:ing)?|stop|last|high|max|rangeto", _OF_RANGE)
+
+
+def may_be_first(heading: str) -> bool:
+    """A word of it says so, though its other words are unknown."""
+    found = re.search(r"start|first|begin|\b(?:lo|low(?:er|est)?|min(?:imum)?)\b", _words(heading))
+    return is_first(heading) or bool(found and not _NO_RANGE(heading))
+
+
+def may_be_last(heading: str) -> bool:
+    found = re.search(
+        r"end|last|stop|final|finish|\b(?:hi|high(?:e\w+)?|upper|max(?:imum)?|to)\b", _words(heading)
+    )
+    return is_last(heading) or bool(found and not _NO_RANGE(heading))
 
 
 def is_from(heading: str) -> bool:
     """Links are headed so, and ranges too."""
-    return _says(heading, "from")
+    return _says(heading, "from") or "from" in _words(heading).split()
 
 
 def is_length(heading: str) -> bool:
@@ -35,6 +53,11 @@ def is_length(heading: str) -> bool:
 def may_be_length(heading: str) -> bool:
     """A packet has a length too."""
     return _says(heading, f"{_LENGTH}|subnet")
+
+
+def may_be_size(heading: str) -> bool:
+    """Whether it may give a network's number of addresses."""
+    return bool(re.search(r"size|\b(?:hosts|addresses|ips)\b|(?:host|address|ip) count", _words(heading)))
 
 
 def is_count(heading: str) -> bool:
@@ -52,7 +75,11 @@ def sides(heading: str) -> set[str]:
     return {side for side, pattern in _SIDES.items() if re.search(pattern, heading, re.IGNORECASE)}
 
 
+def _words(heading: str) -> str:
+    return " ".join(re.findall(r"[a-z0-9]+", re.sub(r"(?<=[a-z])(?=[A-Z])", " ", heading).lower()))
+
+
 @lru_cache(1024)
-def _says(heading: str, pattern: str) -> bool:
-    filler, letters = f"(?:{_OF_ADDRESS}|{_SIDE}){{0,4}}", re.sub(r"[\W_]", "", heading.lower())
+def _says(heading: str, pattern: str, also: str = _SIDE) -> bool:
+    filler, letters = f"(?:{_OF_ADDRESS}|{_SIDE}|{also}){{0,4}}", re.sub(r"[\W_]", "", heading.lower())
     return bool(re.fullmatch(f"{filler}(?:{pattern}){filler}", letters))

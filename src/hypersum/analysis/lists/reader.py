@@ -3,20 +3,29 @@
 import re
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager
-from itertools import takewhile
+from itertools import pairwise, takewhile
 from operator import itemgetter
 from pathlib import Path
 from socket import AF_INET, inet_pton
 
 from hypersum.analysis.lists.columns import LENGTH, MAY_BE_RANGE, Columns, is_whole_block
 from hypersum.analysis.lists.grid import cell_at, grid_of
-from hypersum.analysis.lists.words import BARE, DHCP_HOSTS, is_mask, mentions_address, with_masks, words_in
+from hypersum.analysis.lists.words import (
+    BARE,
+    DHCP_HOSTS,
+    NOTHING,
+    ODD_LENGTH,
+    is_mask,
+    mentions_address,
+    with_masks,
+    words_in,
+)
 from hypersum.analysis.notation import Range, Unreadable, is_like_address, meanings, parse_range
 from hypersum.errors import HypersumError
 
 MAX_LIST_BYTES = 128 << 20  # A feed of a million rows.
 
-_NOTHING = re.compile(r"|[-\N{EN DASH}\N{EM DASH}]+|none|null|n/?a", re.IGNORECASE).fullmatch
+_SURE_MASK = re.compile(r"255\.[0-9]+\.[0-9]+\.[0-9]+|0\.[0-9]+\.[0-9]+\.(?:3|7|15|31|63|127|255)").fullmatch
 
 
 def entries(items: Iterable[str], *, files: bool = False) -> Iterator[Range]:
@@ -24,13 +33,23 @@ def entries(items: Iterable[str], *, files: bool = False) -> Iterator[Range]:
     for item in items:
         if files and item.startswith("@"):
             yield from map(itemgetter(0), Table.open(item[1:]))
-        elif re.search(r"[\r\n]", item.strip()):
+        elif re.search(r"[\r\n]", item) and item.strip():
             yield from map(itemgetter(0), Table(item, "the list"))
         elif BARE(item) or not words_in(item):  # An unset shell variable must not quietly select nothing.
             yield from meanings(item)
         else:
-            for part in re.split(r"[,;]", item):
-                yield from with_masks(words_in(part))
+            parts = [words_in(part) for part in re.split(r"[,;]", item)]
+            for before, words in pairwise(parts):
+                if before and words and _is_mask_of(before[-1], words[0]):
+                    raise Unreadable(
+                        f"{words[0]} may be a mask: write {before[-1]}/{words[0]}, or add /32 for a host"
+                    )
+            for words in parts:
+                yield from with_masks(words)
+
+
+def _is_mask_of(word: str, mask: str) -> bool:
+    return bool(_SURE_MASK(mask)) and mask not in DHCP_HOSTS and not (is_mask(word) or set(word) & set("/-:"))
 
 
 class Table:
@@ -87,13 +106,13 @@ class Table:
     def _words(self, cells: list[str], at: int) -> list[str]:
         """Return a cell's entries, each with its row's length or last address."""
         columns, cell = self.columns, cell_at(cells, at)
-        words = [] if self._is_chosen and _NOTHING(cell) else _address_words(cell)
+        words = [] if self._is_chosen and NOTHING(cell) else _address_words(cell)
         if at in columns.lasts and (last := _address_words(cell_at(cells, columns.lasts[at]))):
             if len(words) != 1 or len(last) != 1:
                 raise Unreadable("a range needs one first address and one last")
             words = [f"{words[0]}-{last[0]}"]
         for own in columns.lengths.get(at, ()) if words else ():
-            if not _NOTHING(length := cell_at(cells, own)):
+            if not NOTHING(length := cell_at(cells, own)):
                 if self.grid.is_spaced and len(cells) < len(self.grid.header):
                     raise Unreadable("a cell is missing, so the length can't be told: write ADDRESS/LENGTH")
                 words = [_with_length(word, length) for word in words]
@@ -121,11 +140,9 @@ def _address_words(cell: str) -> list[str]:
         return words
     count = len(list(takewhile(is_like_address, words)))
     rest = words[count:]
-    return (
-        words
-        if not count or not rest or LENGTH(rest[0]) or mentions_address(" ".join(rest))
-        else words[:count]
-    )
+    if not count or not rest or LENGTH(rest[0]) or mentions_address(" ".join(rest)):
+        return words
+    return [*words[:count], *filter(ODD_LENGTH, rest)]
 
 
 def _of_words(words: list[str]) -> Iterable[Range]:

@@ -16,6 +16,11 @@ from hypersum.analysis.notation import (
 
 BARE = re.compile(r"[0-9a-fA-F.:/]+").fullmatch
 SHORT_MASK = re.compile(r"(128|192|224|240|248|252|254)\.0\.0\.0").fullmatch  # Or an address.
+# A length in brackets, or a mask as ifconfig prints it.
+ODD_LENGTH = re.compile(
+    r"[(\[]\s*/\s*[0-9]{1,3}\s*[)\]]|(?i:(?:0x)?(?:ff)+[8cef]?[8ce]?0*(?<=\w{8}))"
+).fullmatch
+NOTHING = re.compile(r"|[-\N{EN DASH}\N{EM DASH}]+|none|null|n/?a", re.IGNORECASE).fullmatch
 DHCP_HOSTS = ("0.0.0.0", "255.255.255.255")  # Or masks.
 
 _SEPARATORS = re.compile(r"""(?:[\[({]["']|["'][\])}]|[\s,;|"'])+""")  # As Python prints a list.
@@ -35,6 +40,10 @@ def words_in(text: str) -> list[str]:
         if is_like_address(left):
             if is_like_address(right) or len(mark) == 1:
                 return f"{left}-"
+            if re.fullmatch(r"\.[0-9]{1,3}|\.?[0-9]{1,3}(?:\.[0-9]{1,3}){1,2}", right) and _is_later(
+                left, right
+            ):
+                raise Unreadable(f"'{left} - {right}' may be a range: write its last address whole")
             octet = re.fullmatch(r"[0-9.]+\.([0-9]{1,3})", left)
             if octet and re.fullmatch("[0-9]{1,3}", right) and int(octet[1]) < int(right) <= 255:
                 raise Unreadable(
@@ -46,6 +55,13 @@ def words_in(text: str) -> list[str]:
     if BARE(text):
         return [text]
     return [word for word in _SEPARATORS.split(_DASH.sub(joined, _SLASH.sub("/", text))) if word]
+
+
+def _is_later(address: str, ending: str) -> bool:
+    """Whether the last octets, as in `.20` or `1.20`, could end a range that starts at the address."""
+    last = [int(octet) for octet in ending.strip(".").split(".")]
+    own = [int(octet) for octet in re.findall("[0-9]{1,3}", address)[-len(last) :]]
+    return ending.startswith(".") or (own < last and max(last) <= 255)
 
 
 def first_word(text: str) -> str:

@@ -1,0 +1,41 @@
+"""Which hours of a day can say what is usual: neither those of stray packets, nor only a flood's."""
+
+from collections.abc import Collection, Iterable
+from statistics import median_high, median_low
+
+from hypersum.analysis.hunt.signals import HOUR_RATIO
+from hypersum.periods import HOURS, WHOLE_DAY
+from hypersum.plan.manifest import Manifest
+
+FULL_SHARE = 4  # An hour or an earlier day with under a quarter of the usual traffic is no baseline.
+STRAY_SHARE = 32  # Far beyond a day's swing.
+STRAY_PACKETS = 100  # With no other day to go by, an hour with so many is traffic.
+PROVING_HOURS = 3  # So many show what a day is like. Fewer may be an event.
+
+
+def ordinary_hours(
+    manifest: Manifest, other_days: Iterable[Manifest], before: int = len(HOURS)
+) -> tuple[int, tuple[int, ...]]:
+    """Return the packets of an ordinary hour, and the hours that have nearly as many or more."""
+    packets = _by_hour(manifest)
+    begun = {hour: count for hour, count in packets.items() if hour <= before}
+    packets = {hour: count for hour, count in begun.items() if hour < before} or begun or packets
+    medians = [median_low(own.get(hour, 0) for hour in HOURS) for own in map(_by_hour, other_days)]
+    least = _above_strays(packets.values(), median_high(list(filter(None, medians)) or [0]))
+    usual = median_low([count for count in packets.values() if count >= least] or [*packets.values()] or [0])
+    return usual, tuple(hour for hour in sorted(packets) if packets[hour] * FULL_SHARE >= usual)
+
+
+def _above_strays(counts: Collection[int], typical: int) -> float:
+    """Return the least packets of an hour that counts. `typical` is an hour of the other days, or 0."""
+    if typical:  # No flood of this day can move it.
+        is_alike = sum(count * FULL_SHARE >= typical for count in counts) >= PROVING_HOURS
+        return typical / (HOUR_RATIO if is_alike else STRAY_SHARE)
+    large = [count for count in counts if count >= STRAY_PACKETS]
+    if not large or len(counts) - len(large) >= 0.75 * len(HOURS):  # A small network, and perhaps an event.
+        return 0
+    return min(STRAY_PACKETS, median_low(large) / STRAY_SHARE)
+
+
+def _by_hour(manifest: Manifest) -> dict[int, int]:
+    return {hour: period.packets for hour, period in manifest.periods.items() if hour != WHOLE_DAY}
