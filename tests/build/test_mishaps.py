@@ -14,6 +14,11 @@ import pytest
 
 from hypersum.analysis.store import open_source
 from hypersum.build import build
+from hypersum.periods import WHOLE_DAY
+from hypersum.plan import records
+from hypersum.plan.manifest import Page
+from hypersum.store.blobs import Blobs
+from hypersum.store.folder import Folder
 from hypersum.store.originals import identities_of
 from hypersum.work import crew
 from tests.client.commands import COMMAND, Traffic, cells_of, run, wait_for, write
@@ -212,3 +217,30 @@ def test_a_reader_that_may_not_write_sees_past_a_commit_that_was_killed(spool, s
     monkeypatch.setattr(sqlite3, "connect", read_only)
     assert cells_of(store, DAY) == TRAFFIC.cells(200)
     assert (store / "catalog.sqlite-journal").stat().st_size
+
+
+def spoil(store, what):
+    source = open_source(store)
+    manifest = source.manifest(DAY)
+    page = manifest.periods[WHOLE_DAY].page
+    ref = {
+        "manifest": Folder(store, None)._day(DAY).newest.manifest.ref,
+        "page": page.ref,
+        "tile": records.unpack(source.part(page), Page).tiles[0].ref,
+    }[what]
+    data = bytearray((path := Blobs(store).path(ref.blob)).read_bytes())
+    data[ref.offset + ref.size // 2] ^= 1
+    path.write_bytes(data)
+
+
+@pytest.mark.xfail(strict=True, reason="T49: the damaged day stops the sweep, and can't be published")
+@pytest.mark.parametrize("what", ["manifest", "page", "tile"])
+def test_a_damaged_day_stops_no_other_and_is_made_again_when_it_gains_a_file(spool, store, what):
+    build([spool], store)
+    spoil(store, what)
+    late, other = write(spool / "late.pcap", OTHER.pcap()), Traffic("2027-01-05", 50)
+    assert build([late, write(spool / "bad.pcap", Traffic(DAY, seed=2).corrupt())], store).refused
+    build([write(spool / "b.pcap", other.pcap())], store)
+    assert cells_of(store, "2027-01-05") == other.cells()
+    assert any(DAY in notice and "added up again" in notice for notice in build([late], store).notices)
+    assert cells_of(store, DAY) == TRAFFIC.cells(200) + OTHER.cells()

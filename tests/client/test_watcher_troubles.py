@@ -118,3 +118,17 @@ def test_only_a_refusal_that_lasts_is_believed(tap, monkeypatch):
     tap.add("c.pcap", pcap(TUESDAY))
     with pytest.raises(Denied):
         tap.wait(60)
+
+
+@pytest.mark.xfail(strict=True, reason="T47: a missing folder ends the whole scan")
+def test_a_missing_folder_is_named_once_and_holds_only_the_sign_offs(tap):
+    (west := tap.folder.with_name("west")).mkdir()
+    sender = Sender(tap, on_note=(notes := []).append)
+    tap.watcher = watch.Watcher(sender, [tap.folder, west], remove_sent=True, clock=lambda: tap.now_s)
+    west.rmdir()
+    assert not two_days_are_sent_and_one_signed_off(tap)
+    assert (len(tap.sent), tap.names(), tap.signed) == (2, [], [])
+    assert sum(str(west) in note for note in notes) == 1
+    west.mkdir()
+    tap.wait()
+    assert tap.signed == [("east", MONDAY)]

@@ -86,3 +86,11 @@ def test_what_format_1_took_is_not_counted_again(stopped, acks):
     cells = cells_of(store, DAY)
     assert sum(n for key, n in cells.items() if key[0] % 24 == 23) == acks[ROUNDED]
     assert sum(acks.values()) - acks[ZEROS] < cells.total() < sum(acks.values())
+
+
+@pytest.mark.xfail(strict=True, reason="P33: fingerprints of two rules are compared")
+@pytest.mark.parametrize("release", ["0.5.0"])
+def test_a_tap_can_be_chosen_in_a_day_of_an_earlier_rule(acks):
+    exported = run("export", DAY, "--tap", "a", "--format", "csv", "--out", "-", "--store", "build").out
+    own = sum(packets for name, packets in acks.items() if name.startswith("a/"))
+    assert sum(int(line.rpartition(",")[2]) for line in exported.split()[1:]) == own
