@@ -19,12 +19,13 @@ from msgspec.structs import replace
 from hypersum.capture import names
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.capture.files import chunks_of, find_captures
-from hypersum.errors import HypersumError, NotFound, Refused, Unavailable
+from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.matrix.cells import reuse_memory
 from hypersum.plan.bands import Shape, Worker
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo
 from hypersum.plan.receipt import CAPTURES, Ack
+from hypersum.plan.schedule import InputLost
 from hypersum.store import durable, layout
 from hypersum.store.blobs import DRAFT_SUFFIX, Blobs, new_owner
 from hypersum.store.catalog import HEAD
@@ -44,6 +45,7 @@ STDIN = Path("-")
 KEEP_VERSIONS_S = 3600
 PIPE_BYTES = 1 << 20
 SMALL_FILES, SMALL_BYTES = 4, 1 << 20
+_DAMAGE = Corrupt, NotFound, InputLost
 
 
 @dataclass
@@ -51,7 +53,7 @@ class BuildResult:
     days: list[DayInfo] = field(default_factory=list)  # Those that the files touch, if published.
     refused: list[HypersumError] = field(default_factory=list)
     skipped: list[tuple[Path, str]] = field(default_factory=list)
-    notices: list[str] = field(default_factory=list)  # From the migration of an older folder.
+    notices: list[str] = field(default_factory=list)  # Of an older folder's migration, or of damage.
 
 
 def build(
@@ -249,8 +251,13 @@ class _Builder:
             with suppress(CapturesMissing):  # Then it keeps its rule, and its manifest says so.
                 return await self._round(day, Contents(), recount=True)
         if day.published < day.receipts:
-            base = await read_contents(self.crew, day.newest.manifest) if day.newest else Contents()
-            await self._round(day, base, recount=False)
+            if day.newest:
+                try:
+                    base = await read_contents(self.crew, day.newest.manifest)
+                    return await self._round(day, base, recount=False)
+                except _DAMAGE as error:
+                    self.result.notices.append(f"{name} is added up again from its receipts: {error}")
+            await self._round(day, Contents(), recount=False)
 
     async def _round(self, day: Day, base: Contents, *, recount: bool) -> None:
         ledger = await self.index.ledger(day.day)
@@ -284,13 +291,27 @@ class _Builder:
         blobs, live, folder = self.crew.blobs, set[str](), Folder(self.out, lambda *_: b"")
         days = layout.days(read_file(self.out / CATALOG_FILE, layout.DAYS))
         swept = {*published, *(name for name, day in days.items() if day.published < day.receipts)}
+        folders = {CAPTURES, *swept}
+        # What a damaged record names is unknown, so all that it could name stays.
         for name, day in days.items():
-            for receipt in folder.receipts(name):
-                pieces = (*receipt.segment.pieces, *receipt.segment.trimmed)
-                live.update(leaf.ref.blob for piece in pieces for leaf in piece.leaves)
-            for snapshot in day.snapshots if name in swept else ():
-                live |= {ref.blob for ref in (await read_contents(self.crew, snapshot.manifest)).refs()}
-                live.add(snapshot.manifest.ref.blob)
-        for name in CAPTURES, *swept:
+            try:
+                for receipt in folder.receipts(name):
+                    pieces = (*receipt.segment.pieces, *receipt.segment.trimmed)
+                    live.update(leaf.ref.blob for piece in pieces for leaf in piece.leaves)
+            except _DAMAGE as error:
+                folders.discard(CAPTURES)
+                self._say_once(f"no captures' files are cleared away, since {name} is damaged: {error}")
+            try:
+                for snapshot in day.snapshots if name in swept else ():
+                    live |= {ref.blob for ref in (await read_contents(self.crew, snapshot.manifest)).refs()}
+                    live.add(snapshot.manifest.ref.blob)
+            except _DAMAGE as error:
+                folders.discard(name)
+                self._say_once(f"{name} has a damaged version, so its old files are kept: {error}")
+        for name in folders:
             for blob in blobs.inventory(name).keys() - live:
                 blobs.delete(blob)
+
+    def _say_once(self, notice: str) -> None:
+        if notice not in self.result.notices:
+            self.result.notices.append(notice)

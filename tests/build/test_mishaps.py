@@ -233,7 +233,6 @@ def spoil(store, what):
     path.write_bytes(data)
 
 
-@pytest.mark.xfail(strict=True, reason="T49: the damaged day stops the sweep, and can't be published")
 @pytest.mark.parametrize("what", ["manifest", "page", "tile"])
 def test_a_damaged_day_stops_no_other_and_is_made_again_when_it_gains_a_file(spool, store, what):
     build([spool], store)

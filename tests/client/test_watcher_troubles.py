@@ -120,7 +120,6 @@ def test_only_a_refusal_that_lasts_is_believed(tap, monkeypatch):
         tap.wait(60)
 
 
-@pytest.mark.xfail(strict=True, reason="T47: a missing folder ends the whole scan")
 def test_a_missing_folder_is_named_once_and_holds_only_the_sign_offs(tap):
     (west := tap.folder.with_name("west")).mkdir()
     sender = Sender(tap, on_note=(notes := []).append)

@@ -88,7 +88,6 @@ def test_what_format_1_took_is_not_counted_again(stopped, acks):
     assert sum(acks.values()) - acks[ZEROS] < cells.total() < sum(acks.values())
 
 
-@pytest.mark.xfail(strict=True, reason="P33: fingerprints of two rules are compared")
 @pytest.mark.parametrize("release", ["0.5.0"])
 def test_a_tap_can_be_chosen_in_a_day_of_an_earlier_rule(acks):
     exported = run("export", DAY, "--tap", "a", "--format", "csv", "--out", "-", "--store", "build").out

@@ -5,6 +5,7 @@ and the tap has moved on: it has packets of a later day, or has long been quiet.
 Only a refused token ends a watcher. Any other trouble is reported, and sending goes on.
 """
 
+import os
 import time
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
@@ -122,7 +123,7 @@ class Watcher:
             if self._clock() - self._denied_s >= DENIED_S:
                 raise
             return error
-        except (HypersumError, OSError) as error:  # Also a missing folder.
+        except (HypersumError, OSError) as error:
             return error
         return None
 
@@ -137,8 +138,11 @@ class Watcher:
 
     def _scan(self) -> None:
         self._changes = tapfiles.changes_of(self._following.folders)
-        captures, skipped = find_captures(self._folders)
+        present = list(filter(os.path.isdir, self._folders))
+        captures, skipped = find_captures(present)
         stamps, self._unfinished = survey(captures, dict(skipped), self._sender.tap_of)
+        missing = (folder for folder in self._folders if folder not in present)
+        self._unfinished += (Unfinished(folder, "is missing or can't be read", None) for folder in missing)
         waiting = {item.path: item for item in self._unfinished}
         notes = {f"{path}: skipped: {reason}" for path, reason in skipped if path not in waiting}
         notes |= {

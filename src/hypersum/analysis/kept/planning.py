@@ -112,6 +112,7 @@ class Plans(Struct, frozen=True, array_like=True):
     totals: dict[int, tuple[int, int]]  # The packets and the fingerprint of each epoch hour.
     runs: list[Run]  # One, with a list of `Planned` between each two marks: each team's, and then the rest.
     strays: list[Share]  # Those that no team has.
+    old_hours: set[int] = set()  # An earlier rule counted some of these, so a new count may give other keys.
 
 
 class Plan(Job[Plans], frozen=True):
@@ -135,6 +136,8 @@ class Plan(Job[Plans], frozen=True):
             if not (hours := [count for count in receipt.hours if count.epoch_hour in self.scope.hours]):
                 continue
             segment = receipt.segment
+            if receipt.rules != (COUNTING_RULE,):
+                plans.old_hours.update(count.epoch_hour for count in hours)
             for count in hours:
                 packets, fingerprint = plans.totals.get(count.epoch_hour, (0, 0))
                 plans.totals[count.epoch_hour] = (

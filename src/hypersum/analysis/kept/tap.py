@@ -74,6 +74,7 @@ class _Sums:
         self._planning = Lock()
         self._pieces: list[Planned] = []
         self._totals: list[tuple[int, tuple[int, int]]] = []
+        self._old_hours: set[int] = set()
         self.periods = _Periods([*hours, WHOLE_DAY], self._checked)
 
     def _plan(self) -> None:
@@ -82,6 +83,7 @@ class _Sums:
                 plans = self._kept.plan(samples=True)
                 parts = [run.part(*ends) for p in plans for run in p.runs for ends in pairwise(run.marks)]
                 self._totals = [total for own in plans for total in own.totals.items()]
+                self._old_hours = {hour for own in plans for hour in own.old_hours}
                 self._pieces = fetch_plans(self._site, parts)
 
     def _checked(self, number: int) -> Summed:
@@ -91,6 +93,8 @@ class _Sums:
             raise Unavailable(f"{self._day}: a node that had some of the taps' sums has failed: ask again")
         own = [total for hour, total in self._totals if number in (hour % 24, WHOLE_DAY)]
         expected = sum(packets for packets, _ in own), sum(fingerprint for _, fingerprint in own) % 2**64
+        if any(number in (hour % 24, WHOLE_DAY) for hour in self._old_hours):
+            expected = expected[0], summed.page.summary.total(False)[1]  # Only its packets must agree.
         if not summed.page.summary.total(False) == summed.page.summary.total(True) == expected:
             raise InvariantError(
                 f"{self._day}: the taps' captures don't add up to their receipts: "
