@@ -4,18 +4,22 @@ import asyncio
 import json
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.control.state import HALTED
 from hypersum.control.tables import TOKENS
 from hypersum.errors import HypersumError
 from hypersum.node.follower import token_digest
 from hypersum.plan import records
+from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import FoundCatalog
 from hypersum.protocol.view import Grant
 from hypersum.store import layout
 from hypersum.store.blobs import JOURNAL
-from tests.releases.history import UNPUBLISHED
+from hypersum.store.format1 import OldReceipt, OldStored
+from tests.releases.edges import AFTER, BEFORE
+from tests.releases.history import EXPIRED, UNPUBLISHED
 from tests.releases.simulated import OldCluster
 from tests.releases.test_absent_nodes import HISTORY, folder, is_whole  # noqa: F401
 from tests.simulation.loop import simulate
@@ -92,5 +96,57 @@ def test_a_restore_asks_for_its_backup_whose_tokens_replace_the_first_admin_toke
         second = Grant(api.Token("second", "admin", None, 0), token_digest("second"))
         await cluster.ask(api.Restore({f"{TOKENS}second/": records.encode(second)}))
         assert [token.name for token in await cluster.ask(api.ListTokens())] == ["second"]
+
+    simulate(scenario(), 0)
+
+
+def blobs_of(cluster, day, kind):
+    names = {name for disk in cluster.disks.values() for name in disk.blobs}
+    return sorted(name for name in names if name.startswith(day) and kind in name)
+
+
+def lose(cluster, *names):
+    for disk in cluster.disks.values():
+        disk.swap({name: blob for name, blob in disk.blobs.items() if name not in names})
+
+
+async def restored_from_disks(cluster, backup=None):
+    """Return the status once the janitor has had time to delete what it will."""
+    cluster.stored.sealed = {}
+    cluster.start_some(range(len(cluster.members)))
+    await asyncio.sleep(10)
+    await cluster.ask(api.Restore(backup or {}, no_backup=not backup))
+    await asyncio.sleep(120)
+    return await cluster.migrated()
+
+
+@pytest.mark.xfail(strict=True, reason="O53: the matrix is passed over, and deleted")
+@pytest.mark.parametrize("lost", [".tile", ".pages", ".manifest"])
+def test_a_matrix_that_has_lost_a_blob_keeps_the_others_if_its_captures_are_gone(lost):
+    async def scenario():
+        cluster = OldCluster(HISTORY, "abcabc")
+        lose(cluster, blobs_of(cluster, EXPIRED, lost)[-1])
+        blobs = {name: data for disk in cluster.disks.values() for name, (data, _) in disk.blobs.items()}
+        tiles = [blobs[name] for name in blobs_of(cluster, EXPIRED, ".tile")]
+        status = await restored_from_disks(cluster)
+        assert tiles
+        assert all(map(cluster.copies_of, tiles))
+        if lost != ".manifest":
+            assert (await cluster.ask(api.GetDay(EXPIRED))).version == 1
+            assert [usage.day for usage in status.usage if usage.lost] == [EXPIRED]
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, reason="O51: an older record says that they are stored")
+def test_captures_that_expired_after_the_backup_are_not_taken_for_lost():
+    async def scenario():
+        cluster = OldCluster("0.4.0-edges", "abc")
+        data = cluster.disks[cluster.members[0]].blobs[blobs_of(cluster, BEFORE, ".archive")[-1]][0]
+        [expired] = records.decode(data, list[OldReceipt])  # It crosses midnight.
+        kept = replace(expired, stored=OldStored(Ref(f"{BEFORE}/1-a.capture", ("0", "1", "2"), 0, 9), b""))
+        backup = {layout.receipt_key(BEFORE, 1): records.encode(kept)}
+        assert not any(usage.lost for usage in (await restored_from_disks(cluster, backup)).usage)
+        assert [await cluster.kept(day) for day in (BEFORE, AFTER)] == [[False], [True, False, True]]
 
     simulate(scenario(), 0)

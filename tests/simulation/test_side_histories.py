@@ -264,3 +264,48 @@ def test_a_restore_over_a_gap_keeps_the_admins_and_revives_no_token(lost):
         assert await names(cluster) == (["ana", "second"] if lost == "revocations" else ["admin", "ana"])
 
     simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, reason="O47: the day isn't published again")
+@pytest.mark.parametrize("expired", [False, True])
+@pytest.mark.parametrize("side_versions", [1, 2])
+def test_the_matrix_that_stands_gets_a_number_above_those_of_the_side_history(side_versions, expired):
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history()
+        await publish(cluster, FILES[:2], DAY)
+        if expired:
+            await cluster.ask(api.Delete(DAY, captures_only=True))
+        await fork.side_history()
+        await cluster.send(FILES[0])
+        assert await packets(cluster) == 5
+        if side_versions == 2:
+            await cluster.ask(api.Rebuild(DAY))
+            await asyncio.sleep(10)
+        assert (await cluster.ask(api.GetDay(DAY))).version == side_versions
+        await fork.restore()
+        assert await packets(cluster) == 10
+        assert (await cluster.ask(api.GetDay(DAY))).version > side_versions
+        await asyncio.sleep(10)
+        assert not (await cluster.ask(api.GetDay(DAY))).requested
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize(
+    "again", [pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="O48: it outweighs it")), True]
+)
+def test_a_withdrawal_outweighs_only_a_sign_off_that_did_not_follow_it(again):
+    async def scenario():
+        (cluster, fork), tap = await forked(), FILES[0].tap
+        await cluster.send(FILES[0])
+        await cluster.ask(api.SignOff(tap, DAY))
+        await cluster.ask(api.WithdrawSignOff(tap, DAY))
+        await fork.true_history()
+        await cluster.ask(api.SignOff(tap, DAY))
+        await fork.side_history()
+        await (cluster.ask(api.WithdrawSignOff(tap, DAY)) if again else cluster.send(FILES[1]))
+        await fork.restore()
+        assert (await cluster.ask(api.GetDay(DAY))).signed_off == (() if again else (tap,))
+
+    simulate(scenario(), 0)

@@ -1,0 +1,59 @@
+"""An operator who has lost the catalog and the first admin token puts a new one in `cluster.toml`."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.errors import Denied
+from hypersum.protocol import api
+from tests.simulation.loop import simulate
+from tests.simulation.test_absent_witnesses import start
+from tests.simulation.test_old_catalogs import stop
+from tests.simulation.test_restores import FILES, restored, started
+from tests.simulation.test_side_histories import create, names, secret
+
+
+@pytest.mark.xfail(strict=True, reason="O49: it isn't taken, or isn't kept")
+@pytest.mark.parametrize("halted_first", [False, True])
+def test_the_new_token_restores_the_catalog_and_stays_until_it_is_revoked(halted_first):
+    async def scenario():
+        await (cluster := await started()).send(FILES[0])
+        first = cluster.config.admin_token
+
+        def role(token):
+            return cluster.host(cluster.members[0]).node.follower.token(token).role
+
+        if halted_first:
+            await cluster.lose_the_catalog({})
+        cluster.config = replace(cluster.config, admin_token=secret("new"))
+        if halted_first:
+            await stop(cluster, cluster.members, 5)
+            await start(cluster, cluster.members)
+        else:
+            await cluster.lose_the_catalog({})
+        await asyncio.sleep(2)
+        assert role(secret("new")) == "admin"
+        await restored(cluster)
+        assert role(secret("new")) == role(first) == "admin"
+        [name] = set(await names(cluster)) - {"admin"}
+        await cluster.ask(api.RevokeToken(name))
+        await cluster.lose_the_catalog({})
+        await restored(cluster)
+        with pytest.raises(Denied):
+            role(secret("new"))
+
+    simulate(scenario(), 0)
+
+
+def test_a_first_token_that_was_revoked_without_a_tombstone_is_not_taken_for_a_new_one():
+    async def scenario():
+        await create(cluster := await started(), "second", "admin")
+        with pytest.MonkeyPatch.context() as patch:  # As earlier releases revoked it.
+            patch.setattr("hypersum.control.tables.revoked_key", lambda _: "nothing")
+            await cluster.ask(api.RevokeToken("admin"))
+        await cluster.lose_the_catalog({})
+        await restored(cluster)
+        assert await names(cluster) == ["second"]
+
+    simulate(scenario(), 0)
