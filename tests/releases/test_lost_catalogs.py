@@ -18,6 +18,7 @@ from hypersum.protocol.view import Grant
 from hypersum.store import layout
 from hypersum.store.blobs import JOURNAL
 from hypersum.store.format1 import OldReceipt, OldStored
+from tests.releases import grown
 from tests.releases.edges import AFTER, BEFORE
 from tests.releases.history import EXPIRED, UNPUBLISHED
 from tests.releases.simulated import OldCluster
@@ -117,7 +118,8 @@ async def restored_from_disks(cluster, backup=None):
     await asyncio.sleep(10)
     await cluster.ask(api.Restore(backup or {}, no_backup=not backup))
     await asyncio.sleep(120)
-    return await cluster.migrated()
+    assert not (status := await cluster.ask(api.GetStatus())).halted
+    return status
 
 
 @pytest.mark.xfail(strict=True, reason="O53: the matrix is passed over, and deleted")
@@ -146,7 +148,23 @@ def test_captures_that_expired_after_the_backup_are_not_taken_for_lost():
         [expired] = records.decode(data, list[OldReceipt])  # It crosses midnight.
         kept = replace(expired, stored=OldStored(Ref(f"{BEFORE}/1-a.capture", ("0", "1", "2"), 0, 9), b""))
         backup = {layout.receipt_key(BEFORE, 1): records.encode(kept)}
-        assert not any(usage.lost for usage in (await restored_from_disks(cluster, backup)).usage)
+        await restored_from_disks(cluster, backup)
+        assert not any(usage.lost for usage in (await cluster.migrated()).usage)
         assert [await cluster.kept(day) for day in (BEFORE, AFTER)] == [[False], [True, False, True]]
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, reason="O54: a note doesn't say what its upload skipped")
+@pytest.mark.parametrize("published", [False, True])
+def test_a_grown_file_that_only_its_note_knows_of_counts_once_beside_expired_captures(published):
+    async def scenario():
+        cluster = OldCluster("0.4.0-grown", "abc")
+        if not published:
+            owner = blobs_of(cluster, grown.DAY, ".manifest")[-1].partition(".")[0]
+            lose(cluster, *blobs_of(cluster, owner, ""))
+        await restored_from_disks(cluster)
+        status = await cluster.reach(api.Publish(grown.DAY))
+        assert status.packets == status.included_packets == grown.PACKETS
 
     simulate(scenario(), 0)
