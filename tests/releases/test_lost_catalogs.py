@@ -118,11 +118,11 @@ async def restored_from_disks(cluster, backup=None):
     await asyncio.sleep(10)
     await cluster.ask(api.Restore(backup or {}, no_backup=not backup))
     await asyncio.sleep(120)
-    assert not (status := await cluster.ask(api.GetStatus())).halted
+    status = await cluster.ask(api.GetStatus())
+    assert not status.halted
     return status
 
 
-@pytest.mark.xfail(strict=True, reason="O53: the matrix is passed over, and deleted")
 @pytest.mark.parametrize("lost", [".tile", ".pages", ".manifest"])
 def test_a_matrix_that_has_lost_a_blob_keeps_the_others_if_its_captures_are_gone(lost):
     async def scenario():
@@ -140,7 +140,6 @@ def test_a_matrix_that_has_lost_a_blob_keeps_the_others_if_its_captures_are_gone
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, reason="O51: an older record says that they are stored")
 def test_captures_that_expired_after_the_backup_are_not_taken_for_lost():
     async def scenario():
         cluster = OldCluster("0.4.0-edges", "abc")
@@ -155,7 +154,6 @@ def test_captures_that_expired_after_the_backup_are_not_taken_for_lost():
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, reason="O54: a note doesn't say what its upload skipped")
 @pytest.mark.parametrize("published", [False, True])
 def test_a_grown_file_that_only_its_note_knows_of_counts_once_beside_expired_captures(published):
     async def scenario():

@@ -14,7 +14,6 @@ from tests.simulation.test_restores import FILES, restored, started
 from tests.simulation.test_side_histories import create, names, secret
 
 
-@pytest.mark.xfail(strict=True, reason="O49: it isn't taken, or isn't kept")
 @pytest.mark.parametrize("halted_first", [False, True])
 def test_the_new_token_restores_the_catalog_and_stays_until_it_is_revoked(halted_first):
     async def scenario():

@@ -266,7 +266,6 @@ def test_a_restore_over_a_gap_keeps_the_admins_and_revives_no_token(lost):
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, reason="O47: the day isn't published again")
 @pytest.mark.parametrize("expired", [False, True])
 @pytest.mark.parametrize("side_versions", [1, 2])
 def test_the_matrix_that_stands_gets_a_number_above_those_of_the_side_history(side_versions, expired):
@@ -292,9 +291,7 @@ def test_the_matrix_that_stands_gets_a_number_above_those_of_the_side_history(si
     simulate(scenario(), 0)
 
 
-@pytest.mark.parametrize(
-    "again", [pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="O48: it outweighs it")), True]
-)
+@pytest.mark.parametrize("again", [False, True])
 def test_a_withdrawal_outweighs_only_a_sign_off_that_did_not_follow_it(again):
     async def scenario():
         (cluster, fork), tap = await forked(), FILES[0].tap

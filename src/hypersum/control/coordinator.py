@@ -15,6 +15,7 @@ from hypersum.control.admin import Admin
 from hypersum.control.days import Days
 from hypersum.control.decisions import DECIDED, Decisions
 from hypersum.control.doubts import DOUBT, Doubts
+from hypersum.control.first_token import settle_first_token
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.janitor import Janitor
 from hypersum.control.losses import Losses
@@ -28,6 +29,7 @@ from hypersum.control.slots import Slots
 from hypersum.control.state import LINEAGE, MIGRATING
 from hypersum.control.term import Term
 from hypersum.errors import Busy, HypersumError, Stale
+from hypersum.node.follower import first_digest
 from hypersum.node.storage import Storage
 from hypersum.node.transport import outcome
 from hypersum.plan import records
@@ -144,6 +146,7 @@ class Coordinator:
     ) -> "Coordinator":
         """`absent` is the last coordinator, if that was another node."""
         journal = await Journal.attach(commits, (await commits.catalog.read(LINEAGE))[LINEAGE])
+        await settle_first_token(commits, first_digest(admin_token))
         term, index = await asyncio.gather(
             Term.load(storage, commits, absent), DayIndex.load(commits, storage.part)
         )

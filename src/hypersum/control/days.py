@@ -14,6 +14,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo
 from hypersum.plan.receipt import VOID
 from hypersum.protocol import api
+from hypersum.store.blobs import new_owner
 from hypersum.store.index import DayIndex
 from hypersum.store.pacing import paced
 
@@ -39,13 +40,13 @@ class Days:
             raise NotFound(f"there is no tap {call.tap!r}: see `hypersum tap list`")
         if call.tap in (day := self._index.day(call.day)).signed_off:
             self._rounds.cancel(call.day)  # Its manifest would name the tap.
-        self._index.put(day.withdrawn(call.tap))
+        self._index.put(day.withdrawn(call.tap, new_owner(self._term.commits.head.commit)))
 
     async def publish(self, call: api.Publish) -> api.Goal:
         if (day := self._index.day(call.day)).published == day.receipts:  # No round would look at it.
             await self._rounds.require_copies(day)
         self._rounds.ask(day := self._index.day(call.day).request(self._term.now_s()))
-        return api.Goal(day.requested, version=1, life=day.deleted)
+        return api.Goal(day.requested, version=day.last_version * day.is_outnumbered + 1, life=day.deleted)
 
     async def rebuild(self, call: api.Rebuild) -> api.Goal:
         day = (before := self._index.day(call.day)).request_rebuild(self._term.now_s())

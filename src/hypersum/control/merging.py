@@ -17,7 +17,7 @@ from hypersum.control.orphans import orphan_key
 from hypersum.control.spared import spared_entries
 from hypersum.control.tables import TOKENS
 from hypersum.plan import records
-from hypersum.plan.day import Day
+from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.receipt import Segment
 from hypersum.store import layout
 from hypersum.store.blobs import epoch_of, owner_of
@@ -65,6 +65,18 @@ class _Version:
         """Whether it has a matrix that the other lacks, and that can't be added up again."""
         made = self.has_added_up(other) and self.day.newest not in other.day.snapshots
         return bool(self.day.expired) and made
+
+    def has_withdrawn(self, tap: str, signer: "_Version") -> bool:
+        """Whether its last word on a tap is a withdrawal that the other's sign-off may not have followed."""
+        ids = {pair for pair in self.day.withdrawal_ids if pair[0] == tap}
+        is_known = ids and ids.issubset(signer.day.withdrawal_ids)  # Release 0.5.0 gave them no ids.
+        return tap in self.day.withdrawals and tap not in self.day.signed_off and not is_known
+
+    def has_reached(self, publication: Snapshot) -> bool:
+        """Whether it has used that number, and hasn't ended with that matrix."""
+        own = self.day.publication
+        is_same = own and own.manifest.digest == publication.manifest.digest
+        return self.day.last_version >= publication.version and not is_same
 
 
 def joined(found: Sequence[History]) -> list[History]:
@@ -118,16 +130,25 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
             merged |= _orphans(version, base)
         if version is not base and version.is_unique(base) and version.history.told:
             merged |= spared_entries(f"a matrix of {day.day} that a restore has replaced", below=commit)
-    signed = {tap for version in alive for tap in version.day.signed_off}
-    withdrawals = {tap for version in alive for tap in version.day.withdrawals}
-    # Which of a sign-off and a withdrawal came last can't be told. A day that waits for a tap is the safer.
-    for version in (version for version in alive if version.history.told or version is base):
-        signed -= set(version.day.withdrawals) - set(version.day.signed_off)
+    # After they parted, which came last can't be told. A day that waits for a tap is the safer.
+    heard = [version for version in alive if version.history.told or version is base]
+    signed = {
+        tap
+        for signer in alive
+        for tap in signer.day.signed_off
+        if not any(version.has_withdrawn(tap, signer) for version in heard)
+    }
+    for tap in set(day.signed_off) - signed:
+        day = day.without_sign_off(tap)
+    last_version, others = max(v.day.last_version for v in versions), (v for v in versions if v is not base)
+    if day.publication and any(other.has_reached(day.publication) for other in others):
+        last_version = max(last_version, day.publication.version + 1)  # See `Day.is_outnumbered`.
     day = replace(
         day,
-        last_version=max(version.day.last_version for version in versions),
+        last_version=last_version,
         signed_off=tuple(sorted(signed)),
-        withdrawals=tuple(sorted(withdrawals)),
+        withdrawals=tuple(sorted({tap for version in alive for tap in version.day.withdrawals})),
+        withdrawal_ids=tuple(dict.fromkeys(pair for version in alive for pair in version.day.withdrawal_ids)),
         doubtful=any(version.day.doubtful for version in alive),
     )
     return merged | {layout.day_key(day.day): records.encode(day)}

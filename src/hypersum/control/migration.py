@@ -232,14 +232,14 @@ class Migration:
     ) -> tuple[OldDay, list[OldReceipt] | None, list[Segment | None]]:
         """Return a day, its receipts unless they are lost, and `Noted.left_out`."""
         if noted:
-            old, olds = await recovered_day(disks, name, entries, noted.receipts[name])
+            old, olds = await recovered_day(disks, self._pieces, name, entries, noted.receipts[name])
             return old, olds, noted.left_out(old, olds)
         old = records.decode(entries[layout.day_key(name)], OldDay)
         with suppress(NotFound, Corrupt):
             return old, old_receipts(old, await disks.part(old.archive) if old.archive else None, entries), []
         # Each kept capture has a note, in the folder of the day that it begins in.
         noted = await noted_receipts(disks, self._pieces, [day_of(start_s(name) // 3600 - 1), name])
-        found, olds = await recovered_day(disks, name, entries, noted.receipts[name])
+        found, olds = await recovered_day(disks, self._pieces, name, entries, noted.receipts[name])
         if len(olds) < old.receipts or any(s.version for s in old.snapshots) > bool(found.snapshots):
             kept = [
                 *noted.uncounted[name].values(),

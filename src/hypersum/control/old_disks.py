@@ -115,6 +115,9 @@ class OldDisks:
         if any(name.startswith(blob) for name in left):
             self._term.spared.add(f"the upgrade could not read what is left of {blob}", [owner_of(blob)])
 
+    def spare(self, reason: str, owners: Iterable[str]) -> None:
+        self._term.spared.add(reason, owners)
+
     async def read(self, ref: Ref) -> bytes:
         try:
             if not (holders := (await self._found(ref)).holders):

@@ -1,24 +1,25 @@
 """A day of format 1 whose catalog was lost before it could be migrated, put together from its blobs."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.capture.old_digest import digest_all
+from hypersum.capture.old_digest import digest_all, digest_prefix
 from hypersum.control.old_disks import OldDisks
-from hypersum.errors import Corrupt, NotFound
+from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.plan import records
 from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Page, Part
-from hypersum.plan.receipt import Ref, Segment
+from hypersum.plan.receipt import Receipt, Ref, Segment
 from hypersum.store import layout
 from hypersum.store.blobs import epoch_of, owner_of
 from hypersum.store.format1 import OldCensus, OldDay, OldManifest, OldReceipt, OldStored
-from hypersum.work.pieces import Pieces
+from hypersum.work.pieces import Pieces, Recount
 
 DIGEST_BYTES, NOTE_SIZE_BYTES = 16, 4
 
@@ -30,6 +31,14 @@ class _Note(Struct, frozen=True):
     name: str
     received_s: float
     stored: OldStored
+
+
+class _Version(Struct, frozen=True):
+    """A manifest with a version's number. It may be of a round that never committed."""
+
+    snapshot: Snapshot
+    digests: Sequence[bytes]  # Of its receipts, in their order.
+    is_whole: bool
 
 
 class Noted:
@@ -78,13 +87,13 @@ async def noted_receipts(disks: OldDisks, pieces: Pieces, folders: Iterable[str]
 
 
 async def recovered_day(
-    disks: OldDisks, name: str, entries: Mapping[str, bytes], noted: Sequence[OldReceipt]
+    disks: OldDisks, pieces: Pieces, name: str, entries: Mapping[str, bytes], noted: Sequence[OldReceipt]
 ) -> tuple[OldDay, list[OldReceipt]]:
     """`entries` are an old catalog's or a backup's. Whatever is older than the last deletion is ignored."""
     known = records.decode(data, OldDay) if (data := entries.get(layout.day_key(name))) else OldDay(name)
     markers = [records.decode(data, OldDay) for _, data in await _each(disks, name, "deleted", 0)]
     day = max([known, *markers], key=lambda day: day.deleted)
-    found = [r for _, data in await _each(disks, name, "archive", day.deleted) for r in _listed(data)]
+    found = await _archived(disks, name, day.deleted)
     if day is known:
         prefix = layout.receipts_prefix(name)
         found += (
@@ -93,28 +102,20 @@ async def recovered_day(
             if key.startswith(prefix)
         )
     noted = [r for r in noted if r.stored and epoch_of(owner_of(r.stored.whole.blob)) >= day.deleted]
-    receipts = {receipt.census.digest: receipt for receipt in noted}
-    for receipt in reversed(found):  # A record knows what was added, and a note where the bytes are now.
-        note = receipts.get(receipt.census.digest, receipt)
-        receipts[receipt.census.digest] = replace(receipt, stored=note.stored)
-    versions, snapshots, order = [m.last_version for m in (known, *markers)], list[Snapshot](), list[bytes]()
-    for ref, data in await _each(disks, name, "manifest", day.deleted):
-        with suppress(NotFound, Corrupt, msgspec.DecodeError):
-            versions.append((manifest := records.decode(data, OldManifest)).version)
-            coverage = await disks.part(manifest.coverage)
-            digests = [coverage[at : at + DIGEST_BYTES] for at in range(0, len(coverage), DIGEST_BYTES)]
-            pages = [records.unpack(await disks.part(p.page), Page) for p in manifest.periods.values()]
-            tiles = {tile.ref.blob for page in pages for tile in page.tiles}
-            whole = tiles <= (await disks.folder(name)).keys() and set(digests) <= receipts.keys()
-            if manifest.version and whole and not snapshots:
-                packets = sum(sum(tap.packets) for tap in manifest.taps.values())
-                root, order = Part(ref, records.digest(data)), digests
-                snapshots.append(
-                    Snapshot(root, manifest.version, manifest.cutoff, packets, manifest.created_s)
-                )
-    ordered = [receipts.pop(digest) for digest in order] + sorted(
-        receipts.values(), key=lambda r: r.received_s
-    )
+    notes = {receipt.census.digest: receipt for receipt in noted}
+    recorded = {receipt.census.digest: receipt for receipt in reversed(found)}
+    receipts, expired = notes | recorded, await _expired(disks, name, found, notes)
+    for digest, receipt in recorded.items():  # A record knows what was added, and a note where the bytes are.
+        if digest in notes or digest in expired:
+            receipts[digest] = replace(receipt, stored=notes[digest].stored if digest in notes else None)
+    versions, last_version = await _versions(disks, day, receipts)
+    last_version = max(last_version, *(one.last_version for one in (known, *markers)))
+    standing = await _standing(disks, name, versions, receipts.keys() - notes.keys())
+    ordered = [receipts.pop(digest) for digest in (standing.digests if standing else ())]
+    ordered += sorted(receipts.values(), key=lambda r: r.received_s)
+    for at, receipt in enumerate(ordered):
+        if receipt.census.digest not in recorded:
+            ordered[at] = await _with_skip(disks, pieces, name, receipt, ordered[:at])
     published = any(snapshot.version for snapshot in day.snapshots)
     times_s = [receipt.received_s for receipt in ordered] or [0]
     return OldDay(
@@ -122,13 +123,78 @@ async def recovered_day(
         receipts=len(ordered),
         first_received_s=min(times_s),
         last_received_s=max(times_s),
-        snapshots=tuple(snapshots),
-        last_version=max(versions),
-        requested=len(ordered) * bool(day.requested or max(versions) > day.last_version or published),
+        snapshots=(standing.snapshot,) if standing else (),
+        last_version=last_version,
+        requested=len(ordered) * bool(day.requested or last_version > day.last_version or published),
         signed_off=day.signed_off,
         deleted=day.deleted,
     ), ordered
 
 
-def _listed(archive: bytes) -> list[OldReceipt]:
-    return records.decode(archive, list[OldReceipt])
+async def _archived(disks: OldDisks, day: str, since: int) -> list[OldReceipt]:
+    """Return the newest archive's first."""
+    archives = await _each(disks, day, "archive", since)
+    return [receipt for _, data in archives for receipt in records.decode(data, list[OldReceipt])]
+
+
+async def _expired(
+    disks: OldDisks, day: str, found: Sequence[OldReceipt], noted: Collection[bytes]
+) -> set[bytes]:
+    """Return the digests that any record says are let go. Only a capture's first day had to archive that."""
+    firsts = {r.days[0] for r in found if r.days and r.stored and r.census.digest not in noted} - {day}
+    others = [receipt for first in sorted(firsts) for receipt in await _archived(disks, first, 0)]
+    return {receipt.census.digest for receipt in (*found, *others) if not receipt.stored}
+
+
+async def _versions(disks: OldDisks, day: OldDay, receipts: Collection[bytes]) -> tuple[list[_Version], int]:
+    """Return those whose receipts are known, the newest first, and the highest number of any."""
+    versions, last, blobs = list[_Version](), 0, await disks.folder(day.day)
+    for ref, data in await _each(disks, day.day, "manifest", day.deleted):
+        with suppress(NotFound, Corrupt, msgspec.DecodeError):
+            last = max(last, (manifest := records.decode(data, OldManifest)).version)
+            coverage, is_whole = await disks.part(manifest.coverage), False
+            digests = [coverage[at : at + DIGEST_BYTES] for at in range(0, len(coverage), DIGEST_BYTES)]
+            with suppress(NotFound, Corrupt):
+                pages = [records.unpack(await disks.part(p.page), Page) for p in manifest.periods.values()]
+                is_whole = all(tile.ref.blob in blobs for page in pages for tile in page.tiles)
+            if manifest.version and all(digest in receipts for digest in digests):
+                packets = sum(sum(tap.packets) for tap in manifest.taps.values())
+                root = Part(ref, records.digest(data))
+                snapshot = Snapshot(root, manifest.version, manifest.cutoff, packets, manifest.created_s)
+                versions.append(_Version(snapshot, digests, is_whole))
+    return versions, last
+
+
+async def _standing(
+    disks: OldDisks, day: str, versions: Sequence[_Version], gone: Collection[bytes]
+) -> _Version | None:
+    """Return the version to go on from. `gone` are the receipts that can't be added up again.
+
+    Unless one is whole and has all of those, any tile may be the last trace of their packets, and is kept.
+    """
+    best = max(versions, key=lambda v: (len(set(v.digests).intersection(gone)), v.is_whole), default=None)
+    if gone and not (best and best.is_whole and set(best.digests).issuperset(gone)):
+        owners = {owner_of(blob) for blob in await disks.folder(day) if ".tile" in blob}
+        disks.spare(f"{day} has lost captures, and no matrix that has them is whole", owners)
+    return best if best and (best.is_whole or not set(best.digests).isdisjoint(gone)) else None
+
+
+async def _with_skip(
+    disks: OldDisks, pieces: Pieces, day: str, noted: OldReceipt, earlier: Sequence[OldReceipt]
+) -> OldReceipt:
+    """A note doesn't say which packets its tap had sent before, as the file's earlier versions."""
+    skip, own = 0, noted.census
+    for other in (r for r in earlier if (r.tap, r.census.head) == (noted.tap, own.head)):
+        shorter, longer = sorted((noted, other), key=lambda receipt: receipt.census.size)
+        reader, kept = partial(digest_prefix, size=shorter.census.size), await disks.capture(longer)
+        # What starts like a longer file that is gone was either a part of it, or refused.
+        if not kept or await pieces.read(kept, reader) == shorter.census.digest:
+            skip = max(skip, shorter.census.packets)
+    if not skip or not (segment := await disks.capture(noted)):
+        return noted
+    counted = await pieces.count([Recount(segment, *pair) for pair in segment.added_from(skip)], None)
+    if None in counted:
+        raise Unavailable(f"{noted.tap}/{noted.name} can't be read")
+    whole = Receipt(segment.within(day), 0, 0, own.hours, segment.packed.rules, ())
+    hours = whole.adding(skip, [piece.within(day) for piece in counted if piece]).hours
+    return replace(noted, census=replace(own, skipped=skip, hours=hours))

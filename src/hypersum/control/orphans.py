@@ -87,6 +87,8 @@ class Orphans:
         for day in list(self._index.days.values()):
             if (day.publication or day.day in published) and day.published < day.receipts:
                 self._index.put(day.request(self._term.now_s()))
+            if day.is_outnumbered:
+                self._index.put(replace(self._index.day(day.day), requested_s=self._term.now_s()))
         self._term.commits.stage({}, [ORPHANS])
 
     def _leave_out(self) -> None:

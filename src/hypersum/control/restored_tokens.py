@@ -14,6 +14,8 @@ from hypersum.protocol.view import Grant, Tokens
 
 log = logging.getLogger(__name__)
 
+FIRST_TOKEN = "first-token"  # The digest that cluster.toml had when this release first ran the catalog.
+
 
 def _grants(history: History) -> list[Grant]:
     grants = under(history.entries, TOKENS, Grant)
@@ -32,10 +34,15 @@ def _made_in(side: History, first: History) -> list[Grant]:
     return [grant for grant in others if grant.term_id]
 
 
+def _is_changed(digest: bytes, history: History) -> bool:
+    """An unknown digest needn't be new: earlier releases left no trace of a token that they revoked."""
+    return history.whole and under(history.entries, FIRST_TOKEN, bytes) not in ([], [digest])
+
+
 def restored_tokens(found: Sequence[History], remembered: Tokens | None, fallback: Grant) -> dict[str, bytes]:
     """`remembered` is what a node last saw, if that may be newer than the first history.
 
-    `fallback` is the admin's token of cluster.toml, for when no other is left.
+    `fallback` is the admin's token of cluster.toml, for when no other is left, or an operator has changed it.
     """
     first, known = found[0], [grant for history in found for grant in _grants(history)]
     grants, made = _grants(first), [grant for side in found[1:] for grant in _made_in(side, first)]
@@ -53,6 +60,10 @@ def restored_tokens(found: Sequence[History], remembered: Tokens | None, fallbac
             )
         log.warning("no admin token is left, so the admin_token of cluster.toml is one")
         grants.insert(0, fallback)
+    digest = fallback.digest
+    is_known = revoked_key(digest) in revoked or any(grant.digest == digest for grant in (*known, *grants))
+    if not (is_known or remembered) and _is_changed(digest, first):
+        grants.append(replace(fallback, token=replace(fallback.token, name=f"admin-{digest[:3].hex()}")))
     kept = {grant.token.name: grant for grant in reversed(grants)}
     settled = revoked | {revoked_key(grant.digest) for grant in kept.values()}
     if dropped := sorted({grant.token.name for grant in known if revoked_key(grant.digest) not in settled}):

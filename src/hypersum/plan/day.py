@@ -11,6 +11,7 @@ from hypersum.periods import DAY_S, start_s
 from hypersum.plan.manifest import DayInfo, Part
 
 MAX_SECURED = 16
+KEPT_WITHDRAWALS = 4  # For each tap.
 CLOCK_ALLOWANCE_S = 3600
 
 
@@ -53,6 +54,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
     unkept: int = 0  # The last receipt whose capture format 1 let go, while it kept earlier ones.
     called_off: str = ""  # Why its last rebuild ended without a version, unless an operator ended it.
     unasked: bool = False  # It is requested only because it fell due.
+    # Each tap's last withdrawals, with ids, by which a restore tells whether a sign-off came after them.
+    withdrawal_ids: tuple[tuple[str, str], ...] = ()
 
     @property
     def newest(self) -> Snapshot | None:
@@ -73,7 +76,12 @@ class Day(Struct, frozen=True, omit_defaults=True):
     @property
     def awaited(self) -> bool:
         """Whether someone is waiting for a publication."""
-        return self.requested > self.published or self.rebuild > self.last_version
+        return self.requested > self.published or self.rebuild > self.last_version or self.is_outnumbered
+
+    @property
+    def is_outnumbered(self) -> bool:
+        """Whether a restore has dropped a version with a higher number, so that it needs a new one."""
+        return bool(self.publication and self.publication.version < self.last_version)
 
     @property
     def keeps_all(self) -> bool:
@@ -151,13 +159,18 @@ class Day(Struct, frozen=True, omit_defaults=True):
             )
         return replace(self, signed_off=tuple(sorted({*self.signed_off, tap})))
 
-    def withdrawn(self, tap: str) -> "Day":
+    def withdrawn(self, tap: str, id_: str) -> "Day":
+        dropped = [pair for pair in self.withdrawal_ids if pair[0] == tap][: 1 - KEPT_WITHDRAWALS]
+        ids = *(pair for pair in self.withdrawal_ids if pair not in dropped), (tap, id_)
+        taps = tuple(sorted({*self.withdrawals, tap}))
+        return replace(self.without_sign_off(tap), withdrawals=taps, withdrawal_ids=ids)
+
+    def without_sign_off(self, tap: str) -> "Day":
         """A close that nobody asked for is called off, and falls due again only by `is_due`."""
-        day = replace(self, withdrawals=tuple(sorted({*self.withdrawals, tap})))
         if tap not in self.signed_off:
-            return day
+            return self
         return replace(
-            day,
+            self,
             signed_off=tuple(other for other in self.signed_off if other != tap),
             snapshots=tuple(
                 replace(one, withdrawn=tuple(sorted({*one.withdrawn, tap}))) for one in self.snapshots

@@ -1,0 +1,25 @@
+"""The `admin_token` of cluster.toml, which is the first admin token until an operator puts another there."""
+
+import asyncio
+
+from hypersum.control.proving import UNPROVEN
+from hypersum.control.recovery import RESTORING
+from hypersum.control.restored_tokens import FIRST_TOKEN
+from hypersum.control.state import HALTED, MIGRATING
+from hypersum.control.tables import REVOKED, TAPS, TOKENS, under
+from hypersum.protocol.view import Grant
+from hypersum.store.commits import Commits
+
+
+async def settle_first_token(commits: Commits, digest: bytes) -> None:
+    """Do this before a term reads its tokens. An emptied catalog that is left with none takes the file's."""
+    read = commits.catalog.read
+    first, halted, unproven = await asyncio.gather(*map(read, (FIRST_TOKEN, HALTED, UNPROVEN)))
+    if not first:
+        commits.stage({FIRST_TOKEN: digest})
+    is_false = not set(under(halted, HALTED, str)) <= {"", MIGRATING, RESTORING}
+    if is_false or under(unproven, UNPROVEN, bool) == [True]:
+        grants = under(await read(TOKENS), TOKENS, Grant)
+        if len(grants) == 1 and grants[0].digest != digest and not (await read(TAPS) or await read(REVOKED)):
+            commits.stage({FIRST_TOKEN: digest}, [TOKENS])
+            await commits.flush()
