@@ -6,10 +6,13 @@ import shutil
 import pytest
 
 from hypersum.client.cluster import Cluster
+from hypersum.control.tables import TAPS, revoked_key, token_key
 from hypersum.deploy import backups, local
 from hypersum.deploy.local_processes import free_ports, spawn, stop
 from hypersum.errors import HypersumError, Unavailable
+from hypersum.plan import records
 from hypersum.protocol import api
+from hypersum.protocol.view import Grant
 from tests.client.commands import COMMAND, Traffic, run, wait_for
 from tests.ops.days import connect
 from tests.ops.etcd_rig import needs_etcd
@@ -118,3 +121,23 @@ def test_a_backup_is_written_through_a_link_and_replaces_no_pipe(cluster, tmp_pa
     os.mkfifo(pipe)
     assert "isn't a plain file" in run("cluster", "backup", pipe, *store, code=1).err
     assert pipe.is_fifo()
+
+
+@pytest.mark.xfail(strict=True, reason="O56: only the days are compared")
+@pytest.mark.parametrize(
+    ("key", "record"),
+    [
+        (f"{TAPS}north", api.Tap("north", True, 0)),
+        (token_key("ana"), Grant(api.Token("ana", "read", None, 0), b"digest")),
+    ],
+    ids=["tap", "token"],
+)
+def test_a_backup_of_format_1_is_kept_while_it_alone_has_a_tap_or_a_token(key, record, tmp_path):
+    path, old = tmp_path / "backup", {key: records.encode(record)}
+    backups.write(path, old, "authority")
+    heard = {f"{TAPS}north": records.encode(api.Tap("north", False, 0))}  # As after `--no-backup`.
+    with pytest.raises(HypersumError, match="is kept"):
+        backups.write(path, heard, "authority")
+    assert backups.read(path, "authority") == old
+    backups.write(path, new := heard | (old if TAPS in key else {revoked_key(b"digest"): b""}), "authority")
+    assert backups.read(path, "authority") == new

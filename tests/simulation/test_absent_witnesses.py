@@ -279,3 +279,30 @@ def test_a_power_cut_just_after_a_commit_that_the_catalog_lost_needs_no_override
         await cluster.ask(api.Restore())
 
     simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, reason="O55: it is deleted unread")
+def test_the_journal_that_a_restore_went_on_without_is_kept_and_misleads_no_later_one():
+    async def scenario():
+        await publish(cluster := await started("abc" * 4), FILES[:2], DAY)
+        await stop(cluster, cluster.members, 5)
+        away = [member for member in holding(cluster, JOURNAL) if not member.control]
+        lose_catalog(cluster, [member for member in holding(cluster, JOURNAL) if member.control])
+        unread = {blob for m in away for blob in cluster.disks[m].blobs if blob.startswith(JOURNAL)}
+        await start(cluster, [member for member in cluster.members if member not in away])
+        await override(cluster)
+        await start(cluster, away, 120)
+        assert unread
+        assert all(holding(cluster, blob) for blob in unread)
+        await publish(cluster, FILES[2:3], DAY)
+        await stop(cluster, cluster.members, 5)
+        lose_catalog(cluster)
+        await start(cluster, cluster.members)
+        assert [day.receipts for day in await cluster.ask(api.Restore())] == [1]
+        await cluster.ask(
+            api.Discard(tuple(one.id for one in (await cluster.ask(api.GetStatus())).upkeep.unexplained))
+        )
+        await asyncio.sleep(120)
+        assert not any(holding(cluster, blob) for blob in unread)
+
+    simulate(scenario(), 0)

@@ -1,0 +1,34 @@
+"""A copy of an expired capture of format 1 is known by its cells, if its first record has changed."""
+
+import pytest
+
+from hypersum.errors import Refused
+from hypersum.periods import start_s
+from hypersum.protocol import api
+from tests.capture import forms
+from tests.client.commands import Traffic
+from tests.releases.edges import AFTER, BEFORE
+from tests.releases.simulated import OldCluster
+from tests.releases.test_edges import EDGES, folder, send  # noqa: F401
+from tests.simulation.loop import simulate
+
+
+def from_before_midnight(count, seed=0):
+    """The expired capture had the first 20 of these, from another tap. No first record is the same."""
+    frames = [frame + b"pad" for _, frame in Traffic(AFTER, 20, seed).packets * 2]
+    return forms.pcap([(start_s(AFTER) - 10 + at, frame) for at, frame in enumerate(frames[:count])])
+
+
+@pytest.mark.xfail(strict=True, reason="J10: the copy is counted")
+@pytest.mark.parametrize("count", [8, 15, 20, 30])
+def test_a_copy_of_any_length_is_refused_but_other_packets_of_the_same_seconds_are_taken(count):
+    async def scenario():
+        cluster = OldCluster(EDGES, "abc")
+        cluster.start_some(range(3))
+        await cluster.migrated()
+        with pytest.raises(Refused, match="which an earlier release knew only by its bytes"):
+            await send(cluster, "copy.pcap", from_before_midnight(count))
+        assert (await send(cluster, "late.pcap", from_before_midnight(count, seed=5))).new_packets == count
+        assert (await cluster.reach(api.Publish(BEFORE))).included_packets == 10 + min(10, count)
+
+    simulate(scenario(), 0)
