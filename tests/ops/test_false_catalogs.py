@@ -123,7 +123,6 @@ def test_a_backup_is_written_through_a_link_and_replaces_no_pipe(cluster, tmp_pa
     assert pipe.is_fifo()
 
 
-@pytest.mark.xfail(strict=True, reason="O56: only the days are compared")
 @pytest.mark.parametrize(
     ("key", "record"),
     [

@@ -31,8 +31,10 @@ FORMS = {name: FORMATS[name] for name in ("pcap", "pcap-nano-big-endian", "pcapn
 FORMS |= {"pcapng-flags": in_nanoseconds, "pcapng-comments": partial(in_nanoseconds, code=1, value=b"hello")}
 
 
-def segment_of(data, tap, name, old=None):
-    census = count_piece(io.BytesIO(data), None, last=True, on_leaf=lambda leaf: None, sample_stride=1000)
+def segment_of(data, tap, name, old=None, skip=0):
+    census = count_piece(
+        io.BytesIO(data), None, last=True, on_leaf=lambda _: None, skip=skip, sample_stride=1000
+    )
     return Segment("", tap, name, 0, pack([Piece(0, len(data), census, ())]), old=old)
 
 
@@ -42,9 +44,13 @@ def shared(data, tap, form):
     async def read(_, reader):
         return reader(io.BytesIO(data))
 
+    async def count(jobs, _):
+        return [segment_of(data, tap, "new", skip=job.skip).pieces[0] for job in jobs]
+
     old = FORMS[form](PACKETS[:600])
     old = segment_of(old, "a", f"00.{form.partition('-')[0]}", OldDigest(*digest_all(io.BytesIO(old))))
-    [fact] = asyncio.run(compare_with_old(SimpleNamespace(read=read), segment_of(data, tap, "new"), [old]))
+    pieces = SimpleNamespace(read=read, count=count)
+    [fact] = asyncio.run(compare_with_old(pieces, segment_of(data, tap, "new"), [old], {}))
     return fact.shared
 
 

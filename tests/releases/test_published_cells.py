@@ -19,7 +19,6 @@ def from_before_midnight(count, seed=0):
     return forms.pcap([(start_s(AFTER) - 10 + at, frame) for at, frame in enumerate(frames[:count])])
 
 
-@pytest.mark.xfail(strict=True, reason="J10: the copy is counted")
 @pytest.mark.parametrize("count", [8, 15, 20, 30])
 def test_a_copy_of_any_length_is_refused_but_other_packets_of_the_same_seconds_are_taken(count):
     async def scenario():

@@ -281,7 +281,6 @@ def test_a_power_cut_just_after_a_commit_that_the_catalog_lost_needs_no_override
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, reason="O55: it is deleted unread")
 def test_the_journal_that_a_restore_went_on_without_is_kept_and_misleads_no_later_one():
     async def scenario():
         await publish(cluster := await started("abc" * 4), FILES[:2], DAY)

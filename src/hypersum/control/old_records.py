@@ -108,8 +108,11 @@ async def recovered_day(
     for digest, receipt in recorded.items():  # A record knows what was added, and a note where the bytes are.
         if digest in notes or digest in expired:
             receipts[digest] = replace(receipt, stored=notes[digest].stored if digest in notes else None)
-    versions, last_version = await _versions(disks, day, receipts)
-    last_version = max(last_version, *(one.last_version for one in (known, *markers)))
+    versions = await _versions(disks, day, list(dict.fromkeys(receipt.census.digest for receipt in found)))
+    last_version = max(
+        [*(v.snapshot.version for v in versions), *(d.last_version for d in (known, *markers))]
+    )
+    versions = [v for v in versions if len(receipts.keys() & v.digests) == v.snapshot.cutoff]
     standing = await _standing(disks, name, versions, receipts.keys() - notes.keys())
     ordered = [receipts.pop(digest) for digest in (standing.digests if standing else ())]
     ordered += sorted(receipts.values(), key=lambda r: r.received_s)
@@ -146,23 +149,24 @@ async def _expired(
     return {receipt.census.digest for receipt in (*found, *others) if not receipt.stored}
 
 
-async def _versions(disks: OldDisks, day: OldDay, receipts: Collection[bytes]) -> tuple[list[_Version], int]:
-    """Return those whose receipts are known, the newest first, and the highest number of any."""
-    versions, last, blobs = list[_Version](), 0, await disks.folder(day.day)
+async def _versions(disks: OldDisks, day: OldDay, numbered: Sequence[bytes]) -> list[_Version]:
+    """Return the newest first. The receipts that records have `numbered` stand in for a list that is lost."""
+    versions, blobs = list[_Version](), await disks.folder(day.day)
     for ref, data in await _each(disks, day.day, "manifest", day.deleted):
-        with suppress(NotFound, Corrupt, msgspec.DecodeError):
-            last = max(last, (manifest := records.decode(data, OldManifest)).version)
-            coverage, is_whole = await disks.part(manifest.coverage), False
-            digests = [coverage[at : at + DIGEST_BYTES] for at in range(0, len(coverage), DIGEST_BYTES)]
+        with suppress(msgspec.DecodeError):
+            manifest = records.decode(data, OldManifest)
+            digests, is_whole = numbered[: manifest.cutoff], False
             with suppress(NotFound, Corrupt):
+                coverage = await disks.part(manifest.coverage)
+                digests = [coverage[at : at + DIGEST_BYTES] for at in range(0, len(coverage), DIGEST_BYTES)]
                 pages = [records.unpack(await disks.part(p.page), Page) for p in manifest.periods.values()]
                 is_whole = all(tile.ref.blob in blobs for page in pages for tile in page.tiles)
-            if manifest.version and all(digest in receipts for digest in digests):
-                packets = sum(sum(tap.packets) for tap in manifest.taps.values())
-                root = Part(ref, records.digest(data))
-                snapshot = Snapshot(root, manifest.version, manifest.cutoff, packets, manifest.created_s)
-                versions.append(_Version(snapshot, digests, is_whole))
-    return versions, last
+            packets = sum(sum(tap.packets) for tap in manifest.taps.values())
+            root = Part(ref, records.digest(data))
+            snapshot = Snapshot(root, manifest.version, manifest.cutoff, packets, manifest.created_s)
+            versions.append(_Version(snapshot, digests, is_whole))
+    versions += (_Version(known, numbered[: known.cutoff], False) for known in day.snapshots[-1:])
+    return [one for one in versions if one.snapshot.version]
 
 
 async def _standing(

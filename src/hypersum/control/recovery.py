@@ -224,7 +224,8 @@ def _restored(term: Term, findings: _Findings, first_admin: Grant) -> Restored:
     remembered = None
     if not findings.is_whole:
         entries[DOUBT] = records.encode(Doubt(term.now_s(), commit))
-        entries |= spared_entries("data whose records a restore went on without", below=commit)
+        unread = 0 if findings.gap else found[0].past.head.commit
+        entries |= spared_entries("data whose records a restore went on without", below=commit, unread=unread)
         if last and (findings.gap or not found[0].past.includes(last.witness)):
             remembered = last.tokens
     entries |= restored_tokens(found, remembered, first_admin) | interim_tokens(term.state.honoured)

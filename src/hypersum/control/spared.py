@@ -22,17 +22,23 @@ class _Record(Struct, frozen=True):
     reason: str
     owners: tuple[str, ...] = ()
     below: int = 0
+    unread: int | None = None
 
 
-def spared_entries(reason: str, owners: Iterable[str] = (), *, below: int = 0) -> dict[str, bytes]:
+def spared_entries(
+    reason: str, owners: Iterable[str] = (), *, below: int = 0, unread: int | None = None
+) -> dict[str, bytes]:
     """Return catalog entries that keep blobs. The same arguments give the same keys, so a repeat is harmless.
 
     `reason` tells the operator what they are. Every blob of the `owners` is kept. With `below`, so are those
-    of each owner with a lower epoch, unless the catalog is seen to name that owner.
+    of each owner with a lower epoch, unless the catalog is seen to name that owner. A restore takes all
+    that the old journal says into the new one, so it keeps that only from the epoch that is `unread`.
     """
     names = sorted(set(owners))
     runs = [tuple(names[at : at + OWNERS_A_RECORD]) for at in range(0, len(names), OWNERS_A_RECORD)]
-    found = [_Record(reason, run) for run in runs] + [_Record(reason, below=below)] * bool(below)
+    found = [_Record(reason, run) for run in runs] + [_Record(reason, below=below, unread=unread)] * bool(
+        below
+    )
     return {f"{SPARED}{records.digest(data).hex()}": data for data in map(records.encode, found)}
 
 
@@ -70,9 +76,12 @@ class Spared:
         """Return the id of a record that keeps a blob which the catalog doesn't name."""
         if (owner := owner_of(blob)) in self._by_owner:
             return self._by_owner[owner]
-        # A restore has taken all that the old journal says into the new one.
-        unexplained = epoch_of(owner) < self._below and owner not in self._named
-        return self._below_id if unexplained and folder_of(blob) != JOURNAL else None
+        if (epoch := epoch_of(owner)) >= self._below or owner in self._named:
+            return None
+        if folder_of(blob) != JOURNAL:
+            return self._below_id
+        unread = ((id_, r) for id_, r in self._records.items() if r.unread is not None)
+        return next((id_ for id_, r in unread if (r.unread or 0) <= epoch < r.below), None)
 
     def record_section(self, section: str, sizes: Counter[str]) -> None:
         self._sizes[section] = sizes

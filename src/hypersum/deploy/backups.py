@@ -10,8 +10,11 @@ from msgspec import Struct
 
 from hypersum.control.histories import Past
 from hypersum.control.state import LINEAGE, speaks_truly
+from hypersum.control.tables import TAPS, TOKENS, revoked_key, under
 from hypersum.errors import Corrupt, HypersumError
+from hypersum.protocol.api import Tap
 from hypersum.protocol.config import save_secret
+from hypersum.protocol.view import Grant
 from hypersum.store import layout
 from hypersum.store.catalog import HEAD
 from hypersum.store.journal import Batch
@@ -49,14 +52,21 @@ def _continues(new: Mapping[str, bytes], old: Mapping[str, bytes]) -> bool:
         return True
     if any(key.startswith(layout.DAYS) and key not in new for key in old):
         return False
-    if HEAD not in old:  # It has format 1, which says no more that can be compared.
-        return True
+    if HEAD not in old:
+        return _has_taps_and_tokens(new, old)
     days, (past, earlier) = layout.days(new), (Past.of(Batch.of_catalog(r, r[LINEAGE])) for r in (new, old))
     # A restore that gave nodes up has forgotten the earlier commits, whether or not it found them.
     return past.includes(earlier.head) and all(
         (days[name].deleted, days[name].receipts) >= (day.deleted, day.receipts)
         for name, day in layout.days(old).items()
     )
+
+
+def _has_taps_and_tokens(new: Mapping[str, bytes], old: Mapping[str, bytes]) -> bool:
+    """No disk of format 1 has these, so a catalog that was restored without its backup lacks them."""
+    listed = [{tap.name for tap in under(entries, TAPS, Tap) if tap.listed} for entries in (new, old)]
+    digests = [{grant.digest for grant in under(entries, TOKENS, Grant)} for entries in (new, old)]
+    return listed[0] >= listed[1] and all(revoked_key(digest) in new for digest in digests[1] - digests[0])
 
 
 def read(path: Path, authority: str) -> dict[str, bytes]:

@@ -22,6 +22,7 @@ from hypersum.node.relay import DECODED_A_TURN, ask_each
 from hypersum.node.storage import MAX_READ_BYTES, Storage
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
+from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import CAPTURES, Piece, Recount, Ref, Segment, Stored
 from hypersum.protocol.api import Call, Member
 from hypersum.protocol.jobs import source_of
@@ -60,6 +61,12 @@ class NodePieces:
         self._jobs = 0
         self._remaking: dict[str, asyncio.Future[bytes]] = {}
         self._walks = asyncio.Semaphore(self._follower.me.cores)  # Those that make a carry again.
+
+    async def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
+        return await self._storage.slice(ref, lo, hi)
+
+    async def part(self, part: Part) -> bytes:
+        return await self._storage.part(part)
 
     def _is_absent(self, member: Member) -> bool:
         return member.id in self._follower.down or member.id in self._follower.quiet

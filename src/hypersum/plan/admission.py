@@ -14,6 +14,7 @@ from hypersum.capture.cutting import MAX_DAYS
 from hypersum.errors import ChainEnded, Refused
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
+from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
 
 MAX_DIGEST_BYTES = 32
@@ -41,6 +42,7 @@ class Verdict(Struct, frozen=True):
     equals: tuple[Segment, ...] = ()  # See whether these are whole.
     recounts: tuple[tuple[int, int], ...] = ()  # Count these pieces with these skips.
     wants_old_start: bool = False
+    matrices: dict[str, Part] = {}  # The manifests of the days' publications, if a relative has format 1.
 
 
 class Decision(Struct, frozen=True):
@@ -139,9 +141,10 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: 
             receipt = receipt.adding(first, [piece for piece in pieces.values() if piece])
         added.append(receipts.setdefault(name, replace(receipt, overlaps=ledger.overlaps(receipt))))
     if relatives or equals or recounts:
-        return Decision(
-            Verdict(None, tuple(relatives.values()), tuple(equals.values()), (*sorted(recounts),))
-        )
+        published = (day for day, ledger, _ in days.values() if ledger.olds)
+        matrices = {day.day: day.publication.manifest for day in published if day.publication}
+        wanted = tuple(relatives.values()), tuple(equals.values()), tuple(sorted(recounts))
+        return Decision(Verdict(None, *wanted, matrices=matrices))
     overlaps = dict.fromkeys(name for receipt in added for name in receipt.overlaps)
     ack = Ack.of(segment, sum(receipt.packets for receipt in added), overlaps)
     return Decision(Verdict(ack), receipts, relocations)

@@ -5,10 +5,11 @@ The identities at pieces' ends are stored. Any other costs reading one piece, wh
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from hypersum.capture.pieces import SHARED_START
 from hypersum.errors import NotFound, Refused
+from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Comparison, Segment
 from hypersum.work.old_copies import compare_with_old
 from hypersum.work.pieces import Pieces
@@ -44,12 +45,16 @@ class _Identities:
         return [self._known[count] for count in counts]
 
 
-async def compare(pieces: Pieces, segment: Segment, relatives: Sequence[Segment]) -> list[Comparison]:
+async def compare(
+    pieces: Pieces, segment: Segment, relatives: Sequence[Segment], matrices: Mapping[str, Part] | None = None
+) -> list[Comparison]:
     """Raises Refused if that needs the bytes of a relative that are gone."""
     own, kept = _Identities(pieces, segment), [other for other in relatives if not other.old]
     # A finished file may meet hundreds of its own live appends, and each of its pieces is read once.
     await own.after(min(segment.end, other.end) for other in kept)
-    facts = await compare_with_old(pieces, segment, [other for other in relatives if other.old])
+    facts = await compare_with_old(
+        pieces, segment, [other for other in relatives if other.old], matrices or {}
+    )
     for other in kept:
         try:
             facts.append(Comparison(other.key, await _shared(own, _Identities(pieces, other))))

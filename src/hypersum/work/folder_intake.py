@@ -6,7 +6,8 @@ from typing import BinaryIO, TypeVar
 from msgspec.structs import replace
 
 from hypersum.plan.admission import Offer
-from hypersum.plan.receipt import Ack, Piece, Recount, Segment
+from hypersum.plan.manifest import Part
+from hypersum.plan.receipt import Ack, Piece, Recount, Ref, Segment
 from hypersum.store.blobs import new_owner
 from hypersum.store.index import DayIndex
 from hypersum.work.crew import Crew
@@ -37,6 +38,12 @@ class _Reading:
 
     async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:
         return await self._crew.read(segment, reader)
+
+    async def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
+        return await self._crew.slice(ref, lo, hi)
+
+    async def part(self, part: Part) -> bytes:
+        return await self._crew.part(part)
 
     async def is_whole(self, segment: Segment) -> bool:
         """An earlier reading gives way to one of the same path, and otherwise only if its file has gone."""

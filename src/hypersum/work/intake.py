@@ -35,7 +35,7 @@ async def admit(
         if not all(found) and not await (is_kept() if is_kept else pieces.is_whole(segment)):
             raise lost
         try:
-            facts = await compare(pieces, segment, verdict.relatives)
+            facts = await compare(pieces, segment, verdict.relatives, verdict.matrices)
         except Refused:
             # A relative's bytes also go when a re-send replaces them, it is compacted, or its day is deleted.
             if verdict.relatives == unreadable:

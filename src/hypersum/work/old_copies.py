@@ -5,21 +5,25 @@ the two hold the same packets refuses the upload, since nothing can say which of
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import partial
 
 from hypersum.capture.census import SHARED_START
 from hypersum.capture.old_digest import converted_heads, digest_prefix, read_start
 from hypersum.errors import Refused
 from hypersum.plan.ledger import ROTATION_S
+from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Comparison, Segment
+from hypersum.work.old_cells import CellEvidence
 from hypersum.work.pieces import Pieces
 
 # In these forms a record may hold more than its packet, so its digest can't always be made from a copy.
 _RICH_FORM = re.compile(r"\.(pcapng|ntar|erf)", re.IGNORECASE)
 
 
-async def compare_with_old(pieces: Pieces, segment: Segment, olds: Sequence[Segment]) -> list[Comparison]:
+async def compare_with_old(
+    pieces: Pieces, segment: Segment, olds: Sequence[Segment], matrices: Mapping[str, Part]
+) -> list[Comparison]:
     if not olds:
         return []
     (head, second), heads = (
@@ -27,7 +31,7 @@ async def compare_with_old(pieces: Pieces, segment: Segment, olds: Sequence[Segm
         await pieces.read(segment, converted_heads),
     )
     has_own_form = any(other.head == head for other in olds)
-    facts = []
+    facts, cells = [], CellEvidence(pieces, segment, matrices)
     for other in olds:
         assert other.old
         if other.head == head:
@@ -35,7 +39,7 @@ async def compare_with_old(pieces: Pieces, segment: Segment, olds: Sequence[Segm
                 raise _refusal(other, "it starts like")
         elif other.head in heads:
             raise _refusal(other, "it has, in another form, the first packet of")
-        elif not has_own_form and _looks_alike(segment, second, other):
+        elif not has_own_form and (_looks_alike(segment, second, other) or await cells.shows_copy_of(other)):
             raise _refusal(other, "it looks like a conversion of")
         facts.append(Comparison(other.key, min(segment.end, other.end) if other.head == head else 0))
     return facts

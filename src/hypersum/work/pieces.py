@@ -7,6 +7,7 @@ from typing import BinaryIO, Protocol, TypeVar
 
 from hypersum.capture.census import COUNTING_RULE, Leaf
 from hypersum.capture.pieces import beginning, resumed
+from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import LeafEntry, Parent, Piece, Recount, Ref, Segment
 
 __all__ = ["Packer", "Pieces", "Recount", "first_carry"]
@@ -43,6 +44,11 @@ class Pieces(Protocol):
 
     async def is_whole(self, segment: Segment) -> bool:
         """Whether every copy or shard of it is there now."""
+
+    async def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
+        """As of a `Site`, like `part`. Of some captures only the published cells are left."""
+
+    async def part(self, part: Part) -> bytes: ...
 
 
 class Packer:
