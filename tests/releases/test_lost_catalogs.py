@@ -127,7 +127,7 @@ async def restored_from_disks(cluster, backup=None):
 def test_a_matrix_that_has_lost_a_blob_keeps_the_others_if_its_captures_are_gone(lost):
     async def scenario():
         cluster = OldCluster(HISTORY, "abcabc")
-        lose(cluster, blobs_of(cluster, EXPIRED, lost)[-1])
+        lose(cluster, *blobs_of(cluster, EXPIRED, lost)[: 1 if lost == ".tile" else None])
         blobs = {name: data for disk in cluster.disks.values() for name, (data, _) in disk.blobs.items()}
         tiles = [blobs[name] for name in blobs_of(cluster, EXPIRED, ".tile")]
         status = await restored_from_disks(cluster)
