@@ -4,13 +4,14 @@ import time
 
 import pytest
 
+from hypersum.build import build
 from hypersum.capture.writers import Past
 from hypersum.client.chain import Chain
 from hypersum.periods import DAY_S, parse_day, start_s
 from hypersum.protocol import api
 from tests.analysis.stores import pcap
 from tests.client.commands import wait_for as eventually
-from tests.console.browsing import click, link, open_link, sign_in, texts, wait_for
+from tests.console.browsing import click, console, link, open_link, sign_in, texts, wait_for
 from tests.console.test_following import MONDAY, TUESDAY, admin, cluster, running, send  # noqa: F401
 
 # ruff: noqa: F811
@@ -157,3 +158,23 @@ def test_a_day_from_a_wrong_clock_takes_no_page_over(browser, admin, running):
     open_link(browser, running)
     wait_for(browser, ".figures")
     assert texts(browser, "header option:checked") == [MONDAY]
+
+
+@pytest.mark.xfail(strict=True, reason="V15")
+def test_a_folder_that_is_built_again_with_as_many_packets_is_another_day(browser, tmp_path):
+    for name, src in {"store": "10.1.1.1", "new": "10.2.2.2"}.items():
+        (tap := tmp_path / src / "east").mkdir(parents=True)
+        (tap / "a.pcap").write_bytes(pcap([(start_s(MONDAY), src, "10.9.9.9", 5)]))
+        build([tap], tmp_path / name, jobs=1)
+    with console(tmp_path / "store") as running:
+        sign_in(browser, running)
+        wait_for(browser, ".fan-out", "10.1.1.1")
+        browser.execute_script("getSelection().selectAllChildren(document.querySelector('.figures'))")
+        block(browser, "*api/days")
+        wait_for(browser, ".outage", "Not live")
+        (tmp_path / "store").rename(tmp_path / "old")
+        (tmp_path / "new").rename(tmp_path / "store")
+        block(browser)
+        wait_for(browser, "#version.unfinished", "version 1, deleted")
+        browser.execute_script("getSelection().empty()")
+        wait_for(browser, ".fan-out", "10.2.2.2")

@@ -173,3 +173,25 @@ def test_caveats_outlast_loading_and_parquet(tmp_path, monkeypatch):
     export(view := view_of(HOURS), "parquet", tmp_path / "file")
     for array in Day(view, 10**6).load(), hypersum.read(tmp_path / "file"):
         assert (array.T * 2).caveats == ["a tap is missing"]
+
+
+@pytest.mark.xfail(strict=True, reason="R43")
+def test_an_archived_export_is_read_with_its_rest(tmp_path):
+    export(view := view_of(HOURS), "grb", tmp_path / "day.grb")
+    for name, members in {"both.tar": ["day.grb", "day.grb.rest.csv"], "one.tar": ["day.grb"]}.items():
+        with tarfile.open(tmp_path / name, "w") as archive:
+            for member in members:
+                archive.add(tmp_path / member, f"./out/{member}")
+    assert hypersum.read(tmp_path / "both.tar").equals(Day(view, 10**6))
+    with pytest.raises(hypersum.HypersumError, match="put that beside it"):
+        hypersum.read(tmp_path / "one.tar")
+
+
+@pytest.mark.xfail(strict=True, reason="R44")
+@pytest.mark.parametrize("kind", ["mtx", "grb"])
+def test_another_exports_rest_is_refused_though_it_has_as_many_packets(tmp_path, kind):
+    export(view := view_of(HOURS), kind, tmp_path / "plain")
+    export(view, kind, tmp_path / "hidden", key=bytes(range(32)))
+    (tmp_path / "hidden").replace(tmp_path / "plain")
+    with pytest.raises(hypersum.HypersumError, match="another export"):
+        hypersum.read(tmp_path / "plain")
