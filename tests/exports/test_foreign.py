@@ -138,7 +138,7 @@ def test_a_rest_file_of_another_export_is_never_added(tmp_path, kind):
 
 
 def test_a_grb_of_an_earlier_release_has_no_notes_and_keeps_its_rest(tmp_path, monkeypatch):
-    monkeypatch.setattr(files, "write_grb", lambda cells, out, name: write_grb(cells, out, ""))
+    monkeypatch.setattr(files, "write_grb", lambda cells, out, name: write_grb(cells, out, lambda: ""))
     export(view := view_of(HOURS), "grb", path := tmp_path / "old")
     assert hypersum.read(path).equals(Day(view, 10**6))
     tar = challenge_tar(tmp_path / "a.tar", [((10, 0, 0, 2), (10, 9, 9, 8), 5)])
@@ -175,7 +175,6 @@ def test_caveats_outlast_loading_and_parquet(tmp_path, monkeypatch):
         assert (array.T * 2).caveats == ["a tap is missing"]
 
 
-@pytest.mark.xfail(strict=True, reason="R43")
 def test_an_archived_export_is_read_with_its_rest(tmp_path):
     export(view := view_of(HOURS), "grb", tmp_path / "day.grb")
     for name, members in {"both.tar": ["day.grb", "day.grb.rest.csv"], "one.tar": ["day.grb"]}.items():
@@ -187,7 +186,6 @@ def test_an_archived_export_is_read_with_its_rest(tmp_path):
         hypersum.read(tmp_path / "one.tar")
 
 
-@pytest.mark.xfail(strict=True, reason="R44")
 @pytest.mark.parametrize("kind", ["mtx", "grb"])
 def test_another_exports_rest_is_refused_though_it_has_as_many_packets(tmp_path, kind):
     export(view := view_of(HOURS), kind, tmp_path / "plain")

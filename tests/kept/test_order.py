@@ -121,7 +121,6 @@ def test_a_compacted_append_is_read_from_its_own_file(start_cluster, tmp_path, m
             Receipts(client, client.manifest(DAY)).use_or_compacted(listed[4], name)
 
 
-@pytest.mark.xfail(strict=True, reason="R47")
 @pytest.mark.parametrize("sizes", [(200, 1050), (200, 600, 1050), (200, 700, 1050)], ids=str)
 def test_a_file_that_grew_across_midnight_keeps_its_order(tmp_path, sizes):
     own = packets(1, 85_800, 300, 1) + packets(2, 86_100, 300, 1) + packets(3, 86_400, 450, 1)
@@ -130,7 +129,6 @@ def test_a_file_that_grew_across_midnight_keeps_its_order(tmp_path, sizes):
     assert links(store, f"{DAY}..{NEXT_DAY}") == expected(own)
 
 
-@pytest.mark.xfail(strict=True, reason="R46")
 def test_appends_of_another_day_do_not_shuffle_a_file(start_cluster, tmp_path):
     parts = [packets(n + 1, 3600 + n + 86_400 * (n % 2 == 0), SIZE) for n in range(12)]
     (path := tmp_path / "a.pcap").write_bytes(HEADER)

@@ -3,11 +3,14 @@
 import json
 import os
 import re
+import shutil
 import tarfile
+import tempfile
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from hashlib import file_digest
 from pathlib import Path
-from typing import Any, Literal
+from typing import IO, Any, Literal
 
 import numpy as np
 import pyarrow as pa
@@ -18,7 +21,7 @@ import pyarrow.parquet
 from hypersum.analysis.addresses import Words, words_of
 from hypersum.analysis.algebra.assoc import Assoc
 from hypersum.analysis.algebra.terms import Held, Values, check_size, collected, extra, in_range, valued
-from hypersum.analysis.export.provenance import REST_SUFFIX, is_own, noted_rest, noted_rollup
+from hypersum.analysis.export.provenance import REST_SUFFIX, is_own, noted_digest, noted_rest, noted_rollup
 from hypersum.analysis.notation import V4, V6, parse_range, prefix_length
 from hypersum.analysis.rows import join
 from hypersum.analysis.selection import Lengths, Rollup, parse_lengths
@@ -145,14 +148,33 @@ class _Reader:
             raise HypersumError(
                 f"{rest.name} has {found:,} packets, where its own had {expected:,}: export both files again"
             )
+        if digest := noted_digest(notes):
+            with rest.open("rb") as file:
+                if file_digest(file, "sha256").hexdigest() != digest:
+                    raise HypersumError(
+                        f"{rest.name} is of another export, or has been changed: export both files again"
+                    )
 
     def _add_tar(self, path: Path) -> None:
         with tarfile.open(path) as archive:
             if not (members := [member for member in archive if member.name.endswith(".grb")]):
                 raise HypersumError("this archive has no .grb file")
+            rests = {member.name: member for member in archive if member.name.endswith(REST_SUFFIX)}
             for member in members:
                 if file := archive.extractfile(member):
-                    self._add_serialized(file.read(), foreign=True)
+                    rest = rests.get(member.name + REST_SUFFIX)
+                    may_be_own = self._add_serialized(data := file.read(), foreign=not rest)
+                    self._unmarked += [path] * (may_be_own and not is_own(data[-_HEAD_BYTES:]))
+                    if rest or noted_rest(data[-_HEAD_BYTES:]):
+                        packed = archive.extractfile(rest) if rest else None
+                        self._add_packed_rest(Path(member.name).name, packed, data[-_HEAD_BYTES:], may_be_own)
+
+    def _add_packed_rest(self, name: str, packed: IO[bytes] | None, notes: bytes, may_be_own: bool) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            if packed:
+                with Path(folder, name + REST_SUFFIX).open("wb") as file:
+                    shutil.copyfileobj(packed, file)
+            self._add_rest(Path(folder, name), notes, may_lack_notes=may_be_own)
 
     def _add_serialized(self, data: bytes, *, foreign: bool) -> bool:
         """Return whether it may be an export."""

@@ -7,6 +7,7 @@ file beside it, and where there is no room for one, the export is refused before
 import os
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack
+from hashlib import sha256
 from pathlib import Path
 from typing import BinaryIO, Literal, TypeVar
 
@@ -88,6 +89,11 @@ def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | Non
             f"write to a file, which gets a FILE{REST_SUFFIX} for them, or add --src 0.0.0.0/0"
         )
 
+    digest = sha256(CSV_HEADER)
+
+    def notes() -> list[str]:
+        return provenance.index_notes(view.selection.rollup, other_packets, digest.hexdigest())
+
     def fitting(rest: BinaryIO | None) -> Iterator[Cells]:
         cell_count = 0
         for cells in batches(chunks, GROUP_WORDS):
@@ -95,13 +101,13 @@ def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | Non
                 cell_count += len(cells)
                 yield cells
             elif rest:
-                rest.write(_lines(cells, None, view.selection.rollup, fixed_width=False).data)
+                rest.write(lines := _lines(cells, None, view.selection.rollup, fixed_width=False).data)
+                digest.update(lines)
             else:
                 raise InvariantError("the selection's totals missed cells that are not IPv4")
         if cell_count != ipv4.cells:
             raise InvariantError(f"{cell_count:,} IPv4 cells were read where {ipv4.cells:,} were counted")
 
-    notes = provenance.index_notes(view.selection.rollup, other_packets)
     # The old rest goes, then the matrix is replaced, and then the new rest comes. So two files that don't
     # belong together never have these names, and a matrix says whether it lacks its rest.
     with ExitStack() as last:
@@ -110,10 +116,13 @@ def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | Non
             rest.write(CSV_HEADER)
         with writing(out) as file:
             if kind == "grb":
-                write_grb(fitting(rest), file, name=" ".join([provenance.GRB_MARK, *notes]))
+                write_grb(fitting(rest), file, name=lambda: " ".join([provenance.GRB_MARK, *notes()]))
             else:
-                file.write(_mtx_header(ipv4.cells, notes))
+                file.write(_mtx_header(ipv4.cells, notes()))
                 _write_text(batches(fitting(rest), TEXT_WORDS), _mtx_lines, file)
+                if rest:  # Its digest is known only now, and the header keeps its length.
+                    file.seek(0)
+                    file.write(_mtx_header(ipv4.cells, notes()))
             if out and rest_path:
                 for each in filter(None, (file, rest)):  # A full disk must show before anything is replaced.
                     each.flush()

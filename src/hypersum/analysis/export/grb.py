@@ -8,7 +8,7 @@ arrays of its hypersparse form wait in temporary files until their lengths are k
 import shutil
 import struct
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack
 from itertools import accumulate, pairwise
 from typing import IO, BinaryIO
@@ -28,9 +28,8 @@ _HYPER_SWITCH, _BITMAP_SWITCH, _ANY_SPARSITY, _HYPERSPARSE_BY_ROW = 0.0625, 0.4,
 _TYPE_NAME = b"\0GrB_UINT64\0"  # It follows the matrix's own.
 
 
-def write_grb(chunks: Iterable[Cells], out: BinaryIO, name: str) -> None:
-    """Write IPv4 cells, which come in key order."""
-    names = name.encode() + _TYPE_NAME
+def write_grb(chunks: Iterable[Cells], out: BinaryIO, name: Callable[[], str]) -> None:
+    """Write IPv4 cells, which come in key order. The name is asked for once all have come."""
     with ExitStack() as stack:
         packed, *arrays = (stack.enter_context(tempfile.TemporaryFile()) for _ in range(6))
         starts, rows, _bitmap, columns, counts = arrays
@@ -45,6 +44,7 @@ def write_grb(chunks: Iterable[Cells], out: BinaryIO, name: str) -> None:
             cell_count, last_row = cell_count + len(cells), int(row[-1])
         starts.write(cell_count.to_bytes(8, "little"))
 
+        names = name().encode() + _TYPE_NAME
         lengths = [array.tell() for array in arrays]
         sizes = [
             [packed.write(block) for block in on_all_cores(_compress, _blocks(array))] for array in arrays

@@ -16,6 +16,7 @@ REST_SUFFIX = ".rest.csv"
 GRB_MARK = "hypersum: index = numeric IPv4 address."
 MTX_MARK = "Index = numeric IPv4 address + 1."
 _REST_NOTE = f"IPv6 and unaddressed packets are in the {REST_SUFFIX} file."
+_DIGEST_NOTE = "Its SHA-256 is"
 
 
 def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
@@ -41,10 +42,10 @@ def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
     }
 
 
-def index_notes(rollup: Rollup, other_packets: int) -> list[str]:
+def index_notes(rollup: Rollup, other_packets: int, rest_digest: str) -> list[str]:
     """An index by number doesn't show that it stands for a prefix, nor that some cells have none."""
     notes = [] if rollup == Rollup() else [f"hypersum --rollup-src {rollup.src} --rollup-dst {rollup.dst}"]
-    return notes + [f"{other_packets} {_REST_NOTE}"] * bool(other_packets)
+    return notes + [f"{other_packets} {_REST_NOTE} {_DIGEST_NOTE} {rest_digest}."] * bool(other_packets)
 
 
 def is_own(data: bytes) -> bool:
@@ -56,6 +57,12 @@ def noted_rest(data: bytes) -> int:
     """Return how many packets are in the file beside it."""
     found = re.search(f"([0-9]+) {re.escape(_REST_NOTE)}".encode(), data)
     return int(found[1]) if found else 0
+
+
+def noted_digest(data: bytes) -> str:
+    """Return the SHA-256 of the file beside it. Exports of 0.5.0 or before have none."""
+    found = re.search(f"{_DIGEST_NOTE} ([0-9a-f]{{64}})".encode(), data)
+    return found[1].decode() if found else ""
 
 
 def noted_rollup(data: bytes) -> Rollup:

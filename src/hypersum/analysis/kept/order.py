@@ -1,4 +1,4 @@
-"""The order of a tap's captures: files by the time of their first packet, and a file's receipts by place.
+"""The order of a tap's captures: files by the time of their first packet, and a file's by day and place.
 
 A file that came in appends, or was sent again after it grew, has several receipts. Two files may begin with
 the same packet, so receipts are joined by what each continues.
@@ -6,6 +6,7 @@ the same packet, so receipts are joined by what each continues.
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
+from itertools import islice
 
 from msgspec import Struct
 
@@ -19,19 +20,20 @@ class Capture(Struct, frozen=True, array_like=True, gc=False):
     tap: str
     name: str
     names: tuple[str, str]  # Its segment's key and id, by which another may follow it.
-    follows: str  # One of the `names` of a receipt with its file's earlier packets, or nothing.
-    first: int
+    follows: tuple[str, ...]  # `names` of receipts with its file's earlier packets, in any day.
+    place: tuple[str, int]  # Its day, and its first packet, which counts within that day alone.
     least_s: int  # Receipts have only this, which a single stray packet can decide.
 
     @classmethod
     def of(cls, number: int, receipt: Receipt) -> "Capture":
         segment = receipt.segment
         shared = (fact.other for fact in segment.comparisons if 0 < receipt.first <= fact.shared)
-        follows = segment.parent.identity.hex() if segment.parent else next(shared, "")
+        follows = tuple(islice(shared, 1))
+        if parent := segment.parent:
+            follows = parent.identity.hex(), *(identity.hex() for _, identity in parent.days)
+        place = min(segment.days, default=""), receipt.first
         least_s = receipt.hours[0].first_s if receipt.hours else int(segment.received_s)
-        return cls(
-            number, receipt.tap, receipt.name, (segment.key, segment.id), follows, receipt.first, least_s
-        )
+        return cls(number, receipt.tap, receipt.name, (segment.key, segment.id), follows, place, least_s)
 
 
 def files_of(captures: Iterable[Capture]) -> list[list[Capture]]:
@@ -39,12 +41,19 @@ def files_of(captures: Iterable[Capture]) -> list[list[Capture]]:
     files, known = list[list[Capture]](), dict[tuple[str, str], list[Capture]]()
     for one in sorted(captures, key=lambda one: one.number):
         # The same segment has a receipt in each of its days.
-        file = known.get((one.tap, one.names[0])) or known.get((one.tap, one.follows))
-        if file is None:
-            files.append(file := [])
-        file.append(one)
-        known.update({(one.tap, name): file for name in one.names})
-    return [sorted(file, key=lambda one: one.first) for file in files]
+        names = one.names[0], *one.follows
+        parts = [known[one.tap, name] for name in names if (one.tap, name) in known]
+        if not parts:
+            files.append([])
+        file = max(parts, key=len, default=files[-1])
+        joining = [one]
+        for part in parts:  # Parts in several days may only now turn out to be one file.
+            if part is not file:
+                joining += part
+                part.clear()
+        file += joining
+        known.update({(own.tap, name): file for own in joining for name in own.names})
+    return [sorted(file, key=lambda one: (one.place, one.number)) for file in files if file]
 
 
 def in_order(
@@ -59,6 +68,6 @@ def in_order(
 
     def place(file: list[Capture]) -> tuple[object, ...]:
         first = file[0]
-        return first.tap, times_us.get(first) or first.least_s * 10**6, first.name, first.names
+        return first.tap, times_us.get(first) or first.least_s * 10**6, first.place, first.name, first.names
 
     return [one for file in sorted(files, key=place) for one in file]
