@@ -2,9 +2,11 @@
 
 # ruff: noqa: F811 (the fixture `tap` is imported)
 
+import gzip
 import os
 import threading
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
@@ -12,7 +14,7 @@ from hypersum.capture import writers
 from hypersum.client import sending, tapfiles
 from hypersum.client.bodies import stream_body
 from tests.client.commands import run, write
-from tests.client.spools import NotingCluster, pretend_hidden_writers
+from tests.client.spools import NotingCluster, pretend_hidden_writers, pretend_mounted
 from tests.client.test_live import Capture, tap  # noqa: F401
 
 
@@ -162,3 +164,25 @@ def test_a_file_whose_writer_has_no_offset_waits_aloud_until_it_grows(tap):
     os.pwrite(tap.file.fileno(), capture.data(), 0)
     tap.wait()
     assert tap.cells() == capture.cells()
+
+
+def test_a_small_compressed_file_that_stays_open_is_sent_whole(tap):
+    capture = Capture(tap.noon_s, 5)
+    tap.open("a.pcap.gz")
+    tap.grow(gzip.compress(capture.data()))
+    tap.wait(3 * tapfiles.IDLE_S, steps=20)
+    assert (tap.link.sent, tap.cells()) == ([("a.pcap.gz", 0, 5)], capture.cells())
+
+
+def test_a_size_that_a_file_system_has_cached_is_fetched_afresh(tmp_path, monkeypatch):
+    def statx(_, __, flags, *___):
+        if flags & 0x2000:  # AT_STATX_FORCE_SYNC
+            path.write_bytes(capture.data())
+            os.utime(path, (10**9, 10**9))
+
+    capture = Capture(10**9)
+    path = write(tmp_path / "east/a.pcap", capture.data(200))
+    pretend_mounted(monkeypatch, path.parent, "fuse.bindfs")
+    monkeypatch.setattr(writers.ctypes, "CDLL", lambda _: SimpleNamespace(statx=statx))
+    with path.open("rb") as file:
+        assert writers.State.of(file.fileno()).size == len(capture.data())

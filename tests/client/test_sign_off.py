@@ -4,6 +4,7 @@
 
 import errno
 import os
+import time
 
 import pytest
 
@@ -145,3 +146,15 @@ def test_a_finished_file_that_arrives_compressed_beside_its_early_copy_holds_its
     tap.grow(packed)
     tap.close()
     assert packets_at_sign_off(tap) == 600
+
+
+@pytest.mark.xfail(strict=True, reason="T48: only the tap's clock says that the day has ended")
+def test_a_tap_whose_clock_is_ahead_does_not_sign_off_a_day_that_is_still_going_on(tap):
+    day = tapfiles.day_at(time.time() + 1800)  # It won't end during the test.
+    tap.now_s = start_s(day) + DAY_S + tapfiles.IDLE_S
+    write(tap.folder / "a.pcap", Capture(start_s(day)).data())
+    tap.wait(10 * tapfiles.IDLE_S, steps=30)
+    assert day in tap.link.signed and not tap.link.call(api.GetDay(day)).signed_off
+    assert sum("hasn't ended" in note for note in tap.notes) == 1
+    tap.link.publish(day)
+    tap.link.call(api.Delete(day), busy_s=30)
