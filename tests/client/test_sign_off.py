@@ -156,5 +156,3 @@ def test_a_tap_whose_clock_is_ahead_does_not_sign_off_a_day_that_is_still_going_
     tap.wait(10 * tapfiles.IDLE_S, steps=30)
     assert day in tap.link.signed and not tap.link.call(api.GetDay(day)).signed_off
     assert sum("hasn't ended" in note for note in tap.notes) == 1
-    tap.link.publish(day)
-    tap.link.call(api.Delete(day), busy_s=30)
