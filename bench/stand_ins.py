@@ -36,7 +36,7 @@ from hypersum.protocol import api, messages, repairs
 from hypersum.protocol.config import ClusterConfig, Control
 from hypersum.protocol.placement import COPIES
 from hypersum.protocol.uploads import OpenUpload
-from hypersum.store.blobs import Blobs, folder_of, section_of
+from hypersum.store.blobs import TRAILER_BYTES, Blobs, folder_of, section_of
 from hypersum.work.band import drive
 from tests.simulation.loop import DAY, Process
 from tests.simulation.network import Host, MemoryCatalog, MemoryPeers, Records
@@ -236,7 +236,7 @@ class Fleet:
 
     async def _relay(self, me: api.Member, call: messages.Relay) -> list[bytes | None]:
         kinds = repairs.ListSections, repairs.Survey, repairs.Remove, repairs.Repair
-        kinds += messages.AddOwn, messages.CountPieces
+        kinds += messages.AddOwn, messages.CountPieces, messages.HasBlobs, messages.Inventory
         kinds, replies = {peer_route(kind): kind for kind in kinds}, []
         for endpoint, route, body in call.calls:
             address = endpoint.rpartition("@")[2]
@@ -263,6 +263,10 @@ class Fleet:
             case messages.CountPieces():
                 firsts = (next(job.source.stored.spans(*job.source.stretches[-1][:2])) for job in call.jobs)
                 return [msgspec.Raw(self._pieces[stripe.blob, index]) for stripe, index, *_ in firsts]
+            case messages.HasBlobs():
+                return disk.keys() >= set(call.blobs)
+            case messages.Inventory(folder=folder):
+                return {b: size + TRAILER_BYTES for b, size in disk.items() if folder_of(b) == folder}
             case repairs.Remove():
                 self._used[node] -= sum(disk.pop(blob, 0) for blob in call.blobs)
             case repairs.Repair():

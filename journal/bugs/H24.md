@@ -1,10 +1,8 @@
-# H24: a sign-off or `publish` that a deletion has outdated is repeated on the day's next life
-
-Status: open. Rank 2, wrong answer.
+# H24: a sign-off or `publish` that a deletion had outdated was repeated on the day's next life
 
 - **Found by** an independent tester of the fixes to requests and nodes.
-- **Promise:** A call takes effect only on the life of the day that it meant. An incomplete matrix is never published as complete.
-- **How it shows:** East's `send --done` has its file acknowledged, and its link is down for some seconds during the sign-off. Meanwhile the day is published, deleted, and sent anew by west. The link heals, and `send` exits 0. The new day publishes itself as signed off by both taps, with no packet of east's, and readers get no note. In the same way a `publish` publishes the half-sent day that replaced its own, and exits 0. That is [H12](H12.md) with a caller that is still there.
-- **Cause:** The coordinator rightly answers 412. But `Cluster.call` takes every 412 alike: it fetches a new stamp and repeats the call. So does `Follower.ask` for a call without a stamp. No call names the life that it means.
-- **Suggested fix:** Keep the first stamp's commit in every repeat, as its id is kept, and refuse for good a call about a day that was deleted since. `send --done` should go by the time of its first acknowledgement, and then send its files again or exit 1.
-- **Script:** `tests/finds/history/h24_sign_off_meets_next_life.py`.
+- **How it showed:** A tap's link was down during its sign-off, and the day was deleted and sent anew. The new day was published as signed off by that tap, with none of its packets.
+- **Cause:** The coordinator refused the old stamp, and the caller, which was still there, fetched a new one.
+- **Fix:** Every try carries the commit of the call's first stamp. If the day has been deleted since, the call is refused for good. `send --done` fetches its first stamp before it sends any file.
+- **Cost:** `send --done` makes one more call, and exits 1 if the day is deleted while it runs.
+- **Test:** `test_a_caller_that_is_still_there_does_not_go_on_with_the_next_life_of_its_day` and `test_a_send_does_not_sign_off_a_day_that_was_deleted_after_its_first_file`, in `tests/calls/test_late_calls.py`.

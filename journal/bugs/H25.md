@@ -1,10 +1,8 @@
-# H25: one `delete` deletes twice if a restore comes before its reply
-
-Status: open. Rank 2, loss.
+# H25: one `delete` deleted twice if a restore came before its reply
 
 - **Found by** an independent tester of the fixes to requests and nodes.
-- **Promise:** A stamped call takes effect at most once, and for an hour a repeat gets the first outcome ([the API](../../docs/http-api.md#repeats-and-late-calls)).
-- **How it shows:** A `delete` takes effect, and its reply is lost. The catalog is lost and restored while the command goes on trying. If the day has been sent anew and published by then, the command deletes that too, and exits 0. Otherwise it exits 1 with "has no captures and no matrix", though it did its work. A run of the recorded-history check met that message from a `delete` that spanned a restore.
-- **Cause:** The journal has the deletion, but leaves out `state/decided/`, "since a restore ends the term of every stamp". The command then gets 412, fetches a new stamp, and is carried out as a new call. It waits for up to 120 s on a halted catalog, which is time enough for a restore.
-- **Suggested fix:** Keep the decisions in the journal. Or refuse a repeat whose first stamp is from before a restore, as of unknown outcome. The fix of [H24](H24.md) would spare the second day too.
-- **Script:** `tests/finds/history/h25_delete_twice_across_restore.py`.
+- **How it showed:** The reply was lost, and so was the catalog. After the restore, the command deleted the day that had been sent anew.
+- **Cause:** The journal has the deletion, but not the record of the call.
+- **Fix:** Every try carries the commit of the call's first stamp. If the day has been deleted since, a `delete` succeeds and does nothing. Other calls whose record is lost in a restore are still carried out again, but none of those destroys anything.
+- **Cost:** Such a repeat reports that it deleted no captures.
+- **Test:** `test_a_repeated_delete_whose_outcome_is_forgotten_spares_the_next_life`, in `tests/calls/test_late_calls.py`.

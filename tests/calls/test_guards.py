@@ -81,3 +81,15 @@ def test_an_append_with_a_padded_parent_is_refused(client, padding):
     parent = replace(Parent(bytes(16), bytes(16), 100, bytes(16), 0, ((DAY, bytes(16)),)), **padding)
     with pytest.raises(Refused, match=r"malformed|over 400 days"):
         client.upload("east", "open.pcap", Traffic(DAY).pcap(), parent=parent)
+
+
+def test_an_upload_that_a_revoked_token_began_can_be_ended_with_a_valid_one(cluster, client):
+    with Cluster(cluster.client_file, token=tokens.create(client, "old", "tap", None, None)) as old:
+        lease = old.call(uploads.OpenUpload("west", (1,)))
+    client.call(api.RevokeToken("old"))
+    files = (("c.pcap", Traffic("2020-05-02").pcap()),)
+    call = uploads.SendBundle(lease.ticket, lease.placements[0][0].targets, files)
+    assert (
+        begin(cluster, client.config.token, "POST", call.route(), records.encode(call), early=2**20)() == 200
+    )
+    assert client.call(api.GetDay("2020-05-02")).receipts == 1

@@ -1,6 +1,7 @@
 """A request that the network held up, or that its sender repeats, arrives after later ones."""
 
 import itertools
+import threading
 from contextlib import contextmanager, suppress
 from unittest.mock import patch
 
@@ -8,10 +9,11 @@ import pytest
 
 from hypersum.client import tokens
 from hypersum.client.cluster import Cluster
+from hypersum.client.sending import Sender, send
 from hypersum.client.transport import Transport, Unreachable
 from hypersum.errors import Denied, HypersumError
 from hypersum.protocol import api
-from tests.client.commands import Traffic
+from tests.client.commands import Traffic, wait_for, write
 from tests.ops.days import connect, end
 
 _days = (f"2020-03-{number:02}" for number in itertools.count(1))
@@ -50,14 +52,16 @@ def held_up(cluster, kind, instead=Transport.stream):
 
 @contextmanager
 def first_reply_lost(kind, meanwhile=lambda: None):
-    lost, stream = [], Transport.stream
+    lost, stream, turn = [], Transport.stream, threading.Lock()
 
     def losing(self, address, path, *more):
         reply = b"".join(stream(self, address, path, *more))
-        if path == kind.route() and not lost:
-            lost.append(reply)
-            meanwhile()
-            raise Unreachable("reset")
+        if path == kind.route():
+            with turn:
+                if not lost:
+                    lost.append(reply)
+                    meanwhile()
+                    raise Unreachable("reset")
         return iter([reply])
 
     with patch.object(Transport, "stream", losing):
@@ -174,3 +178,65 @@ def test_a_repeat_gets_it_from_the_next_coordinator_too(start_cluster):
         with first_reply_lost(api.Delete, send_again_and_fail_over):
             assert client.call(api.Delete(day)).captures == 1
         assert [info.packets for info in client.days()] == [100]
+
+
+@pytest.mark.parametrize("asks", [True, False], ids=["published on request", "published unasked"])
+def test_a_delete_that_was_given_up_spares_a_file_that_came_since(cluster, client, day, asks):
+    def give_up(*_):
+        raise HypersumError("interrupted")
+
+    client.publish(day)
+    with held_up(cluster, api.Delete, instead=give_up) as deliver, pytest.raises(HypersumError):
+        client.call(api.Delete(day))
+    client.upload("east", "late.pcap", Traffic(day, seed=1).pcap())
+    wait_for(
+        lambda: (client.publish(day) if asks else client.call(api.GetDay(day))).published == 2, "version 2"
+    )
+    deliver()
+    assert client.call(api.GetDay(day)).published == 2
+
+
+@contextmanager
+def overtaken(kind, meanwhile):
+    """Something happens between a call's first stamp and its first try."""
+    stream, tries, turn = Transport.stream, itertools.count(), threading.Lock()
+
+    def slow(self, address, path, *more):
+        if path == kind.route():
+            with turn:  # The client soon tries another node too.
+                if not next(tries):
+                    meanwhile()
+        return stream(self, address, path, *more)
+
+    with patch.object(Transport, "stream", slow):
+        yield
+
+
+@pytest.mark.parametrize("kind", [api.Rebuild, api.SignOff])
+def test_a_caller_that_is_still_there_does_not_go_on_with_the_next_life_of_its_day(client, day, kind):
+    with overtaken(kind, lambda: replace_day(client, day)), pytest.raises(HypersumError, match="deleted"):
+        client.call(api.SignOff("east", day) if kind is api.SignOff else kind(day))
+    status = client.call(api.GetDay(day))
+    assert not status.requested and not status.version and not status.signed_off
+
+
+def test_a_repeated_delete_whose_outcome_is_forgotten_spares_the_next_life(client, day):
+    """As after a restore, which keeps the deletion but not the record of the call."""
+    client.publish(day)
+    first = api.Delete(day).stamped(client.call(api.GetStamp()))
+    client.call(api.Delete(day))
+    client.upload("east", "b.pcap", Traffic(day).pcap())
+    client.publish(day)
+    client.call(first)
+    assert client.call(api.GetDay(day)).published == 1
+
+
+@pytest.mark.xfail(strict=True, reason="H24: the first stamp is fetched only at the sign-off")
+def test_a_send_does_not_sign_off_a_day_that_was_deleted_after_its_first_file(client, day, tmp_path):
+    def on_file(_):
+        replace_day(client, day)
+
+    sender = Sender(client, tap="east", on_file=on_file)
+    with pytest.raises(HypersumError, match="deleted"):
+        send(sender, [write(tmp_path / "c.pcap", Traffic(day, seed=2).pcap())], done=[day])
+    assert not client.call(api.GetDay(day)).signed_off

@@ -220,6 +220,15 @@ class Coordinator:
     async def _change(self, call: api.Change[T]) -> T:
         async def carry_out() -> T:
             self._admin.require_grant(call.grant)
+            since, day = call.stamp.since if call.stamp else None, getattr(call, "day", "")
+            if since is not None and self.index.day(day).was_deleted_after(since):
+                if isinstance(call, api.Delete) and not call.dry_run:
+                    return cast(
+                        T, api.Deletion(0, 0, 0)
+                    )  # What it meant is gone, perhaps by its own first try.
+                raise HypersumError(
+                    f"{day} has been deleted since this command began: run it again if need be"
+                )
             return await self._handlers[type(call)](call)  # type: ignore[no-any-return]
 
         reply = await self._decisions.once(call, carry_out)
@@ -275,7 +284,7 @@ class Coordinator:
             self._admin.require_grant(call.grant)
             # A sender that is still there starts afresh. One that has gone may have been long overtaken.
             began, refusal = (epoch_of(segment.upload), Busy) if call.began is None else (call.began, Stale)
-            if any(began + 1 < self.index.day(day).deleted for day in segment.days):
+            if any(self.index.day(day).was_deleted_after(began) for day in segment.days):
                 raise refusal("one of its days was deleted during the upload: send the file again")
             # The audit that a later restart causes will know of the receipt.
             boots = ((node, old, self.state.reports.get(node)) for node, old in call.boots)
@@ -290,6 +299,7 @@ class Coordinator:
         if verdict.ack:
             self.term.leases.end(segment.upload)
             self._admin.heard(segment.tap, segment)
+            self._decisions.on_receipts(segment.days)
             if segment.parent:
                 self.slots.lasting.on_append(segment.tap)
                 self.term.appended_s = monotonic()

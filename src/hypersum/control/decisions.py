@@ -7,7 +7,7 @@ was decided is kept in the catalog for a while, and a repeat gets the same outco
 import asyncio
 import os
 from collections import deque
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from time import monotonic
 from typing import TypeVar
 from weakref import WeakValueDictionary
@@ -52,12 +52,13 @@ class Decisions:
         kept = under(entries, DECIDED, Decided)
         self._kept = deque(sorted(kept, key=lambda one: one.commit))
         self._forgotten = 0  # The last commit of which a decision is no longer kept.
+        self._grown: dict[str, int] = {}  # By day, the commit of its last receipt in this term.
         self._turns = WeakValueDictionary[tuple[str, ...], asyncio.Lock]()
 
     async def stamp(self, _: api.GetStamp) -> api.Stamp:
         await self._term.commits.flush()  # A coordinator that has been replaced would give an old one.
         head = self._term.commits.head
-        return api.Stamp(head.term_id, head.commit, monotonic(), os.urandom(16))
+        return api.Stamp(head.term_id, head.commit, monotonic(), os.urandom(16), head.commit)
 
     async def once(self, call: api.Change[T], handler: Callable[[], Awaitable[T]]) -> T:
         """A handler that waits after making its change may be run again, if the term ends meanwhile."""
@@ -80,14 +81,18 @@ class Decisions:
             self._keep(stamp, digest, call.subject, 200, records.encode(reply))
             return reply
 
+    def on_receipts(self, days: Iterable[str]) -> None:
+        self._grown |= dict.fromkeys(days, self._term.commits.head.commit + 1)
+
     def require_current(self, call: api.Change[T]) -> None:
         stamp, subject = _stamp_of(call), call.subject
         is_old = monotonic() - stamp.at_s > api.STAMP_S or stamp.commit < self._forgotten
         if stamp.term_id != self._term.witness.term_id or is_old:
             raise Stale("the call's stamp is too old: repeat it with a new one")
-        if any(
-            one.commit > stamp.commit and subject[: len(one.subject)] == one.subject for one in self._kept
-        ):
+        later = (one.subject for one in self._kept if one.commit > stamp.commit)
+        # A deletion gives way to what its caller can't have seen, but not to any tap's sign-offs.
+        has_grown = isinstance(call, api.Delete) and self._grown.get(call.day, 0) > stamp.commit
+        if has_grown or any(other in (subject[: len(other)], (*subject, "")) for other in later):
             raise Stale(
                 "another call has changed the same thing since this one's stamp: repeat it with a new one"
             )

@@ -103,6 +103,10 @@ class Day(Struct, frozen=True, omit_defaults=True):
                 break
         return found
 
+    def was_deleted_after(self, commit: int) -> bool:
+        """A tombstone is two above the last commit before its deletion."""
+        return self.deleted > commit + 1
+
     def info(self) -> DayInfo | None:
         found = self.publication
         return DayInfo(self.day, found.version, found.packets) if found else None

@@ -57,6 +57,7 @@ class Stamp(Struct, frozen=True):
     commit: int
     at_s: float
     id: Annotated[bytes, Meta(max_length=16)]  # All tries of one call have that of its first stamp.
+    since: int | None = None  # The same goes for this commit, which says what life of a day it means.
 
 
 class Change(Call[R], frozen=True, kw_only=True):
@@ -71,7 +72,8 @@ class Change(Call[R], frozen=True, kw_only=True):
         raise NotImplementedError
 
     def stamped(self, stamp: Stamp) -> Self:
-        return replace(self, stamp=replace(stamp, id=(self.stamp or stamp).id))
+        first = self.stamp or stamp
+        return replace(self, stamp=replace(stamp, id=first.id, since=first.since))
 
 
 class _TapsDay(Change[R], frozen=True):

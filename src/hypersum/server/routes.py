@@ -200,6 +200,10 @@ class Routes:
         with self._node.counting.first() if kind is PassCarry else nullcontext():
             call = records.decode(await self._body(request), kind)
         self._check_ticket(request, getattr(call, "ticket", b""))
+        if isinstance(call, uploads.EndUpload | uploads.SendBundle) and request[_TOKEN].role != "node":
+            seals = self._node.ingest.seals  # A resumed upload's ticket may be from an earlier token.
+            ticket = replace(seals.open(call.ticket, Ticket), grant=_grant(request))
+            call = replace(call, ticket=seals.seal(ticket))
         return await respond(request, partial(handler, call))
 
     async def _put_blob(self, request: web.Request) -> web.StreamResponse:
