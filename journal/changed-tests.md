@@ -1,6 +1,6 @@
 # Changed tests
 
-An independent review read every change that 0.6.0 made to a test of 0.5.0. It asked whether the test is as strict as before, or was wrong and has been replaced by one as strict.
+An independent review read every change to a test of 0.5.0, up to 81ea3a4. It asked whether the test is as strict as before, or was wrong and has been replaced by one as strict.
 No seed, workload or limit of a fault test was eased. Changes that only follow a new name or signature, or add cases, are left out here.
 
 ## Loosened, and made strict again
@@ -38,6 +38,7 @@ But no test had that input any more. A new one demands the exact count or the ex
 | `ops/test_catalog.py` | The same records are written in two commits each | The largest commit is smaller. The read, which it tests, is unchanged |
 | `ops/test_access.py` | A tap may call `get-stamp` | The route is new, and the list is still exact |
 | `client/test_live.py` | Appends without records aren't listed as sent | They only ask for a confirmation |
+| `client/test_live.py` | The compressor also holds its input open | So does `gzip`. A compressed file that merely arrives must hold its day ([T44](bugs/T44.md)) |
 | `client/test_docs.py` | `cluster found` isn't run from the manual | It follows `cluster init`, which isn't either. `ops/test_local.py` runs both |
 | `records/test_forks.py` | It drives the new end of a restore | The packets, the copy and the doubt are demanded as before |
 
