@@ -160,7 +160,6 @@ def test_a_day_from_a_wrong_clock_takes_no_page_over(browser, admin, running):
     assert texts(browser, "header option:checked") == [MONDAY]
 
 
-@pytest.mark.xfail(strict=True, reason="V15")
 def test_a_folder_that_is_built_again_with_as_many_packets_is_another_day(browser, tmp_path):
     for name, src in {"store": "10.1.1.1", "new": "10.2.2.2"}.items():
         (tap := tmp_path / src / "east").mkdir(parents=True)

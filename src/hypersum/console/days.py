@@ -8,6 +8,7 @@ from hypersum.client.cluster import Cluster
 from hypersum.console.access import PROMPT_S
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
+from hypersum.store.folder import Folder
 from hypersum.store.source import Source
 
 
@@ -15,7 +16,7 @@ class Day(Struct, frozen=True):
     day: str
     version: int  # The newest, or 0 while it fills.
     unpublished: int  # The receipts that its newest snapshot adds to that.
-    life: int  # It changes when the day is deleted.
+    life: float  # It changes when the day is deleted.
     marks: object  # They change when its caveats may have, with no new snapshot.
     begun: bool  # A wrong clock can make a day that hasn't.
     ended: bool
@@ -24,7 +25,11 @@ class Day(Struct, frozen=True):
 def days(source: Source) -> list[Day]:
     if not isinstance(source, Cluster):
         # A folder can be removed and built again, with the same numbers for its versions.
-        return [Day(info.day, info.version, 0, 0, info.packets, *_phase(info.day)) for info in source.days()]
+        lives = source.beginnings() if isinstance(source, Folder) else {}
+        return [
+            Day(info.day, info.version, 0, lives.get(info.day, 0), info.packets, *_phase(info.day))
+            for info in source.days()
+        ]
     return [
         Day(
             state.day,

@@ -40,6 +40,10 @@ class Folder:
     def days(self) -> list[DayInfo]:
         return [info for day in self._days().values() if (info := day.info())]
 
+    def beginnings(self) -> dict[str, float]:
+        """Return when each day got its first capture, which tells it from a folder that was built before."""
+        return {name: day.first_received_s for name, day in self._days().items()}
+
     def manifest(self, day: str, *, version: int | None = None, so_far: bool = False) -> Manifest:
         data = self.part(self._day(day).find(version=version, so_far=so_far).manifest)
         if records.decode(data, records.Versioned).format > 1:
