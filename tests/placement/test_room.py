@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from hypersum.control.running import Runner
 from hypersum.errors import Unavailable
+from hypersum.node.repair import Repairer
 from hypersum.node.storage import RESERVE_SHARE
 from hypersum.periods import start_s
 from hypersum.plan.receipt import CAPTURES
@@ -273,5 +274,63 @@ def test_days_that_free_nothing_do_not_put_off_the_one_that_makes_room(tmp_path)
         async with asyncio.timeout(30):
             await site.send(capture(day_after(0), 0))
         assert set(await expired(site)) - set(strays) == {day_after(-3)}
+
+    run(scenario, tmp_path)
+
+
+async def fill_evenly(site, days):
+    await site.fill(days, sizes=[2000] * 6)
+    await asyncio.sleep(15)
+
+
+@pytest.mark.xfail(strict=True, reason="C34: captures wait for moves, which wait for room")
+@pytest.mark.parametrize("zones", ["aaaaa", "abcabcabc"])
+def test_room_is_made_though_a_move_has_lost_the_room_that_it_counted_on(tmp_path, zones):
+    async def scenario(site):
+        machines = await site.found(zones[:-1])
+        await site.fill(range(-4, 0), sizes=[2000, 12_000])
+        await asyncio.sleep(15)
+        with patch.object(Repairer, "_provide", side_effect=Unavailable("it is slow")):
+            machines += await site.add(zones[-1])
+            await asyncio.sleep(20)
+            assert (await site.ask(api.GetStatus())).upkeep.moving_bytes
+            await hold_leaves(site, machines[-1], max(machine.used_bytes() for machine in machines))
+            for machine in machines:
+                machine.capacity = int(machine.used_bytes() / 0.86)
+        await asyncio.sleep(3)
+        await site.send(capture(day_after(0), 0))
+        assert day_after(-4) in await expired(site)
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="C35: the others fill with that node's copies")
+@pytest.mark.parametrize("cause", ["quota", "other program"])
+def test_a_disk_that_has_lost_its_room_costs_no_capture_until_it_is_drained(tmp_path, cause):
+    async def scenario(site):
+        machines = await site.found("aaaaa")
+        await fill_evenly(site, range(-4, 0))
+        capacity = int(sum(machine.used_bytes() for machine in machines) / 5 / 0.72)
+        last = machines[-1]
+        for machine in machines:
+            machine.capacity = capacity
+        await asyncio.sleep(60)
+        if cause == "quota":
+            await restart_with_quota(site, [last], 4000)
+        for _ in range(120):
+            last.foreign_bytes = (cause != "quota") * (capacity - last.used_bytes())
+            await asyncio.sleep(1)
+        for stream in range(100):
+            if not await offer(site, capture(day_after(0), stream, 2000)):
+                break
+        site.stop(coordinator := await site.coordinator())
+        await site.start(coordinator)
+        await asyncio.sleep(60)
+        assert not await expired(site)
+        assert "node 4 has lost" in (await site.health())["full-disk"]
+        await site.ask(api.Drain(last.id))
+        site.stop(last)
+        await site.send(capture(day_after(0), 100))
+        assert await expired(site)
 
     run(scenario, tmp_path)
