@@ -7,6 +7,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from hypersum.control.fullness import can_upload
 from hypersum.control.running import Runner
 from hypersum.errors import Unavailable
 from hypersum.node.repair import Repairer
@@ -14,6 +15,7 @@ from hypersum.node.storage import RESERVE_SHARE
 from hypersum.periods import start_s
 from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol import api
+from hypersum.protocol.placement import Layout
 from hypersum.store.blobs import owner_of
 from tests.faults.captures import FILE_HEADER, record
 from tests.placement.disks import kept_captures, until
@@ -278,12 +280,6 @@ def test_days_that_free_nothing_do_not_put_off_the_one_that_makes_room(tmp_path)
     run(scenario, tmp_path)
 
 
-async def fill_evenly(site, days):
-    await site.fill(days, sizes=[2000] * 6)
-    await asyncio.sleep(15)
-
-
-@pytest.mark.xfail(strict=True, reason="C34: captures wait for moves, which wait for room")
 @pytest.mark.parametrize("zones", ["aaaaa", "abcabcabc"])
 def test_room_is_made_though_a_move_has_lost_the_room_that_it_counted_on(tmp_path, zones):
     async def scenario(site):
@@ -294,9 +290,10 @@ def test_room_is_made_though_a_move_has_lost_the_room_that_it_counted_on(tmp_pat
             machines += await site.add(zones[-1])
             await asyncio.sleep(20)
             assert (await site.ask(api.GetStatus())).upkeep.moving_bytes
-            await hold_leaves(site, machines[-1], max(machine.used_bytes() for machine in machines))
+            most = max(machine.used_bytes() for machine in machines)
             for machine in machines:
-                machine.capacity = int(machine.used_bytes() / 0.86)
+                await hold_leaves(site, machine, most - machine.used_bytes())
+            fill_to(0.86, machines)
         await asyncio.sleep(3)
         await site.send(capture(day_after(0), 0))
         assert day_after(-4) in await expired(site)
@@ -304,12 +301,12 @@ def test_room_is_made_though_a_move_has_lost_the_room_that_it_counted_on(tmp_pat
     run(scenario, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, reason="C35: the others fill with that node's copies")
 @pytest.mark.parametrize("cause", ["quota", "other program"])
 def test_a_disk_that_has_lost_its_room_costs_no_capture_until_it_is_drained(tmp_path, cause):
     async def scenario(site):
         machines = await site.found("aaaaa")
-        await fill_evenly(site, range(-4, 0))
+        await site.fill(range(-4, 0), sizes=[2000] * 6)
+        await asyncio.sleep(15)
         capacity = int(sum(machine.used_bytes() for machine in machines) / 5 / 0.72)
         last = machines[-1]
         for machine in machines:
@@ -320,9 +317,10 @@ def test_a_disk_that_has_lost_its_room_costs_no_capture_until_it_is_drained(tmp_
         for _ in range(120):
             last.foreign_bytes = (cause != "quota") * (capacity - last.used_bytes())
             await asyncio.sleep(1)
-        for stream in range(100):
-            if not await offer(site, capture(day_after(0), stream, 2000)):
-                break
+        with suppress(TimeoutError):
+            for stream in range(60):
+                await site.send(capture(day_after(0), stream, 400))
+        assert not await expired(site)
         site.stop(coordinator := await site.coordinator())
         await site.start(coordinator)
         await asyncio.sleep(60)
@@ -330,7 +328,46 @@ def test_a_disk_that_has_lost_its_room_costs_no_capture_until_it_is_drained(tmp_
         assert "node 4 has lost" in (await site.health())["full-disk"]
         await site.ask(api.Drain(last.id))
         site.stop(last)
-        await site.send(capture(day_after(0), 100))
+        await site.send(capture(day_after(0), 100, 400))
         assert await expired(site)
+
+    run(scenario, tmp_path)
+
+
+def test_captures_stay_if_another_day_keeps_the_file_that_would_make_room(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-2], sizes=[20])
+        before_midnight = record(start_s(DAY) - 1, 0, ("10.0.0.1", "10.1.0.1"))
+        await site.send(FILE_HEADER + before_midnight + capture(DAY, 0, 20_000)[len(FILE_HEADER) :])
+        site.sent[day_after(-2)] += 1
+        await site.publish(day_after(-2))
+        await asyncio.sleep(15)
+        leave_spare(-100_000, machines)
+        await asyncio.sleep(60)
+        assert not await expired(site) and "might make no room" in (await site.health())["full-disk"]
+
+    run(scenario, tmp_path)
+
+
+def test_uploads_have_stopped_if_the_nodes_with_room_share_no_group():
+    members = [api.Member(str(n), f"n{n}:1", "a", 1) for n in range(6)]
+    layout = Layout(members, [api.Group("a", ("0", "1", "2")), api.Group("b", ("3", "4", "5"))])
+    assert can_upload(layout, {"0", "1", "2"}) and not can_upload(layout, {"0", "1", "3", "4"})
+
+
+@pytest.mark.xfail(strict=True, reason="C36: it is refused before any disk is full")
+def test_room_is_made_for_whole_files_that_their_node_must_hold_on_its_disk(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-2, -1], sizes=[20_000])
+        await asyncio.sleep(15)
+        files = [capture(day_after(0), stream, 1500) for stream in range(2)]
+        leave_spare(len(files[0]) // 2, machines)
+        await asyncio.sleep(3)
+        with patch("hypersum.node.spooling.SPOOL_MEMORY_BYTES", 1000):
+            for data in files:
+                await site.send(data)
+        assert await expired(site) == [day_after(-2)]
 
     run(scenario, tmp_path)

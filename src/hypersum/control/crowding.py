@@ -7,16 +7,21 @@ from bisect import bisect_left
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
+from hypersum.control.audit import Trouble
+from hypersum.control.fullness import can_upload
 from hypersum.control.redundancy import Redundancy
 from hypersum.control.state import State
+from hypersum.control.term import Term
+from hypersum.protocol.placement import Layout
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
 
 # Bytes that no record names, by the open upload that has stored them, or "", and by node.
 Litter = Counter[tuple[str, str]]
 
 
-def fault(state: State, redundancy: Redundancy) -> str:
+def fault(term: Term, redundancy: Redundancy) -> str:
     """Return why the disks may hold more than they would with every machine in its place, if they may."""
+    state = term.state
     for node, member in state.members.items():
         is_silent = node in state.down or node not in state.reports
         if member.drained or (member.state == "draining" and is_silent):
@@ -25,13 +30,29 @@ def fault(state: State, redundancy: Redundancy) -> str:
             return f"node {node} is silent or failing, and has not been drained"
         if member.state != "in":
             return f"node {node} is being drained"
-    if redundancy.thin_groups:
+    if shrunk := term.capacities.shrunk():
+        return (
+            f"node {shrunk[0]} has lost much of its room, to `disk_bytes` or other files, and isn't drained"
+        )
+    if redundancy.thin_groups and not _could_code(state.layout):
         return "captures have extra copies, for lack of machines or zones"
     if not (redundancy.has_seen_all and redundancy.is_current):
         return "an audit is owed"
-    if any(trouble.surplus for trouble in redundancy.troubles.values()):
+    if any(_will_shrink(state, trouble) for trouble in redundancy.troubles.values()):
         return "copies are being moved"
     return ""
+
+
+def _could_code(layout: Layout) -> bool:
+    """Whether it has the machines and zones for a stripe. Then only full disks leave one short of places."""
+    most, zones = layout.zone_limit(SHARDS, striped=True), Counter(member.zone for member in layout.ring)
+    return sum(min(most, count) for count in zones.values()) >= SHARDS
+
+
+def _will_shrink(state: State, trouble: Trouble) -> bool:
+    """Whether a group's surplus copies will go. Uploads may have taken the room that its move counted on."""
+    fits = all(size < state.reports[node].spare_bytes for node, size in trouble.inflow.items())
+    return bool(trouble.surplus and trouble.orders) and fits
 
 
 def would_make_room(state: State, freed: Mapping[str, float]) -> bool:
@@ -41,8 +62,8 @@ def would_make_room(state: State, freed: Mapping[str, float]) -> bool:
     another program, and doesn't say by how much.
     """
     reports = ((member, state.reports.get(member.id)) for member in state.layout.ring)
-    roomy = [m for m, r in reports if r and r.free_bytes and r.spare_bytes + freed.get(m.id, 0) > 0]
-    return state.layout.is_safe(roomy)
+    roomy = {m.id for m, r in reports if r and r.free_bytes and r.spare_bytes + freed.get(m.id, 0) > 0}
+    return can_upload(state.layout, roomy)
 
 
 def shares(state: State, size: int) -> dict[str, float]:

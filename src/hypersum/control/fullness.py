@@ -4,7 +4,7 @@ Equal disks fill unevenly, since a leaf lies only where it was counted. And once
 stopped the uploads, the others never do. So those need not be full, but they must be of a kind.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from msgspec import Struct
 
@@ -22,12 +22,18 @@ class Fullness(Struct, frozen=True):
     why_roomy: str = "uploads go on"  # Why it isn't crowded.
 
 
+def can_upload(layout: Layout, roomy: Collection[str]) -> bool:
+    """Whether some group has enough of these nodes, since a piece's copies all lie in one."""
+    groups = (group.nodes for group in layout.groups.values()) if layout.groups else [roomy]
+    return any(layout.is_safe([layout.members[n] for n in nodes if n in roomy]) for nodes in groups)
+
+
 def fullness(layout: Layout, reports: Mapping[str, NodeReport]) -> Fullness:
     ring = layout.ring
     known = {member.id: report for member in ring if (report := reports.get(member.id))}
     if not (full := [report for report in known.values() if report.full]):
         return Fullness()
-    stopped = not layout.is_safe([m for m in ring if m.id not in known or not known[m.id].full])
+    stopped = not can_upload(layout, {m.id for m in ring if m.id not in known or not known[m.id].full})
     why_roomy = _why_roomy(layout, list(known.values()), full) if stopped else "uploads go on"
     several = len(full) >= min(2, len(ring)) and (stopped or 3 * len(full) >= len(ring))
     return Fullness(stopped, not why_roomy, several or not why_roomy, why_roomy)

@@ -131,6 +131,8 @@ class Janitor:
             reports, holders = self._state.reports, self.redundancy.holders
             new = reports.keys() - holders - self._term.disturbed_nodes
             holders.update(node for node in new if reports[node].used_bytes)
+            if not self._state.halted:
+                self._term.capacities.note()
             if not self._state.crowded or self._why_captures_stay():
                 self._roomy_s = monotonic()
             await asyncio.sleep(TICK_S)
@@ -296,7 +298,7 @@ class Janitor:
         if self._may_expire:
             now_s, settings = self._term.now_s(), state.settings
             if state.short_of_room:
-                settings = expiry.hastened(settings, versions=not crowding.fault(state, self.redundancy))
+                settings = expiry.hastened(settings, versions=not crowding.fault(self._term, self.redundancy))
             for day in expiry.dated(index.days.values(), now_s):
                 index.put(day)
             for day in expiry.pruned(index.days.values(), now_s, settings, self.redundancy.is_redundant):
@@ -335,7 +337,7 @@ class Janitor:
         state, redundancy, days = self._state, self.redundancy, self._index.days.values()
         if not self._may_expire:
             return "the catalog is halted, or the nodes disagree on the time or the settings"
-        if fault := crowding.fault(state, redundancy):
+        if fault := crowding.fault(self._term, redundancy):
             return fault
         if not state.crowded:
             return state.fullness.why_roomy

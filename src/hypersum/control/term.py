@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from time import monotonic
 
+from hypersum.control.capacities import Capacities
 from hypersum.control.events import Event, Log, Recheck, Stage
 from hypersum.control.leases import Leases
 from hypersum.control.loads import Saturation
@@ -32,6 +33,7 @@ class Term:
             entries, self.witness, settings, wall_s=time.time(), steady_s=monotonic(), absent=absent
         )
         self.leases = Leases(commits, entries)
+        self.capacities = Capacities(self.state, commits, entries)
         self.spared = Spared(commits, entries)
         self.appended_s = float("-inf")  # When the last append was recorded.
         self.saturation = Saturation()

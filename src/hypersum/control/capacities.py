@@ -1,0 +1,54 @@
+"""How much each disk has been able to hold, so that one which has lost its room is known.
+
+Its copies move to the others, and after that it looks like any small disk. So the catalog remembers.
+"""
+
+from collections.abc import Mapping
+from statistics import median
+
+from hypersum.control.fullness import LIKE_SIZE
+from hypersum.control.state import State
+from hypersum.plan import records
+from hypersum.store.commits import Commits
+
+CAPACITIES = "state/capacity/"
+NOTED_GROWTH = 1.05  # Less isn't worth a commit.
+
+
+class Capacities:
+    def __init__(self, state: State, commits: Commits, entries: Mapping[str, bytes]) -> None:
+        self._state, self._commits = state, commits
+        self._most = {  # By node, its disk's label and the most bytes.
+            key[len(CAPACITIES) : -1]: records.decode(value, tuple[str, int])
+            for key, value in entries.items()
+            if key.startswith(CAPACITIES)
+        }
+
+    def _present(self) -> dict[str, int]:
+        state = self._state
+        reports = ((m, state.reports.get(m.id)) for m in state.layout.ring)
+        return {m.id: r.used_bytes + r.free_bytes for m, r in reports if r and r.disk == m.disk}
+
+    def _before(self, node: str) -> int:
+        disk, most = self._most.get(node, ("", 0))
+        return most if disk == self._state.members[node].disk else 0
+
+    def note(self) -> None:
+        """A node that is drained, or has another disk, starts afresh."""
+        members = self._state.members
+        for node in [node for node in self._most if members[node].state == "draining"]:
+            del self._most[node]
+            self._commits.stage({}, [f"{CAPACITIES}{node}/"])
+        for node, size in self._present().items():
+            if size > NOTED_GROWTH * self._before(node):
+                self._most[node] = members[node].disk, size
+                self._commits.stage({f"{CAPACITIES}{node}/": self._most[node]})
+
+    def shrunk(self) -> list[str]:
+        """Return those that have lost much more than most nodes, and have much less than most."""
+        sizes = self._present()
+        if len(sizes) <= self._state.layout.copies:  # No other node can have taken its copies.
+            return []
+        kept = {node: min(1, (size + 1) / (self._before(node) + 1)) for node, size in sizes.items()}
+        usual_size, usual_kept = median(sizes.values()), median(kept.values())
+        return [n for n in sizes if LIKE_SIZE * sizes[n] < usual_size and LIKE_SIZE * kept[n] < usual_kept]
