@@ -187,6 +187,9 @@ class Columns:
         heading = self._grid.heading
         firsts = [at for at in self._all if headings.is_first(heading(at))]
         lasts = [at for at in self._all if headings.is_last(heading(at))]
+        names = {at: headings.range_name(heading(at)) for at in (*firsts, *lasts)}
+        if sorted(names[at] for at in firsts) == sorted(names[at] for at in lasts):
+            firsts, lasts = sorted(firsts, key=names.__getitem__), sorted(lasts, key=names.__getitem__)
         return dict(zip(firsts, lasts, strict=True)) if len(firsts) == len(lasts) else {}
 
     def _require_no_doubtful_range(self, is_chosen: bool) -> None:

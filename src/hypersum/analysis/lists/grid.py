@@ -104,11 +104,9 @@ class _Text(Grid):
         else:  # Feeds write their headings as a remark. Any remark may stand there, so it must say much.
             _, line = next(islice(_lines(self._text), max(self._start - 2, 0), None))
             names = line.lstrip("#").split(None if self.is_spaced else self._separator)
-            if (
-                len(names) == len(first)
-                and is_of_addresses(line)
-                and any(is_length(n) or is_first(n) for n in names)
-            ):
+            has_extent = is_of_addresses(line) and any(is_length(n) or is_first(n) for n in names)
+            has_ends = any(map(may_be_first, names)) and any(map(may_be_last, names))
+            if len(names) == len(first) and (has_extent or (has_ends and len(names) > 1)):
                 self.header = [name.strip(' "') for name in names]
 
     def _require_no_entry(self, rows: list[tuple[int, str, list[str]]], first: list[str]) -> None:
@@ -299,6 +297,8 @@ class _Json(Grid):
                 value = _pair(name, *value)
             for item in value:
                 if isinstance(item, list):
+                    if len(item) == 2:
+                        _require_no_range(name, *item)
                     yield _scalars(enumerate(item))
                     item = [inner for inner in item if isinstance(inner, list | dict)]
                 yield from self._records(item, name, around)
@@ -309,13 +309,14 @@ class _Json(Grid):
 
 
 def _with_ends(value: dict[str, Any]) -> dict[str, Any]:
-    """Bring the ends of a range, where each is an object, into one row."""
+    """Bring a length or the ends of a range, where each is an object, into their row."""
     nested = [key for key, item in value.items() if isinstance(item, dict)]
     firsts, lasts = list(filter(may_be_first, nested)), list(filter(may_be_last, nested))
-    if not (firsts and lasts):
+    lengths = [key for key in nested if is_length(key) and all(type(n) is int for n in value[key].values())]
+    if not (raised := lengths + (firsts + lasts if firsts and lasts else [])):
         return value
-    ends = {f"{key}_{name}": item for key in (*firsts, *lasts) for name, item in value[key].items()}
-    return ends | {key: item for key, item in value.items() if key not in (*firsts, *lasts)}
+    ends = {f"{key}_{name}": item for key in raised for name, item in value[key].items()}
+    return ends | {key: item for key, item in value.items() if key not in raised}
 
 
 def _pair(name: str, address: str, other: Any) -> list[Any]:
@@ -326,11 +327,18 @@ def _pair(name: str, address: str, other: Any) -> list[Any]:
         return [address, other]
     if is_mask(other) or SHORT_MASK(other) or (address.endswith(".0") and other.endswith(".255")):
         return [f"{address} {other}"]
-    if re.search("range|pool|scope", name, re.IGNORECASE) and not set(address + other) & set("/-"):
+    _require_no_range(name, address, other)
+    return [address, other]
+
+
+def _require_no_range(name: str, *ends: Any) -> None:
+    are_hosts = all(
+        isinstance(end, str) and is_like_address(end) and not set(end) & set("/-") for end in ends
+    )
+    if are_hosts and re.search("range|pool|scope", name, re.IGNORECASE):
         raise Unreadable(
             f"the two addresses of {name[:40]!r} may be a range: write FIRST-LAST, or each with /32 or /128"
         )
-    return [address, other]
 
 
 def _scalars(items: Any) -> Record:

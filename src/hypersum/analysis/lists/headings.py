@@ -7,6 +7,8 @@ _OF_ADDRESS = r"ip(?:v?[46])?|v[46]|address(?:es)?|addr|subnet|network|net|host|
 _SIDES = {"src": "src|source", "dst": "dst|dest", "v4": "v4|ip4", "v6": "v6|ip6"}
 _SIDE = "src|source|dst|dest(?:ination)?|local|remote"
 _LENGTH = "len(?:gth)?|bits|size"
+_FIRST = "start(?:ing)?|first|begin|low|min|rangefrom"
+_LAST = "end(?:ing)?|stop|last|high|max|rangeto"
 _OF_RANGE = (
     "dhcp|scope|lease|usable|useable|assignable|available|valid|reserved|excluded|exclusion|static|dynamic"
     "|allocation|vpn|nat|lan|vlan"
@@ -21,11 +23,16 @@ def is_of_addresses(heading: str) -> bool:
 
 
 def is_first(heading: str) -> bool:
-    return _says(heading, "start(?:ing)?|first|begin|low|min|rangefrom", _OF_RANGE)
+    return _says(heading, _FIRST, _OF_RANGE)
 
 
 def is_last(heading: str) -> bool:
-    return _says(heading, "end(?:ing)?|stop|last|high|max|rangeto", _OF_RANGE)
+    return _says(heading, _LAST, _OF_RANGE)
+
+
+def range_name(heading: str) -> str:
+    """Return what the two headings of one range have in common."""
+    return re.sub(f"{_FIRST}|{_LAST}", "", _words(heading).replace(" ", ""))
 
 
 def may_be_first(heading: str) -> bool:

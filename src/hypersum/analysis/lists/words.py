@@ -16,9 +16,9 @@ from hypersum.analysis.notation import (
 
 BARE = re.compile(r"[0-9a-fA-F.:/]+").fullmatch
 SHORT_MASK = re.compile(r"(128|192|224|240|248|252|254)\.0\.0\.0").fullmatch  # Or an address.
-# A length in brackets, or a mask as ifconfig prints it.
+# A length or a mask in brackets, or a mask as ifconfig prints it.
 ODD_LENGTH = re.compile(
-    r"[(\[]\s*/\s*[0-9]{1,3}\s*[)\]]|(?i:(?:0x)?(?:ff)+[8cef]?[8ce]?0*(?<=\w{8}))"
+    r"[(\[]\s*(?:/\s*[0-9]{1,3}|255(?:\.[0-9]+){3})\s*[)\]]|(?i:(?:0x)?(?:ff)+[8cef]?[8ce]?0*(?<=\w{8}))"
 ).fullmatch
 NOTHING = re.compile(r"|[-\N{EN DASH}\N{EM DASH}]+|none|null|n/?a", re.IGNORECASE).fullmatch
 DHCP_HOSTS = ("0.0.0.0", "255.255.255.255")  # Or masks.
@@ -26,6 +26,10 @@ DHCP_HOSTS = ("0.0.0.0", "255.255.255.255")  # Or masks.
 _SEPARATORS = re.compile(r"""(?:[\[({]["']|["'][\])}]|[\s,;|"'])+""")  # As Python prints a list.
 _WORD = r"""[^-\s,;|"'\N{EN DASH}\N{EM DASH}]+"""
 _DASH = re.compile(rf"(?<![\w.:])({_WORD})(\s*[-\N{{EN DASH}}\N{{EM DASH}}]\s*)(?=({_WORD}))")
+_UP_TO = re.compile(
+    r"((?:[0-9]{1,3}\.){3}[0-9]{1,3})\s+(?:to|through|thru|~|\.{2,3})\s+(\.?[0-9]{1,3})(?![\w.:])",
+    re.IGNORECASE,
+)
 _SLASH = re.compile(r"(?<=[0-9a-fA-F:])\s*/\s*(?=[0-9])")
 _QUAD = re.compile(r"[0-9]\.[0-9]{1,3}\.[0-9]{1,3}\.[0-9]")
 # Far quicker than the whole test, and it rules out times too.
@@ -54,6 +58,8 @@ def words_in(text: str) -> list[str]:
 
     if BARE(text):
         return [text]
+    if (short := _UP_TO.search(text)) and _is_later(*short.groups()):
+        raise Unreadable(f"{short[0]!r} may be a range: write FIRST-LAST")
     return [word for word in _SEPARATORS.split(_DASH.sub(joined, _SLASH.sub("/", text))) if word]
 
 
