@@ -4,6 +4,10 @@ import json
 import os
 import re
 import signal
+import ssl
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import ExitStack, closing
+from http.client import HTTPSConnection
 from pathlib import Path
 
 import pytest
@@ -89,6 +93,37 @@ def test_every_child_learns_of_tokens(alone):
         for _ in range(2 * CORES):
             with Cluster(own) as reader, pytest.raises(Denied):
                 reader.days()
+
+
+def create_token(cluster, name, stack):
+    """Ask two children, since one may stand still."""
+    call = {"name": name, "secret": name * 16, "grants": "tap"}
+
+    def ask():
+        with request(cluster, "POST", "/v1/create-token", json.dumps(call)) as link:
+            return link.getresponse().status
+
+    pool = stack.enter_context(ThreadPoolExecutor(2))
+    assert 200 in (done.result() for done in as_completed([pool.submit(ask), pool.submit(ask)]))
+    return call["secret"]
+
+
+@pytest.mark.xfail(strict=True, reason="H26: a late child denies a new token")
+def test_a_child_that_is_late_does_not_call_a_new_token_unknown(alone):
+    cluster, node = alone
+    context, statuses = ssl.create_default_context(cafile=cluster.directory / "ca.pem"), set()
+    for number, child in enumerate(children_of(node)):
+        with ExitStack() as stack:
+            links = [HTTPSConnection(node.address, context=context, timeout=60) for _ in range(2 * CORES)]
+            for link in links:  # They are dealt to the children in turn.
+                stack.enter_context(closing(link)).connect()
+            os.kill(child, signal.SIGSTOP)
+            secret = create_token(cluster, f"t{number}", stack)
+            for link in links:
+                link.request("POST", "/v1/get-roster", "{}", {"Authorization": f"Bearer {secret}"})
+            os.kill(child, signal.SIGCONT)
+            statuses |= {link.getresponse().status for link in links}
+    assert 200 in statuses <= {200, 503}
 
 
 def test_a_carry_reaches_whichever_process_counts_the_next_piece(alone, monkeypatch):

@@ -134,6 +134,18 @@ def test_clients_that_are_idle_give_way_and_those_that_are_not_stay(node):
     assert reply_on(busy) == (200, [])
 
 
+@pytest.mark.xfail(strict=True, reason="G20: one token takes all connections")
+def test_one_token_s_small_stalled_calls_leave_connections_for_others(node):
+    node.limit_descriptors(512)
+    faulty, sound = node.token("read"), node.token("read")
+    links = [node.begin("POST /v1/list-days", faulty, 2, b"{") for _ in range(140)]
+    assert reply_on(links[-1])[0] == 503
+    assert reply_on(node.begin("POST /v1/list-days", sound, 2, b"{}")) == (200, []) and node.takes_a_file()
+    links[0].sendall(b"}")
+    assert reply_on(links[0]) == (200, [])
+    assert reply_on(node.begin("POST /v1/list-days", faulty, 2, b"{}")) == (200, [])
+
+
 @pytest.mark.parametrize("node", [1, 2], indirect=True)
 def test_a_node_outlasts_a_time_without_descriptors(node):
     node.limit_descriptors(0)

@@ -4,6 +4,7 @@ import asyncio
 import socket
 import ssl
 import tomllib
+from functools import partial
 from pathlib import Path
 from time import monotonic
 from unittest.mock import patch
@@ -12,8 +13,8 @@ import pytest
 from packaging.requirements import Requirement
 
 from hypersum.errors import Unavailable
-from hypersum.node.transport import Peers
-from hypersum.protocol.messages import ListFolders
+from hypersum.node.transport import Peers, first_answer
+from hypersum.protocol.messages import ListFolders, Ping
 
 
 def peers():
@@ -50,6 +51,25 @@ def test_a_name_is_looked_up_again_well_before_its_node_is_given_up():
     with socket.socket() as refusing:
         refusing.bind(("127.0.0.1", 0))
         asyncio.run(scenario(refusing.getsockname()[1]))
+
+
+@pytest.mark.xfail(strict=True, reason="H40: a peer's 403 ends the search")
+def test_a_node_that_has_another_secret_is_passed_over_like_an_absent_one(start_cluster):
+    async def scenario(cluster):
+        context = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
+        both = [Peers("", secret, context, {}) for secret in ("another", cluster.config.secret)]
+        watching = [asyncio.create_task(one.watch()) for one in both]
+        refused, taken = (partial(one.call, cluster.nodes[0].address, Ping()) for one in both)
+        try:
+            await first_answer([refused, taken], None)
+            with pytest.raises(Unavailable, match="only the cluster's nodes"):
+                await first_answer([refused], None)
+        finally:
+            for task in watching:
+                task.cancel()
+            await asyncio.wait(watching)
+
+    asyncio.run(scenario(start_cluster(1)))
 
 
 def test_no_aiohttp_is_accepted_that_repeats_half_a_put_or_may_have_another_parser():

@@ -4,6 +4,8 @@ import asyncio
 from contextlib import closing
 from unittest.mock import patch
 
+import pytest
+
 from hypersum.control.compactor import Compactor
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
@@ -40,6 +42,39 @@ def test_appends_stay_if_their_compaction_is_lost_before_it_is_listed(tmp_path):
             await asyncio.sleep(90)
         assert lost and not cluster.judge.receipts(DAY)[0].name, "a second compaction was listed"
         await asyncio.wait_for(cluster.publish(api.Rebuild, DAY), 60)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, reason="H41: it is listed without the shard")
+def test_a_compaction_is_not_listed_if_a_holder_has_restarted_without_its_shard(tmp_path):
+    async def scenario():
+        file, store, spoiled = file_of(23, start_s=0, packets=130, cells=5), Compactor._store, []
+        cluster = Followed([file], tmp_path, [file], "abcabc", Settings(keep_snapshots_s=0))
+
+        async def put_back_a_disk(upload):
+            leader = await cluster.coordinator()
+            member, disk = next(
+                (member, disk)
+                for member, disk in cluster.disks.items()
+                if member != leader and any(upload in blob for blob in disk.blobs)
+            )
+            await cluster.crash(member, 0.1, lambda: disk.lose(upload))
+            await asyncio.sleep(8)  # The audit that follows a restart ends.
+
+        async def store_and_spoil_the_first(*arguments):
+            made = await store(*arguments)
+            if not spoiled:
+                spoiled.append(made.upload)
+                await put_back_a_disk(made.upload)
+            return made
+
+        await send_in_four_parts(cluster, file)
+        with patch.object(Compactor, "_store", store_and_spoil_the_first):
+            for _ in range(240):
+                await asyncio.sleep(0.5)
+                assert not {receipt.segment.upload for receipt in cluster.judge.receipts(DAY)} & {*spoiled}
+        assert spoiled and not cluster.judge.receipts(DAY)[0].name, "a second compaction was listed"
 
     simulate(scenario(), 0)
 

@@ -6,9 +6,10 @@ import time
 import pytest
 
 from hypersum.client import health
+from hypersum.errors import HypersumError
 from hypersum.node.relay import ask_each
 from hypersum.plan.bands import TEAM
-from hypersum.protocol import api
+from hypersum.protocol import api, uploads
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import ListFolders
 from tests.simulation.captures import draw_files
@@ -136,5 +137,35 @@ def test_a_worker_that_nobody_can_call_stays_given_up_until_it_answers():
             assert members[deaf.id].state == "out" and deaf.id in coordinator.state.down
         cluster.dropped = set()
         await until(lambda: members[deaf.id].state == "in", 10)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, reason="H27: the worker holds its uploads up")
+@pytest.mark.parametrize(("nodes", "cut"), [(3, 1), (5, 1), (7, 2)])
+def test_a_node_that_can_call_all_but_the_coordinator_goes_through_another_and_is_named(nodes, cut):
+    async def scenario():
+        cluster = await started(nodes, [file := draw_files(1, midnight=False)[0]])
+        [(first, coordinator)] = coordinators(cluster).items()
+        members = [member for member in cluster.members if member != first][-cut:]
+        cluster.dropped = links(members, [first])
+
+        async def reasons():
+            found = health.judge(await coordinator.answer(api.GetStatus()), [], time.time())
+            return [reason.message for reason in found if reason.kind == "mute-node"]
+
+        for host in map(cluster.host, members):
+            assert await host.process.spawn(host.node.follower.ask(api.ListDays(), patience_s=12)) == []
+            async with asyncio.timeout(1):
+                opening = host.node.ingest.open(uploads.OpenUpload(file.tap, (1,)), b"")
+                assert (await host.process.spawn(opening)).ticket
+                with pytest.raises(HypersumError, match="no captures"):
+                    await host.process.spawn(host.node.follower.ask(api.Publish("2020-01-01"), patience_s=0))
+        await asyncio.sleep(30)
+        [message] = await reasons()
+        assert all(member.id in message for member in members) and not coordinator.state.down
+        cluster.dropped = set()
+        await asyncio.sleep(10)
+        assert not await reasons() and coordinators(cluster) == {first: coordinator}
 
     simulate(scenario(), 0)
