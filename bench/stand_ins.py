@@ -22,6 +22,7 @@ from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summary import TOP, Row, Rows, SectionSummary, Summary
 from hypersum.node.follower import ECHO_S, Follower
 from hypersum.node.funnel import Funnel
+from hypersum.node.reach import Way
 from hypersum.node.recounting import NodePieces
 from hypersum.node.storage import Storage
 from hypersum.node.transport import peer_route
@@ -158,7 +159,7 @@ class Fleet:
         relay = random.choice([relay for relay in self._relays.values() if relay.id not in self.dead])
         if relay not in self._funnels:
             peers = MemoryPeers(self.network, relay.address, handlers := {})
-            follower = SimpleNamespace(me=relay, peers=peers)
+            follower = SimpleNamespace(me=relay, peers=peers, way=Way(peers, list))
             self._funnels[relay] = follower, Funnel(follower)
             handlers[messages.Forward] = self._funnels[relay][1].on_forward
         follower, funnel = self._funnels[relay]

@@ -18,6 +18,9 @@ If most say so for 10 s, the standby takes over. The compare-and-swap on the hea
 A node pings others only after one of its calls has failed, or been silent for 3 s. It is *mute* if no ping is answered for 10 s while heartbeats keep coming.
 It then counts as down, like one whose disk hangs. Pinging all the time would find an idle node's fault too, at a thousand calls a second among 2,000 nodes.
 
+A process whose call to the coordinator has no answer after 3 s pings it. If that fails, and another node's ping arrives, it sends its calls through that node, and checks both ways every few seconds.
+To count it as mute was rejected. A coordinator that is deaf or overloaded would then take every node out of service, and a mute node cuts its slow replies, which a standby's canvass needs.
+
 ## How old a view is
 
 An echo carries its node's own time, and the next heartbeat to that node returns it. So the heartbeat was made after that time, however long it took to arrive, and no two clocks are compared.

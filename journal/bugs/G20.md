@@ -1,10 +1,8 @@
-# G20: one tap's stalled calls take all of a process's connections, and every other token is refused
-
-Status: open. Rank 3, hang.
+# G20: one tap's stalled calls took all of a process's connections, and every other token was refused
 
 - **Found by** an independent tester of the fixes to requests and nodes.
-- **Promise:** Past a limit a caller gets a quick refusal, and other taps notice nothing. With its own token, "a faulty one can't crowd out the rest" ([the API](../../docs/http-api.md#limits)).
-- **How it shows:** A token that is bound to one tap begins 4,100 small calls on a node of one core, and sends a byte of each body now and then. Another tap's upload, a reader's call, and the admin's `revoke-token` all get 503 from that node.
-- **Cause:** `Door.serving` counts the connections of all tokens together, and closes only idle ones. The budget is by token, but a call of 40 bytes takes only 80 bytes of it. A body has a limit on its silences, and none on its whole time.
-- **Suggested fix:** Charge each request some least size, such as the 128 KiB that its connection's buffers take, so that one token's share ends before the connections do. Limit the whole time of a call's body.
-- **Script:** `tests/finds/guards/g20_one_token_takes_all_connections.py`.
+- **How it showed:** One token began 4,100 small calls on a node of one core, and sent a byte of each body now and then. Another tap's upload, a reader's call and the admin's `revoke-token` all got 503 from that node.
+- **Cause:** Only memory was shared out by token, and a small call takes hardly any. Connections were counted for all tokens together.
+- **Fix:** The budget shares out requests under way by the same rule as memory. That holds under any limit on open files, as a least size for each request would not. A body still has no limit on its whole time, since a slow one takes only from its own token's share.
+- **Cost:** One token can have 3,072 requests under way in a process, instead of 4,096.
+- **Test:** `test_one_token_s_small_stalled_calls_leave_connections_for_others`, in `tests/cluster/test_limits.py`. The tester's script passed unchanged.

@@ -1,10 +1,8 @@
-# H27: a worker that can call all but the coordinator stays in service, and holds uploads up for a minute
-
-Status: open. Rank 3, hang.
+# H27: a worker that could call all but the coordinator held uploads up for a minute
 
 - **Found by** an independent tester of the fixes to requests and nodes.
-- **Promise:** A node whose links work in only one direction is passed over, and `health` names it. `send` passes over slow nodes.
-- **How it shows:** The coordinator loses what one worker of five nodes sends to its port. In two runs, 3 and 7 of 24 files of 6 MB then waited for over 40 s, and one that was timed took 62 s instead of 0.5 s. Every call and plain upload to that worker gets 503, and `reserve` goes on naming it. `health` says ok for as long as the fault lasts.
-- **Cause:** `Follower._listeners` leaves the coordinator out, so the first ping to any other node clears the worker of being mute. `Canvassing` acts only for a majority. An `end-upload` on the worker sends signs of life while `Funnel.ask` tries for `COMMIT_PATIENCE_S`, and in a cluster of one team it tries no other way to the coordinator.
-- **Suggested fix:** Have the funnel go through another node when the direct way is silent, as it does for a slow relay. Or have the echo say that calls to the coordinator fail, so that the node is passed over and named.
-- **Script:** `tests/finds/history/h27_worker_cannot_call_coordinator.py`.
+- **How it showed:** The coordinator lost what one worker of five nodes sent to its port. Up to 7 of 24 files then waited for over 40 s, every call to that worker got 503, and `health` said ok.
+- **Cause:** A ping to any other node cleared the worker of being mute, and a standby takes over only for a majority. The worker knew only the direct way to the coordinator.
+- **Fix:** It calls the coordinator through another node until the direct way works again, and `health` warns with `mute-node`. See [the design](../one-way-links.md#a-worker).
+- **Cost:** A call that was under way when the link failed still waits 10 s. A call to the coordinator that has no answer after 3 s causes a ping. The nodes have a new call, `PassOn`, and a new field in their reports.
+- **Test:** `test_a_node_that_can_call_all_but_the_coordinator_goes_through_another_and_is_named`, in `tests/simulation/test_one_way_links.py`. The tester's script passed unchanged.

@@ -108,7 +108,6 @@ def create_token(cluster, name, stack):
     return call["secret"]
 
 
-@pytest.mark.xfail(strict=True, reason="H26: a late child denies a new token")
 def test_a_child_that_is_late_does_not_call_a_new_token_unknown(alone):
     cluster, node = alone
     context, statuses = ssl.create_default_context(cafile=cluster.directory / "ca.pem"), set()

@@ -134,7 +134,6 @@ def test_clients_that_are_idle_give_way_and_those_that_are_not_stay(node):
     assert reply_on(busy) == (200, [])
 
 
-@pytest.mark.xfail(strict=True, reason="G20: one token takes all connections")
 def test_one_token_s_small_stalled_calls_leave_connections_for_others(node):
     node.limit_descriptors(512)
     faulty, sound = node.token("read"), node.token("read")

@@ -53,7 +53,6 @@ def test_a_name_is_looked_up_again_well_before_its_node_is_given_up():
         asyncio.run(scenario(refusing.getsockname()[1]))
 
 
-@pytest.mark.xfail(strict=True, reason="H40: a peer's 403 ends the search")
 def test_a_node_that_has_another_secret_is_passed_over_like_an_absent_one(start_cluster):
     async def scenario(cluster):
         context = ssl.create_default_context(cafile=cluster.directory / "ca.pem")

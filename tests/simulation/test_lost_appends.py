@@ -7,6 +7,7 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.control.compactor import Compactor
+from hypersum.control.running import are_in_place
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.captures import File, file_of
@@ -46,35 +47,32 @@ def test_appends_stay_if_their_compaction_is_lost_before_it_is_listed(tmp_path):
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, reason="H41: it is listed without the shard")
-def test_a_compaction_is_not_listed_if_a_holder_has_restarted_without_its_shard(tmp_path):
+@pytest.mark.parametrize("has_answered", [False, True])
+def test_a_compaction_is_not_listed_if_a_holder_restarts_without_its_shard(tmp_path, has_answered):
+    """A slow holder leaves another time to restart, after that one has said that it has its shard."""
+
     async def scenario():
-        file, store, spoiled = file_of(23, start_s=0, packets=130, cells=5), Compactor._store, []
+        file, lost = file_of(23, start_s=0, packets=130, cells=5), []
         cluster = Followed([file], tmp_path, [file], "abcabc", Settings(keep_snapshots_s=0))
 
-        async def put_back_a_disk(upload):
-            leader = await cluster.coordinator()
-            member, disk = next(
-                (member, disk)
-                for member, disk in cluster.disks.items()
-                if member != leader and any(upload in blob for blob in disk.blobs)
-            )
-            await cluster.crash(member, 0.1, lambda: disk.lose(upload))
+        async def put_back_a_disk(term, blob):
+            others = (pair for pair in cluster.disks.items() if pair[0].id != term.follower.me.id)
+            member, disk = next(pair for pair in others if pair[1].has_sound(blob))
+            lost.append(blob)
+            await cluster.crash(member, 0.1, lambda: disk.lose(blob))
             await asyncio.sleep(8)  # The audit that follows a restart ends.
 
-        async def store_and_spoil_the_first(*arguments):
-            made = await store(*arguments)
-            if not spoiled:
-                spoiled.append(made.upload)
-                await put_back_a_disk(made.upload)
-            return made
+        async def ask_slowly(term, stripes):
+            answer = has_answered and await are_in_place(term, stripes)
+            if not lost:
+                await put_back_a_disk(term, stripes[0].shard(0))
+            return answer or await are_in_place(term, stripes)
 
         await send_in_four_parts(cluster, file)
-        with patch.object(Compactor, "_store", store_and_spoil_the_first):
-            for _ in range(240):
-                await asyncio.sleep(0.5)
-                assert not {receipt.segment.upload for receipt in cluster.judge.receipts(DAY)} & {*spoiled}
-        assert spoiled and not cluster.judge.receipts(DAY)[0].name, "a second compaction was listed"
+        with patch("hypersum.control.running.are_in_place", ask_slowly):
+            await asyncio.sleep(120)
+        (joined,) = (receipt for receipt in cluster.judge.receipts(DAY) if receipt.name)
+        assert lost and joined.stored.stripes[0].shard(0) not in lost, "a second compaction was listed"
 
     simulate(scenario(), 0)
 

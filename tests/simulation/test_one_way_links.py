@@ -141,7 +141,6 @@ def test_a_worker_that_nobody_can_call_stays_given_up_until_it_answers():
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, reason="H27: the worker holds its uploads up")
 @pytest.mark.parametrize(("nodes", "cut"), [(3, 1), (5, 1), (7, 2)])
 def test_a_node_that_can_call_all_but_the_coordinator_goes_through_another_and_is_named(nodes, cut):
     async def scenario():

@@ -210,6 +210,9 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
         if silent := [m.id for m in lost if m.id not in hung + mute]:
             message = f"no heartbeat from {_some(silent)}: start again, or `cluster drain` for good"
             yield Reason(level, "lost-node", message)
+    if detoured := [node for node, report in _live_reports(status).items() if report.detoured]:
+        message = f"{_some(detoured)} can call the coordinator only through another node: check its network"
+        yield Reason(Severity.WARNING, "mute-node", message)
     if stalled := [node for node, report in _live_reports(status).items() if report.stalled]:
         message = f"a process of {_some(stalled)} has stopped answering: restart the node if that lasts"
         yield Reason(Severity.WARNING, "stalled-process", message)

@@ -18,7 +18,7 @@ from hypersum.plan.compaction import Compaction, compaction, runs
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Segment, Stripe
 from hypersum.protocol.api import Member
-from hypersum.protocol.messages import Compact
+from hypersum.protocol.messages import Boots, Compact
 from hypersum.store.index import DayIndex
 from hypersum.store.waiting import wait_at_most
 
@@ -48,6 +48,7 @@ class Compactor:
     def __init__(self, term: Term, index: DayIndex) -> None:
         self._term, self._state, self._index = term, term.state, index
         self._ready: dict[str, dict[bytes, tuple[list[int], Segment]]] = defaultdict(dict)  # By day and head.
+        self._boots: dict[str, Boots] = {}  # Of the holders of each upload that waits for a round.
         self._listed_s: dict[str, float] = {}
         self._busy: set[tuple[str, bytes]] = set()
         self._skipped: set[str] = set()  # Uploads whose bytes don't join up with their neighbours'.
@@ -61,7 +62,7 @@ class Compactor:
         found = []
         for head, (run, segment) in list(self._ready[day].items()) if self.has_ready(day) else ():
             one = compaction(ledger, self._index.day(day), run, segment)
-            if not one or self._state.watermark.is_aborted(segment.upload):
+            if not one or not self._is_intact(segment.upload):
                 del self._ready[day][head]
             elif run[-1] < cutoff:
                 found.append(one)
@@ -72,8 +73,15 @@ class Compactor:
         for one in listed:
             self._listed_s[day] = monotonic()
             self._ready[day].pop(one.receipt.segment.head, None)
-        if any(self._state.watermark.is_aborted(one.receipt.segment.upload) for one in listed):
-            raise Unavailable("the round took so long that its compacted appends were given up")
+        if not all(self._is_intact(one.receipt.segment.upload) for one in listed):
+            raise Unavailable("the round's compacted appends were given up, or a holder of theirs restarted")
+
+    def _is_intact(self, upload: str) -> bool:
+        """A holder that has restarted may lack its shard, and that restart's audit knew of no receipt."""
+        if upload not in self._boots or self._state.watermark.is_aborted(upload):
+            return False
+        reports = self._state.reports
+        return all(reports[node].boot == boot for node, boot in self._boots[upload] if node in reports)
 
     async def run(self) -> None:
         state, looked_s, queues = self._state, -inf, dict[str, list[_Job]]()
@@ -147,6 +155,7 @@ class Compactor:
                         while head in self._ready[name]:
                             await asyncio.sleep(TICK_S / 4)
                 self._ready[name].pop(head, None)
+                del self._boots[segment.upload]
         except HypersumError as error:
             log.warning("%d appends of %s are not compacted yet: %s", len(run), name, error)
             await asyncio.sleep(RETRY_S)
@@ -157,7 +166,7 @@ class Compactor:
         name, run, segments, _ = job
         call = Compact(segments[-1].name, job.stripes, segments[0].parent, bytes_per_s)
         try:
-            segment = await self._term.follower.peers.call(member.endpoint, call)
+            segment, boots = await self._term.follower.peers.call(member.endpoint, call)
             if not compaction(await self._index.ledger(name), self._index.day(name), run, segment):
                 self._term.leases.end(segment.upload)
                 raise Refused("joined, they are not the same packets")
@@ -166,4 +175,5 @@ class Compactor:
                 # A file's beginning may be another sender's copy of it, in any form.
                 self._skipped.update(one.upload for one in (segments if segments[0].parent else segments[:1]))
             raise
+        self._boots[segment.upload] = boots
         return segment

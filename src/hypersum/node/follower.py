@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from hypersum.errors import Busy, Denied, HypersumError, Stale, Unavailable
 from hypersum.node.joining import ASKS_A_SECOND, ask_in_turn, pause_s
 from hypersum.node.label import copy_refusal, incarnation_of, read_label, write_label
-from hypersum.node.reach import Voice
+from hypersum.node.reach import Voice, Way
 from hypersum.node.transport import Peers, first_answer
 from hypersum.protocol import api
 from hypersum.protocol.config import DIGEST, ClusterConfig, host_of
@@ -73,7 +73,7 @@ class Follower:
         self.is_hung: Callable[[], bool] = lambda: False  # Its disk.
         self.control_count, self.quorum = len(config.control), config.quorum
         self.control_addresses = [control.address for control in config.control]
-        self.voice = Voice(peers, self._listeners)
+        self.voice, self.way = Voice(peers, self._listeners), Way(peers, self._listeners)
         self.layout = Layout([self.me])
         self.down: frozenset[str] = frozenset()
         self.quiet: frozenset[str] = frozenset()  # Worth asking only when no other node will do.
@@ -131,9 +131,12 @@ class Follower:
                 "the token is revoked, or was lost with the catalog, which is halted or waits for its nodes: "
                 "an operator must run `hypersum health` with the cluster's first client.toml"
             )
-        if not self.has_followed(SURE_S):
+        if not self._knows_all_tokens():
             raise Unavailable(f"node {self.me.id} doesn't know the token, which may be new: try another node")
         raise Denied("the token is unknown or revoked: ask an admin for one (`hypersum token create`)")
+
+    def _knows_all_tokens(self) -> bool:
+        return self.has_followed(SURE_S)
 
     def roster(self) -> api.Roster:
         view = self.require_view()
@@ -158,15 +161,17 @@ class Follower:
 
     async def _fetch_view(self, heartbeat: Heartbeat) -> View:
         view, wanted = self._fetched, (heartbeat.witness.term_id, heartbeat.view)
+        ask = self.way.call if heartbeat.via == heartbeat.coordinator else self.peers.call
         if view and (view.term_id, view.number) != wanted:
-            view = View.decode(await self.peers.call(heartbeat.via, GetView(view.number))).completed(view)
-        self._fetched = view = view or View.decode(await self.peers.call(heartbeat.via, GetView()))
+            view = View.decode(await ask(heartbeat.via, GetView(view.number))).completed(view)
+        self._fetched = view = view or View.decode(await ask(heartbeat.via, GetView()))
         if (view.term_id, view.number) != wanted:
             raise Unavailable(f"{heartbeat.via} has had a later heartbeat, or follows another coordinator")
         return view
 
     async def on_heartbeat(self, heartbeat: Heartbeat) -> Echo:
         self.voice.on_heartbeat()
+        self.way.on_heartbeat(heartbeat.coordinator)
         view, witness = await self._fetch_view(heartbeat), heartbeat.witness
         last = self.heartbeat.witness if self.heartbeat else witness
         if last.term_id == witness.term_id and last.commit > witness.commit:
@@ -400,7 +405,7 @@ class Follower:
             try:
                 if self.heartbeat is None:
                     raise Unavailable("the cluster has no coordinator yet")
-                return await self.peers.call(self.heartbeat.coordinator, call)
+                return await self.way.call(self.heartbeat.coordinator, call)
             except Unavailable as error:
                 if isinstance(error, Busy) or monotonic() > give_up_s:
                     raise

@@ -98,7 +98,7 @@ class Funnel:
             elif batch := queue.take():
                 queue.sent_s, call = monotonic(), AskAll(kind, tuple(body for body, _ in batch))
                 try:
-                    replies = await self._follower.peers.call(heartbeat.coordinator, call)
+                    replies = await self._follower.way.call(heartbeat.coordinator, call)
                 except HypersumError as error:
                     replies = [records.encode((error.status, str(error)))] * len(batch)
                 for (_, waiter), reply in zip(batch, replies, strict=True):

@@ -32,7 +32,7 @@ from hypersum.node.storage import Storage
 from hypersum.plan.admission import Offer, Verdict, require_modest
 from hypersum.plan.receipt import CAPTURES, Ack, Parent, Piece, Segment, Stored, pack
 from hypersum.protocol import api, uploads
-from hypersum.protocol.messages import Admit, Compact, Place, Release
+from hypersum.protocol.messages import Admit, Boots, Compact, Place, Release
 from hypersum.protocol.placement import COPIES, SPARE_CONTROL_FROM
 from hypersum.protocol.stripes import Bytes
 from hypersum.store.blobs import epoch_of
@@ -50,7 +50,7 @@ TICK_S = 0.5
 PROMPT_LEASE_S = 2.0
 FEW_SENDERS, REFERRALS = 12, 3
 
-Record = Callable[[Segment], Ack]  # Takes a segment instead of the coordinator.
+Record = Callable[[Segment, Boots], Ack]  # Takes a segment instead of the coordinator.
 
 
 class Ingest:
@@ -111,9 +111,9 @@ class Ingest:
             times_s, checked_s = [kept.stored_s for pairs in sent for _, kept in pairs], time.time()
             packed = pack(pieces)
             segment = Segment(upload, ticket.tap, call.name, max(times_s), packed, stored, parent=call.parent)
-            if record:
-                return uploads.Ending(record(segment))
             holders = Holders(follower, (kept for pairs in sent for _, kept in pairs))
+            if record:
+                return uploads.Ending(record(segment, holders.boots))
             try:
                 ack = await admit(
                     segment, self._pieces, lambda offer: self._offer(offer, ticket, holders), holders.have_all
@@ -171,11 +171,11 @@ class Ingest:
             spreading = Spreading(head.tap, head.name, head.size, arrived=head.size, parent=head.parent)
             return await _Relay(self, spreading, spool, read, grant=grant).run()
 
-    async def on_compact(self, call: Compact) -> Segment:
-        made: list[Segment] = []
+    async def on_compact(self, call: Compact) -> tuple[Segment, Boots]:
+        made: list[tuple[Segment, Boots]] = []
 
-        def record(segment: Segment) -> Ack:
-            made.append(segment)
+        def record(segment: Segment, boots: Boots) -> Ack:
+            made.append((segment, boots))
             return Ack.of(segment, 0)
 
         self.storage.require_room()

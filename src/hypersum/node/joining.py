@@ -8,7 +8,8 @@ So the more they are, the longer each one waits. A new node learns how many from
 import random
 from collections import OrderedDict
 
-from hypersum.node.transport import Peers, peer_route
+from hypersum.errors import Denied
+from hypersum.node.transport import Peers, Unwelcome, peer_route
 from hypersum.plan import records
 from hypersum.protocol.messages import Join, Refusal
 
@@ -48,5 +49,8 @@ async def ask_in_turn(peers: Peers, address: str, call: Join, nodes: int) -> Ref
         return await peers.call(address, call)
     async with peers.line(address) as line:
         line.heard_s += (nodes or PRESUMED_NODES) / ACCEPTS_A_SECOND
-        reply = await peers.finish(line, "POST", peer_route(Join), records.encode(call))
+        try:
+            reply = await peers.finish(line, "POST", peer_route(Join), records.encode(call))
+        except Unwelcome as error:
+            raise Denied(str(error)) from error
     return records.decode(reply, Join.reply())

@@ -5,21 +5,32 @@ import itertools
 import random
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from math import inf
 from time import monotonic
+from typing import TypeVar
 
 from hypersum.errors import HypersumError, Unavailable
-from hypersum.node.transport import SILENCE_S, Peers, first_answer
-from hypersum.protocol.messages import Canvass, Ping
+from hypersum.node.transport import SILENCE_S, SUSPECT_S, Peers, first_answer, peer_route
+from hypersum.plan import records
+from hypersum.protocol.api import Call
+from hypersum.protocol.messages import Canvass, PassOn, Ping
+
+T = TypeVar("T")
 
 PING_S = 3.0
 PING_EVERY_S = 1.0
+DETOURS_TRIED = 3
 BEAT_GAP_S = 3.0  # A node that is cut off altogether, or paused, is down anyway, and is back at once.
 
 
 async def on_ping(peers: Peers, call: Ping) -> None:
     if call.back:
         await peers.call(call.back, Ping())
+
+
+async def on_pass_on(peers: Peers, call: PassOn) -> bytes:
+    return bytes(await peers.post(call.address, call.path, call.body))
 
 
 async def reaches(peers: Peers, endpoint: str, back: str = "") -> bool:
@@ -68,3 +79,53 @@ class Voice:
         except HypersumError as error:
             await asyncio.sleep(2 * PING_EVERY_S)
             raise Unavailable(str(error)) from error
+
+
+class Way:
+    """This process's way to the coordinator: through another node while only that one's calls arrive."""
+
+    def __init__(self, peers: Peers, listeners: Callable[[], Sequence[str]]) -> None:
+        self.via = ""  # That node's endpoint.
+        self._peers, self._listeners = peers, listeners
+        self._coordinator, self._unanswered_s = "", inf
+        self._checking: asyncio.Task[None] | None = None
+
+    async def call(self, coordinator: str, call: Call[T]) -> T:
+        if self.via and coordinator == self._coordinator:
+            passed = PassOn(coordinator, peer_route(type(call)), records.encode(call))
+            return records.decode(await self._peers.call(self.via, passed), call.reply())
+        self._unanswered_s = min(self._unanswered_s, monotonic())
+        try:
+            reply = await self._peers.call(coordinator, call)
+        except HypersumError as error:
+            if error.status != Unavailable.status:  # Then it is the coordinator's own.
+                self._unanswered_s = inf
+            raise
+        self._unanswered_s = inf
+        return reply
+
+    def on_heartbeat(self, coordinator: str) -> None:
+        if coordinator != self._coordinator:
+            self._coordinator, self.via, self._unanswered_s = coordinator, "", inf
+        is_doubted = self.via or monotonic() - self._unanswered_s > SUSPECT_S
+        if is_doubted and (not self._checking or self._checking.done()):
+            self._checking = asyncio.create_task(self._check(coordinator))
+
+    async def _check(self, coordinator: str) -> None:
+        is_direct, via = await reaches(self._peers, coordinator), ""
+        if not is_direct:
+            others = list(self._listeners())
+            others = [self.via] * bool(self.via) + random.sample(others, min(DETOURS_TRIED, len(others)))
+            with suppress(Unavailable):
+                via = await first_answer(
+                    (partial(self._try, one, coordinator) for one in others), PING_EVERY_S
+                )
+        if coordinator == self._coordinator:
+            self.via = via
+            self._unanswered_s = inf if is_direct else self._unanswered_s
+        await asyncio.sleep(PING_EVERY_S)
+
+    async def _try(self, other: str, coordinator: str) -> str:
+        if not await reaches(self._peers, other, coordinator):
+            raise Unavailable(f"no way to the coordinator leads through {other}")
+        return other

@@ -22,7 +22,7 @@ import msgspec
 from aiohttp import web
 
 from hypersum.client.transport import least_round_trip_s
-from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable, from_status
+from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Unavailable, from_status
 from hypersum.plan import records
 from hypersum.protocol.api import DISK_HEADER, Call
 from hypersum.protocol.messages import PROTOCOL
@@ -47,6 +47,10 @@ NEARBY_S = 0.02  # From further away, so small a buffer would slow a stream.
 STAYS_POOLED = web.RequestKey("stays_pooled", bool)
 IS_STUCK = web.AppKey[Callable[[], bool]]("is_stuck")
 PROTOCOL_HEADER = "Hypersum-Protocol"
+
+
+class Unwelcome(Unavailable):
+    """A peer has another secret. That says nothing of the call, or of the token of the user behind it."""
 
 
 def peer_route(kind: type[Call[Any]]) -> str:
@@ -150,7 +154,8 @@ class Peers:
         url, headers = f"https://{line.address}{route}", {DISK_HEADER: line.disk} if line.disk else None
         async with self._open_session().request(method, url, data=body, headers=headers) as response:
             if response.status != 200:
-                raise from_status(response.status, f"{line.address}: {await response.text()}")
+                error = from_status(response.status, f"{line.address}: {await response.text()}")
+                raise Unwelcome(str(error)) if isinstance(error, Denied) else error
             if response.connection and (response.content_length or 0) > POOLED_COPY_BYTES:
                 keep_buffer_small(response.connection.transport)
             async for chunk in response.content.iter_any():

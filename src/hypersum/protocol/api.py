@@ -163,6 +163,7 @@ class NodeReport(Struct, frozen=True, gc=False):
     shards: int = 0  # Those of stripes that it has stored since it started.
     waiting: int = 0  # Senders that wait for it to take a shard.
     busy: float = 0  # The share of its machine's time that has lately not been idle.
+    detoured: bool = False  # It can call the coordinator only through another node.
 
     @property
     def is_stuck(self) -> bool:

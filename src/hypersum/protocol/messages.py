@@ -62,6 +62,14 @@ class Ping(Call[None], frozen=True):
     back: str = ""  # An address to ping in turn.
 
 
+class PassOn(Call[bytes], frozen=True):
+    """Make an encoded call for a node that can't reach that address, and return the encoded reply."""
+
+    address: str
+    path: str
+    body: bytes
+
+
 class Canvass(Call[bool], frozen=True):
     """Return whether the links with the coordinator fail in either direction, and the candidate's work."""
 
@@ -287,8 +295,11 @@ class Inventory(Call[dict[str, int]], frozen=True):
     folder: str
 
 
-class Compact(Call[Segment], frozen=True):
-    """Store and count the bytes of consecutive appends as one upload, and return it without offering it."""
+class Compact(Call[tuple[Segment, Boots]], frozen=True):
+    """Store and count the bytes of consecutive appends as one upload, and return it without offering it.
+
+    The boots are those under which its holders stored their shards.
+    """
 
     name: str
     stripes: tuple[Stripe, ...]

@@ -1,14 +1,16 @@
-"""How large a user's request may be, and how much memory all those under way may take of a process.
+"""How large a user's request may be, and how much of a process those under way may take.
 
 The nodes' own requests are outside the budget, or nodes that each pass on a whole file would stop each other.
 """
 
 from collections import Counter
+from collections.abc import Callable
 from typing import Self
 
 from hypersum.errors import Unavailable
 from hypersum.plan.admission import MAX_FRAMING_BYTES
 from hypersum.protocol import api, uploads
+from hypersum.server.door import MAX_CLIENTS, share_of_descriptors
 
 MIB = 2**20
 BUDGET_BYTES = 384 * MIB
@@ -39,23 +41,33 @@ def stream_bytes(size: int | None, most: int) -> int:
     return most if size is None else min(most, most // 16 + size * most // MIB)
 
 
-class Budget:
-    def __init__(self) -> None:
-        self._held, self._free = Counter[str](), BUDGET_BYTES
+class _Pool:
+    """Something that all tokens draw on."""
+
+    def __init__(self, what: str, total: Callable[[], int]) -> None:
+        self._what, self._total = what, total
+        self._held, self._used = Counter[str](), 0
 
     def take(self, token: str, size: int) -> None:
-        if self._held[token] + size > GREED * (self._free - size):
+        if self._held[token] + size > GREED * (self._total() - self._used - size):
             raise Unavailable(
-                f"this node holds as many requests of the token {token!r} as it has memory for: try again"
+                f"this node holds as many requests of the token {token!r} as it has {self._what} for: "
+                "try again"
             )
         self._held[token] += size
-        self._free -= size
+        self._used += size
 
     def give_back(self, token: str, size: int) -> None:
-        self._free += size
+        self._used -= size
         self._held[token] -= size
         if not self._held[token]:
             del self._held[token]
+
+
+class Budget:
+    def __init__(self) -> None:
+        self.memory = _Pool("memory", lambda: BUDGET_BYTES)
+        self.connections = _Pool("connections", lambda: share_of_descriptors(MAX_CLIENTS))
 
 
 class Share:
@@ -66,12 +78,15 @@ class Share:
 
     def cover(self, size: int) -> None:
         if self._budget and (more := min(size, LARGEST_BYTES) - self.size) > 0:
-            self._budget.take(self._token, more)
+            self._budget.memory.take(self._token, more)
             self.size += more
 
     def __enter__(self) -> Self:
+        if self._budget:
+            self._budget.connections.take(self._token, 1)
         return self
 
     def __exit__(self, *_: object) -> None:
         if self._budget:
-            self._budget.give_back(self._token, self.size)
+            self._budget.memory.give_back(self._token, self.size)
+            self._budget.connections.give_back(self._token, 1)

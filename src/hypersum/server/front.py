@@ -55,6 +55,7 @@ class Front(Node):
 
     def __init__(self, config: ClusterConfig, config_dir: Path, folder: Path, me: api.Member) -> None:
         super().__init__(config, config_dir, folder, me, LinkedFollower, SharedBlobs)
+        self.follower.share_tokens()
         self._link, self._children = ProcessLink(self), list[Child]()
         self._accepted = asyncio.Queue[socket.socket]()
         self._lost_child = False
@@ -85,6 +86,7 @@ class Front(Node):
             waiting=sum(report.waiting for report in reports),
             damaged=sum(report.damaged for report in reports),
             mute=any(report.mute for report in reports),
+            detoured=any(report.detoured for report in reports),
             stalled=sum(child.stalled for child in self._children),
             memory_bytes=sum(report.memory_bytes for report in reports),
             cpu_s=sum(report.cpu_s for report in reports),

@@ -127,10 +127,22 @@ class LinkedFollower(Follower):
     children: Sequence[Child] = ()
     front: ProcessLink | None = None
 
+    def share_tokens(self) -> None:
+        """The front's echo speaks for a late child too, so that one must be able to tell that it is late."""
+        self._fronts_tokens = _forking.RawValue("q")
+
+    def _tokens_hash(self) -> int:
+        return hash(frozenset(self._grants))  # Forked processes hash alike.
+
+    def _knows_all_tokens(self) -> bool:
+        is_late = self.front and self._fronts_tokens.value != self._tokens_hash()
+        return not is_late and super()._knows_all_tokens()
+
     async def on_heartbeat(self, heartbeat: messages.Heartbeat) -> messages.Echo:
         echo = await super().on_heartbeat(heartbeat)
         if not self.children or self.heartbeat is not heartbeat:
             return echo
+        self._fronts_tokens.value = self._tokens_hash()
         heartbeat = replace(heartbeat, via=self.me.address)
         tasks = {child: asyncio.create_task(child.follow(heartbeat)) for child in self.children}
         await asyncio.wait([tasks[child] for child in awake(self.children)], timeout=FOLLOW_S)

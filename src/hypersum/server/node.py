@@ -143,6 +143,7 @@ class Node:
                 messages.HeartbeatTeam: self.follower.on_heartbeat_team,
                 messages.GetView: self.follower.on_get_view,
                 messages.Ping: partial(reach.on_ping, self.peers),
+                messages.PassOn: partial(reach.on_pass_on, self.peers),
                 messages.Canvass: partial(reach.on_canvass, self.peers, me.address),
                 messages.Relay: partial(relay.pass_on, self.peers),
                 messages.Forward: self.ingest.funnel.on_forward,
@@ -217,6 +218,7 @@ class Node:
             failing=self._failing,
             hung=self.is_hung(),
             mute=self.follower.voice.is_mute,
+            detoured=bool(self.follower.way.via),
             repairs=self.repairer.queued,
             settings=self.config.settings.shared() if self.me.control else None,
         )
