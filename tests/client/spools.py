@@ -36,7 +36,7 @@ class NotingCluster:
     def upload_tiny(self, tap, files, _):
         return [None] * len(files)
 
-    def sign_off(self, tap, day, _):
+    def sign_off(self, tap, day, _, **__):
         self.signed.append((tap, day))
 
 

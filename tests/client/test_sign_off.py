@@ -148,7 +148,6 @@ def test_a_finished_file_that_arrives_compressed_beside_its_early_copy_holds_its
     assert packets_at_sign_off(tap) == 600
 
 
-@pytest.mark.xfail(strict=True, reason="T48: only the tap's clock says that the day has ended")
 def test_a_tap_whose_clock_is_ahead_does_not_sign_off_a_day_that_is_still_going_on(tap):
     day = tapfiles.day_at(time.time() + 1800)  # It won't end during the test.
     tap.now_s = start_s(day) + DAY_S + tapfiles.IDLE_S

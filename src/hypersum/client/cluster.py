@@ -317,14 +317,16 @@ class Cluster:
         upload = Upload(self._transport, self.call, self._usual, self._patience_s, timeout_s, *quiet)
         return send_bundle(upload, tap, files)
 
-    def sign_off(self, tap: str, day: str, timeout_s: float, since: api.Stamp | None = None) -> None:
+    def sign_off(
+        self, tap: str, day: str, timeout_s: float, since: api.Stamp | None = None, *, ended: bool = False
+    ) -> None:
         """The node that has just acknowledged a file is connected, and knows who coordinates.
 
         It is refused if the day has been deleted `since` a stamp that was fetched before the files were sent.
         """
         via = filter(None, [self._transport.link.ended_at])
         self.call(
-            api.SignOff(tap, day, stamp=since and replace(since, id=os.urandom(16))),
+            api.SignOff(tap, day, ended, stamp=since and replace(since, id=os.urandom(16))),
             busy_s=timeout_s,
             via=list(via),
         )

@@ -124,8 +124,8 @@ class Sender:
         for error in (*denials.values(), *outages):
             raise type(error)(f"{unsent:,} of {len(paths):,} files not acknowledged: {error}")
 
-    def sign_off(self, tap: str, day: str) -> None:
-        self.cluster.sign_off(tap, day, self.timeout_s)
+    def sign_off(self, tap: str, day: str, *, ended: bool = False) -> None:
+        self.cluster.sign_off(tap, day, self.timeout_s, ended=ended)
         self.on_note(f"{tap} has signed off {day}")
 
     def _upload_tiny(self, paths: Sequence[Path], tap: str) -> dict[Path, Outcome]:

@@ -294,7 +294,7 @@ class Watcher:
             self._ask_writers(list(self._files))  # One may have been opened again, and not yet written.
         for tap, day in sorted(pair for pair in agreed if self._is_finished(*pair, today)):
             try:
-                self._sender.sign_off(tap, day)
+                self._sender.sign_off(tap, day, ended=True)
             except (Unavailable, Untrusted, Denied):
                 raise
             except HypersumError as error:

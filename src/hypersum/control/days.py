@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from hypersum.control.doubts import Doubts
 from hypersum.control.rounds import Rounds
 from hypersum.control.term import Term
-from hypersum.errors import NotFound, Stale
+from hypersum.errors import HypersumError, NotFound, Stale
+from hypersum.periods import DAY_S, start_s
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo
 from hypersum.plan.receipt import VOID
@@ -20,6 +21,7 @@ from hypersum.store.pacing import paced
 
 GOAL_WAIT_S = 1.0
 LATE_S = 600
+EARLY_S = 10  # A tap's clock may be this far ahead without delaying its sign-off.
 RECEIPTS_PAGE = 2000
 
 
@@ -32,7 +34,12 @@ class Days:
         return [day for _, day in sorted(self._index.days.items()) if day.receipts or day.signed_off]
 
     def sign_off(self, call: api.SignOff) -> None:
-        self._index.put(self._index.day(call.day).signed(call.tap, self._term.now_s()))
+        day = self._index.day(call.day).signed(call.tap, now_s := self._term.now_s())
+        if call.ended and now_s + EARLY_S < start_s(call.day) + DAY_S:
+            raise HypersumError(
+                f"{call.day} hasn't ended, so {call.tap} can't sign it off: check the tap's clock"
+            )
+        self._index.put(day)
         self._rounds.on_sign_off(call.day)
 
     async def withdraw_sign_off(self, call: api.WithdrawSignOff) -> None:

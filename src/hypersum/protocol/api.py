@@ -368,6 +368,7 @@ class SignOff(_TapsDay[None], frozen=True):
     """Say that a tap has sent all of a day. Unavailable while one of its uploads is under way."""
 
     role = "tap"
+    ended: bool = False  # It rests on the tap's clock, so it is refused unless the coordinator's agrees.
 
 
 class WithdrawSignOff(_TapsDay[None], frozen=True):
