@@ -18,7 +18,7 @@ from hypersum.protocol import api
 from hypersum.protocol.messages import Read
 from hypersum.protocol.repairs import Survey
 from hypersum.protocol.uploads import EndUpload
-from hypersum.store.blobs import Blobs, Payload
+from hypersum.store.blobs import JOURNAL, Blobs, Payload
 from tests.placement.disks import at_risk, promised, until, until_safe
 from tests.placement.site import STRIPED, capture, day_after, run
 
@@ -349,3 +349,84 @@ def test_a_damaged_inode_costs_only_its_own_copy(tmp_path, zones):
         assert "damage" in await site.health()
 
     run(scenario, tmp_path)
+
+
+def unlistable(folder, code=errno.EUCLEAN):
+    def scandir(path, real=os.scandir):
+        if path in (folder, str(folder)):
+            raise OSError(code, os.strerror(code))
+        return real(path)
+
+    return patch("os.scandir", scandir)
+
+
+@pytest.mark.xfail(strict=True, reason="C32: every survey of that disk fails")
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_folder_that_cannot_be_listed_stops_no_repair_and_its_disk_is_named(tmp_path, restarts):
+    async def scenario(site):
+        machines = await site.found("aaaaa")
+        await site.fill([-2, -1])
+        bad = next(m for m in machines[::-1] if (m.folder / "blobs" / day_after(-1)).exists())
+        lost = next(m for m in machines[::-1] if m is not bad)
+        with unlistable(bad.folder / "blobs" / day_after(-1)):
+            if restarts:
+                site.stop(bad)
+                await site.start(bad)
+            site.destroy(lost)
+            await until_safe(site, machines=[m for m in site.running if m is not bad])
+            assert f"disk of {bad.id} " in (await site.health())["failing-disk"]
+
+        async def is_failing():
+            return "failing-disk" in await site.health()
+
+        await until(is_failing, 120)
+
+    run(scenario, tmp_path)
+
+
+def test_a_folder_that_cannot_be_listed_never_passes_for_an_empty_one_in_a_restore(tmp_path):
+    (blobs := Blobs(tmp_path)).prepare()
+    blobs.make_folder(folder := tmp_path / "blobs" / JOURNAL)
+    with unlistable(folder, errno.EIO):
+        assert blobs.folders() == [JOURNAL] and blobs.survey(None) == {}
+        with pytest.raises(OSError, match="Input/output"):
+            blobs.inventory(JOURNAL)
+
+
+@pytest.mark.xfail(strict=True, reason="C37: each removal stops at that blob")
+def test_a_blob_that_cannot_be_deleted_keeps_no_other_and_its_disk_is_named(tmp_path):
+    async def scenario(site):
+        *_, bad = await site.found("aaa")
+        await site.fill([-1], sizes=[20] * 8)
+        await asyncio.sleep(15)
+        refused = []
+
+        def unlink(path, real=Path.unlink, **options):
+            if path.parent == bad.folder / "blobs" / "captures" and refused in ([], [path]):
+                refused[:] = [path]
+                raise OSError(errno.EPERM, "Operation not permitted")
+            return real(path, **options)
+
+        with patch.object(Path, "unlink", unlink):
+            await site.ask(api.Delete(day_after(-1)))
+            await asyncio.sleep(60)
+            assert list(bad.folder.glob("blobs/captures/*")) == refused
+            assert "damage" in await site.health() and bad.host.node.blobs.damaged == 1
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="S7: each stores a part, and all are refused")
+def test_large_files_that_come_together_are_taken_as_far_as_they_fit(tmp_path):
+    async def scenario(site):
+        machines, files = await site.found("aaa"), [capture(DAY, stream, 8000) for stream in range(20)]
+        await asyncio.sleep(3)
+
+        async def send(stream):
+            with suppress(Unavailable):
+                return await upload(site, machines[stream % 3], files[stream])
+
+        acks = await asyncio.gather(*map(send, range(len(files))))
+        assert sum(map(bool, acks)) >= int(0.75 * site.settings.disk_bytes / len(files[0])) >= 4
+
+    run(scenario, tmp_path, disk_bytes=3_500_000)
