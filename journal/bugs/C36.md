@@ -1,10 +1,11 @@
-# C36: whole-file uploads stop before any disk is full, so no room is made, and `health` says ok
+# C36: whole-file uploads stop before any disk is full, so no room is made
 
-Status: open. Rank 2, hang.
+Status: open, for whole files of more than about half a reserve, which is 2 GiB on disks of 30 GB or more. Rank 2, hang.
 
 - **Found by** an independent tester of the fixes to storage.
-- **Promise:** Any node takes a `PUT` (docs/http-api.md), and "a full cluster can make room" (docs/architecture.md).
-- **How it shows:** Three disks were 83% full of published captures. A `PUT` of 3 MB got 507 from every node for 40 s, no capture went early, and `health` said ok. A cluster whose taps all use `curl` stays so until `keep_captures_s` passes. The same files are taken from `hypersum send`, and room is made.
-- **Cause:** `NodeSpool` refuses a file that is larger than the room above the reserve. So whole files over 1 MiB can never take a disk past the mark, and only that starts an early expiry. Nothing tells the coordinator that uploads are being refused. [C30](C30.md) is the same gap for `send`.
-- **Suggested fix:** Have a node report that it has lately refused an upload for lack of room, and count that as full, for `health` and for making room.
-- **Script:** `tests/finds/core/c36_whole_file_never_makes_room.py`.
+- **How it showed:** Three disks were 83% full of published captures. A `PUT` of 3 MB got 507 from every node, no capture went early, and `health` said ok.
+- **Cause:** A node held a whole file only above its reserve, and that room then counted against the file's own shards. So whole files could never take a disk past the mark, and only that starts an early expiry.
+- **Fix:** A held file may use half of the reserve, and doesn't keep a shard from starting. So the disks fill, and [room is made](C30.md).
+- **What is left:** A larger file is still refused before the disks are full. A site that sends only such files, and only with `PUT`, gets no room made, and `health` doesn't say so. `hypersum send` takes them. Counting a refusal as a full disk was weighed and not built: a mere `Content-Length` could then delete captures, and stop all other uploads.
+- **Cost:** Held files share their half of the reserve with repairs.
+- **Test:** `test_room_is_made_for_whole_files_that_their_node_must_hold_on_its_disk`, in `tests/placement/test_room.py`. Its larger case is an expected failure.

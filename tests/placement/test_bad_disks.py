@@ -360,7 +360,6 @@ def unlistable(folder, code=errno.EUCLEAN):
     return patch("os.scandir", scandir)
 
 
-@pytest.mark.xfail(strict=True, reason="C32: every survey of that disk fails")
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_folder_that_cannot_be_listed_stops_no_repair_and_its_disk_is_named(tmp_path, restarts):
     async def scenario(site):
@@ -393,7 +392,6 @@ def test_a_folder_that_cannot_be_listed_never_passes_for_an_empty_one_in_a_resto
             blobs.inventory(JOURNAL)
 
 
-@pytest.mark.xfail(strict=True, reason="C37: each removal stops at that blob")
 def test_a_blob_that_cannot_be_deleted_keeps_no_other_and_its_disk_is_named(tmp_path):
     async def scenario(site):
         *_, bad = await site.found("aaa")
@@ -416,7 +414,6 @@ def test_a_blob_that_cannot_be_deleted_keeps_no_other_and_its_disk_is_named(tmp_
     run(scenario, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, reason="S7: each stores a part, and all are refused")
 def test_large_files_that_come_together_are_taken_as_far_as_they_fit(tmp_path):
     async def scenario(site):
         machines, files = await site.found("aaa"), [capture(DAY, stream, 8000) for stream in range(20)]

@@ -356,13 +356,16 @@ def test_uploads_have_stopped_if_the_nodes_with_room_share_no_group():
     assert can_upload(layout, {"0", "1", "2"}) and not can_upload(layout, {"0", "1", "3", "4"})
 
 
-@pytest.mark.xfail(strict=True, reason="C36: it is refused before any disk is full")
-def test_room_is_made_for_whole_files_that_their_node_must_hold_on_its_disk(tmp_path):
+@pytest.mark.parametrize(
+    "packets",
+    [1500, pytest.param(8000, marks=pytest.mark.xfail(strict=True, reason="C36: over half of the reserve"))],
+)
+def test_room_is_made_for_whole_files_that_their_node_must_hold_on_its_disk(tmp_path, packets):
     async def scenario(site):
         machines = await site.found("aaa")
         await site.fill([-2, -1], sizes=[20_000])
         await asyncio.sleep(15)
-        files = [capture(day_after(0), stream, 1500) for stream in range(2)]
+        files = [capture(day_after(0), stream, packets) for stream in range(2)]
         leave_spare(len(files[0]) // 2, machines)
         await asyncio.sleep(3)
         with patch("hypersum.node.spooling.SPOOL_MEMORY_BYTES", 1000):

@@ -8,9 +8,12 @@ from math import inf
 from time import monotonic
 from typing import NamedTuple
 
+from hypersum.client.progress import is_small
+from hypersum.control.crowding import least_stored, spare_bytes
 from hypersum.control.lasting import Lasting
 from hypersum.control.loads import Loads
 from hypersum.control.speeds import STALLING, slowness
+from hypersum.control.starts import Starts
 from hypersum.control.term import Term
 from hypersum.errors import Busy, DiskFull
 from hypersum.protocol.api import Member
@@ -47,6 +50,7 @@ class Slots:
         self._term, self._state = term, term.state
         self._loads, self._step = Loads(), 0
         self._slowness, self._timed_s = dict[str, float](), -inf
+        self._starts, self._room = Starts(), 0
         self.lasting = Lasting(term.state)
         self._missed, self._absent_zones = (0, 0, 0, 0, 0), frozenset[str]()
         self._layout: Layout | None = None
@@ -61,6 +65,8 @@ class Slots:
         except DiskFull:
             self._term.leases.note_refused(upload, request)
             raise
+        if not upload and request.tap != COMPACTION and not state.halted and not is_small(request.size):
+            self._starts.admit(int(least_stored(state, request.size)), self._room, monotonic())
         lapsed = request.resumed and upload not in self._term.leases  # Or it is from another catalog.
         if not upload or request.nonce or lapsed or state.watermark.is_aborted(upload):
             self._term.leases.end(upload)
@@ -116,6 +122,7 @@ class Slots:
         if monotonic() - self._timed_s > STEP_S:
             self._slowness, self._timed_s = slowness(state.reports), monotonic()
             self._loads.forget_before(step)
+            self._room = sum(max(0, size) for size in spare_bytes(state))
         self._step = step
         return step
 

@@ -65,16 +65,12 @@ class Repairer:
     async def on_remove(self, call: Remove) -> None:
         """A late order could take a copy that a later survey has counted on."""
 
-        def remove() -> None:
-            for blob in call.blobs:
-                self._blobs.delete(blob)
-
         async def locked() -> None:
             async with self._surveying:
                 self._require_term(call.term_id)
                 if call.ticket != self._ticket:
                     raise Unavailable(f"node {self._follower.me.id} has had a later survey")
-                await asyncio.to_thread(remove)
+                await asyncio.to_thread(self._blobs.delete_all, call.blobs)
 
         await asyncio.shield(locked())  # The thread would outlive a caller that gave up, and the lock.
 
@@ -168,7 +164,7 @@ class Repairer:
                 yield blob, sizes[blob]
 
     async def _listed(self, listing: Callable[[], T], nothing: T) -> T:
-        """A folder that can't be listed mustn't end the node. Its surveys fail too, so audits notice."""
+        """A folder that can't be listed mustn't end the node. The surveys count it as damage."""
         try:
             return await asyncio.to_thread(listing)
         except OSError as error:

@@ -15,13 +15,13 @@ class NodeSpool(Spool):
     def __init__(self, storage: Storage, announced: int | None) -> None:
         """Room is claimed as the bytes come, so that a slow sender holds only what it has sent."""
         storage.require_room()
-        if announced and announced > max(SPOOL_MEMORY_BYTES, storage.room(claimed=True)[1]):
+        if announced and announced > max(SPOOL_MEMORY_BYTES, storage.spool_room()):
             raise DiskFull(
                 f"node {storage.follower.me.id} has no room to hold a whole file of {announced:,} bytes: "
                 "use `hypersum send`, which needs none, or another node"
             )
         super().__init__(str(storage.blobs.root))
-        self._calls, self._claim = storage.blobs.calls, storage.blobs.claim("upload")
+        self._calls, self._claim = storage.blobs.calls, storage.blobs.claim("spool")
 
     def __exit__(self, *_: object) -> None:
         with self._claim:

@@ -43,6 +43,7 @@ RESERVE_SHARE, MAX_RESERVE_BYTES = 0.15, 2**32
 RESERVE_LEFT: dict[Purpose, float] = {
     "spare": 1,
     "upload": 0.5,
+    "spool": 0.5,
     "read": 0.5,
     "repair": 0.5,
     "count": 0.25,
@@ -95,7 +96,9 @@ class Storage:
 
     def _check_claim(self, size: int, purpose: Purpose) -> None:
         free, reserve = self._space(claimed=True, purpose=purpose)
-        if free <= reserve * RESERVE_LEFT[purpose] or (purpose == "upload" and free + size <= reserve):
+        # If a whole file stood in the way of its own shards, the disk would never fill, and no room be made.
+        is_full = free + size + self.blobs.claims.spooled_bytes <= reserve
+        if free <= reserve * RESERVE_LEFT[purpose] or (purpose == "upload" and is_full):
             raise self._full()
 
     def require_room(self, size: int = 0, purpose: Purpose = "spare") -> None:
@@ -103,6 +106,10 @@ class Storage:
         free, reserve = self._space(claimed=True, purpose=purpose)
         if free - size <= reserve * RESERVE_LEFT[purpose]:
             raise self._full()
+
+    def spool_room(self) -> float:
+        free, reserve = self._space(claimed=True)
+        return free - reserve * RESERVE_LEFT["spool"]
 
     def _full(self) -> DiskFull:
         return DiskFull(

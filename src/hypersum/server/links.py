@@ -27,6 +27,7 @@ from hypersum.protocol import api, messages
 from hypersum.protocol.witness import Witness
 from hypersum.server.node import BACKLOG, ROUTINE_S, Node
 from hypersum.store.blobs import Blobs
+from hypersum.store.room import SUMS
 
 T = TypeVar("T")
 _forking = multiprocessing.get_context("fork")
@@ -160,7 +161,7 @@ class SharedBlobs(Blobs):
 
     def share_claims(self, children: int) -> Callable[[int], None]:
         """Return what each child must call with its number, from 1."""
-        self.claims.share(sums := _forking.RawArray("q", 2 * (children + 1)), 0)
+        self.claims.share(sums := _forking.RawArray("q", SUMS * (children + 1)), 0)
         return partial(self.claims.share, sums)
 
     def tell_if_hung(self) -> None:

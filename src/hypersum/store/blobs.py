@@ -10,7 +10,7 @@ import io
 import os
 import re
 import threading
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
@@ -252,7 +252,8 @@ class Blobs:
         self.used_bytes = 0  # With the quarantine's.
         self.damaged = 0
         self._folders: set[Path] = set()
-        self._stuck: dict[str, set[str]] = {}  # By folder, the names whose inodes are damaged.
+        self._stuck: dict[str, set[str]] = {}  # By folder, the names whose inodes are damaged, or its own.
+        self._undeletable: set[str] = set()
         self._refusing: set[Path] = set()  # Folders in which a commit has failed.
         # Those that can't be read, or are damaged and can't be moved. They are in no inventory.
         self.condemned: set[str] = set()
@@ -265,9 +266,12 @@ class Blobs:
     def prepare(self) -> None:
         """Take inventory before the first write. Only one process may write to a root."""
         # A partial was never synced, so after a power loss it would pass for damage to the disk.
-        for pattern in f"drafts/*{DRAFT_SUFFIX}", f"blobs/*/*{DRAFT_SUFFIX}", f"blobs/*/*-*.{PARTIAL}-*":
-            for path in list(self.root.glob(pattern)):
-                path.unlink()
+        for path in list(self.root.glob(f"drafts/*{DRAFT_SUFFIX}")):
+            path.unlink()
+        for folder in list(self.root.glob("blobs/*")):
+            with suppress(OSError):  # The survey notes a folder that can't be listed.
+                for path in *folder.glob(f"*{DRAFT_SUFFIX}"), *folder.glob(f"*-*.{PARTIAL}-*"):
+                    path.unlink()
         durable.make_folder(self.root / "drafts")
         durable.make_folder(self.root / "blobs")
         self.survey(None)
@@ -415,6 +419,17 @@ class Blobs:
     def delete(self, name: str) -> None:
         self._remove(name, None)
 
+    def delete_all(self, names: Iterable[str]) -> None:
+        """One that can't be deleted counts as damage, once, and keeps no other."""
+        for name in names:
+            try:
+                self.delete(name)
+            except OSError as error:
+                if error.errno in (*PROCESS_ERRORS, errno.EROFS):  # The probe finds a read-only disk.
+                    raise
+                self.damaged += name not in self._undeletable
+                self._undeletable.add(name)
+
     def _remove(self, name: str, destination: Path | None) -> None:
         path = self.path(name)
         with self.calls, suppress(FileNotFoundError):
@@ -461,13 +476,15 @@ class Blobs:
                         self._account(-status.st_size)
 
     def folders(self) -> list[str]:
-        """Return those that hold anything."""
+        """Return those that hold anything, or can't be listed and so may."""
 
         def holds_any(path: Path) -> bool:
             self.calls.note_progress()
-            with suppress(FileNotFoundError), os.scandir(path) as entries:
-                return any(entries)
-            return False
+            try:
+                with os.scandir(path) as entries:
+                    return any(entries)
+            except OSError as error:
+                return error.errno != errno.ENOENT
 
         with self.calls:
             paths = (path for path in self.root.glob("blobs/*") if _FOLDER.fullmatch(path.name))
@@ -493,6 +510,17 @@ class Blobs:
         self._stuck[folder] = stuck
         return sizes
 
+    def _readable_in(self, folder: str) -> dict[str, int]:
+        """To an audit, a folder that can't be listed has no copies. A restore must not take it for empty."""
+        try:
+            return self.inventory(folder)
+        except OSError as error:
+            if error.errno in PROCESS_ERRORS:
+                raise
+            self.damaged += folder not in self._stuck.get(folder, ())
+            self._stuck[folder] = {folder}
+            return {}
+
     @property
     def has_stuck_names(self) -> bool:
         """Whether some blob can't even be looked at, and so can't be replaced on this disk either."""
@@ -501,8 +529,12 @@ class Blobs:
     def survey(self, sections: Collection[str] | None) -> dict[str, int]:
         """Return the size of each blob in these sections, or in all."""
         sizes, before = {}, self.used_bytes
-        for folder in self.folders() if sections is None else {s.partition("/")[0] for s in sections}:
-            found = self.inventory(folder) if _FOLDER.fullmatch(folder) else {}
+        if sections is None:  # One with stuck names may have been removed since.
+            folders = sorted({*self.folders(), *(name for name, stuck in list(self._stuck.items()) if stuck)})
+        else:
+            folders = sorted({section.partition("/")[0] for section in sections})
+        for folder in folders:
+            found = self._readable_in(folder) if _FOLDER.fullmatch(folder) else {}
             whole = sections is None or folder != CAPTURES
             sizes.update({b: size for b, size in found.items() if whole or section_of(b) in (sections or ())})
         if sections is None and not self.condemned:
@@ -511,7 +543,7 @@ class Blobs:
 
     def _recount(self, listed_bytes: int, before: int) -> None:
         """Somebody may have removed files. The list is believed only if nothing was written meanwhile."""
-        others = *self.inventory(SCRATCH).values(), *(one.st_size for one in self._quarantined().values())
+        others = *self._readable_in(SCRATCH).values(), *(one.st_size for one in self._quarantined().values())
         with self._lock:
             if self.used_bytes == before:
                 self.used_bytes = listed_bytes + sum(others)

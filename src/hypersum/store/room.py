@@ -8,7 +8,8 @@ from collections.abc import Callable, MutableSequence
 from typing import Literal, Self
 
 # What bytes are for, which decides how much of a disk they may take: see `node.storage.RESERVE_LEFT`.
-Purpose = Literal["spare", "upload", "read", "repair", "count", "round", "journal"]
+Purpose = Literal["spare", "upload", "spool", "read", "repair", "count", "round", "journal"]
+SUMS = 3  # For each process: the bytes held, those unwritten, and those held for spools.
 
 
 class Claims:
@@ -18,25 +19,30 @@ class Claims:
         # Raises DiskFull if so many bytes, which are already in the sums, should not have been claimed.
         self.check: Callable[[int, Purpose], None] = lambda size, purpose: None
         self._lock = threading.Lock()
-        self.share([0, 0], 0)
+        self.share([0] * SUMS, 0)
 
     def share(self, sums: MutableSequence[int], process: int) -> None:
-        """Keep the sums in memory that has two for each process. So none ever waits for another."""
-        self._sums, self._at = sums, 2 * process
+        """Keep the sums in memory that has `SUMS` for each process. So none ever waits for another."""
+        self._sums, self._at = sums, SUMS * process
 
     @property
     def held_bytes(self) -> int:
-        return sum(self._sums[::2])
+        return sum(self._sums[::SUMS])
 
     @property
     def unwritten_bytes(self) -> int:
         """Those of the held ones that the file system still calls free."""
-        return sum(self._sums[1::2])
+        return sum(self._sums[1::SUMS])
 
-    def add(self, held: int, unwritten: int) -> None:
+    @property
+    def spooled_bytes(self) -> int:
+        return sum(self._sums[2::SUMS])
+
+    def add(self, held: int, unwritten: int, purpose: Purpose) -> None:
         with self._lock:
             self._sums[self._at] += held
             self._sums[self._at + 1] += unwritten
+            self._sums[self._at + 2] += held * (purpose == "spool")
 
 
 class Claim:
@@ -56,18 +62,18 @@ class Claim:
     def cover(self, size: int) -> None:
         """Grow to so many bytes in all, or raise DiskFull. It counts first, so that a rival sees it."""
         if (more := size - self._held) > 0:
-            self._claims.add(more, more)
+            self._claims.add(more, more, self._purpose)
             try:
                 self._claims.check(more, self._purpose)
             except BaseException:
-                self._claims.add(-more, -more)
+                self._claims.add(-more, -more, self._purpose)
                 raise
             self._held = size
 
     def note_written(self, size: int) -> None:
-        self._claims.add(0, self._written - size)
+        self._claims.add(0, self._written - size, self._purpose)
         self._written = size
 
     def release(self) -> None:
-        self._claims.add(-self._held, self._written - self._held)
+        self._claims.add(-self._held, self._written - self._held, self._purpose)
         self._held = self._written = 0
