@@ -20,6 +20,7 @@ from hypersum.control import coordinator
 from hypersum.control.election import Election
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summary import TOP, Row, Rows, SectionSummary, Summary
+from hypersum.node import reach
 from hypersum.node.follower import ECHO_S, Follower
 from hypersum.node.funnel import Funnel
 from hypersum.node.reach import Way
@@ -85,6 +86,7 @@ class _ControlNode(Storage):
         handlers |= dict.fromkeys(coordinator.CALLS, self.election.answer)
         handlers |= {messages.GetView: follower.on_get_view, messages.Relay: partial(fleet.relay, me)}
         handlers[messages.HeartbeatTeam] = follower.on_heartbeat_team
+        handlers[messages.Ping] = partial(reach.on_ping, follower.peers)
         fleet.network.hosts[me.address] = Host(self.process, handlers)
         self.process.spawn(self.election.run())
         self.process.spawn(follower.peers.watch())
@@ -126,7 +128,7 @@ class Fleet:
     def add_worker(self) -> api.Member:
         self.workers.append(me := self._member(control=False))
         handlers = {messages.HeartbeatTeam: self._beat, messages.Relay: self.relay, messages.Lead: self._lead}
-        handlers[messages.Heartbeat] = self._echo
+        handlers |= {messages.Heartbeat: self._echo, messages.Ping: lambda *_: asyncio.sleep(0)}
         self.network.hosts[me.address] = Host(
             Process(me.address), {kind: partial(handler, me) for kind, handler in handlers.items()}
         )
