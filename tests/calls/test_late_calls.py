@@ -231,7 +231,6 @@ def test_a_repeated_delete_whose_outcome_is_forgotten_spares_the_next_life(clien
     assert client.call(api.GetDay(day)).published == 1
 
 
-@pytest.mark.xfail(strict=True, reason="H24: the first stamp is fetched only at the sign-off")
 def test_a_send_does_not_sign_off_a_day_that_was_deleted_after_its_first_file(client, day, tmp_path):
     def on_file(_):
         replace_day(client, day)

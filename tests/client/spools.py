@@ -10,6 +10,7 @@ from hypersum.capture.pieces import count_piece
 from hypersum.errors import Unavailable
 from hypersum.periods import day_of
 from hypersum.plan.receipt import Ack
+from hypersum.protocol import api
 from hypersum.protocol.config import ClientConfig
 from hypersum.work.pieces import first_carry
 
@@ -36,7 +37,11 @@ class NotingCluster:
     def upload_tiny(self, tap, files, _):
         return [None] * len(files)
 
-    def sign_off(self, tap, day, _, **__):
+    def call(self, call, **_):
+        assert call == api.GetStamp()
+        return api.Stamp("term", 1, 0, b"id", 1)
+
+    def sign_off(self, tap, day, *_, **__):
         self.signed.append((tap, day))
 
 

@@ -124,8 +124,8 @@ class Sender:
         for error in (*denials.values(), *outages):
             raise type(error)(f"{unsent:,} of {len(paths):,} files not acknowledged: {error}")
 
-    def sign_off(self, tap: str, day: str, *, ended: bool = False) -> None:
-        self.cluster.sign_off(tap, day, self.timeout_s, ended=ended)
+    def sign_off(self, tap: str, day: str, since: api.Stamp | None = None, *, ended: bool = False) -> None:
+        self.cluster.sign_off(tap, day, self.timeout_s, since, ended=ended)
         self.on_note(f"{tap} has signed off {day}")
 
     def _upload_tiny(self, paths: Sequence[Path], tap: str) -> dict[Path, Outcome]:
@@ -221,9 +221,10 @@ def send(
     on_start(captures)
     named = set(paths).intersection(captures) - {STDIN} if done else set()
     batch = _Batch(sender, remove_sent, {path.parent for path in named if path.is_file()})
+    since = sender.cluster.call(api.GetStamp(), busy_s=sender.timeout_s) if done else None
     batch.send(captures)
-    if done:
-        batch.sign_off(paths, sorted(set(done)))
+    if since:
+        batch.sign_off(paths, sorted(set(done)), since)
     return batch.result
 
 
@@ -259,7 +260,7 @@ class _Batch:
         self._sender.on_file(error)
         self.result.failures.append(error)
 
-    def sign_off(self, paths: Sequence[Path], days: Sequence[str]) -> None:
+    def sign_off(self, paths: Sequence[Path], days: Sequence[str], since: api.Stamp) -> None:
         def holding(items: list[Unfinished]) -> list[Unfinished]:
             now_s = time.time()
             return [item for item in items if any(item.holds(item.tap or "", day, now_s) for day in days)]
@@ -287,7 +288,7 @@ class _Batch:
                 elif item := next((item for item in found if item.holds(tap, day, now_s)), None):
                     self._fail(HypersumError(f"{refusal} {item.path} {item.reason}; then send again"))
                 elif self._sender.tap or tap in taps:
-                    self._sender.sign_off(tap, day)
+                    self._sender.sign_off(tap, day, since)
 
     def _look_again(self, paths: Sequence[Path]) -> tuple[list[Unfinished], list[Unfinished]]:
         """Return the closed files that are new or changed, and what else is unfinished."""
