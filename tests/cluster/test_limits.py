@@ -184,6 +184,20 @@ def test_one_token_s_stalled_bodies_leave_room_for_others(node):
     assert node.ask("POST /v1/scan", bytes(MIB))[0] == 400  # It is read, and is no scan.
 
 
+@pytest.mark.xfail(strict=True, reason="G21: a few tokens take it all")
+@pytest.mark.parametrize(
+    ("line", "size", "descriptors"), [("PUT /v1/captures/t/a", 5 * MIB, 1024), ("POST /v1/sign-off", 40, 256)]
+)
+def test_several_tokens_stalled_requests_leave_room_for_another_s_file(node, line, size, descriptors):
+    node.limit_descriptors(descriptors)
+    for _ in range(5):
+        token = node.token("tap")
+        links = [node.begin(line, token, size, b"{") for _ in range(50)]
+        assert reply_on(links[-1])[0] == 503
+    data = Traffic(DAY, 60_000).pcap()
+    assert reply_on(node.begin("PUT /v1/captures/west/a", node.token("tap"), len(data), data))[0] == 200
+
+
 def test_a_crowd_of_whole_files_is_taken_in_turn(node):
     token, data = node.token("tap"), Traffic(DAY, 60_000).pcap()
     assert len(data) > 2 * MIB

@@ -1,6 +1,7 @@
 """Bands stay even, and tiles stay with their teams."""
 
 import random
+import time
 from itertools import pairwise
 
 import pytest
@@ -28,6 +29,18 @@ def test_leaves_of_one_size_do_not_all_offer_the_same_quantiles(monkeypatch):
     shares = [sum(len(leaf.samples) for leaf in band.leaves) for band in planned]
     assert (len(shares), sum(shares)) == (19, 500 * 64)
     assert max(shares) < 1.25 * 500 * 64 / 19
+
+
+@pytest.mark.xfail(strict=True, reason="H29: the time is quadratic")
+def test_a_leaf_with_very_many_samples_does_not_hold_up_its_lead():
+    samples = tuple(b"\x01" + at.to_bytes(4) for at in range(60_000))
+    leaves = [LeafEntry(0, Ref("day/leaf", ("0",), 0, 1), len(samples), samples)]
+    [band] = plan_bands(
+        day="day", round_id="1", old={}, leaves=leaves, workers=[Worker("0", 1)], shape=Shape()
+    )
+    began_s = time.thread_time()
+    assert band.leaves == leaves
+    assert time.thread_time() - began_s < 1
 
 
 def _bands_after(new_cells, made=(31, 33, 32), down=(), merge=False):
