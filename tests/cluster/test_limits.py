@@ -184,7 +184,6 @@ def test_one_token_s_stalled_bodies_leave_room_for_others(node):
     assert node.ask("POST /v1/scan", bytes(MIB))[0] == 400  # It is read, and is no scan.
 
 
-@pytest.mark.xfail(strict=True, reason="G21: a few tokens take it all")
 @pytest.mark.parametrize(
     ("line", "size", "descriptors"), [("PUT /v1/captures/t/a", 5 * MIB, 1024), ("POST /v1/sign-off", 40, 256)]
 )

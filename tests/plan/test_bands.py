@@ -31,7 +31,6 @@ def test_leaves_of_one_size_do_not_all_offer_the_same_quantiles(monkeypatch):
     assert max(shares) < 1.25 * 500 * 64 / 19
 
 
-@pytest.mark.xfail(strict=True, reason="H29: the time is quadratic")
 def test_a_leaf_with_very_many_samples_does_not_hold_up_its_lead():
     samples = tuple(b"\x01" + at.to_bytes(4) for at in range(60_000))
     leaves = [LeafEntry(0, Ref("day/leaf", ("0",), 0, 1), len(samples), samples)]

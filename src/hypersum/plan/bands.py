@@ -4,6 +4,7 @@ A band needs nothing from any other, so its lead plans and drives the rest alone
 """
 
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from functools import cached_property
 from itertools import pairwise
@@ -91,8 +92,11 @@ class Band(Struct, frozen=True, dict=True):
     def leaves(self) -> list[LeafEntry]:
         """With only the samples in the band."""
         leaves = records.decode(zstandard.decompress(self.packed_leaves), list[LeafEntry])
+        samples = defaultdict[int, list[bytes]](list)
         for key, at in self.samples:
-            leaves[at] = replace(leaves[at], samples=(*leaves[at].samples, key))
+            samples[at].append(key)
+        for at, keys in samples.items():
+            leaves[at] = replace(leaves[at], samples=tuple(keys))
         return leaves
 
 

@@ -14,9 +14,11 @@ from hypersum.server.door import MAX_CLIENTS, share_of_descriptors
 
 MIB = 2**20
 BUDGET_BYTES = 384 * MIB
-# A token may hold so many times what it leaves free. So one that is alone gets three quarters of the budget,
-# and whatever some tokens do, there is room for another's.
+# A token may hold so many times what it leaves free. So one that is alone gets three quarters of the budget.
 GREED = 3
+# A few tokens leave next to nothing that way. So each may hold one file, from a reserve for so many taps.
+RESERVED_FILES = 40
+RESERVED_CONNECTIONS = 8  # One in so many.
 LARGEST_BYTES = BUDGET_BYTES // 2  # No request counts for more, so that even a large restore gets its turn.
 # What a stream takes in buffers. A whole file also has some for each shard that it sends on, here and there.
 SHARD_BYTES, FILE_BYTES = 3 * MIB, 7 * MIB
@@ -42,17 +44,20 @@ def stream_bytes(size: int | None, most: int) -> int:
 
 
 class _Pool:
-    """Something that all tokens draw on."""
+    """Something that all tokens draw on. One that holds at most `modest` may also draw on its reserve."""
 
-    def __init__(self, what: str, total: Callable[[], int]) -> None:
-        self._what, self._total = what, total
+    def __init__(self, what: str, modest: int, sizes: Callable[[], tuple[int, int]]) -> None:
+        """`sizes` gives how much there is without the reserve, and in it."""
+        self._what, self._modest, self._sizes = what, modest, sizes
         self._held, self._used = Counter[str](), 0
 
     def take(self, token: str, size: int) -> None:
-        if self._held[token] + size > GREED * (self._total() - self._used - size):
+        common, reserve = self._sizes()
+        held, free = self._held[token] + size, common - self._used - size
+        if held > GREED * free and (held > self._modest or free < -reserve):
+            whose = f"of the token {token!r}" if self._held[token] else "of other tokens"
             raise Unavailable(
-                f"this node holds as many requests of the token {token!r} as it has {self._what} for: "
-                "try again"
+                f"this node holds as many requests {whose} as it has {self._what} for: try again"
             )
         self._held[token] += size
         self._used += size
@@ -64,10 +69,15 @@ class _Pool:
             del self._held[token]
 
 
+def _connections() -> tuple[int, int]:
+    reserve = (most := share_of_descriptors(MAX_CLIENTS)) // RESERVED_CONNECTIONS
+    return most - reserve, reserve
+
+
 class Budget:
     def __init__(self) -> None:
-        self.memory = _Pool("memory", lambda: BUDGET_BYTES)
-        self.connections = _Pool("connections", lambda: share_of_descriptors(MAX_CLIENTS))
+        self.memory = _Pool("memory", FILE_BYTES, lambda: (BUDGET_BYTES, RESERVED_FILES * FILE_BYTES))
+        self.connections = _Pool("connections", 1, _connections)
 
 
 class Share:
