@@ -189,12 +189,12 @@ def test_one_token_s_stalled_bodies_leave_room_for_others(node):
 )
 def test_several_tokens_stalled_requests_leave_room_for_another_s_file(node, line, size, descriptors):
     node.limit_descriptors(descriptors)
-    for _ in range(5):
-        token = node.token("tap")
+    sound, *faulty = (node.token("tap") for _ in range(6))
+    for token in faulty:
         links = [node.begin(line, token, size, b"{") for _ in range(50)]
         assert reply_on(links[-1])[0] == 503
     data = Traffic(DAY, 60_000).pcap()
-    assert reply_on(node.begin("PUT /v1/captures/west/a", node.token("tap"), len(data), data))[0] == 200
+    assert reply_on(node.begin("PUT /v1/captures/west/a", sound, len(data), data))[0] == 200
 
 
 def test_a_crowd_of_whole_files_is_taken_in_turn(node):

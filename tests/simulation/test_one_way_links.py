@@ -126,6 +126,23 @@ def test_a_worker_that_cannot_call_is_down_and_named_until_it_can(reaches_coordi
     simulate(scenario(), 0)
 
 
+@pytest.mark.parametrize("reaches_coordinator", [False, True])
+def test_one_of_three_nodes_is_mute_only_if_it_can_call_neither_other(reaches_coordinator):
+    async def scenario():
+        cluster = await started(3)
+        [(first, coordinator)] = coordinators(cluster).items()
+        mute, other = (member for member in cluster.members if member != first)
+        cluster.dropped = links([mute], [other] if reaches_coordinator else [other, first])
+        host = cluster.host(mute)
+        call = host.process.spawn(host.node.peers.call(other.address, ListFolders()))
+        await asyncio.sleep(20)
+        assert call.exception() and coordinator.state.down == (set() if reaches_coordinator else {mute.id})
+        cluster.dropped = set()
+        await until(lambda: not coordinator.state.down, 5)
+
+    simulate(scenario(), 0)
+
+
 def test_a_worker_that_nobody_can_call_stays_given_up_until_it_answers():
     async def scenario():
         cluster = await started(7, give_up_node_s=15)

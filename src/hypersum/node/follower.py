@@ -73,7 +73,7 @@ class Follower:
         self.is_hung: Callable[[], bool] = lambda: False  # Its disk.
         self.control_count, self.quorum = len(config.control), config.quorum
         self.control_addresses = [control.address for control in config.control]
-        self.voice, self.way = Voice(peers, self._listeners), Way(peers, self._listeners)
+        self.voice, self.way = Voice(peers, self._audience), Way(peers, self._listeners)
         self.layout = Layout([self.me])
         self.down: frozenset[str] = frozenset()
         self.quiet: frozenset[str] = frozenset()  # Worth asking only when no other node will do.
@@ -153,6 +153,13 @@ class Follower:
         others = (m for m in self.layout.members.values() if m.id not in self.down and m.id not in self.quiet)
         apart = self.me.address, self.heartbeat and self.heartbeat.coordinator
         return [member.endpoint for member in others if member.state == "in" and member.address not in apart]
+
+    def _audience(self) -> list[str]:
+        """With only one listener either may be at fault, so then the coordinator settles it."""
+        listeners, beat = self._listeners(), self.heartbeat
+        if len(listeners) == 1 and beat and beat.coordinator != self.me.address:
+            listeners.append(beat.coordinator)
+        return listeners
 
     def is_retired(self, host: str) -> bool:
         """Whether there has been a control node on that host, and each one there is drained."""
