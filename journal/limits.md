@@ -11,6 +11,7 @@
 | Let requests wait for their turn, unread | Not built. By the sizes of its buffers a waiting upload holds over 1 MiB, which is a third of what one at work takes |
 | A budget for each role | Not built. One faulty tap would still keep all the others out |
 | A token may hold three times what it leaves free | Built. It goes for memory and for requests under way. It needs no count of tokens, and one that is alone gets three quarters |
+| A reserve for tokens that hold little | Built, since four greedy tokens leave less than one file ([G21](bugs/G21.md)) |
 | Refuse, and let aiohttp or TLS close the connection | Tried. Each then decrypts what still comes, for 10 to 30 s, and 1,400 refused heads took a node to 984 MiB |
 | Refuse, and discard the rest beneath TLS | Built. The reply still arrives, and the connection holds no buffer |
 | Find unknown JSON fields with `forbid_unknown_fields` | Not built. The same types are read from the catalog, where a later release may add fields. Counting commas and brackets first bounds the second decoding |
