@@ -1,5 +1,7 @@
 """A copy of an expired capture of format 1 is known by its cells, if its first record has changed."""
 
+from contextlib import suppress
+
 import pytest
 
 from hypersum.errors import Refused
@@ -13,10 +15,10 @@ from tests.releases.test_edges import EDGES, folder, send  # noqa: F401
 from tests.simulation.loop import simulate
 
 
-def from_before_midnight(count, seed=0):
+def from_before_midnight(count, seed=0, first=0):
     """The expired capture had the first 20 of these, from another tap. No first record is the same."""
     frames = [frame + b"pad" for _, frame in Traffic(AFTER, 20, seed).packets * 2]
-    return forms.pcap([(start_s(AFTER) - 10 + at, frame) for at, frame in enumerate(frames[:count])])
+    return forms.pcap([(start_s(AFTER) - 10 + at, frame) for at, frame in enumerate(frames[:count])][first:])
 
 
 @pytest.mark.parametrize("count", [8, 15, 20, 30])
@@ -29,5 +31,20 @@ def test_a_copy_of_any_length_is_refused_but_other_packets_of_the_same_seconds_a
             await send(cluster, "copy.pcap", from_before_midnight(count))
         assert (await send(cluster, "late.pcap", from_before_midnight(count, seed=5))).new_packets == count
         assert (await cluster.reach(api.Publish(BEFORE))).included_packets == 10 + min(10, count)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="J10: it begins too late to be compared"
+)
+def test_a_shorter_copy_that_lacks_the_earliest_packets_is_not_counted_again():
+    async def scenario():
+        cluster = OldCluster(EDGES, "abc")
+        cluster.start_some(range(3))
+        await cluster.migrated()
+        with suppress(Refused):
+            await send(cluster, "copy.pcap", from_before_midnight(8, first=3))
+        assert (await cluster.reach(api.Publish(BEFORE))).included_packets == 10
 
     simulate(scenario(), 0)

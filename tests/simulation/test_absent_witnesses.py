@@ -305,3 +305,24 @@ def test_the_journal_that_a_restore_went_on_without_is_kept_and_misleads_no_late
         assert not any(holding(cluster, blob) for blob in unread)
 
     simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O37: only the absent nodes know better")
+def test_a_restore_from_old_disks_alone_does_not_pass_their_day_for_whole():
+    async def scenario():
+        await publish(cluster := await started("abcab"), FILES[:1])
+        go_back = image_of(cluster, *(control := cluster.members[:3]))
+        await publish(cluster, FILES[1:2])
+        await asyncio.sleep(1)
+        await stop(cluster, cluster.members, 5)
+        go_back()
+        lose_catalog(cluster)
+        await start(cluster, control)
+        try:
+            await cluster.ask(api.Restore())
+        except HypersumError:
+            return
+        receipts = await cluster.ask(api.ListReceipts(DAY))
+        assert (await cluster.ask(api.GetDay(DAY))).doubtful or len(receipts) == 2
+
+    simulate(scenario(), 0)

@@ -1,12 +1,15 @@
 """A cluster of three publishes with a node off, and the day's receipts stay on all three."""
 
 import asyncio
+from contextlib import suppress
+
+import pytest
 
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.store import index
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_lost_data import FILES
+from tests.simulation.test_lost_data import FILES, failing_rounds
 from tests.simulation.test_present_state import is_readable
 from tests.simulation.whole_nodes import Cluster
 
@@ -50,4 +53,23 @@ def test_the_snapshot_that_lists_the_receipts_goes_once_the_version_has_all_its_
         assert len(cluster.judge.day(DAY).snapshots) == 1 and not cluster.judge.at_risk()
 
     monkeypatch.setattr(index, "ARCHIVE_RECEIPTS", 1)
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C19: its matrix needs all three copies")
+def test_a_day_whose_captures_have_expired_publishes_a_late_file_with_a_node_off():
+    async def scenario():
+        cluster = Cluster(FILES, "abc", Settings(audit_every_s=1))
+        await cluster.start_all()
+        await cluster.send(FILES[0])
+        await cluster.publish(api.Publish, DAY)
+        await cluster.ask(api.Delete(DAY, captures_only=True))
+        with failing_rounds():
+            await cluster.send(FILES[1])
+            cluster.host(cluster.members[2]).kill(silent=False)
+            await asyncio.sleep(10)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
+        assert cluster.judge.day(DAY).last_version == 2
+
     simulate(scenario(), 0)

@@ -95,3 +95,7 @@ def test_a_planted_loss_of_records_is_caught_as_that(plant):
     complaint = "(P[13]|deletion) "
     broken, _ = run("sets", 0, 200, "--plant", plant, "--complaint", complaint)
     assert re.search(rf"^seed \d+ breaks {complaint}", broken, re.MULTILINE)
+
+
+def test_the_schedule_that_once_had_a_salvage_replace_a_sound_snapshot_breaks_nothing():
+    assert not run("losses", 30046)[0]

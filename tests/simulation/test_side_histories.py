@@ -4,11 +4,13 @@ import asyncio
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.control.state import HALTED
 from hypersum.errors import Busy, Denied, Unavailable
 from hypersum.node.storage import Storage
 from hypersum.plan import records
+from hypersum.plan.day import Day
 from hypersum.protocol import api
 from hypersum.protocol.messages import FoundCatalog
 from hypersum.store.blobs import JOURNAL
@@ -304,5 +306,25 @@ def test_a_withdrawal_outweighs_only_a_sign_off_that_did_not_follow_it(again):
         await (cluster.ask(api.WithdrawSignOff(tap, DAY)) if again else cluster.send(FILES[1]))
         await fork.restore()
         assert (await cluster.ask(api.GetDay(DAY))).signed_off == (() if again else (tap,))
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O48: a withdrawal of 0.5.0 has no id")
+def test_a_withdrawal_of_an_earlier_release_does_not_outweigh_the_sign_off_that_followed_it():
+    withdrawn = Day.withdrawn
+
+    async def scenario():
+        (cluster, fork), tap = await forked(), FILES[0].tap
+        await cluster.send(FILES[0])
+        await cluster.ask(api.SignOff(tap, DAY))
+        with patch.object(Day, "withdrawn", lambda *given: replace(withdrawn(*given), withdrawal_ids=())):
+            await cluster.ask(api.WithdrawSignOff(tap, DAY))
+        await fork.true_history()
+        await cluster.ask(api.SignOff(tap, DAY))
+        await fork.side_history()
+        await cluster.send(FILES[1])
+        await fork.restore()
+        assert (await cluster.ask(api.GetDay(DAY))).signed_off == (tap,)
 
     simulate(scenario(), 0)
