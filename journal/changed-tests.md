@@ -47,4 +47,20 @@ But no test had that input any more. A new one demands the exact count or the ex
 The `emptied` scenario failed, since an overridden restore keeps the data that it can't explain. Its operator now runs `discard` after sending everything again, as the manual says.
 It still demands that nothing outlives every day, and the days must stay whole without that data.
 
+## A second review
+
+Another reader checked the first one's own changes, and every change to an existing test from 81ea3a4 to 6792699.
+
+| Change | Verdict |
+| --- | --- |
+| The `emptied` operator runs `discard` | Fair. It runs only after an override, once every day is published again, so the later reads show that it took nothing that was needed. It would also remove garbage that this restore had wrongly called unexplained, which this scenario can't tell |
+| The simulated operator waits for an owed rebuild before `delete` | As strict. The wait lies inside the same limit for recovery, so a rebuild that never ends still fails. A new test demands the refusal |
+| A scenario replaced seed 30046 of `losses` | The scenario is stricter, since it must fail without the guard. But there was no reason to drop the seed, so it runs again, and passes |
+| Two planted bugs search 200 seeds for their complaint | Looser alone, since another complaint may come first. As strict with their scenarios, which demand the exact first complaint, and none without the plant. One pattern is narrower than it was |
+| `placement/test_room.py`: the tests of a stuck move and a shrunken disk changed their workloads along with their fixes | As strict. All four cases fail on the code before those fixes, and one demand was added |
+| `placement/test_room.py`: `test_captures_stay_if_another_day_keeps_the_file_that_would_make_room` is new | It passes on the code before 41cbdda too, so it is no evidence for that change |
+| `simulation/test_lost_appends.py`: the test of a holder that restarts was rewritten along with its fix | Fair. It loses the shard before and after the holder answers. The second case fails on the code before the fix |
+| `calls/test_late_calls.py`: other tries wait while the first reply is being lost | As strict. It makes sure that the repeat comes after the deletion |
+| `client/spools.py`: the stand-in cluster gives stamps | It follows a new call, and notes the same sign-offs |
+
 The checks that had been loosened before 0.5.0 are in `bugs/`, from [J34](bugs/J34.md) on.

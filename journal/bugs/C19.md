@@ -1,5 +1,7 @@
 # C19: a cluster of three with one node off couldn't publish a large day
 
+Status: open in part. A day whose captures have expired gains no version until the third node is back. `test_a_day_whose_captures_have_expired_publishes_a_late_file_with_a_node_off`, in `tests/simulation/test_few_copies.py`, is expected to fail.
+
 - **Found by** an independent tester of the cluster's core.
 - **How it showed:** `publish` of 2,100 files timed out with "too few nodes are up for 3 copies".
 - **Cause:** Once receipts have left the catalog, the newest snapshot was their only place, and so needed all its copies.

@@ -1,5 +1,7 @@
 # D10: a suspended machine trusted old tokens, and skipped the catalog's proof
 
+Status: open in part. A pause that a hypervisor hides from every clock is not noticed. That has no test, since it takes control of a hypervisor.
+
 - **Found by** a review against the documents of etcd, POSIX and aiohttp.
 - **How it showed:** It wasn't run on a suspended machine.
 - **Cause:** The monotonic clock stands still in a suspension.

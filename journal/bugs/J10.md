@@ -1,5 +1,7 @@
 # J10: a converted copy of a file that expired under 0.4.0 counted twice
 
+Status: open in part. A shorter copy that lacks the original's earliest packets counts again, and so does one whose packets get other keys. Only the first has a test: `test_a_shorter_copy_that_lacks_the_earliest_packets_is_not_counted_again`, in `tests/releases/test_published_cells.py`, is expected to fail.
+
 - **Found by** a review of the project's own records.
 - **How it showed:** The first 400 of a file's 500 packets were sent as plain pcap, and the day had 900. The originals were modified pcap, ERF, and pcapng with a comment.
 - **Cause:** An old receipt has only digests of bytes, and the first record of those forms can't be written again from a copy.

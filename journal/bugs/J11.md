@@ -1,5 +1,7 @@
 # J11: An export that was killed between its two files left a pair with a wrong total
 
+Status: open in part. After a kill between the two files, `read` refuses the export until it is made again. `test_the_old_export_or_the_new_can_be_read_whenever_one_is_killed`, in `tests/exports/test_pairs.py`, is expected to fail.
+
 - Found by: a review of the project's own records.
 - How it showed: `hypersum.read` gave 60 packets, where the old export had 17 and the new one 350.
 - Cause: The two files were replaced one after the other, and `read` added any rest file.

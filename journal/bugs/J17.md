@@ -1,5 +1,7 @@
 # J17: 959 nodes did not take a full day, and the fixes had met only stand-ins
 
+Status: open in part. Overload has been tried only on one machine, with up to 64 nodes. One machine can't show whether 959 take a full day, so that has no test.
+
 - **Found by** a review of the project's own records.
 - **How it showed:** In the only run on 959 machines no coordinator held, and the senders were stopped at 44% of the day. The [changes since](../crowds.md) had been tried without packets, rounds or audits.
 - **What was tried:** `bench/overload.py` offers real files without rest to real nodes, all on eight cores. It then kills the senders, sends one more file, publishes, and checks the receipts and the total.

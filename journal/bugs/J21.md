@@ -6,3 +6,5 @@
 - **Fix:** The node reports it, and `health` warns of a `stalled-process`. The other children see it too, and pass it no scan.
 - **Cost:** None. Connections that the process already has still wait for their callers' limits.
 - **Test:** `test_a_stalled_child_is_reported_and_gets_no_scan`, in `tests/cluster/test_children.py`.
+
+The wait of those connections is only a cost. It ends at their limits, so it has no expected failure.

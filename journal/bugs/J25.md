@@ -1,5 +1,7 @@
 # J25: a stopping node used its closed HTTP client
 
+Status: open in part. The segmentation fault has not been seen again or traced, so it has no test.
+
 - **Found by** a review of the project's own records.
 - **How it showed:** It logged a traceback, and answered 503.
 - **Cause:** aiohttp raises `RuntimeError` on a closed session.

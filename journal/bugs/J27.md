@@ -6,3 +6,5 @@
 - **Fix:** The answer that names a manifest says how many of the day's receipts have expired, and a reader doesn't read those.
 - **Cost:** One more field in that answer. A reader that opened the day before the deletion can still read what is on the disks.
 - **Test:** `test_deleted_captures_are_not_read_though_their_bytes_are_still_there`, in `tests/cluster/test_midnight.py`.
+
+Such a reader gets true packets of the version that it opened. That is only a cost, so it has no expected failure.

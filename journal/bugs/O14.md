@@ -7,3 +7,5 @@
 - **Cost:** One local call to etcd every 2 s.
 - **Test:** `test_the_members_of_an_abandoned_grow_count_until_they_are_retired`, in `tests/ops/test_etcd_membership.py`.
 - **Script:** It was rerun with `cluster found` after `cluster init`, and is otherwise unchanged.
+
+The restart of 60 s is only a cost. It ends by itself, and nothing is lost or answered wrongly, so it has no expected failure.

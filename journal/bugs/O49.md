@@ -1,5 +1,7 @@
 # O49: a new `admin_token` can't restore an emptied catalog, and leaves no admin
 
+Status: open in part. If only an earlier release wrote the journal, the new token is unknown after the first restore. `test_the_new_token_outlasts_a_restore_from_the_journal_of_an_earlier_release`, in `tests/simulation/test_first_token.py`, is expected to fail.
+
 - **Found by** an independent tester of restores and upgrades.
 - **Promise:** An emptied catalog takes the first admin token, and "if you have lost that, put a new one in `admin_token` of the control nodes' `cluster.toml`" (docs/operations.md).
 - **How it showed:** The nodes start on an emptied catalog and halt. The operator puts a new token in `cluster.toml` and restarts them all. It gets status 503, so the restore can't be run. If the file was changed before the nodes first started, the restore prints "Restored.", and the token is then "unknown or revoked". The only admin token left is the lost one, so no token can ever be made or revoked.

@@ -1,5 +1,7 @@
 # P14: a file that was no capture passed for a cut ERF file
 
+Status: open in part. A sound ERF file that begins with gzip's magic is refused. `test_an_erf_file_may_begin_with_the_magic_of_gzip`, in `tests/capture/test_chance.py`, is expected to fail.
+
 - **Found by** an independent tester of captures and their compression.
 - **How it showed:** An index beside a capture published 2099-06-13.
 - **Cause:** Two headers with a possible type and length were enough, which 5% of random bytes have.

@@ -1,5 +1,7 @@
 # P18: one flipped bit in a compressed file passed for a cut
 
+Status: open in part. One flip near the end of a zstd file can still pass for a cut, and lose its last record. `test_a_flip_that_makes_a_stored_block_of_the_last_run_of_zstd_loses_nothing`, in `tests/capture/test_chance.py`, is expected to fail.
+
 - **Found by** an independent tester of captures and their compression.
 - **How it showed:** An lz4 file of 20,000 packets was acknowledged with none.
 - **Cause:** A decoder that wanted more input was believed, so the checksum was never reached.

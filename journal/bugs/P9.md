@@ -1,5 +1,7 @@
 # P9: what followed a cut pcap record was taken for its rest
 
+Status: open in part. Random bytes after a cut can spell a likely header or EtherType, and give one false unaddressed packet. They did at 3 offsets in 17 seeds. `test_noise_that_looks_like_a_record_is_no_packet`, in `tests/capture/test_chance.py`, is expected to fail.
+
 - **Found by** an independent tester of captures and their compression.
 - **How it showed:** Text gave a packet from 57.32.112.97, and a header read out of step published a day in 1970.
 - **Cause:** A record counted as soon as its bytes were there.

@@ -1,5 +1,7 @@
 # R24: `hypersum.read` added a stale `FILE.rest.csv`
 
+Status: open in part. A `grb` without a note, as 0.4.0 wrote it, still gets whatever rest file lies beside it. `test_a_grb_of_an_earlier_release_does_not_get_the_rest_of_another_export`, in `tests/exports/test_pairs.py`, is expected to fail.
+
 - Found by: an independent tester of the readers and exports.
 - How it showed: An export of 10 packets read as 17.
 - Cause: The file was added whenever it existed.

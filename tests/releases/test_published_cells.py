@@ -35,9 +35,7 @@ def test_a_copy_of_any_length_is_refused_but_other_packets_of_the_same_seconds_a
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="J10: it begins too late to be compared"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J10: it begins too late to be compared")
 def test_a_shorter_copy_that_lacks_the_earliest_packets_is_not_counted_again():
     async def scenario():
         cluster = OldCluster(EDGES, "abc")

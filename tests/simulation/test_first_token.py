@@ -56,3 +56,18 @@ def test_a_first_token_that_was_revoked_without_a_tombstone_is_not_taken_for_a_n
         assert await names(cluster) == ["second"]
 
     simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=Denied, reason="O49: that journal doesn't say which token was first")
+def test_the_new_token_outlasts_a_restore_from_the_journal_of_an_earlier_release():
+    async def scenario():
+        with pytest.MonkeyPatch.context() as patch:  # Earlier releases had no such record.
+            patch.setattr("hypersum.control.first_token.FIRST_TOKEN", "nothing")
+            await (cluster := await started()).send(FILES[0])
+        cluster.config = replace(cluster.config, admin_token=secret("new"))
+        await cluster.lose_the_catalog({})
+        await asyncio.sleep(2)
+        await restored(cluster)
+        assert cluster.host(cluster.members[0]).node.follower.token(secret("new")).role == "admin"
+
+    simulate(scenario(), 0)
