@@ -49,7 +49,7 @@ It still demands that nothing outlives every day, and the days must stay whole w
 
 ## A second review
 
-Another reader checked the first one's own changes, and every change to an existing test from 81ea3a4 to 6792699.
+Another reader checked the first one's own changes, and every change to an existing test from 81ea3a4 to 24a8282.
 
 | Change | Verdict |
 | --- | --- |
@@ -57,7 +57,7 @@ Another reader checked the first one's own changes, and every change to an exist
 | The simulated operator waits for an owed rebuild before `delete` | As strict. The wait lies inside the same limit for recovery, so a rebuild that never ends still fails. A new test demands the refusal |
 | A scenario replaced seed 30046 of `losses` | The scenario is stricter, since it must fail without the guard. But there was no reason to drop the seed, so it runs again, and passes |
 | Two planted bugs search 200 seeds for their complaint | Looser alone, since another complaint may come first. As strict with their scenarios, which demand the exact first complaint, and none without the plant. One pattern is narrower than it was |
-| `placement/test_room.py`: the tests of a stuck move and a shrunken disk changed their workloads along with their fixes | As strict. All four cases fail on the code before those fixes, and one demand was added |
+| `placement/test_room.py`: the tests of a stuck move and a shrunken disk changed their workloads along with their fixes | Stricter. The stuck move times out on the code before its fix. The shrunken disk's first workload never stopped the uploads, so it could not show the loss. With the guard taken out, the new one loses three days' captures |
 | `placement/test_room.py`: `test_captures_stay_if_another_day_keeps_the_file_that_would_make_room` is new | It passes on the code before 41cbdda too, so it is no evidence for that change |
 | `simulation/test_lost_appends.py`: the test of a holder that restarts was rewritten along with its fix | Fair. It loses the shard before and after the holder answers. The second case fails on the code before the fix |
 | `calls/test_late_calls.py`: other tries wait while the first reply is being lost | As strict. It makes sure that the repeat comes after the deletion |

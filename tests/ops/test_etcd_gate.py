@@ -92,7 +92,9 @@ def test_the_rest_start_if_the_first_cannot_elect_a_leader():
     assert set(starters(adverts, STUCK_S + 1)) == {2}
 
 
-@pytest.mark.xfail(strict=True, reason="J4: a majority goes on without the one member that could tell")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="J4: a majority goes on without the one member that could tell"
+)
 def test_a_lagging_member_and_an_old_disk_do_not_start_without_the_best():
     """The first lagged, the second's image was taken after that, and the third has revision 9."""
     assert not starters(waiting(at(3, seen=(3, 3, 3)), at(5, seen=(3, 5, 5)), None), ABSENT_S)

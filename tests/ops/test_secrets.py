@@ -53,7 +53,9 @@ def test_no_machine_has_an_admin_token_and_the_authority_can_be_replaced(tmp_pat
     shutil.rmtree(tmp_path / "data/etcd")
 
 
-@pytest.mark.xfail(strict=True, reason="J13: every machine has the authority's key")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="J13: every machine has the authority's key"
+)
 def test_a_workers_files_are_not_enough_to_reach_the_catalog(tmp_path):
     """etcd admits whoever has a certificate from the authority."""
     run("cluster", "init", "--dir", tmp_path, "--control", "127.0.0.2")

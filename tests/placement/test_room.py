@@ -360,7 +360,10 @@ def test_uploads_have_stopped_if_the_nodes_with_room_share_no_group():
     "packets",
     [
         1500,
-        pytest.param(14_000, marks=pytest.mark.xfail(strict=True, reason="C36: over half of the reserve")),
+        pytest.param(
+            14_000,
+            marks=pytest.mark.xfail(strict=True, raises=TimeoutError, reason="C36: over half of the reserve"),
+        ),
     ],
 )
 def test_room_is_made_for_whole_files_that_their_node_must_hold_on_its_disk(tmp_path, packets):

@@ -262,7 +262,9 @@ def test_no_number_of_terms_makes_a_halted_catalog_deaf_to_the_nodes():
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, reason="J26: restarted disks that missed one heartbeat look old")
+@pytest.mark.xfail(
+    strict=True, raises=HypersumError, reason="J26: restarted disks that missed one heartbeat look old"
+)
 def test_a_power_cut_just_after_a_commit_that_the_catalog_lost_needs_no_override():
     async def scenario():
         await publish(cluster := await started("abc" * 3), FILES[:1])
