@@ -268,7 +268,7 @@ That is within the noise, and also about what [the identity](identity.md) costs.
 
 ## Against 0.4.0 on an idle machine
 
-The 20% of the first series above did not appear on an idle machine ([the figures](../docs/benchmarks.md#against-040-on-one-machine)). Two series of zstd files gave 7% slower and 1% faster. Uncompressed files were 10% slower, or 10 ns a packet.
+The 20% of the first series above did not appear on an idle machine ([the figures](earlier-figures.md#050-against-040-on-one-machine)). Two series of zstd files gave 7% slower and 1% faster. Uncompressed files were 10% slower, or 10 ns a packet.
 
 `perf record -e cpu-clock` of the uncompressed build, once, on one core of a busy machine, in ns a packet:
 
@@ -296,7 +296,7 @@ The two releases ran at once on one core of a busy machine with AVX-512, so that
 | That search takes 2 KiB at a time with vectors, and a port under 256 no longer costs a missed branch. `build` doesn't read its own pages again | 1.08 to 1.11 |
 | The AVX-512 loops for tiles are back | 1.03 to 1.05 |
 
-On an idle machine without AVX-512, [the gap is 13%](../docs/benchmarks.md#against-040-on-one-machine), and **the target is missed**. `perf` there shows all of it in three places, in ns a packet:
+On an idle machine without AVX-512, [the gap is 13%](earlier-figures.md#050-against-040-on-one-machine), and **the target is missed**. `perf` there shows all of it in three places, in ns a packet:
 
 | | 0.4.0 | Now |
 | --- | ---: | ---: |

@@ -285,3 +285,36 @@ Their disks were not read, so redundancy at the end is the cluster's own account
 | `b880ea0`, one fix before this release | Power losses of up to every machine, each control node and a zone cut off, a zone paused for 65 s, and a full and an emptied disk | 1,202 | 798 | 90 | 7.0 s, 20 s, 7.8 s | None |
 | `ca5684f` | Slow and lossy links, old disks, flipped bits, power losses, and two control nodes away | 1,675 | 1,017 | 79 | 13 s, 23 s, 11 s | None |
 | `ca5684f` | Wrong clocks, one-way partitions, a zone cut off for 66 s, bad disks and power losses, while 24 nodes grew to 38 | 1,567 | 897 | 116 | 8.1 s, 23 s, 9.4 s | None |
+
+## 0.5.0 against 0.4.0 on one machine
+
+`bench/release.py DIR build cluster`, with each release's Python in turn, on an idle virtual machine of 32 AMD EPYC cores with `DIR` in memory. The day is 40 million generated packets in eight files, or in one.
+Times are in seconds with start-up, as median (worst) of three. Both releases gave the same totals, and the same checksums of all cells.
+
+| `build` | Commit | 0.4.0 | 0.5.0 |
+| --- | --- | --- | --- |
+| zstd, one core. Decompression alone takes 4.4 | `9d2b5c2`; `42e6865` | 8.69 (8.74); 8.54 (9.16) | 9.29 (9.34); 8.45 (8.88) |
+| Uncompressed, one core, of ten runs | `4fde3da` | 3.79 (4.01) | 4.31 (4.89) |
+| One zstd file, all cores, of five runs | `4fde3da` | 5.27 (5.43) | 5.23 (5.38) |
+
+The target is to be no slower than 0.4.0. Over all six runs, zstd on one core is level, at 8.67 s against 8.62, or 4.6 million packets a second. One zstd file is level too.
+Uncompressed files miss the target by 13%, which [goes on each packet's identity and on checks for damage](build-speed.md#a-second-try-against-040).
+The last two rows ran the same `build` commands directly, on processors without AVX-512, and compared only the numbers of packets and cells.
+
+| Six local nodes, at `b435011`, in this order | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| `cluster up` | 1.73 (1.85) | 2.30 (2.39) |
+| `send --done` of the day | 3.73 (3.75) | 3.09 (3.19) |
+| `publish` | 0.76 (0.80) | 1.18 (1.22) |
+| `send` of a late file of 2,000 packets | 0.35 (0.37) | 0.27 (0.30) |
+| `publish` | 0.57 (0.60) | 0.64 (0.66) |
+| `rebuild` | 1.87 (1.98) | 1.66 (1.67) |
+| `host` | 0.36 (0.45) | 0.45 (0.45) |
+| `top` | 0.29 (0.37) | 0.49 (0.50) |
+| `hunt` | 1.14 (1.16) | 1.24 (1.34) |
+| The scanner's row, as CSV | 0.50 (0.51) | 0.54 (0.63) |
+| The day, as Parquet | 0.74 (0.93) | 0.92 (0.92) |
+| `send` of 200 files of 20 packets, each from another tap | 1.70 (1.73) | 3.25 (3.30) |
+| `publish` | 0.93 (0.98) | 0.64 (0.67) |
+
+On one machine, sending and publishing the day takes about as long as in 0.4.0. Reading commands take 0.04 to 0.2 s longer, and sending a file each from 200 taps takes 1.9 times as long. The outputs of `host`, `hunt` and the Parquet export were not compared.
