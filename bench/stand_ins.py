@@ -87,6 +87,7 @@ class _ControlNode(Storage):
         handlers |= {messages.GetView: follower.on_get_view, messages.Relay: partial(fleet.relay, me)}
         handlers[messages.HeartbeatTeam] = follower.on_heartbeat_team
         handlers[messages.Ping] = partial(reach.on_ping, follower.peers)
+        handlers[messages.Canvass] = partial(reach.on_canvass, follower.peers, me.address)
         fleet.network.hosts[me.address] = Host(self.process, handlers)
         self.process.spawn(self.election.run())
         self.process.spawn(follower.peers.watch())
@@ -129,6 +130,7 @@ class Fleet:
         self.workers.append(me := self._member(control=False))
         handlers = {messages.HeartbeatTeam: self._beat, messages.Relay: self.relay, messages.Lead: self._lead}
         handlers |= {messages.Heartbeat: self._echo, messages.Ping: lambda *_: asyncio.sleep(0)}
+        handlers[messages.Canvass] = lambda *_: asyncio.sleep(0, False)  # Its links work both ways.
         self.network.hosts[me.address] = Host(
             Process(me.address), {kind: partial(handler, me) for kind, handler in handlers.items()}
         )
