@@ -7,6 +7,7 @@ the coordinator, or brings back the machines that were given up on, or sends a f
 import asyncio
 import random
 from contextlib import suppress
+from functools import partial
 
 from hypersum.control.tables import MEMBERS
 from hypersum.errors import HypersumError, InvariantError, NotFound
@@ -15,7 +16,7 @@ from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.store.blobs import JOURNAL, folder_of
-from tests.simulation.captures import FORMS, draw_files, draw_forks
+from tests.simulation.captures import DAY, FORMS, draw_files, draw_forks, file_of
 from tests.simulation.copies import Thing
 from tests.simulation.judge import Judge, names
 from tests.simulation.whole_nodes import RECOVERY_S, Cluster, draw_piece_bytes, judged
@@ -72,6 +73,14 @@ class LossJudge(Judge):
         lost = [receipt for name in self.days for receipt in self.lost(self.kept(name))]
         self.named_lost.update(receipt.id for receipt in lost)
         self.unkept.update(names(lost))
+
+    def know(self, files):
+        self._files |= {file.name: file for file in files}
+
+    def on_salvaged(self, reply):
+        self.tally["salvages that leave out a capture"] += bool(reply.left_out)
+        sound = {capture.receipt for capture in reply.left_out} - self.named_lost
+        self.require(not sound, "salvage", f"it left out {sound}, which were never lost")
 
     def _may_lose_coverage(self, before):
         return not before.publication and not self._is_sound(before)
@@ -144,16 +153,15 @@ class Operated(Cluster):
         for member in away:
             self.start(member)
 
-    async def ambush(self):
+    async def ambush(self, heals=True):
         if part := random.choice([None, None, *WRITES]):
             wrote = asyncio.Event()
             self.judge.on_write = lambda name: part in name and wrote.set()
             with suppress(TimeoutError):
                 await asyncio.wait_for(wrote.wait(), 5)
         await asyncio.sleep(10 ** random.uniform(-3.5, -1))
-        way = random.choice(
-            [self.crash, self.pause, self.cut_off, self.stall_catalog, "return", "send", "send"]
-        )
+        strikes = [self.crash, self.pause, self.cut_off, self.stall_catalog]
+        way = random.choice(strikes + ["return", "send", "send"] * heals)
         if way == "return":
             self.bring_back()
         elif way == "send":
@@ -166,7 +174,7 @@ class Operated(Cluster):
                     return await way(member, random.choice([0.1, 1, 3, 6]))
 
     async def operate(self):
-        day, judge = random.choice(self.days), self.judge
+        day = random.choice(self.days)
         calls = [
             api.Salvage(day),
             api.Delete(day, give_up=True),
@@ -184,9 +192,50 @@ class Operated(Cluster):
         except HypersumError:
             return
         if isinstance(reply, api.Salvaged):
-            judge.tally["salvages that leave out a capture"] += bool(reply.left_out)
-            sound = {capture.receipt for capture in reply.left_out} - judge.named_lost
-            judge.require(not sound, "salvage", f"it left out {sound}, which were never lost")
+            self.judge.on_salvaged(reply)
+
+    async def lose_one_capture(self):
+        """Send three new files, and lose one of them with the matrix. Return its receipt, and the files."""
+        judge, files = self.judge, [file_of(200 + n, start_s=3600, packets=3) for n in range(3)]
+        judge.know(files)
+        self.days = sorted({DAY, *self.days})
+        for file in random.sample(files, len(files)):
+            await self.send(file)
+        while judge.day(DAY).included < judge.day(DAY).receipts:
+            await asyncio.sleep(0.5)
+        (receipt,) = (receipt for receipt in judge.kept(DAY) if receipt.name == files[0].name)
+        self.lose_everywhere(receipt.segment.upload, ".tile")
+        judge.note_losses()
+        return receipt, files
+
+    async def salvage_patiently(self):
+        """`operate` seldom sees a salvage end. So every schedule closes with one that must, under ambush."""
+        judge, network = self.judge, self.network
+        receipt, (lost, *sound) = await self.lose_one_capture()
+        while not any(usage.lost for usage in (await self.ask(api.GetStatus())).usage):
+            await asyncio.sleep(0.5)
+
+        async def salvaged():
+            while True:  # While a node is silent, the old matrix may be on it, and then that one stands.
+                try:
+                    if (reply := await self.ask(api.Salvage(DAY))).left_out:
+                        return reply
+                except HypersumError as error:
+                    judge.require("is known to be lost" in str(error), "salvage", error)
+                await asyncio.sleep(0.5)
+
+        network.late, network.lost, network.doubled = (random.choice([0, 0.005, 0.03]) for _ in range(3))
+        salvaging = asyncio.ensure_future(salvaged())
+        await self.ambush(heals=False)
+        network.late = network.lost = network.doubled = 0
+        judge.on_salvaged(reply := await salvaging)
+        left_out = [capture.receipt for capture in reply.left_out]
+        judge.require(left_out == [receipt.id], "salvage", f"it left out {left_out}, not {receipt.id}")
+        judge.require(not judge.lacking(DAY, sound), "salvage", f"{DAY} lacks a sound capture")
+        if random.random() < 0.5:
+            await self.give_up(DAY, lambda: judge.day(DAY).receipts)
+        await self.send(lost)
+        await self.is_complete()
 
     async def is_complete(self):
         for day in self.days:
@@ -200,11 +249,14 @@ class Operated(Cluster):
 
     async def give_up_the_hopeless(self):
         for day in self.days:
-            while self.judge.is_hopeless(day):
-                for call in api.Publish(day), api.Delete(day, give_up=True):
-                    with suppress(HypersumError):
-                        await self.ask_once(call)
-                    await asyncio.sleep(1)
+            await self.give_up(day, partial(self.judge.is_hopeless, day))
+
+    async def give_up(self, day, is_there):
+        while is_there():
+            for call in api.Publish(day), api.Delete(day, give_up=True):
+                with suppress(HypersumError):
+                    await self.ask_once(call)
+                await asyncio.sleep(1)
 
     async def schedule(self):
         self.forms = FORMS
@@ -229,6 +281,8 @@ class Operated(Cluster):
         async with asyncio.timeout(RECOVERY_S):
             await asyncio.sleep(15)
             await self.heal()
+        async with asyncio.timeout(RECOVERY_S):
+            await self.salvage_patiently()
 
     async def heal(self, may_have_lost=True):
         await self.give_up_the_hopeless()

@@ -59,6 +59,7 @@ def test_operators_keep_the_promises(tier, met):
     broken, summary = run(tier, 0, NODES)
     assert not broken
     assert met <= summary["tally"].keys()
+    assert tier != "losses" or summary["tally"]["salvages that leave out a capture"] >= NODES
 
 
 @pytest.mark.parametrize(("tier", "seed"), [("rounds", 30), ("nodes", 3)])
