@@ -4,17 +4,20 @@
 
 import errno
 import os
+import sqlite3
 import time
+from contextlib import closing
 
 import pytest
 
-from hypersum.client import tapfiles
+from hypersum.client import sent_log, tapfiles
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
 from tests.capture import forms
 from tests.client import test_watch
 from tests.client.commands import Traffic, run, write
 from tests.client.test_live import Capture, tap  # noqa: F401
+from tests.client.test_removal import delete_day
 from tests.client.test_watch import MONDAY, TUESDAY, pcap
 
 
@@ -80,6 +83,63 @@ def test_a_day_is_signed_off_again_once_it_has_been_deleted_and_spooled_again(ta
         tap.wait(10, steps=10)
         assert "east" in tap.link.publish(tap.day).signed_off
         tap.link.call(api.Delete(tap.day), busy_s=30)
+
+
+def signs_off(tap):
+    tap.wait(200, steps=12)
+    return "east" in tap.link.call(api.GetDay(tap.day)).signed_off
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("followed", [False, True])
+def test_a_deleted_day_is_not_signed_off_until_it_has_all_its_files_again(tap, followed, restarts):
+    first, second = Capture(tap.noon_s), Capture(tap.noon_s + 100, seed=1)
+    tap.follow(first, [200, 600] if followed else [])
+    tap.grow(first.data())
+    tap.close()
+    tap.wait(10, steps=10)
+    assert not tap.names()
+    delete_day(tap)
+    if restarts:
+        tap.restart()
+    tap.now_s += DAY_S
+    write(tap.folder / "next.pcap", Capture(tap.now_s).data())
+    assert not signs_off(tap)
+    assert len(tap.link.signed) == sum("has been deleted" in note for note in tap.notes) == 1
+    for data in second.data(), first.data(300):
+        write(tap.folder / "late.pcap", data)
+        assert not signs_off(tap)
+    write(tap.folder / "again.pcap.gz", forms.COMPRESSORS["gzip"](first.data()))
+    assert signs_off(tap)
+    assert tap.link.call(api.GetDay(tap.day)).packets == 1200
+
+
+@pytest.mark.parametrize("notes", ["whole", "summed up", "of 0.5.0"])
+def test_a_late_file_does_not_sign_off_a_day_that_was_deleted_after_its_sign_off(tap, notes, monkeypatch):
+    monkeypatch.setattr(sent_log, "KEPT_FILES", 0 if notes == "summed up" else 10)
+    tap.now_s += DAY_S
+    write(tap.folder / "next.pcap", Capture(tap.now_s).data())
+    write(tap.folder / "a.pcap", Capture(tap.noon_s).data())
+    assert signs_off(tap)
+    delete_day(tap)
+    if notes == "of 0.5.0":
+        with closing(sqlite3.connect(next(sent_log.state_folder().glob("*.sqlite")))) as db:
+            db.executescript("DROP TABLE lives")
+    tap.restart()
+    write(tap.folder / "late.pcap", Capture(tap.noon_s + 100, seed=1).data())
+    assert not signs_off(tap)
+
+
+def test_a_day_that_was_deleted_before_the_first_file_is_signed_off(tap):
+    tap.link.upload("west", "a.pcap", Capture(tap.noon_s, seed=1).data())
+    tap.wait()
+    delete_day(tap)
+    tap.follow(Capture(tap.noon_s), [50, 200, 600])
+    tap.close()
+    tap.restart()
+    tap.now_s += DAY_S
+    write(tap.folder / "next.pcap", Capture(tap.now_s).data())
+    assert signs_off(tap)
 
 
 @pytest.mark.parametrize("name", ["bad.pcap", "b.pcap.part"])

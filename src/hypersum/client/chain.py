@@ -198,4 +198,5 @@ def _joined(earlier: Ack, ack: Ack) -> Ack:
         tunnelled=dict(Counter(earlier.tunnelled) + Counter(ack.tunnelled)),
         days=tuple(sorted({*earlier.days, *ack.days})),
         overlaps=tuple(dict.fromkeys((*earlier.overlaps, *ack.overlaps))),
+        lives=earlier.lives | ack.lives,
     )

@@ -318,15 +318,16 @@ class Cluster:
         return send_bundle(upload, tap, files)
 
     def sign_off(
-        self, tap: str, day: str, timeout_s: float, since: api.Stamp | None = None, *, ended: bool = False
+        self, tap: str, day: str, timeout_s: float, since: int | None = None, *, ended: bool = False
     ) -> None:
         """The node that has just acknowledged a file is connected, and knows who coordinates.
 
-        It is refused if the day has been deleted `since` a stamp that was fetched before the files were sent.
+        It is refused if the day has been deleted `since` a commit, as NotFound.
         """
         via = filter(None, [self._transport.link.ended_at])
+        first = None if since is None else api.Stamp("", 0, 0, os.urandom(16), since)
         self.call(
-            api.SignOff(tap, day, ended, stamp=since and replace(since, id=os.urandom(16))),
+            api.SignOff(tap, day, ended, stamp=first),
             busy_s=timeout_s,
             via=list(via),
         )

@@ -124,7 +124,8 @@ class Sender:
         for error in (*denials.values(), *outages):
             raise type(error)(f"{unsent:,} of {len(paths):,} files not acknowledged: {error}")
 
-    def sign_off(self, tap: str, day: str, since: api.Stamp | None = None, *, ended: bool = False) -> None:
+    def sign_off(self, tap: str, day: str, since: int, *, ended: bool = False) -> None:
+        """It vouches for files that were sent `since` a commit, so it is refused if they were deleted."""
         self.cluster.sign_off(tap, day, self.timeout_s, since, ended=ended)
         self.on_note(f"{tap} has signed off {day}")
 
@@ -221,9 +222,9 @@ def send(
     on_start(captures)
     named = set(paths).intersection(captures) - {STDIN} if done else set()
     batch = _Batch(sender, remove_sent, {path.parent for path in named if path.is_file()})
-    since = sender.cluster.call(api.GetStamp(), busy_s=sender.timeout_s) if done else None
+    since = sender.cluster.call(api.GetStamp(), busy_s=sender.timeout_s).commit if done else None
     batch.send(captures)
-    if since:
+    if since is not None:
         batch.sign_off(paths, sorted(set(done)), since)
     return batch.result
 
@@ -260,7 +261,7 @@ class _Batch:
         self._sender.on_file(error)
         self.result.failures.append(error)
 
-    def sign_off(self, paths: Sequence[Path], days: Sequence[str], since: api.Stamp) -> None:
+    def sign_off(self, paths: Sequence[Path], days: Sequence[str], since: int) -> None:
         def holding(items: list[Unfinished]) -> list[Unfinished]:
             now_s = time.time()
             return [item for item in items if any(item.holds(item.tap or "", day, now_s) for day in days)]

@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -18,16 +19,27 @@ from hypersum.client.chain import Mark
 from hypersum.client.tapfiles import Stamp
 from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
+from hypersum.plan.receipt import Ack
 
 SCHEMA = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS sent (path BLOB PRIMARY KEY, stamp TEXT);
 CREATE TABLE IF NOT EXISTS days (tap TEXT, day TEXT, signed INTEGER, PRIMARY KEY (tap, day));
+CREATE TABLE IF NOT EXISTS lives (tap TEXT, day TEXT, head TEXT, packets, life, PRIMARY KEY (tap, day, head));
 CREATE TABLE IF NOT EXISTS marks (tap TEXT, start BLOB, mark BLOB, PRIMARY KEY (tap, start));
 """
 CATCH_UP_S = 10.0
 KEPT_MARKS = 1000  # The latest. A file needs its mark only until it is closed and compressed.
+KEPT_FILES = 50_000  # Of signed days. Older days keep only their earliest life.
+UNKNOWN = ""  # In place of a head, for files that couldn't be known again.
+
+
+class _Held(NamedTuple):
+    """So many of a file's packets were acknowledged in that life of a day."""
+
+    packets: int
+    life: int
 
 
 def state_folder() -> Path:
@@ -45,6 +57,7 @@ class SentLog:
         self._db: sqlite3.Connection | None = None
         self._sent: dict[bytes, str] = {}
         self._signed: dict[tuple[str, str], bool] = {}  # By tap and day.
+        self._lives: dict[tuple[str, str], dict[str, _Held]] = {}  # The same, and then by a file's head.
         self._marks: dict[tuple[str, bytes], Mark] = {}
         self._is_saved = True  # Otherwise the file lacks something, and is written afresh.
         self._retry_s = 0.0
@@ -52,6 +65,9 @@ class SentLog:
             self._load(self._connect())
         except (OSError, sqlite3.Error) as error:
             self._fail(error)
+        # Notes from before release 0.6.0 name no lives, so their files may have been in a day's first.
+        for tap, day in self._signed.keys() - self._lives.keys():
+            self._put_life(tap, day, UNKNOWN, _Held(0, 0))
 
     def _connect(self) -> sqlite3.Connection:
         if not self._db:
@@ -65,6 +81,9 @@ class SentLog:
         for tap, day, signed in db.execute("SELECT * FROM days"):
             with suppress(HypersumError):
                 self._signed[str(tap), parse_day(str(day))] = bool(signed)
+        for tap, day, head, *held in db.execute("SELECT * FROM lives"):
+            sound = all(isinstance(number, int) and number >= 0 for number in held)
+            self._lives.setdefault((tap, day), {})[head] = _Held(*held) if sound else _Held(0, 0)
         self._sent.update(db.execute("SELECT * FROM sent"))
         for tap, start, mark in db.execute("SELECT * FROM marks ORDER BY rowid"):
             with suppress(msgspec.DecodeError, TypeError, UnicodeError):
@@ -97,6 +116,9 @@ class SentLog:
         self._retry_s = time.monotonic() + CATCH_UP_S
         tables: dict[str, Iterable[Sequence[object]]] = {
             "sent VALUES (?, ?)": self._sent.items(),
+            "lives VALUES (?, ?, ?, ?, ?)": (
+                (*key, head, *held) for key, files in self._lives.items() for head, held in files.items()
+            ),
             "days VALUES (?, ?, ?)": ((*key, signed) for key, signed in self._signed.items()),
             "marks VALUES (?, ?, ?)": ((*key, msgspec.msgpack.encode(m)) for key, m in self._marks.items()),
         }
@@ -127,11 +149,24 @@ class SentLog:
         self._sent.pop(_key(path), None)
         self._write("DELETE FROM sent WHERE path = ?", [(_key(path),)])
 
-    def note_days(self, tap: str, days: Iterable[str], *, anew: bool = False) -> None:
+    def note_days(self, tap: str, ack: Ack, *, anew: bool) -> None:
         """Days that were sent something `anew` are signed off again, since they may have been deleted."""
-        for day in days:
-            if (tap, day) not in self._signed or (anew and self._signed[tap, day]):
+        for day in ack.days:
+            held = _Held(ack.packets, ack.lives.get(day, 0))
+            before = self._lives.get((tap, day), {}).get(ack.head)
+            # A shorter copy doesn't make up for a file that went with an earlier life.
+            if is_news := not before or (held != before and held.packets >= before.packets):
+                self._put_life(tap, day, ack.head, held)
+            if self._signed.get((tap, day)) is None or (self._signed[tap, day] and (anew or is_news)):
                 self._put_day(tap, day, signed=False)
+
+    def _put_life(self, tap: str, day: str, head: str, held: _Held) -> None:
+        self._lives.setdefault((tap, day), {})[head] = held
+        self._write("REPLACE INTO lives VALUES (?, ?, ?, ?, ?)", [(tap, day, head, *held)])
+
+    def since(self, tap: str, day: str) -> int:
+        """Return a commit after which a deletion of the day has taken one of the tap's files with it."""
+        return min(held.life for held in self._lives[tap, day].values()) - 1
 
     def _put_day(self, tap: str, day: str, *, signed: bool) -> None:
         self._signed[tap, day] = signed
@@ -170,7 +205,14 @@ class SentLog:
         return [day for other, day in self._signed if other == tap]
 
     def sign(self, tap: str, day: str) -> None:
+        """Note that no sign-off is owed, until more of the day is sent."""
         self._put_day(tap, day, signed=True)
+        count = 0
+        for key in sorted(filter(self._signed.get, self._lives), key=lambda key: key[1], reverse=True):
+            if (count := count + len(files := self._lives[key])) > KEPT_FILES and files.keys() != {UNKNOWN}:
+                del self._lives[key]
+                self._put_life(*key, UNKNOWN, _Held(0, min(held.life for held in files.values())))
+                self._write("DELETE FROM lives WHERE tap = ? AND day = ? AND head != ?", [(*key, UNKNOWN)])
 
 
 def _key(path: Path) -> bytes:

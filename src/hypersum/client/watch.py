@@ -1,7 +1,8 @@
 """Follows folders that tcpdump rotates into: sends their files, open or closed, and signs days off.
 
 A day is signed off when it has ended, no file may hold or yet get packets of it that aren't acknowledged,
-and the tap has moved on: it has packets of a later day, or has long been quiet.
+no deletion of the day has taken a file with it, and the tap has moved on: it has packets of a later day,
+or has long been quiet.
 Only a refused token ends a watcher. Any other trouble is reported, and sending goes on.
 """
 
@@ -24,7 +25,7 @@ from hypersum.client.sent_log import SentLog
 from hypersum.client.tapfiles import IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.client.transport import Untrusted
 from hypersum.client.unfinished import VANISHED, Unfinished, survey
-from hypersum.errors import Denied, HypersumError, Refused, Unavailable
+from hypersum.errors import Denied, HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
 
 T = TypeVar("T")
@@ -234,7 +235,7 @@ class Watcher:
             file.retry_s = self._clock() + RETRY_S
         elif outcome.stamp:
             anew = bool(outcome.result.new_packets) or not self._log.was_sent(outcome.path, outcome.stamp)
-            self._log.note_days(outcome.tap, outcome.result.days, anew=anew)
+            self._log.note_days(outcome.tap, outcome.result, anew=anew)
             if outcome.was_open:
                 file.closed, file.retry_s = False, inf  # Until it changes, or is closed.
             elif outcome.stamp == file.stamp:
@@ -294,16 +295,21 @@ class Watcher:
             self._ask_writers(list(self._files))  # One may have been opened again, and not yet written.
         for tap, day in sorted(pair for pair in agreed if self._is_finished(*pair, today)):
             try:
-                self._sender.sign_off(tap, day, ended=True)
+                self._sender.sign_off(tap, day, self._log.since(tap, day), ended=True)
             except (Unavailable, Untrusted, Denied):
                 raise
+            except NotFound:
+                self._sender.on_note(
+                    f"{tap} doesn't sign off {day}, which has been deleted with some of its files: "
+                    f"spool them all again, or run `hypersum send --tap {tap} --done {day}`"
+                )
             except HypersumError as error:
                 if (tap, day) not in self._refused_s:
                     self._sender.on_note(f"{error}; will keep trying")
                 self._refused_s[tap, day] = self._clock()
-            else:
-                self._log.sign(tap, day)
-                self._refused_s.pop((tap, day), None)
+                continue
+            self._log.sign(tap, day)
+            self._refused_s.pop((tap, day), None)
 
     def _is_being_compressed_into(self, path: Path, file: _File) -> bool:
         """Whether it is the copy that a compressor is making of an acknowledged file, which takes minutes."""

@@ -28,7 +28,7 @@ from hypersum.control.rounds import Rounds
 from hypersum.control.slots import Slots
 from hypersum.control.state import LINEAGE, MIGRATING
 from hypersum.control.term import Term
-from hypersum.errors import Busy, HypersumError, Stale
+from hypersum.errors import Busy, HypersumError, NotFound, Stale
 from hypersum.node.follower import first_digest
 from hypersum.node.storage import Storage
 from hypersum.node.transport import outcome
@@ -226,9 +226,7 @@ class Coordinator:
                     return cast(
                         T, api.Deletion(0, 0, 0)
                     )  # What it meant is gone, perhaps by its own first try.
-                raise HypersumError(
-                    f"{day} has been deleted since this command began: run it again if need be"
-                )
+                raise NotFound(f"{day} has been deleted since this command began: run it again if need be")
             return await self._handlers[type(call)](call)  # type: ignore[no-any-return]
 
         reply = await self._decisions.once(call, carry_out)

@@ -146,5 +146,6 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: 
         wanted = tuple(relatives.values()), tuple(equals.values()), tuple(sorted(recounts))
         return Decision(Verdict(None, *wanted, matrices=matrices))
     overlaps = dict.fromkeys(name for receipt in added for name in receipt.overlaps)
-    ack = Ack.of(segment, sum(receipt.packets for receipt in added), overlaps)
+    lives = ((name, day.deleted) for name, (day, _, _) in days.items() if day.deleted)
+    ack = Ack.of(segment, sum(receipt.packets for receipt in added), overlaps, lives)
     return Decision(Verdict(ack), receipts, relocations)

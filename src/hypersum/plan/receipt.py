@@ -395,9 +395,17 @@ class Ack(Struct, frozen=True):
     tunnelled: dict[str, int] = {}
     overlaps: tuple[str, ...] = ()  # The tap's other files that cover the same time with other packets.
     left_over: int = 0  # The bytes at the end of a file that is cut short, which gave no packet.
+    head: str = ""  # The identity of its first packet, which stays the same while the file grows.
+    lives: dict[str, int] = {}  # For each of `days` that has ever been deleted, the life that holds the file.
 
     @classmethod
-    def of(cls, segment: Segment, new_packets: int, overlaps: Iterable[str] = ()) -> "Ack":
+    def of(
+        cls,
+        segment: Segment,
+        new_packets: int,
+        overlaps: Iterable[str] = (),
+        lives: Iterable[tuple[str, int]] = (),
+    ) -> "Ack":
         return cls(
             file=segment.name,
             receipt=segment.id,
@@ -411,6 +419,8 @@ class Ack(Struct, frozen=True):
             tunnelled=segment.census.tunnelled,
             overlaps=tuple(overlaps),
             left_over=segment.census.left_over,
+            head=segment.head.hex(),
+            lives=dict(lives),
         )
 
 
