@@ -14,14 +14,19 @@ from hypersum.analysis.lists import headings
 from hypersum.analysis.lists.grid import Grid, cell_at
 from hypersum.analysis.lists.words import (
     DHCP_HOSTS,
+    LIKE_LENGTH,
     NOTHING,
     ODD_LENGTH,
     SHORT_MASK,
+    host_of,
+    is_block,
     is_mask,
+    is_whole_block,
+    starts_network,
     starts_with_address,
     words_in,
 )
-from hypersum.analysis.notation import Range, Unreadable, parse_range, prefix_length, prefix_range
+from hypersum.analysis.notation import Range, Unreadable, parse_range, prefix_range
 
 LENGTH = re.compile(r"/?\s*([0-9]{1,3})(?:\.0)?").fullmatch  # A column with gaps is often saved as floats.
 MAY_BE_RANGE = (
@@ -62,9 +67,9 @@ class _Tally:
             self.blanks += 1
         elif ODD_LENGTH(cell):
             self.odd_lengths += 1
-        elif cell[0].isdigit() or cell[0] in "/+-":
+        else:
             self.numbers += cell.lstrip("/+- ")[:1].isdigit()
-            if LENGTH(cell):
+            if LIKE_LENGTH(cell):
                 self.lengths += 1
                 self.slashes += cell.startswith("/")
 
@@ -110,6 +115,12 @@ class Columns:
     def is_named(self, at: int) -> bool:
         return self._is_headed and bool(self._grid.heading(at))
 
+    def means_hosts(self, at: int) -> bool | None:
+        """Whether an address inside its row's network means itself alone. None if no heading tells."""
+        if headings.is_of_networks(self._grid.heading(at)):
+            return False
+        return any(map(headings.is_of_hosts, self._grid.header)) or None
+
     def _holds_addresses(self, at: int) -> bool:
         """A column of text under a heading may mention some, but has no cell with addresses alone."""
         tally = self._tallies[at]
@@ -133,17 +144,21 @@ class Columns:
                 tally.lengths and (self._is_likely(at) or (at > read[0] and not headings.is_count(heading)))
             ):
                 doubtful[at] = Counter()
-        for _, cells in self._grid if doubtful else ():
-            host = _host(next(filter(None, (cell_at(cells, at) for at in read)), ""))
+        lines = dict[int, int]()  # For each column, the first whose number fits as a length.
+        for number, cells in self._grid if doubtful else ():
+            host = host_of(next(filter(None, (cell_at(cells, at) for at in read)), ""))
             for at, count in doubtful.items() if host else ():
                 count["rows"] += bool(cell := cell_at(cells, at))
                 count["sizes"] += _is_size(cell, host)
-                if (length := LENGTH(cell)) and (bits := int(length[1])) <= 8 * len(host):
+                length = LIKE_LENGTH(cell)
+                count["words"] += bool(cell) and not (length or cell[0].isdigit())
+                if length and (bits := int(length[1])) <= 8 * len(host):
                     count["fit"] += 1
-                    count["networks"] += (is_network := prefix_range(host, bits)[0] == host)
-                    count["wide"] += is_network and bits < 8 * len(host) and any(host)
+                    count["networks"] += prefix_range(host, bits)[0] == host
+                    if starts_network(host, bits):
+                        lines.setdefault(at, number)
         for at, count in doubtful.items():
-            doubts = count["fit"] if self._is_likely(at) else count["wide"] and count["networks"]
+            doubts = count["fit"] if self._is_likely(at) else at in lines and count["networks"]
             sizes = count["sizes"] * headings.may_be_size(self._grid.heading(at))
             if self._is_likely(at) and count["networks"] == count["rows"] > sizes:
                 found.append(at)
@@ -153,11 +168,11 @@ class Columns:
                     "or FIRST-LAST, or head it prefix_length if it has lengths",
                     self._line,
                 )
-            elif doubts and 2 * doubts >= count["rows"]:
+            elif doubts and 2 * doubts >= count["rows"] - count["words"]:
                 raise Unreadable(
                     f"the numbers in column {self._name(at)} may be prefix lengths: write ADDRESS/LENGTH, "
                     "or give the columns headings such as address,prefix_length or address,count",
-                    self._line,
+                    lines.get(at, self._line),
                 )
         return found
 
@@ -190,7 +205,11 @@ class Columns:
         names = {at: headings.range_name(heading(at)) for at in (*firsts, *lasts)}
         if sorted(names[at] for at in firsts) == sorted(names[at] for at in lasts):
             firsts, lasts = sorted(firsts, key=names.__getitem__), sorted(lasts, key=names.__getitem__)
-        return dict(zip(firsts, lasts, strict=True)) if len(firsts) == len(lasts) else {}
+        known = dict(zip(firsts, lasts, strict=True)) if len(firsts) == len(lasts) else {}
+        pairs = permutations((at for at in self._all if heading(at)), 2)
+        return known | {
+            a: b for a, b in pairs if headings.are_ends(heading(a), heading(b), self._grid.header)
+        }
 
     def _require_no_doubtful_range(self, is_chosen: bool) -> None:
         """Columns that are headed as a range's ends are never read as separate addresses."""
@@ -245,22 +264,30 @@ class Columns:
         first, second = map(self._grid.heading, self._all)
         ends, line = list[Range](), 0
         for number, (low, high) in self._pairs():
-            if not (a := _host(low)) or not (b := _host(high)):
+            if not (a := host_of(low)) or not (b := host_of(high)):
                 return False
             ends.append((a, b))
             line = line or number
         are_rising = all(len(a) == len(b) and a <= b for a, b in ends)
-        if are_rising and any(map(is_whole_block, ends)) and not (first and second):
+        if (
+            are_rising
+            and any(map(is_whole_block, ends))
+            and (headings.is_from(first) or not (first and second))
+        ):
             return True
         if self.others and not headings.is_from(first):
             return False
-        has_block = any(
-            is_whole_block((a, b)) or (len(a) == len(b) and (prefix_length(a, b) or 128) < 8 * len(a) - 1)
-            for a, b in ends
+        has_block = any(is_block(a, b, least_bits=2) or is_block(b, a) for a, b in ends)
+        # As ranges they would name more addresses, and no more than a site has.
+        are_near = all(a[: len(a) // 2] == b[: len(b) // 2] for a, b in ends) and any(
+            int.from_bytes(b) - int.from_bytes(a) > 1 for a, b in ends
         )
         are_apart = all(a[1] < b[0] for a, b in pairwise(sorted(ends)))
         is_all = 1 < len(ends) == max(self._tallies[at].filled for at in self._all)
-        if has_block or (are_rising and (headings.is_from(first) or (are_apart and is_all))):
+        are_pairs = (is_all or self._grid.has_arrays) and not (first and second)
+        if has_block or (
+            are_rising and (headings.is_from(first) or (are_apart and is_all) or (are_near and are_pairs))
+        ):
             raise Unreadable(MAY_BE_RANGE, line)
         return False
 
@@ -285,12 +312,6 @@ class Columns:
         )
 
 
-def is_whole_block(ends: Range) -> bool:
-    """Whether they run from a .0 to a .255, as the two ends of a link hardly would."""
-    first, last = ends
-    return len(first) == len(last) and any(first) and first < last and (first[-1], last[-1]) == (0, 255)
-
-
 def _is_size(cell: str, host: bytes) -> bool:
     """Whether it is the size of a network that starts there, with or without its two reserved addresses."""
     if not (found := re.fullmatch(r"([0-9]{1,39})(?:\.0)?", cell.replace(",", ""))) or not (
@@ -300,11 +321,3 @@ def _is_size(cell: str, host: bytes) -> bool:
     return any(not n & (n - 1) and not host[-1] % min(n, 256) for n in (size, size + 2)) or not (
         size % 256 or host[-1]
     )
-
-
-def _host(word: str) -> bytes:
-    """Return nothing unless it is one address. A mistake is refused later, with its own line."""
-    with suppress(Unreadable):
-        first, last = parse_range(word)
-        return first if first == last and "/" not in word else b""
-    return b""

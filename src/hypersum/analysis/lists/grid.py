@@ -8,13 +8,22 @@ from collections.abc import Iterator
 from itertools import chain, islice
 from typing import Any
 
-from hypersum.analysis.lists.headings import is_first, is_length, is_of_addresses, may_be_first, may_be_last
+from hypersum.analysis.lists.headings import (
+    is_first,
+    is_from,
+    is_length,
+    is_of_addresses,
+    may_be_first,
+    may_be_last,
+)
 from hypersum.analysis.lists.words import (
     BARE,
     DHCP_HOSTS,
     NOTHING,
     SHORT_MASK,
     first_word,
+    host_of,
+    is_block,
     is_mask,
     mentions_address,
     starts_with_address,
@@ -44,6 +53,7 @@ _HOST_NAME = re.compile(r"(?:[\w-]+\.)+([a-zA-Z]{2,})").fullmatch
 class Grid:
     header: list[str]
     is_spaced = False  # Then a cell is a word, and an empty one leaves no trace.
+    has_arrays = False  # Then two addresses in a row were put together on purpose.
 
     def __iter__(self) -> Iterator[Row]:
         raise NotImplementedError
@@ -52,9 +62,9 @@ class Grid:
         return cell_at(self.header, at)
 
 
-def grid_of(text: str) -> Grid:
+def grid_of(text: str, *, has_labels: bool = False) -> Grid:
     text = text if text.isascii() else _INVISIBLE.sub("", text)
-    return _Json(text) if _JSON.match(text) else _Text(text)
+    return _Json(text) if _JSON.match(text) else _Text(text, has_labels)
 
 
 def cell_at(cells: list[str], at: int) -> str:
@@ -62,8 +72,8 @@ def cell_at(cells: list[str], at: int) -> str:
 
 
 class _Text(Grid):
-    def __init__(self, text: str) -> None:
-        self._text, self._separator = text, _separator_of(text)
+    def __init__(self, text: str, has_labels: bool) -> None:
+        self._text, self._separator, self._has_labels = text, _separator_of(text), has_labels
         self.is_spaced, self.header, self._start = self._separator == " ", [], 0
         titles = list[tuple[int, str, list[str]]]()
         for number, line, cells in self._rows():
@@ -105,7 +115,7 @@ class _Text(Grid):
             _, line = next(islice(_lines(self._text), max(self._start - 2, 0), None))
             names = line.lstrip("#").split(None if self.is_spaced else self._separator)
             has_extent = is_of_addresses(line) and any(is_length(n) or is_first(n) for n in names)
-            has_ends = any(map(may_be_first, names)) and any(map(may_be_last, names))
+            has_ends = any(is_from(n) or may_be_first(n) for n in names) and any(map(may_be_last, names))
             if len(names) == len(first) and (has_extent or (has_ends and len(names) > 1)):
                 self.header = [name.strip(' "') for name in names]
 
@@ -127,7 +137,7 @@ class _Text(Grid):
                 yield number, line, [line]
                 continue
             try:
-                if _is_remark(line, separator) or _RULE(line):
+                if _is_remark(line, separator, self._has_labels) or _RULE(line):
                     continue
                 cells = self._words(line) if self.is_spaced else self._cells(line, lines)
             except Unreadable as error:
@@ -156,6 +166,8 @@ class _Text(Grid):
             has_address |= is_address
             # In any other text, and before the address, # is a character like any other.
             begins = not kept and (at == len(cells) - 1 or (not is_whole and re.match(r"#\s|//", cell)))
+            if self._has_labels and (is_whole or (at == 1 and not self.header and re.match(r"#\S", cell))):
+                begins = False
             if kept != cell and has_address and (is_address or begins) and not _FAILED_FORMULA(cell):
                 cells[at] = _before_remark(cell).strip()
                 if not is_whole:
@@ -187,16 +199,19 @@ def _separator_of(text: str) -> str:
     return votes.most_common(1)[0][0] if votes else " "
 
 
-def _is_remark(line: str, separator: str) -> bool:
+def _is_remark(line: str, separator: str, has_labels: bool) -> bool:
     if (bare := line.lstrip()).startswith("#"):
         first, _, rest = bare.partition(separator)
-        if separator != " " and re.fullmatch(r"#[0-9]+", first) and mentions_address(rest):
+        is_label = has_labels and re.match(r"#\w", first) and not mentions_address(first)
+        if separator != " " and (is_label or re.fullmatch(r"#[0-9]+", first)) and mentions_address(rest):
             raise Unreadable(f'{first} may be a cell or start a remark: write "{first}", or a space after #')
         return separator == " " or not _FAILED_FORMULA(first)
     if line.startswith(";"):
-        if separator != ";" and is_like_address(re.split(r"""[\s,;|"']""", line.lstrip(';"'))[0]):
+        is_remark = separator != ";" or (line.startswith("; ") and ";" not in line[1:])
+        after = line.lstrip('; "' if separator == ";" else ';"')
+        if is_remark and is_like_address(re.split(r"""[\s,;|"']""", after)[0]):
             raise Unreadable("the semicolon may start a remark or a cell: write # or drop it")
-        return separator != ";" or (line.startswith("; ") and ";" not in line[1:])
+        return is_remark
     return bare.startswith("//")
 
 
@@ -234,6 +249,8 @@ def _lines(text: str) -> Iterator[tuple[int, str]]:
 
 class _Json(Grid):
     """A table of the objects and arrays that hold an address, from one document or from one a line."""
+
+    has_arrays = True
 
     def __init__(self, text: str) -> None:
         self._text, self._arrays = text, set[str]()
@@ -282,7 +299,8 @@ class _Json(Grid):
                 if starts_with_address(key):
                     record.pop(key, None)
                     own = item if isinstance(item, dict) else {1: item}
-                    yield {**_scalars(own.items()), "key": key.strip()}
+                    entry: Record = {"key": key.strip()}
+                    yield entry | _scalars(own.items()) | entry  # It comes first, as in a table.
             yield record
             nested = {key: item for key, item in value.items() if isinstance(item, list | dict)}
             others = {k: text for k, text in record.items() if nested and not starts_with_address(text)}
@@ -325,7 +343,7 @@ def _pair(name: str, address: str, other: Any) -> list[Any]:
         return [[address, other]]
     if not isinstance(other, str) or not starts_with_address(other) or other in DHCP_HOSTS or "/" in address:
         return [address, other]
-    if is_mask(other) or SHORT_MASK(other) or (address.endswith(".0") and other.endswith(".255")):
+    if is_mask(other) or SHORT_MASK(other) or is_block(host_of(address), host_of(other)):
         return [f"{address} {other}"]
     _require_no_range(name, address, other)
     return [address, other]

@@ -1,6 +1,7 @@
 """What a column's heading says. It counts only as a whole, so `first_hop` starts no range."""
 
 import re
+from collections.abc import Sequence
 from functools import lru_cache
 
 _OF_ADDRESS = r"ip(?:v?[46])?|v[46]|address(?:es)?|addr|subnet|network|net|host|range|block|pool|inet6?"
@@ -14,6 +15,10 @@ _OF_RANGE = (
     "|allocation|vpn|nat|lan|vlan"
 )
 _NO_RANGE = re.compile(r"hop|seen|login|logon", re.IGNORECASE).search
+_OF_PATH = re.compile(
+    r"hop|seen|log[io]n|tunnel|link|path|route|node|point|peer|edge|conn|session|flow"
+).search
+_ENDS = ("start", "end"), ("start", "stop"), ("begin", "end"), ("first", "last"), ("from", "to")
 
 
 def is_of_addresses(heading: str) -> bool:
@@ -33,6 +38,25 @@ def is_last(heading: str) -> bool:
 def range_name(heading: str) -> str:
     """Return what the two headings of one range have in common."""
     return re.sub(f"{_FIRST}|{_LAST}", "", _words(heading).replace(" ", ""))
+
+
+def are_ends(first: str, last: str, header: Sequence[str]) -> bool:
+    """Whether they are one name with two endings, as in `guest_start`. A tunnel has two ends too."""
+    first, last = (_words(heading).replace(" ", "") for heading in (first, last))
+    for start, end in _ENDS:
+        if first.endswith(start) and (name := first.removesuffix(start)) and last == name + end:
+            is_traffic = re.search(r"packet|pkt|byte|port|proto|flow", " ".join(header), re.IGNORECASE)
+            return not (_OF_PATH(name) or (start == "from" and is_traffic))
+    return False
+
+
+def is_of_networks(heading: str) -> bool:
+    return bool(re.search(r"\b(?:(?:sub)?net(?:work)?|prefix|cidr|route|(?:net)?block)s?\b", _words(heading)))
+
+
+def is_of_hosts(heading: str) -> bool:
+    """Whether a table with such a column lists machines."""
+    return _says(heading, "(?:host|device|server|machine|computer|fqdn|mac)(?:name)?")
 
 
 def may_be_first(heading: str) -> bool:

@@ -3,20 +3,24 @@
 import re
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager
-from itertools import pairwise, takewhile
+from itertools import chain, pairwise, takewhile
 from operator import itemgetter
 from pathlib import Path
 from socket import AF_INET, inet_pton
 
-from hypersum.analysis.lists.columns import LENGTH, MAY_BE_RANGE, Columns, is_whole_block
+from hypersum.analysis.lists.columns import LENGTH, MAY_BE_RANGE, Columns
 from hypersum.analysis.lists.grid import cell_at, grid_of
 from hypersum.analysis.lists.words import (
     BARE,
     DHCP_HOSTS,
+    LIKE_LENGTH,
     NOTHING,
     ODD_LENGTH,
+    host_of,
+    is_block,
     is_mask,
     mentions_address,
+    starts_network,
     with_masks,
     words_in,
 )
@@ -33,7 +37,7 @@ def entries(items: Iterable[str], *, files: bool = False) -> Iterator[Range]:
     for item in items:
         if files and item.startswith("@"):
             yield from map(itemgetter(0), Table.open(item[1:]))
-        elif re.search(r"[\r\n]", item) and item.strip():
+        elif re.search(r"[\t\r\n]", item) and item.strip():
             yield from map(itemgetter(0), Table(item, "the list"))
         elif BARE(item) or not words_in(item):  # An unset shell variable must not quietly select nothing.
             yield from meanings(item)
@@ -44,6 +48,10 @@ def entries(items: Iterable[str], *, files: bool = False) -> Iterator[Range]:
                     raise Unreadable(
                         f"{words[0]} may be a mask: write {before[-1]}/{words[0]}, or add /32 for a host"
                     )
+            if len(pair := [*chain(*parts)]) == 2 and not is_mask(pair[1]) and is_block(*map(host_of, pair)):
+                raise Unreadable(
+                    f"{item.strip()!r} may be a range: write {'-'.join(pair)}, or add /32 for a host"
+                )
             for words in parts:
                 yield from with_masks(words)
 
@@ -60,8 +68,9 @@ class Table:
     ) -> None:
         self._name, self._line, self._is_chosen = name, 1, column is not None
         with self._naming_the_line():
-            self.grid = grid_of(text)
+            self.grid = grid_of(text, has_labels=bool(of_text))
             self.columns = Columns(self.grid, column, of_text)
+        self._means_hosts = {at: self.columns.means_hosts(at) for at in self.columns.lengths}
 
     @classmethod
     def open(cls, name: str, of_text: Collection[str] = ()) -> "Table":
@@ -115,7 +124,7 @@ class Table:
             if not NOTHING(length := cell_at(cells, own)):
                 if self.grid.is_spaced and len(cells) < len(self.grid.header):
                     raise Unreadable("a cell is missing, so the length can't be told: write ADDRESS/LENGTH")
-                words = [_with_length(word, length) for word in words]
+                words = [_with_length(word, length, self._means_hosts[at]) for word in words]
         if self._is_chosen and words and at not in columns.lengths:
             masks = (cell for own, cell in enumerate(cells) if own != at and not columns.is_named(own))
             mask = next((cell for cell in masks if is_mask(cell) and cell not in DHCP_HOSTS), None)
@@ -142,7 +151,12 @@ def _address_words(cell: str) -> list[str]:
     rest = words[count:]
     if not count or not rest or LENGTH(rest[0]) or mentions_address(" ".join(rest)):
         return words
-    return [*words[:count], *filter(ODD_LENGTH, rest)]
+    return [*words[:count], *(word for word in rest if _may_be_length(word, words[count - 1]))]
+
+
+def _may_be_length(word: str, address: str) -> bool:
+    number = None if word.isdigit() else LIKE_LENGTH(word)
+    return bool(ODD_LENGTH(word) or (number and starts_network(host_of(address), int(number[1]))))
 
 
 def _of_words(words: list[str]) -> Iterable[Range]:
@@ -150,13 +164,13 @@ def _of_words(words: list[str]) -> Iterable[Range]:
         return meanings(words[0])
     if len(words) == 2 and not is_mask(words[1]):
         (low, also_low), (high, also_high) = map(parse_range, words)
-        if (low, high) == (also_low, also_high) and is_whole_block((low, high)):
+        if (low, high) == (also_low, also_high) and is_block(low, high):
             raise Unreadable(MAY_BE_RANGE)
     return with_masks(words)
 
 
-def _with_length(word: str, length: str) -> str:
-    """Return the prefix. An entry that has a length of its own must agree."""
+def _with_length(word: str, length: str, means_host: bool | None) -> str:
+    """Return the prefix, or an inventory's host. An entry that has a length of its own must agree."""
     bits = number[1] if (number := LENGTH(length)) else length.removeprefix("/")
     first, last = own = parse_range(word)
     prefix = f"{re.split('[-/]', word)[0]}/{bits}"
@@ -164,7 +178,16 @@ def _with_length(word: str, length: str) -> str:
         raise Unreadable(f"{word} doesn't agree with its row's length or mask, {length[:40]}")
     if bits in DHCP_HOSTS[1:] and not any(first):
         raise Unreadable(f"{word} with the mask {bits} may mean one address or all: write /32 or /0")
-    return prefix
+    if first != last or "/" in word:
+        return prefix
+    start, end = parse_range(prefix)
+    if start != first and means_host is None:
+        raise Unreadable(
+            f"{word} with {length[:40]} may be one host or its network: "
+            "head its column host or network, or write ADDRESS/LENGTH"
+        )
+    is_link = int.from_bytes(end) - int.from_bytes(start) == 1  # Its first address is a host's too.
+    return word if means_host and (start != first or is_link) else prefix
 
 
 def read_text(path: Path) -> str:

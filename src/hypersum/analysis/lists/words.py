@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 
 from hypersum.analysis.notation import (
     V4,
@@ -12,6 +13,8 @@ from hypersum.analysis.notation import (
     masked,
     meanings,
     parse_range,
+    prefix_length,
+    prefix_range,
 )
 
 BARE = re.compile(r"[0-9a-fA-F.:/]+").fullmatch
@@ -19,6 +22,12 @@ SHORT_MASK = re.compile(r"(128|192|224|240|248|252|254)\.0\.0\.0").fullmatch  # 
 # A length or a mask in brackets, or a mask as ifconfig prints it.
 ODD_LENGTH = re.compile(
     r"[(\[]\s*(?:/\s*[0-9]{1,3}|255(?:\.[0-9]+){3})\s*[)\]]|(?i:(?:0x)?(?:ff)+[8cef]?[8ce]?0*(?<=\w{8}))"
+    r"|[a-zA-Z]+[=:]255(?:\.[0-9]+){3}"
+).fullmatch
+# A number however it is dressed, as in `[24]` or `len=24`. Only its address shows if it may be a length.
+LIKE_LENGTH = re.compile(
+    r"\W*(?:(?:prefix|pfx|cidr|(?:net)?mask|len(?:gth)?|bits)\W*)*([0-9]{1,3})(?:\.0)?\W*(?:bits?\W*)?",
+    re.IGNORECASE,
 ).fullmatch
 NOTHING = re.compile(r"|[-\N{EN DASH}\N{EM DASH}]+|none|null|n/?a", re.IGNORECASE).fullmatch
 DHCP_HOSTS = ("0.0.0.0", "255.255.255.255")  # Or masks.
@@ -30,7 +39,7 @@ _UP_TO = re.compile(
     r"((?:[0-9]{1,3}\.){3}[0-9]{1,3})\s+(?:to|through|thru|~|\.{2,3})\s+(\.?[0-9]{1,3})(?![\w.:])",
     re.IGNORECASE,
 )
-_SLASH = re.compile(r"(?<=[0-9a-fA-F:])\s*/\s*(?=[0-9])")
+_SLASH = re.compile(r"([0-9]|:[0-9a-fA-F]{0,4})\s*/\s*(?=[0-9])")
 _QUAD = re.compile(r"[0-9]\.[0-9]{1,3}\.[0-9]{1,3}\.[0-9]")
 # Far quicker than the whole test, and it rules out times too.
 _MAYBE = re.compile(r"[0-9]\.[0-9*]|::|:\w*:\w*:|\w{3}:\w{3}|[\[({]").search
@@ -60,7 +69,7 @@ def words_in(text: str) -> list[str]:
         return [text]
     if (short := _UP_TO.search(text)) and _is_later(*short.groups()):
         raise Unreadable(f"{short[0]!r} may be a range: write FIRST-LAST")
-    return [word for word in _SEPARATORS.split(_DASH.sub(joined, _SLASH.sub("/", text))) if word]
+    return [word for word in _SEPARATORS.split(_DASH.sub(joined, _SLASH.sub(r"\1/", text))) if word]
 
 
 def _is_later(address: str, ending: str) -> bool:
@@ -77,7 +86,7 @@ def first_word(text: str) -> str:
 def starts_with_address(cell: str) -> bool:
     if not _MAYBE(cell):
         return False
-    return is_like_address(cell) or is_like_address(first_word(_SLASH.sub("/", cell)))
+    return is_like_address(cell) or is_like_address(first_word(_SLASH.sub(r"\1/", cell)))
 
 
 def mentions_address(text: str) -> bool:
@@ -89,6 +98,30 @@ def mentions_address(text: str) -> bool:
 def is_mask(word: str) -> bool:
     """No host has such an address."""
     return word.startswith(("0", "255")) and bool(re.fullmatch(r"(0+|255)(\.[0-9]+){3}", word))
+
+
+def host_of(word: str) -> bytes:
+    """Return nothing unless it is one address. A mistake is refused later, with its own line."""
+    with suppress(Unreadable):
+        first, last = parse_range(word)
+        return first if first == last and "/" not in word else b""
+    return b""
+
+
+def starts_network(host: bytes, bits: int) -> bool:
+    return any(host) and bits < 8 * len(host) and prefix_range(host, bits)[0] == host
+
+
+def is_whole_block(ends: Range) -> bool:
+    """Whether they run from a .0 to a .255, as the two ends of a link hardly would."""
+    first, last = ends
+    return len(first) == len(last) and any(first) and first < last and (first[-1], last[-1]) == (0, 255)
+
+
+def is_block(first: bytes, last: bytes, least_bits: int = 4) -> bool:
+    """The same, or they are the ends of a prefix with so many host bits."""
+    bits = prefix_length(first, last) if len(first) == len(last) and any(first) else None
+    return is_whole_block((first, last)) or (bits is not None and bits <= 8 * len(first) - least_bits)
 
 
 def with_masks(words: Sequence[str]) -> Iterator[Range]:
