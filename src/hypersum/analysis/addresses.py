@@ -21,6 +21,7 @@ Words = NDArray[np.uint64]
 Ends = tuple[NDArray[Any], NDArray[Any]]
 
 PLAIN_BYTES = 1 << 16  # A family with more is packed.
+MAX_SENT_BYTES = 1 << 27  # Of one family, unpacked.
 _SIEVE_BITS, _SIEVED_VALUES = 22, 1 << 12
 _STEP_RANGES = 1 << 12
 
@@ -28,7 +29,7 @@ _STEP_RANGES = 1 << 12
 class Packed(Struct, frozen=True, array_like=True):
     """A long list goes with every scan. As differences, a million IPv4 addresses take 1.6 MB and not 8."""
 
-    size: Annotated[int, Meta(ge=0, le=1 << 27)]  # Unpacked.
+    size: Annotated[int, Meta(ge=0, le=MAX_SENT_BYTES)]  # Unpacked.
     planes: tuple[bytes, ...]  # Each has one byte of every range.
 
     def __len__(self) -> int:
@@ -84,6 +85,14 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
     def count(self, width: int | None = None) -> int:
         """How many ranges there are."""
         return sum(len(joined) // (2 * size) for size, joined in self._families(width))
+
+    def require_sendable(self) -> None:
+        for width, joined in self._families(None):
+            if len(joined) > MAX_SENT_BYTES:
+                raise HypersumError(
+                    f"a set has {self.count(width):,} separate IPv{4 if width == V4 else 6} ranges, "
+                    f"and may have {MAX_SENT_BYTES // (2 * width):,}: use prefixes"
+                )
 
     def ranges(self, width: int | None = None) -> Iterator[Range]:
         for size, _ in self._families(width):

@@ -77,6 +77,10 @@ class Scan(Struct, frozen=True, tag=True):
     rollup: Rollup = Rollup()
     min_packets: Count = 1
 
+    def __post_init__(self) -> None:
+        for addresses in filter(None, msgspec.structs.astuple(self.filter)):
+            addresses.require_sendable()
+
     @property
     def most_cells(self) -> int:
         # A survey fetches a slice of every hour, so its scans are as large as those 160 MB allow.

@@ -97,7 +97,11 @@ def diff(
     days = view.selection.days if against is None else parse_days(",".join(against))
     hours = view.selection.hours if against_hour is None else parse_hours(",".join(against_hour))
     opened = against is None or (set(days) <= view.manifests.keys() and view.selection.version is None)
-    if opened and against_version is None:
+    # A snapshot never differs from itself, so its publication is meant.
+    is_itself = (
+        against and view.selection.so_far and (days, hours) == (view.selection.days, view.selection.hours)
+    )
+    if opened and against_version is None and not is_itself:
         other = view.where(days=days, hours=hours)
     else:
         chosen = replace(view.selection, days=days, hours=hours, so_far=False, version=against_version)

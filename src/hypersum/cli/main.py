@@ -111,6 +111,9 @@ def _buffer_output() -> None:
 def main() -> None:
     _fill_closed_streams()
     _buffer_output()
+    # JSON must be UTF-8, and a locale may lack a label's letters.
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(encoding="utf-8", errors="surrogateescape")
     # Nothing here multiplies dense matrices, and OpenBLAS would start a thread for each core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # The last collection would walk every imported object: a quarter of a small query's time.

@@ -8,7 +8,6 @@ import tarfile
 import tempfile
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from hashlib import file_digest
 from pathlib import Path
 from typing import IO, Any, Literal
 
@@ -21,6 +20,7 @@ import pyarrow.parquet
 from hypersum.analysis.addresses import Words, words_of
 from hypersum.analysis.algebra.assoc import Assoc
 from hypersum.analysis.algebra.terms import Held, Values, check_size, collected, extra, in_range, valued
+from hypersum.analysis.export.pairs import digest_of, find_rest
 from hypersum.analysis.export.provenance import REST_SUFFIX, is_own, noted_digest, noted_rest, noted_rollup
 from hypersum.analysis.notation import V4, V6, parse_range, prefix_length
 from hypersum.analysis.rows import join
@@ -39,7 +39,8 @@ def read(source: object, byte_order: ByteOrder | None, max_cells: int) -> Assoc:
     if byte_order not in (None, "numeric", "reversed"):
         raise HypersumError(f'byte_order={byte_order!r}: use "numeric" or "reversed"')
     reader, names = _Reader(byte_order, max_cells), []
-    for each in source if isinstance(source, list | tuple | Iterator) else [source]:
+    sources = source if isinstance(source, list | tuple | Iterator) else [source]
+    for each in _rests_last(sources):
         is_path = isinstance(each, str | os.PathLike)
         names.append(str(each) if is_path else f"a {type(each).__name__}")
         try:
@@ -49,6 +50,17 @@ def read(source: object, byte_order: ByteOrder | None, max_cells: int) -> Assoc:
         except (HypersumError, ValueError, OSError, pa.ArrowException, tarfile.TarError) as error:
             raise HypersumError(f"{names[-1]}: {error}") from None
     return Assoc(reader.held(names[0] if len(names) == 1 else f"{len(names)} matrices"), max_cells)
+
+
+def _rests_last(sources: Iterable[object]) -> Iterator[object]:
+    """By then it is known whether their matrices have brought them."""
+    rests = []
+    for each in sources:
+        if isinstance(each, str | os.PathLike) and REST_SUFFIX in Path(each).name:
+            rests.append(each)
+        else:
+            yield each
+    yield from rests
 
 
 class _Reader:
@@ -63,6 +75,7 @@ class _Reader:
         # A bare UINT64 matrix may be an export of an earlier release, which nothing marks.
         self._unmarked: list[Path] = []
         self._has_foreign = False
+        self._rests: set[Path] = set()  # Those that came with their matrices.
 
     def held(self, name: str) -> Held:
         if self._byte_order == "reversed" and self._unmarked and self._has_foreign:
@@ -102,7 +115,7 @@ class _Reader:
             self._add_rest(path, data[-_HEAD_BYTES:], may_lack_notes=may_be_own)
         elif head.startswith(b"ustar", 257):
             self._add_tar(path)
-        else:
+        elif path.resolve() not in self._rests:
             self._add_csv(path)
 
     def add_object(self, source: Any) -> None:
@@ -139,21 +152,21 @@ class _Reader:
 
     def _add_rest(self, path: Path, notes: bytes, *, may_lack_notes: bool = False) -> None:
         """A file of that name may be left from another export, so the matrix's own note decides."""
-        rest, expected, before = path.with_name(path.name + REST_SUFFIX), noted_rest(notes), self._total
+        expected, digest, before = noted_rest(notes), noted_digest(notes), self._total
+        rest = find_rest(path, digest)
         if expected and not rest.exists():
             raise HypersumError(f"its IPv6 and unaddressed packets are in {rest.name}: put that beside it")
         if expected or (may_lack_notes and not is_own(notes) and rest.exists()):
             self._add_csv(rest)
+            self._rests.add(rest.resolve())
         if expected and (found := self._total - before) != expected:
             raise HypersumError(
                 f"{rest.name} has {found:,} packets, where its own had {expected:,}: export both files again"
             )
-        if digest := noted_digest(notes):
-            with rest.open("rb") as file:
-                if file_digest(file, "sha256").hexdigest() != digest:
-                    raise HypersumError(
-                        f"{rest.name} is of another export, or has been changed: export both files again"
-                    )
+        if digest and digest_of(rest) != digest:
+            raise HypersumError(
+                f"{rest.name} is of another export, or has been changed: export both files again"
+            )
 
     def _add_tar(self, path: Path) -> None:
         with tarfile.open(path) as archive:

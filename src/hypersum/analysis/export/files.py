@@ -4,9 +4,7 @@ A file appears whole or not at all. No cell is dropped: those that a format can'
 file beside it, and where there is no room for one, the export is refused before its first byte.
 """
 
-import os
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack
 from hashlib import sha256
 from pathlib import Path
 from typing import BinaryIO, Literal, TypeVar
@@ -17,7 +15,8 @@ from numpy.typing import NDArray
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.export import provenance, text
 from hypersum.analysis.export.grb import write_grb
-from hypersum.analysis.export.output import is_stream, set_aside, writing
+from hypersum.analysis.export.output import is_stream, writing
+from hypersum.analysis.export.pairs import rest_of, writing_pair
 from hypersum.analysis.export.provenance import REST_SUFFIX
 from hypersum.analysis.export.workers import batches, on_all_cores
 from hypersum.analysis.rows import column_of, row_of
@@ -82,7 +81,7 @@ def export(
 def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | None) -> Path | None:
     ipv4 = view.where(filter=view.selection.filter.within(src=Addresses.parse(["0.0.0.0/0"]))).totals()
     other_packets = view.totals().packets - ipv4.packets
-    rest_path = None if out is None or is_stream(out) else out.with_name(out.name + REST_SUFFIX)
+    rest_path = None if out is None or is_stream(out) else rest_of(out)
     if other_packets and not rest_path:
         raise HypersumError(
             f"{kind} holds only IPv4, and {other_packets:,} selected packets are IPv6 or unaddressed: "
@@ -108,28 +107,17 @@ def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | Non
         if cell_count != ipv4.cells:
             raise InvariantError(f"{cell_count:,} IPv4 cells were read where {ipv4.cells:,} were counted")
 
-    # The old rest goes, then the matrix is replaced, and then the new rest comes. So two files that don't
-    # belong together never have these names, and a matrix says whether it lacks its rest.
-    with ExitStack() as last:
-        rest = last.enter_context(writing(rest_path, beside=out)) if other_packets else None
+    with writing_pair(out, has_rest=bool(other_packets)) as (file, rest):
         if rest:
             rest.write(CSV_HEADER)
-        with writing(out) as file:
-            if kind == "grb":
-                write_grb(fitting(rest), file, name=lambda: " ".join([provenance.GRB_MARK, *notes()]))
-            else:
+        if kind == "grb":
+            write_grb(fitting(rest), file, name=lambda: " ".join([provenance.GRB_MARK, *notes()]))
+        else:
+            file.write(_mtx_header(ipv4.cells, notes()))
+            _write_text(batches(fitting(rest), TEXT_WORDS), _mtx_lines, file)
+            if rest:  # Its digest is known only now, and the header keeps its length.
+                file.seek(0)
                 file.write(_mtx_header(ipv4.cells, notes()))
-                _write_text(batches(fitting(rest), TEXT_WORDS), _mtx_lines, file)
-                if rest:  # Its digest is known only now, and the header keeps its length.
-                    file.seek(0)
-                    file.write(_mtx_header(ipv4.cells, notes()))
-            if out and rest_path:
-                for each in filter(None, (file, rest)):  # A full disk must show before anything is replaced.
-                    each.flush()
-                    os.fsync(each.fileno())
-                new = os.fstat(file.fileno())
-                is_replaced = lambda: out.exists() and os.path.samestat(out.stat(), new)  # noqa: E731
-                last.enter_context(set_aside(rest_path.resolve() if rest else rest_path, unless=is_replaced))
     return rest_path if other_packets else None
 
 

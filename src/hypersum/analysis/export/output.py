@@ -3,7 +3,7 @@
 import errno
 import os
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
@@ -15,36 +15,19 @@ _OWNER = 0o600
 
 
 @contextmanager
-def writing(path: Path | None, *, beside: Path | None = None) -> Iterator[BinaryIO]:
-    """None is standard output. A file that holds part of another, `beside`, is as private as that too."""
+def writing(path: Path | None, *, like: Sequence[Path] = ()) -> Iterator[BinaryIO]:
+    """None is standard output. The file is as private as each of `like` too."""
     if path is None:
         yield sys.stdout.buffer
     elif is_stream(path):
         with path.open("wb") as file:
             yield file
     else:
-        olds = [_Rights.of(each) for each in (beside, path) if each and each.exists()]
+        olds = [_Rights.of(each) for each in (*like, path) if each.exists()]
         with durable.writing(path.resolve(), _OWNER if olds else 0o666) as file:
             if olds:
                 _grant(file.fileno(), olds)
             yield file
-
-
-@contextmanager
-def set_aside(path: Path, unless: Callable[[], bool]) -> Iterator[None]:
-    """Remove a file, if there is one. It comes back if the block fails, `unless` it is out of date."""
-    aside = path.with_name(f".{path.name[:200]}.old")
-    aside.unlink(missing_ok=True)  # Of a command that was killed.
-    try:
-        with suppress(FileNotFoundError):
-            path.rename(aside)
-        yield
-    except BaseException:
-        if os.path.lexists(aside) and not os.path.lexists(path) and not unless():
-            aside.rename(path)
-        raise
-    finally:
-        aside.unlink(missing_ok=True)
 
 
 class _Rights(NamedTuple):

@@ -45,6 +45,8 @@ class Conditions(Struct, frozen=True, dict=True):
         """A time of day is on the first of the days for `start`, and on the last for `end`."""
         from_us = 0 if start is None else _parse_time(str(start), days[0])
         to_us = END_OF_TIME_US if end is None else _parse_time(str(end), days[-1])
+        if to_us == start_s(days[0]) * 10**6 or (from_us >= to_us == start_s(days[-1]) * 10**6):
+            raise HypersumError("--to is the day's first moment, so nothing is selected: its end is 24:00")
         if from_us >= to_us:
             raise HypersumError("--from must be before --to")
         if from_us >= (start_s(days[-1]) + DAY_S) * 10**6 or to_us < start_s(days[0]) * 10**6:

@@ -1,0 +1,85 @@
+"""A matrix and its rest file, replaced so that one whole export can be read at every moment.
+
+The new rest is stored under a hidden name, and the old one moves to another. Then the matrix is replaced,
+and the new rest takes its name. So other tools never see two files that don't belong together, and
+a matrix that a kill has left alone finds its rest among the hidden files.
+"""
+
+import glob
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext, suppress
+from hashlib import file_digest
+from pathlib import Path
+from typing import BinaryIO
+
+from hypersum.analysis.export.output import is_stream, writing
+from hypersum.analysis.export.provenance import REST_SUFFIX
+from hypersum.errors import HypersumError
+from hypersum.store import durable
+
+_TOKEN_BYTES = 4
+
+
+def rest_of(matrix: Path) -> Path:
+    return matrix.with_name(matrix.name + REST_SUFFIX)
+
+
+@contextmanager
+def writing_pair(out: Path | None, *, has_rest: bool) -> Iterator[tuple[BinaryIO, BinaryIO | None]]:
+    """Yield the two files. A stream has no rest."""
+    if out is None or is_stream(out):
+        with writing(out) as file:
+            yield file, None
+        return
+    rest = rest_of(out).resolve() if has_rest else rest_of(out)
+    if is_stream(rest):
+        raise HypersumError(f"{rest_of(out)} is not a file, so it can't be replaced: export to another name")
+    old, new = (
+        rest.with_name(f"{_stem(rest)}.{os.urandom(_TOKEN_BYTES).hex()}.{age}") for age in ("old", "new")
+    )
+    written = None
+    try:
+        with writing(out) as file:
+            with writing(new, like=(out, rest)) if has_rest else nullcontext() as second:
+                yield file, second
+            file.flush()
+            os.fsync(file.fileno())  # A full disk must show before anything is replaced.
+            written = os.fstat(file.fileno())
+            with suppress(FileNotFoundError):
+                rest.rename(old)
+    finally:
+        if written and out.exists() and os.path.samestat(out.stat(), written):
+            if has_rest:
+                new.rename(rest)
+                durable.sync_folder(rest.parent)
+            for hidden in _hidden(rest):  # Those of killed exports too.
+                hidden.unlink(missing_ok=True)
+        else:
+            new.unlink(missing_ok=True)
+            if os.path.lexists(old):
+                old.rename(rest)
+
+
+def find_rest(matrix: Path, digest: str) -> Path:
+    """Return where the matrix's rest should be. One without a digest is older than any hidden new rest."""
+    if (rest := rest_of(matrix)).exists():
+        return rest
+    found = filter(Path.exists, _hidden(rest.resolve()))
+    return next(
+        (own for own in found if (digest_of(own) == digest if digest else own.suffix == ".old")), rest
+    )
+
+
+def digest_of(path: Path) -> str:
+    with path.open("rb") as file:
+        return file_digest(file, "sha256").hexdigest()
+
+
+def _stem(rest: Path) -> str:
+    return f".{rest.name[:200]}"
+
+
+def _hidden(rest: Path) -> list[Path]:
+    pattern = f"{glob.escape(_stem(rest))}.{'[0-9a-f]' * 2 * _TOKEN_BYTES}"
+    return [path for age in ("old", "new") for path in rest.parent.glob(f"{pattern}.{age}")]

@@ -1,0 +1,51 @@
+"""Questions that must not get an empty answer or a traceback."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from hypersum.analysis import addresses
+from hypersum.analysis.kept.conditions import Conditions
+from hypersum.errors import HypersumError
+from hypersum.store.folder import Folder
+from tests.analysis.stores import publish
+from tests.analysis.test_commands import DAY, SMALL, read
+
+
+@pytest.mark.parametrize("end", ["00:00", "0", f"{DAY}T00:00"])
+def test_a_time_that_ends_as_the_day_begins_is_refused(end):
+    with pytest.raises(HypersumError, match="24:00"):
+        Conditions.parse([DAY], end=end)
+
+
+@pytest.mark.parametrize("options", [[], ["--json"]])
+def test_labels_are_printed_whole_in_an_ascii_locale(tmp_path, options):
+    (names := tmp_path / "names").write_text("10.0.0.0/24,Zürich 東京\n", "utf-8")
+    line = ["top", DAY, "--labels", names, "--store", publish(tmp_path, SMALL), *options]
+    done = subprocess.run(
+        [sys.executable, "-m", "hypersum", *line],
+        env=os.environ | {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0"},
+        capture_output=True,
+        check=True,
+    )
+    assert "Zürich 東京" in done.stdout.decode()
+
+
+def test_a_snapshot_is_compared_with_its_day_s_publication(tmp_path, monkeypatch):
+    store = publish(tmp_path, SMALL)
+    publish(tmp_path, {(DAY, 3): {("10.0.0.9", "10.0.0.2"): 5}})
+    real = Folder.manifest  # The second version stands for the snapshot.
+    monkeypatch.setattr(
+        Folder, "manifest", lambda self, day, so_far, **_: real(self, day, version=2 if so_far else 1)
+    )
+    assert [link["change"] for link in read(store, f"diff {DAY} --so-far --against {DAY}")] == [5]
+    hours = f"diff {DAY} --so-far --hour 2 --against {DAY} --against-hour 3"
+    assert [link["change"] for link in read(store, hours)] == [4, -5]
+
+
+def test_a_set_that_is_too_long_to_send_is_refused_with_its_limit(tmp_path, monkeypatch):
+    monkeypatch.setattr(addresses, "MAX_SENT_BYTES", 64)
+    with pytest.raises(HypersumError, match="3 separate IPv6 ranges, and may have 2: use prefixes"):
+        read(publish(tmp_path, SMALL), f"query {DAY} --exclude ::1,::3,::5")
