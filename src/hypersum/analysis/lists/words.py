@@ -118,7 +118,7 @@ def is_whole_block(ends: Range) -> bool:
     return len(first) == len(last) and any(first) and first < last and (first[-1], last[-1]) == (0, 255)
 
 
-def is_block(first: bytes, last: bytes, least_bits: int = 4) -> bool:
+def is_block(first: bytes, last: bytes, *, least_bits: int = 4) -> bool:
     """The same, or they are the ends of a prefix with so many host bits."""
     bits = prefix_length(first, last) if len(first) == len(last) and any(first) else None
     return is_whole_block((first, last)) or (bits is not None and bits <= 8 * len(first) - least_bits)
