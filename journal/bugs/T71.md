@@ -1,0 +1,10 @@
+# T71: `send --remove-sent --done`, run again as it advises, exits 0 and leaves a tap unsigned in silence
+
+Status: open. Rank 4.
+
+- Found by: an independent tester of the clients and connectors.
+- Promise: SEND-9. `--done` signs off for each tap, or else says why and exits 1. It is a variant of T27.
+- How it showed: The first run sent and removed two taps' files, and signed nothing, since each had a half-made copy: "complete or remove it; then send again". East's was removed and west's completed. The same command then signed off west alone, said nothing of east, and exited 0.
+- Cause: `_Batch.sign_off` in `client/sending.py` takes its taps from the files that it finds. A folder that an earlier run has emptied names none.
+- **Fix:** None yet.
+- Test: `tests/finds/taps/t71_done_passes_over_an_emptied_tap.py`.
