@@ -9,9 +9,12 @@ from hypersum.client import health
 from hypersum.control.running import Runner
 from hypersum.errors import Busy, HypersumError, Unavailable
 from hypersum.node.captures import Captures
+from hypersum.node.transport import peer_route
 from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
+from hypersum.protocol.messages import Inventory
+from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.test_lost_data import FILES, failing_rounds, lose
 from tests.simulation.whole_nodes import Cluster
@@ -179,5 +182,19 @@ def test_one_slow_clock_does_not_shorten_the_time_of_a_replaced_version():
         await asyncio.sleep(120)
         with pytest.raises(HypersumError, match="has expired"):
             await cluster.ask(api.FindManifest(DAY, version=1))
+
+    simulate(scenario(), 0)
+
+
+def test_a_large_clusters_coordinator_asks_for_a_versions_blobs_through_relays():
+    async def scenario():
+        file, asked = file_of(0, start_s=0, packets=200), set()
+        await (cluster := Cluster([file], "abc" * 22, Settings(tile_cells=16))).start_all()
+        await cluster.send(file)
+        cluster.network.note = lambda by, to, route, _: route == peer_route(Inventory) and asked.add((by, to))
+        await cluster.publish(api.Publish, DAY)
+        coordinator = (await cluster.coordinator()).address
+        assert len(asked) > 10 and not cluster.judge.broken
+        assert not {to for by, to in asked if by == coordinator}
 
     simulate(scenario(), 0)

@@ -29,7 +29,7 @@ async def require_copies(term: Term, day: str, refs: Iterable[Ref], copies: int 
     async def ask(nodes: set[str]) -> None:
         teams = layout.teams(nodes - asked)
         asked.update(nodes)
-        batches = teams if len(layout.teams(layout.members)) > 1 else [[n] for team in teams for n in team]
+        batches = teams if layout.has_relays else [[n] for team in teams for n in team]
         calls = (dict.fromkeys(batch, Inventory(day)) for batch in batches)
         tasks = [asyncio.ensure_future(ask_each(term.follower, some)) for some in calls]
         try:

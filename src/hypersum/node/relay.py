@@ -39,7 +39,7 @@ def is_mostly_silent(team: Sequence[str], silent: Sequence[str]) -> bool:
 
 async def ask_each(follower: Follower, calls: Mapping[str, Call[T]]) -> dict[str, T]:
     """Return the replies of the nodes that gave one, by id."""
-    members, replies = follower.layout.members, {}
+    members, has_relays, replies = follower.layout.members, follower.layout.has_relays, {}
     teams = follower.layout.teams(calls.keys() - follower.down)
     bodies = {node: records.encode(call) async for node, call in paced(calls.items(), stride=ENCODED_A_TURN)}
 
@@ -48,9 +48,7 @@ async def ask_each(follower: Follower, calls: Mapping[str, Call[T]]) -> dict[str
         return address, await follower.peers.call(address, relay)
 
     async def ask(team: Sequence[str]) -> None:
-        relays = (
-            [members[n].endpoint for n in team[:RELAY_TRIES]] if len(teams) > 1 else [follower.me.address]
-        )
+        relays = [members[n].endpoint for n in team[:RELAY_TRIES]] if has_relays else [follower.me.address]
         while relays:
             try:
                 # A relay that is merely slow is waiting for slow work, which another would only repeat.

@@ -209,6 +209,10 @@ class Layout:
     def _seats(self) -> dict[str, tuple[int, int]]:
         return {node: (number, at) for number, team in enumerate(self._teams) for at, node in enumerate(team)}
 
+    @property
+    def has_relays(self) -> bool:
+        return len(self._teams) > 1
+
     def teams(self, nodes: Iterable[str]) -> list[list[str]]:
         """Arrange nodes for relaying. Rounds have the same teams, and so find their connections open."""
         seats = self._seats
