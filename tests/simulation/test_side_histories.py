@@ -42,9 +42,15 @@ class Fork:
     def __init__(self, cluster):
         self.cluster, self.old, self.new = cluster, cluster.members[:5], cluster.members[5:]
 
-    async def true_history(self):
+    async def true_history(self, shared=()):
+        """The `shared` files are first published without the four, so that both histories can read them."""
+        if shared:
+            await stop(self.cluster, self.new, 10)
+            await publish(self.cluster, shared, DAY)
         await asyncio.sleep(6)
         self._go_back = image_of(self.cluster, *self.old)
+        if shared:
+            await start(self.cluster, self.new)
         await stop(self.cluster, self.old[1:], 10)
         self.cluster.host(self.old[0]).node.election.coordinator.journal.mend()  # Onto the four.
         await asyncio.sleep(6)

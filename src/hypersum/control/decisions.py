@@ -89,6 +89,12 @@ class Decisions:
         is_old = monotonic() - stamp.at_s > api.STAMP_S or stamp.commit < self._forgotten
         if stamp.term_id != self._term.witness.term_id or is_old:
             raise Stale("the call's stamp is too old: repeat it with a new one")
+        # A restore forgets what was decided, and a second try would take the captures that came since.
+        is_forgotten = stamp.since is not None and stamp.since <= self._term.state.lineage.forgotten
+        if isinstance(call, api.Delete) and call.captures_only and is_forgotten:
+            raise HypersumError(
+                "the catalog has been restored since this command began: run it again if need be"
+            )
         later = (one.subject for one in self._kept if one.commit > stamp.commit)
         # A deletion gives way to what its caller can't have seen, but not to any tap's sign-offs.
         has_grown = isinstance(call, api.Delete) and self._grown.get(call.day, 0) > stamp.commit

@@ -18,6 +18,11 @@ from hypersum.store.index import DayIndex
 log = logging.getLogger(__name__)
 
 
+def _is_unfinished(day: Day) -> bool:
+    """A day that is owed only a new number has nothing to lose by it."""
+    return day.published < day.receipts or day.rebuild > day.last_version
+
+
 class Losses:
     def __init__(self, index: DayIndex, rounds: Rounds, redundancy: Redundancy) -> None:
         self._index, self._rounds, self._redundancy = index, rounds, redundancy
@@ -68,7 +73,7 @@ class Losses:
             raise HypersumError("a day is given up whole: leave out --captures")
         if call.give_up:
             self._require_stuck(day)
-        elif day.published < day.receipts or day.awaited:
+        elif _is_unfinished(day):
             raise HypersumError(
                 f"{day.day} has captures that are not yet published: run `hypersum publish {day.day}` first, "
                 f"or `hypersum salvage {day.day}` if some are lost"
@@ -89,7 +94,7 @@ class Losses:
 
     def _require_stuck(self, day: Day) -> None:
         name, loss = day.day, self._require_loss(day.day)
-        if not loss.receipts and (day.published < day.receipts or day.awaited):
+        if not loss.receipts and _is_unfinished(day):
             if not day.awaited:
                 raise HypersumError(f"{name} may yet be published: run `hypersum publish {name}` first")
             if not self._lacks(day, loss):

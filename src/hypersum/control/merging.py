@@ -64,7 +64,15 @@ class _Version:
     def is_unique(self, other: "_Version") -> bool:
         """Whether it has a matrix that the other lacks, and that can't be added up again."""
         made = self.has_added_up(other) and self.day.newest not in other.day.snapshots
-        return bool(self.day.expired) and made
+        return not self.day.keeps_all and made
+
+    def outweighs(self, other: "_Version") -> bool:
+        """Whether only its own matrix may have some capture, while the other's can all be added to that."""
+        # The clocks can only mislead it into a restore that names a capture and waits (`orphans.py`).
+        has_more = self.day.last_received_s > other.day.last_received_s
+        is_covered = other.day.published >= self.day.expired and not has_more
+        is_alone = self.sound and self.history.told and self.is_unique(other) and not is_covered
+        return is_alone and not other.is_unique(self)
 
     def has_withdrawn(self, tap: str, signer: "_Version") -> bool:
         """Whether its last word on a tap is a withdrawal that the other's sign-off may not have followed."""
@@ -111,12 +119,12 @@ def _by_day(entries: Mapping[str, bytes]) -> dict[str, dict[str, bytes]]:
 
 
 def _base(versions: Sequence[_Version]) -> _Version:
-    """Return the first that is sound or published, unless another has deleted what both of them knew."""
+    """Return the first that is sound or published, unless another has deleted it, or outweighs it."""
     base, *others = versions
     for other in others:
         ends_it = other.has_deleted(base) and other.parted_from(base) != 0 and not base.is_unique(other)
         is_better = other.sound and not base.sound and not base.day.publication
-        if (ends_it or is_better) and not base.has_deleted(other):
+        if (ends_it or is_better or other.outweighs(base)) and not base.has_deleted(other):
             base = other
     return base
 
@@ -128,7 +136,9 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
     for version in versions:
         if version is not base or not base.sound:
             merged |= _orphans(version, base)
-        if version is not base and version.is_unique(base) and version.history.told:
+        # The first one's matrix too may be all that is left of a capture, if that has been lost.
+        gave_way = version is versions[0] and version.has_added_up(base) and not base.has_deleted(version)
+        if version is not base and (version.is_unique(base) or gave_way) and version.history.told:
             merged |= spared_entries(f"a matrix of {day.day} that a restore has replaced", below=commit)
     # After they parted, which came last can't be told. A day that waits for a tap is the safer.
     heard = [version for version in alive if version.history.told or version is base]
@@ -143,9 +153,11 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
     last_version, others = max(v.day.last_version for v in versions), (v for v in versions if v is not base)
     if day.publication and any(other.has_reached(day.publication) for other in others):
         last_version = max(last_version, day.publication.version + 1)  # See `Day.is_outnumbered`.
+    owed = (v.day.rebuild > max(v.day.last_version, day.rebuilt) for v in heard)
     day = replace(
         day,
         last_version=last_version,
+        rebuild=last_version + 1 if any(owed) and day.receipts and day.keeps_all else day.rebuild,
         signed_off=tuple(sorted(signed)),
         withdrawals=tuple(sorted({tap for version in alive for tap in version.day.withdrawals})),
         withdrawal_ids=tuple(dict.fromkeys(pair for version in alive for pair in version.day.withdrawal_ids)),

@@ -11,8 +11,9 @@ from msgspec.structs import replace
 
 from hypersum.control.proving import names_text
 from hypersum.control.term import Term
-from hypersum.errors import HypersumError
+from hypersum.errors import HypersumError, NotFound
 from hypersum.plan import records
+from hypersum.plan.admission import Offer, Verdict, judge
 from hypersum.plan.day import Day
 from hypersum.plan.receipt import Receipt, Segment
 from hypersum.store import layout
@@ -107,36 +108,48 @@ class Orphans:
             segments = await self._segments_in(key, value)
         except HypersumError as error:
             return f"the receipts of {_day_of(key)}: {error}"
-        for segment in segments:
+        for segment, has_expired in segments:
             try:
-                await self._admit(segment)
+                await self._admit(segment, has_expired=has_expired)
             except HypersumError as error:
                 failure = failure or f"{segment.origin}: {error}"
         return failure
 
-    async def _segments_in(self, key: str, value: bytes) -> list[Segment]:
-        """Return those that one of a day's records holds or names, and that aren't settled."""
+    async def _segments_in(self, key: str, value: bytes) -> list[tuple[Segment, bool]]:
+        """Return the unsettled ones that a day's record holds or names, each with whether it has expired."""
         (key, marked, since), deleted = key.partition("@"), self._index.day(_day_of(key)).deleted
         # Release 0.5.0 may have left this restore half done, and its keys say nothing of that.
-        least, receipts = int(since) if marked else deleted, list[Receipt]()
+        least, receipts, expired = int(since) if marked else deleted, list[Receipt](), 0
         if key.startswith(ORPHANS + layout.RESENT):
             copy = records.decode(value, Segment)
-            return [copy] if marked or epoch_of(copy.upload) >= least else []
+            return [(copy, False)] if marked or epoch_of(copy.upload) >= least else []
         if key.startswith(ORPHANS + layout.RECEIPTS):
             receipts.append(records.decode(value, Receipt))
         elif (day := records.decode(value, Day)).deleted == deleted or marked:
+            expired = day.expired
             for data in await read_lists(day, self._term.storage.part):
                 receipts += records.each_listed(data)
         # Void receipts have no day, nor have those of format 1 that added nothing.
-        return [receipt.segment for receipt in receipts if receipt.epoch >= least and receipt.segment.days]
+        return [
+            (r.segment, at < expired) for at, r in enumerate(receipts) if r.epoch >= least and r.segment.days
+        ]
 
-    async def _admit(self, segment: Segment) -> None:
+    async def _admit(self, segment: Segment, *, has_expired: bool) -> None:
         [day], index = segment.days, self._index
         at = (ledger := await index.ledger(day)).index_of(segment.key)
         # One that the day has already may have healed a loss, so its bytes must not be dropped.
         other_bytes = at is not None and ledger.receipts[at].segment.upload != segment.upload
+        is_gone = at is None and has_expired and not await self._pieces.is_whole(segment)
+
+        async def offer(one: Offer) -> Verdict:
+            # No round could add it, so the day would never take another file.
+            days = {day: (index.day(day), ledger, one.segment)}
+            if is_gone and any(receipt.packets for receipt in judge(one, days, 0).receipts.values()):
+                raise NotFound("it has expired, and is only in a matrix that the restore replaces")
+            return await index.offer(replace(one, restored=True))
+
         if at is None or (other_bytes and await self._pieces.is_whole(segment)):
-            await admit(segment, self._pieces, lambda offer: index.offer(replace(offer, restored=True)))
+            await admit(segment, self._pieces, offer)
 
 
 def _was_published(key: str, value: bytes) -> bool:

@@ -217,9 +217,9 @@ class Runner:
         with self._or_afresh(day.day, afresh=afresh):
             base = Contents() if afresh else await self._base(day)
         shape, cores = shape_of(state.settings), sum(member.cores for member in state.layout.ring)
-        # What stands in for a missing capture may come much later.
-        if not (afresh or running.salvage or base.left_out or failure.missing):
-            cutoff = base.cutoff + step_of(
+        # What stands in for a missing capture may come much later. A new number needn't wait for that.
+        if not (afresh or running.salvage or base.left_out) and (day.is_outnumbered or not failure.missing):
+            cutoff = base.cutoff + (not failure.missing) * step_of(
                 ledger.receipts[base.cutoff : day.receipts],
                 cores * (AWAITED_STEPS if day.awaited else 1),
                 shape.tile_cells,

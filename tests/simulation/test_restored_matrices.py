@@ -1,0 +1,160 @@
+"""A restore of two histories, when a matrix is all that is left of some captures, or work on it is owed."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.control.running import Runner
+from hypersum.errors import HypersumError, Unavailable
+from hypersum.protocol import api
+from tests.simulation.captures import File
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.test_absent_witnesses import holding, override
+from tests.simulation.test_lost_data import lose
+from tests.simulation.test_restores import FILES, publish, restored, started
+from tests.simulation.test_side_histories import LONG, forked, packets
+
+
+def no_rounds():
+    return patch.object(Runner, "run", side_effect=Unavailable("its nodes are busy"))
+
+
+async def publish_and_expire(cluster, files):
+    for file in files:
+        await cluster.send(file)
+    await packets(cluster)
+    uploads = [one.record.segment.upload for one in await cluster.ask(api.ListReceipts(DAY)) if one.stored]
+    await cluster.ask(api.Delete(DAY, captures_only=True))
+    await asyncio.sleep(60)
+    return uploads
+
+
+@pytest.mark.parametrize("true_files", [0, 1])
+def test_captures_that_only_the_side_historys_matrix_has_stay_counted(true_files):
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history(FILES[:1])
+        await (publish(cluster, FILES[1:2], DAY) if true_files else cluster.ask(api.SetTap("new", True)))
+        await fork.side_history()
+        assert not holding(cluster, (await publish_and_expire(cluster, FILES[2:3]))[-1])
+        await fork.restore()
+        assert await packets(cluster) == 10 + 5 * true_files
+        assert (await cluster.ask(api.GetDay(DAY))).version > 1 + true_files
+
+    simulate(scenario(), 0)
+
+
+def test_a_capture_that_neither_matrix_can_take_from_the_other_is_named_and_marks_its_day():
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history(FILES[:1])
+        await publish_and_expire(cluster, FILES[1:2])
+        await fork.side_history()
+        await publish_and_expire(cluster, FILES[2:3])
+        await fork.halt()
+        with pytest.raises(HypersumError, match=f"{FILES[2].name}.* has expired"):
+            await cluster.ask(api.Restore(without=5))
+        await override(cluster)
+        assert await packets(cluster) == 10
+        status = await cluster.ask(api.GetDay(DAY))
+        assert status.version > 2 and status.doubtful
+        await cluster.send(FILES[2])
+        assert await packets(cluster) == 15
+
+    simulate(scenario(), 0)
+
+
+def test_an_expired_capture_that_adds_nothing_holds_no_restore_up():
+    async def scenario():
+        cluster, fork = await forked([LONG, early := File(LONG.tap, LONG.packets[:100])])
+        await fork.true_history()
+        await publish_and_expire(cluster, [LONG])
+        await fork.side_history()
+        await publish_and_expire(cluster, [early])
+        await fork.restore()
+        assert await packets(cluster) == 300
+        assert not (await cluster.ask(api.GetDay(DAY))).doubtful
+
+    simulate(scenario(), 0)
+
+
+def test_a_lost_capture_of_the_side_history_does_not_keep_a_matrix_from_its_new_number():
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history()
+        await publish(cluster, FILES[:2], DAY)
+        await fork.side_history()
+        await cluster.send(FILES[2])
+        await packets(cluster)
+        [listed] = await cluster.ask(api.ListReceipts(DAY))
+        await fork.halt()
+        cluster.lose_everywhere(listed.record.segment.upload)
+        await cluster.ask(api.Restore(without=5))
+        await asyncio.sleep(60)
+        status = await cluster.ask(api.GetDay(DAY))
+        assert (status.version, status.included_packets, status.requested) == (3, 10, True)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("asker", ["true", "side"])
+def test_a_rebuild_that_was_owed_is_made_after_the_restore(asker):
+    async def scenario():
+        cluster, fork = await forked()
+        await publish(cluster, FILES[:1], DAY)
+        await fork.true_history()
+        if asker == "true":
+            with no_rounds():
+                goal = await cluster.ask(api.Rebuild(DAY))
+                await fork.side_history()
+            await cluster.send(FILES[1])
+            await packets(cluster)
+            await fork.halt()
+        else:
+            await publish(cluster, FILES[1:2], DAY)
+            await fork.side_history()
+            with no_rounds():
+                goal = await cluster.ask(api.Rebuild(DAY))
+                await fork.halt()
+        await cluster.ask(api.Restore(without=5))
+        await asyncio.sleep(60)
+        assert goal.is_reached(await cluster.ask(api.GetDay(DAY)))
+
+    simulate(scenario(), 0)
+
+
+def test_a_day_that_has_lost_its_tiles_can_be_deleted_though_it_is_owed_a_new_number():
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history()
+        await publish_and_expire(cluster, FILES[:2])
+        await fork.side_history()
+        await cluster.send(FILES[0])
+        await packets(cluster)
+        with no_rounds():
+            await fork.restore()
+            await lose(cluster, ".tile")
+        await asyncio.sleep(30)
+        assert (await cluster.ask(api.GetDay(DAY))).requested
+        await cluster.ask(api.Delete(DAY))
+        assert not await cluster.ask(api.ListDays())
+
+    simulate(scenario(), 0)
+
+
+def test_a_delete_of_captures_that_is_repeated_after_a_restore_spares_later_ones():
+    async def scenario():
+        await publish(cluster := await started(), FILES[:1], DAY)
+        await asyncio.sleep(5)
+        call = api.Delete(DAY, captures_only=True).stamped(await cluster.ask(api.GetStamp()))
+        await cluster.ask_once(call)  # Its reply is lost.
+        await cluster.lose_the_catalog({})
+        await restored(cluster)
+        await publish(cluster, FILES[1:2], DAY)
+        await asyncio.sleep(5)
+        with pytest.raises(HypersumError, match="restored since"):
+            await cluster.ask_once(call.stamped(await cluster.ask(api.GetStamp())))
+        assert [bool(one.stored) for one in await cluster.ask(api.ListReceipts(DAY))] == [False, True]
+
+    simulate(scenario(), 0)
