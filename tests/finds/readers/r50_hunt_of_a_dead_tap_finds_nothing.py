@@ -13,7 +13,7 @@ def case(folder):
     for tap, day in ("east", BEFORE), ("west", BEFORE), ("west", DAY):
         write(
             folder / "in" / tap / f"{day}.pcap",
-            ((at(day, 0, n * 3.6), f"10.0.0.{n % 50}", "10.1.0.1") for n in range(24_000)),
+            ((at(day, 0, n * 3.6), f"10.0.{ord(tap[0])}.{n % 50}", "10.1.0.1") for n in range(24_000)),
         )
     with cluster(folder) as site:
         site.run("tap", "add", "east", "west")
