@@ -92,7 +92,10 @@ class Site:
 
     def _disk_usage(self, folder):
         machine = self._by_folder[folder]
-        used = machine.foreign_bytes + (machine.host.node.blobs.used_bytes if machine.host else 0)
+        used = machine.foreign_bytes
+        if machine.host:
+            blobs = machine.host.node.blobs
+            used += blobs.used_bytes + blobs.claims.held_bytes - blobs.claims.unwritten_bytes
         return machine.capacity, used, machine.capacity - used
 
     def machine(self, zone, *, copy_of=None, **details):

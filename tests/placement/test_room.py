@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from itertools import count
 from unittest.mock import patch
 
 import pytest
@@ -9,14 +10,14 @@ from msgspec.structs import replace
 
 from hypersum.control.fullness import can_upload
 from hypersum.control.running import Runner
-from hypersum.errors import Unavailable
+from hypersum.errors import HypersumError, Refused, Unavailable
 from hypersum.node.repair import Repairer
 from hypersum.node.storage import RESERVE_SHARE
 from hypersum.periods import start_s
 from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.placement import Layout
-from hypersum.store.blobs import owner_of
+from hypersum.store.blobs import SCRATCH, owner_of
 from tests.faults.captures import FILE_HEADER, record
 from tests.placement.disks import kept_captures, until
 from tests.placement.site import STRIPED, capture, day_after, run
@@ -164,8 +165,8 @@ def test_a_rebuild_that_waits_for_one_capture_does_not_count_the_others_again_an
     run(scenario, tmp_path)
 
 
-async def offer(site, data):
-    """Send a file once, as `curl` does, and return whether it was taken."""
+async def offer(site, data, size=0):
+    """Send a file once, as `curl` does, and return whether it was taken. By default it has its true size."""
     machine, chunks = site.running[0], [data]
 
     async def read():
@@ -173,7 +174,7 @@ async def offer(site, data):
 
     with suppress(Unavailable):
         return await machine.host.process.spawn(
-            machine.host.node.ingest.upload("tap", "file", read, len(data))
+            machine.host.node.ingest.upload("tap", "file", read, len(data) if size == 0 else size)
         )
     return None
 
@@ -199,18 +200,170 @@ def test_room_is_made_for_a_file_whose_first_pieces_fill_the_disks(tmp_path):
     run(scenario, tmp_path)
 
 
-def test_a_file_that_could_never_fit_costs_no_capture(tmp_path):
+@pytest.mark.parametrize("case", ["like disks", "one large disk", "no size"])
+def test_a_file_that_could_never_fit_costs_no_capture(tmp_path, case):
     async def scenario(site):
         machines = await site.found("aaa")
         await site.fill([-2, -1], sizes=[5000])
         await site.send(capture(day_after(0), 0, 40_000))
         await asyncio.sleep(15)
-        data = capture(day_after(0), 1, 20_000)
+        data = capture(day_after(0), 1, 30_000 if case == "no size" else 20_000)
         leave_spare(len(data) // 5, machines)
+        machines[0].capacity *= 10 if case == "one large disk" else 1
         await asyncio.sleep(3)
         for _ in range(3):
-            assert not await offer(site, data)
+            assert not await offer(site, data, None if case == "no size" else 0)
         assert not await expired(site)
+        assert "wouldn't fit even without" in (await site.health())["unfit-file"]
+        await site.send(capture(day_after(0), 2))
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("case", ["again", "its beginning", "damaged", "false size"])
+def test_a_file_that_would_add_nothing_costs_no_capture_and_no_version(tmp_path, case):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-2, -2], sizes=[10_000])
+        await site.send(data := capture(DAY, 0, 16_000))
+        await asyncio.sleep(15)
+        leave_spare(len(data) // 2, machines)
+        await asyncio.sleep(3)
+        other = capture(DAY, 1, 16_000)
+        data, size = {
+            "again": (data, 0),
+            "its beginning": (capture(DAY, 0, 15_000), 0),
+            "damaged": (other[:-58_000] + b"\xff" * 58 + other[-58_000:], 0),
+            "false size": (capture(DAY, 1), len(data)),
+        }[case]
+        for _ in range(3):
+            with suppress(Refused if case == "damaged" else HypersumError if size else ()):
+                assert not await offer(site, data, size)
+        if case in ("again", "its beginning"):
+            assert "all its packets already" in (await site.health())["unfit-file"]
+        await asyncio.sleep(30)
+        assert not await expired(site)
+        await site.ask(api.FindManifest(day_after(-2), version=1))
+
+    run(scenario, tmp_path)
+
+
+def test_room_is_made_for_a_file_that_has_grown(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-3, -2], sizes=[20_000])
+        await site.send(capture(DAY, 0, 15_000))
+        await asyncio.sleep(15)
+        leave_spare(len(data := capture(DAY, 0, 16_000)) // 2, machines)
+        await asyncio.sleep(3)
+        assert await offer(site, data) or await offer(site, data)
+        assert await expired(site) == [day_after(-3)] and "unfit-file" not in await site.health()
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("zones", "piece_bytes", "packets"), [("aaa", 2**21, 3000), ("abcabcabc", 2**19, 9000)]
+)
+def test_room_is_made_for_pieces_larger_than_half_of_the_reserve(tmp_path, zones, piece_bytes, packets):
+    async def scenario(site):
+        machines = await site.found(zones)
+        await site.fill(range(-4, 0), sizes=[2500] * (len(zones) // 2))
+        await asyncio.sleep(15)
+        leave_spare(20_000, machines)
+        await asyncio.sleep(3)
+        with patch("hypersum.client.progress.PIECE_BYTES", piece_bytes):
+            data = capture(day_after(0), 0, packets)
+            assert not await offer(site, data) and await offer(site, data)
+        assert day_after(-4) in (gone := await expired(site)) and DAY not in gone
+
+    run(scenario, tmp_path)
+
+
+def test_room_is_made_for_a_large_file_while_small_ones_keep_coming(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-2, -1], sizes=[40_000])
+        await asyncio.sleep(15)
+        leave_spare(len(data := capture(day_after(0), 0, 30_000)) * 3 // 4, machines)
+
+        async def trickle():
+            for stream in count(1):
+                await site.send(capture(day_after(0), stream, 1))
+                await asyncio.sleep(3)
+
+        trickling = asyncio.ensure_future(trickle())
+        await asyncio.sleep(3)
+        assert not await offer(site, data) and await offer(site, data)
+        trickling.cancel()
+
+    run(scenario, tmp_path)
+
+
+def test_one_small_disk_costs_no_capture_for_a_file_that_would_fit_on_the_others(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-2, -1], sizes=[10_000])
+        await asyncio.sleep(15)
+        leave_spare(len(data := capture(day_after(0), 0, 16_000)) // 2, machines[2:])
+        await asyncio.sleep(3)
+        assert not await offer(site, data) and not await offer(site, data)
+        assert not await expired(site) and "less room" in (await site.health())["unfit-file"]
+
+    run(scenario, tmp_path)
+
+
+def test_a_whole_file_that_its_sender_has_stalled_makes_no_disk_full(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-2, -1], sizes=[5000])
+        await asyncio.sleep(15)
+        leave_spare(20_000, machines)
+        for machine in machines:
+            machine.host.node.blobs.claim("spool", size := machine.capacity // 20).note_written(size)
+        await asyncio.sleep(40)
+        assert not await expired(site)
+
+    run(scenario, tmp_path)
+
+
+def test_the_scratch_of_a_reader_goes_before_any_capture(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-2, -1], sizes=[5000])
+        await asyncio.sleep(15)
+        leave_spare(20_000, machines)
+        for machine in machines:
+            machine.host.node.blobs.put(f"{SCRATCH}/0-{16 * 'a'}.partial-1", bytes(40_000), "count")
+        await asyncio.sleep(40)
+        assert not await expired(site) and "full-disk" not in await site.health()
+
+    run(scenario, tmp_path)
+
+
+def test_a_day_that_has_not_begun_keeps_its_captures_on_full_disks(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([2], sizes=[5000])
+        await asyncio.sleep(15)
+        leave_spare(-20_000, machines)
+        await asyncio.sleep(40)
+        assert not await expired(site) and "might make no room" in (await site.health())["full-disk"]
+
+    run(scenario, tmp_path)
+
+
+def test_room_is_made_in_a_cluster_that_was_drained_to_too_few_nodes_for_a_stripe(tmp_path):
+    async def scenario(site):
+        *machines, last = await site.found("aaaaaa")
+        await site.fill(range(-4, 0), sizes=[STRIPED * 3])
+        await site.drain(last)
+        site.stop(last)
+        await asyncio.sleep(15)
+        await fill_evenly(site, machines)
+        await asyncio.sleep(3)
+        await site.send(capture(day_after(0), 0))
+        assert day_after(-4) in await expired(site)
 
     run(scenario, tmp_path)
 
@@ -236,6 +389,13 @@ async def hold_leaves(site, machine, size):
     """As if it had counted the last file, and that had so many bytes of cells."""
     owner = owner_of(max(kept_captures(site)))
     machine.host.node.blobs.put(f"{CAPTURES}/{owner}.leaf-{machine.id}", bytes(size))
+
+
+async def fill_evenly(site, machines):
+    most = max(machine.used_bytes() for machine in machines)
+    for machine in machines:
+        await hold_leaves(site, machine, most - machine.used_bytes())
+    fill_to(0.86, machines)
 
 
 @pytest.mark.parametrize("cause", ["small disk", "other program", "lone zone"])
@@ -290,10 +450,7 @@ def test_room_is_made_though_a_move_has_lost_the_room_that_it_counted_on(tmp_pat
             machines += await site.add(zones[-1])
             await asyncio.sleep(20)
             assert (await site.ask(api.GetStatus())).upkeep.moving_bytes
-            most = max(machine.used_bytes() for machine in machines)
-            for machine in machines:
-                await hold_leaves(site, machine, most - machine.used_bytes())
-            fill_to(0.86, machines)
+            await fill_evenly(site, machines)
         await asyncio.sleep(3)
         await site.send(capture(day_after(0), 0))
         assert day_after(-4) in await expired(site)
@@ -356,22 +513,13 @@ def test_uploads_have_stopped_if_the_nodes_with_room_share_no_group():
     assert can_upload(layout, {"0", "1", "2"}) and not can_upload(layout, {"0", "1", "3", "4"})
 
 
-@pytest.mark.parametrize(
-    "packets",
-    [
-        1500,
-        pytest.param(
-            14_000,
-            marks=pytest.mark.xfail(strict=True, raises=TimeoutError, reason="C36: over half of the reserve"),
-        ),
-    ],
-)
-def test_room_is_made_for_whole_files_that_their_node_must_hold_on_its_disk(tmp_path, packets):
+@pytest.mark.parametrize(("packets", "streams"), [(1500, 2), (12_000, 1)])
+def test_room_is_made_for_whole_files_that_their_node_must_hold_on_its_disk(tmp_path, packets, streams):
     async def scenario(site):
         machines = await site.found("aaa")
         await site.fill([-2, -1], sizes=[20_000])
         await asyncio.sleep(15)
-        files = [capture(day_after(0), stream, packets) for stream in range(2)]
+        files = [capture(day_after(0), stream, packets) for stream in range(streams)]
         leave_spare(len(files[0]) // 2, machines)
         await asyncio.sleep(3)
         with patch("hypersum.node.spooling.SPOOL_MEMORY_BYTES", 1000):

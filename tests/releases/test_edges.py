@@ -29,10 +29,10 @@ def folder(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
 
 
-def with_disks_used(share):
+def with_disks_used(share, zones="abc"):
     sizes = OldCluster(EDGES, "abc").disks.values()
     used = max(sum(len(data) for data, _ in disk.blobs.values()) for disk in sizes)
-    cluster = OldCluster(EDGES, "abc", disk_bytes=int(used / share))
+    cluster = OldCluster(EDGES, zones, disk_bytes=int(used / share))
     cluster.start_some(range(3))
     return cluster
 
@@ -60,6 +60,15 @@ def test_full_disks_cost_only_the_oldest_published_captures():
         assert [sum(await cluster.kept(day)) for day in (EARLY, LARGE, LATE)] == [0, FILES, FILES]
         for request in api.Publish(EARLY), api.Rebuild(LARGE), api.Rebuild(LATE):
             assert (await cluster.reach(request)).included_packets == FILES * PACKETS
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize(("share", "zones"), [(0.92, "abca"), (1.02, "abc")])
+def test_disks_that_are_full_with_a_node_absent_or_a_quota_too_low_cost_no_capture(share, zones, caplog):
+    async def scenario():
+        assert "are full" in await with_disks_used(share, zones).halt_after(90)
+        assert "go early" not in caplog.text
 
     simulate(scenario(), 0)
 
@@ -113,7 +122,7 @@ def test_a_copy_whose_damage_the_parser_meets_first_gives_way_to_the_next():
     sound, taken = bytes(range(256)) * 20_000, []
     copies = {"0": b"damage" + sound[6:], "1": sound}
 
-    async def upload(_tap, _name, read, _size):
+    async def upload(_tap, _name, read, _size, **_):
         chunks = [await read()]
         if chunks[0].startswith(b"damage"):
             raise Refused("a record's lengths make no sense")

@@ -30,6 +30,7 @@ from hypersum.client.upload import Upload
 from hypersum.errors import (
     Busy,
     Corrupt,
+    DiskFull,
     HypersumError,
     InvariantError,
     NotFound,
@@ -161,6 +162,8 @@ class Cluster:
             handshake_s=HANDSHAKE_SILENCE_S * (MAX_STRETCH if first_lease else stretch),
             patience_s=patience_s,
             busy_s=busy_s,
+            # An upload that has begun doesn't wait with its parts on the disks, but asks for room.
+            final_errors=(DiskFull,) if isinstance(call, OpenUpload) and call.ticket else (),
         )
         return _decode(reply, call.reply())
 

@@ -247,11 +247,19 @@ def _control_nodes(status: api.ClusterStatus) -> Iterator[Reason]:
 def _disks(status: api.ClusterStatus) -> Iterator[Reason]:
     reports = _live_reports(status)
     remedy = "add nodes, or `delete` old days"
+    why = f"; no capture is deleted early: {why}" if (why := status.upkeep.kept_though_full) else ""
+    if unfit := status.upkeep.unfit_files:
+        name = min(unfit, key=lambda name: unfit[name] == api.MAKING_ROOM)
+        is_passing = unfit[name] == api.MAKING_ROOM
+        yield Reason(
+            Severity.WARNING if is_passing and not why else Severity.CRITICAL,
+            "unfit-file",
+            f"no room for {_some([name], len(unfit))}: {unfit[name]}{why if is_passing else f'; {remedy}'}",
+        )
     if full := [node for node, report in reports.items() if report.full]:
         layout, roomy = Layout(status.roster.members), reports.keys() - full
         can_upload = layout.is_safe([member for member in layout.ring if member.id in roomy])
-        level = Severity.WARNING if can_upload else Severity.CRITICAL
-        why = f"; no capture is deleted early: {why}" if (why := status.upkeep.kept_though_full) else ""
+        level = Severity.WARNING if can_upload and not status.upkeep.uploads_stopped else Severity.CRITICAL
         yield Reason(level, "full-disk", f"no room for uploads on {_some(full)}: {remedy}{why}")
     if filling := [
         node
@@ -276,5 +284,5 @@ def _live_reports(status: api.ClusterStatus) -> dict[str, api.NodeReport]:
 
 
 def _some(names: Sequence[str], count: int = 0) -> str:
-    more = max(count, len(names)) - NAMES_SHOWN
+    more = max(count, len(names)) - min(len(names), NAMES_SHOWN)
     return ", ".join(names[:NAMES_SHOWN]) + (f" and {more} more" if more > 0 else "")

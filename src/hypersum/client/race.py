@@ -67,10 +67,12 @@ class Race(Generic[T]):
         busy_s: float = 0,
         handshake_s: float = HANDSHAKE_SILENCE_S,
         local_errors: tuple[type[HypersumError], ...] = (),
+        final_errors: tuple[type[HypersumError], ...] = (),
     ) -> T:
         """Return the first answer from the addresses that `find(again)` gives, best first.
 
         `local_errors` speak of one node only, and are raised once every node has given one twice.
+        `final_errors` are raised at once.
         Nodes that reply "not yet" are waited for up to `busy_s`, if that exceeds `patience_s`.
         """
         queue = self._suspects.last(find(False))
@@ -103,7 +105,8 @@ class Race(Generic[T]):
                 for overtaken in self._running:
                     self._suspects.add(overtaken)
                 return event[0]
-            if not isinstance(event, Unavailable | Untrusted) and not isinstance(event, local_errors):
+            is_passing = isinstance(event, Unavailable | Untrusted) and not isinstance(event, final_errors)
+            if not isinstance(event, HypersumError) or not (is_passing or isinstance(event, local_errors)):
                 raise event
             self._failures[address] = event
             next_s = now if queue else now + pause_s(passes)

@@ -34,6 +34,7 @@ RUNS_AT_ONCE = 4  # In one call for places. A tap's usual file then needs no coo
 IDLE_RENEW_S = 1.5  # While no node is at work on an upload, only this shows that it is under way.
 WARY_S, WARY_RENEW_S, WARY_GROWTH = 6.0, 0.4, 1.3  # After a failure, to learn soon of any others.
 PROOF_S = 1.0  # A reply this soon after a failure shows that the link was up.
+MAX_SETBACKS = 12  # Then a node leaves it to its tap to ask another, and a tap asks for room if that lacks.
 NODE_FAULTS = 3  # Failures of one upload that no outage explains, such as a bad disk's.
 
 

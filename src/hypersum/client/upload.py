@@ -14,14 +14,15 @@ import msgspec
 
 from hypersum.client.bodies import CHUNK_BYTES, Body, FileSource, Source, Spool, shard_chunks
 from hypersum.client.exchange import Exchange
+from hypersum.client.progress import MAX_FILE_BYTES
 from hypersum.client.race import pause_s
 from hypersum.client.resuming import Bookmark
-from hypersum.client.spreading import Ask, Job, Put, Reach, Spreading
+from hypersum.client.spreading import MAX_SETBACKS, Ask, Job, Put, Reach, Spreading
 from hypersum.client.transport import Transport, Unreachable, Untrusted
 from hypersum.client.turns import Queue, Turn
-from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable
+from hypersum.errors import Corrupt, DiskFull, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.plan.receipt import Ack, Parent
-from hypersum.protocol.api import Call
+from hypersum.protocol.api import ASK_FOR_ROOM_S, AskForRoom, Call
 from hypersum.protocol.stripes import Bytes
 from hypersum.protocol.uploads import MAX_LINE_BYTES, DropUpload, EndUpload, Lease, OpenUpload, PutFile
 
@@ -62,7 +63,8 @@ class Upload:
         self._sent: dict[tuple[int, int], int] = {}  # Of each shard, at the furthest.
         self._file_bytes: dict[int, int] = {}  # The same of each piece.
         self._failure: HypersumError = Unavailable(f"the upload has got no further for {self.timeout_s:g} s")
-        self._advanced_s = monotonic()
+        self._advanced_s, self._settled, self._told = monotonic(), 0, 0
+        self._reaching = threading.Lock()
 
     def run(self, tap: str, name: str, body: Body | FileSource, parent: Parent | None) -> Ack:
         with ExitStack() as stack:
@@ -75,33 +77,59 @@ class Upload:
             if small and (ack := self._send_whole(PutFile(tap, name, body.size or 0, parent))):
                 self.on_sent(self._source.size)
                 return ack
-            if isinstance(body, Body):
-                # What is in memory anyway gets its places with its lease, in one call.
-                arrived = self._reach(body.size + 1) if body.size and body.size <= body.memory_bytes else 0
-                whole = arrived if arrived == body.size else 0
-                bookmark, spreading = None, Spreading(tap, name, body.size, arrived=whole, parent=parent)
-            else:
-                bookmark = Bookmark(self.transport.cluster, tap, body)
-                spreading = Spreading(
-                    tap, name, body.size, arrived=body.size, parent=parent, progress=bookmark.load()
-                )
-            self._spreading, spreading.link = spreading, self.transport.link
-            try:
-                ack = self._drive(bookmark)
-            except Exception as error:
-                if not (bookmark and bookmark.exists and isinstance(error, Unavailable)):
-                    self._drop(bookmark)
-                raise
-            finally:
-                spreading.link.sending.discard(spreading)
-                self._cancel(set(self._running))
-        if bookmark:
-            bookmark.remove()
+            request = None
+            while not (ack := self._spread(tap, name, body, parent)):
+                request = request or self._read_through(tap, name, parent)
+                self._await_room(request)
         if small:
-            endpoints = [shard.target.endpoint for shard in spreading.progress.runs[0].shards]
+            endpoints = [shard.target.endpoint for shard in self._spreading.progress.runs[0].shards]
             self.usual[tap] = endpoints, monotonic() + USUAL_S
         self.on_sent(self._source.size)
         return ack
+
+    def _spread(self, tap: str, name: str, body: Body | FileSource, parent: Parent | None) -> Ack | None:
+        """Return None if it began and ran out of room. What it has stored is then given up."""
+        if isinstance(body, Body):
+            # What is in memory anyway gets its places with its lease, in one call.
+            arrived = self._reach(body.size + 1) if body.size and body.size <= body.memory_bytes else 0
+            whole = arrived if arrived == body.size else 0
+            bookmark, spreading = None, Spreading(tap, name, body.size, arrived=whole, parent=parent)
+        else:
+            bookmark = Bookmark(self.transport.cluster, tap, body)
+            spreading = Spreading(
+                tap, name, body.size, arrived=body.size, parent=parent, progress=bookmark.load()
+            )
+        self._spreading, spreading.link = spreading, self.transport.link
+        try:
+            ack = self._drive(bookmark)
+        except Exception as error:
+            ran_out = isinstance(error, DiskFull) and spreading.progress.ticket and self._left_s()
+            if ran_out or not (bookmark and bookmark.exists and isinstance(error, Unavailable)):
+                self._drop(bookmark)
+            if ran_out:
+                return None
+            raise
+        finally:
+            spreading.link.sending.discard(spreading)
+            self._cancel(set(self._running))
+        if bookmark:
+            bookmark.remove()
+        return ack
+
+    def _read_through(self, tap: str, name: str, parent: Parent | None) -> AskForRoom:
+        from hypersum.client.trial import request_for  # It needs NumPy, which a tap has no other use for.
+
+        chunks = shard_chunks(self._source, 0, [self._reach(MAX_FILE_BYTES + 1)], 0)
+        request, self._advanced_s = request_for(tap, name, chunks, parent, held=False), monotonic()
+        return request
+
+    def _await_room(self, request: AskForRoom) -> None:
+        while answer := self.call(request, patience_s=max(self._left_s(), self.patience_s)):
+            self._failure = DiskFull(f"the disks are too full for it, and {answer}: see `hypersum health`")
+            if not self._left_s():
+                raise self._failure
+            self.on_retry(self._failure)
+            time.sleep(min(ASK_FOR_ROOM_S, self._left_s()))
 
     def _send_whole(self, head: PutFile) -> Ack | None:
         """Try one request to a node that kept the tap's last small file, since five cost more than it."""
@@ -121,10 +149,11 @@ class Upload:
             return None
 
     def _reach(self, end: int) -> int:
-        while isinstance(self._source, Spool) and self._source.size < end:
-            if (chunk := next(self._chunks, None)) is None:
-                break
-            self._source.extend([chunk])
+        with self._reaching:  # The job of an earlier try may still be waiting for a chunk.
+            while isinstance(self._source, Spool) and self._source.size < end:
+                if (chunk := next(self._chunks, None)) is None:
+                    break
+                self._source.extend([chunk])
         return self._source.size
 
     def _drop(self, bookmark: Bookmark | None) -> None:
@@ -137,7 +166,7 @@ class Upload:
                 self.call(DropUpload(ticket), patience_s=DROP_PATIENCE_S)
 
     def _drive(self, bookmark: Bookmark | None) -> Ack:
-        spreading, told, settled = self._spreading, 0, 0
+        spreading = self._spreading
         while not spreading.ack:
             wanted = spreading.jobs(monotonic())
             self._cancel(self._running.keys() - set(wanted))
@@ -147,10 +176,11 @@ class Upload:
                 attempt, outcome = self._events.get(timeout=TICK_S)
                 if self._running.get(attempt.job) is attempt:
                     self._report(attempt.job, outcome)
-            if (sent := sum(self._file_bytes.copy().values())) > told:
-                self.on_sent(told := sent)
-            if spreading.progress.settled > settled or any(map(self._may_take_long, self._running)):
-                settled, self._advanced_s = max(settled, spreading.progress.settled), monotonic()
+            if (sent := sum(self._file_bytes.copy().values())) > self._told:
+                self._told = sent
+                self.on_sent(sent)
+            if spreading.progress.settled > self._settled or any(map(self._may_take_long, self._running)):
+                self._settled, self._advanced_s = max(self._settled, spreading.progress.settled), monotonic()
             # A call for a lease ends in time by itself, and knows the cause.
             if (
                 not self._left_s()
@@ -179,6 +209,8 @@ class Upload:
         if not isinstance(outcome, Exception):
             return self._spreading.on_reply(job, outcome, monotonic())
         if not isinstance(outcome, HypersumError) or not isinstance(job, Put | Ask):
+            raise outcome
+        if isinstance(outcome, DiskFull) and self._spreading.setbacks > MAX_SETBACKS:
             raise outcome
         # One node's certificate may be bad. If all are, the next lease says so.
         failure = Corrupt(str(outcome)) if isinstance(outcome, Untrusted) else outcome

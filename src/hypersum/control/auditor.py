@@ -12,7 +12,6 @@ from collections.abc import Collection, Mapping, Sequence
 
 from hypersum.control import events
 from hypersum.control.audit import Audit, Trouble
-from hypersum.control.crowding import Litter
 from hypersum.control.holdings import Holdings
 from hypersum.control.reading import CatalogReader
 from hypersum.control.redundancy import Days, Redundancy
@@ -74,10 +73,10 @@ class Auditor:
 
     async def audit_sections(
         self, sections: Sequence[str], watermark: Watermark
-    ) -> tuple[int, dict[str, Litter]]:
+    ) -> tuple[int, dict[str, Counter[str]]]:
         """Delete garbage, and owe an audit of each group that has something wrong.
 
-        Returns how many blobs there were, and by section the bytes that were or may yet be garbage.
+        Returns how many blobs there were, and by section and node the bytes that were or may yet be garbage.
         """
         state, holdings, redundancy = self._state, self._holdings, self._redundancy
         stocks = await self._survey(state.members, sections)
@@ -90,7 +89,7 @@ class Auditor:
             async for kept in paced(holdings.kept([section], None), self._rest_s):
                 sizes[section][kept.days] += audit.add(kept)
                 spared.note_named(kept.stripe.blob)
-        garbage, litter = defaultdict[str, list[str]](list), defaultdict[str, Litter](Counter)
+        garbage, litter = defaultdict[str, list[str]](list), defaultdict[str, Counter[str]](Counter)
         unlisted = self._reader.unread_snapshots.keys() | (
             {CAPTURES} if self._reader.unread_ledgers else set()
         )
@@ -103,9 +102,8 @@ class Auditor:
             elif folder_of(blob) in unlisted:
                 litter[section_of(blob)].update(())  # It is looked at again, but can't be counted on.
             else:
-                upload = owner if (owner := owner_of(blob)) in self._term.leases else ""
-                litter[section_of(blob)].update({(upload, n): stocks[n].sizes[blob] for n in nodes})
-                for node in nodes if watermark.is_aborted(owner) else ():
+                litter[section_of(blob)].update({node: stocks[node].sizes[blob] for node in nodes})
+                for node in nodes if watermark.is_aborted(owner_of(blob)) else ():
                     garbage[node].append(blob)
         await self._remove(garbage)
         self._term.handle(events.StraysFound(audit.strays))

@@ -64,7 +64,7 @@ CALLS_A_TURN = 16  # The loop accepts only one connection in each turn, so turns
 
 # These must work while the catalog is halted, or before the first heartbeat has shown that it isn't.
 ALWAYS = (Join, FoundCatalog, api.GetStatus, api.GetStamp, api.Restore)
-ADVISORY = (ReserveFrom, Place, Release)  # Their answers rest on nothing in the catalog.
+ADVISORY = (ReserveFrom, Place, Release, api.AskForRoom)  # Their answers promise nothing.
 BATCHED: dict[str, type[api.Call[Any]]] = {kind.__name__: kind for kind in (Place, Release, Admit)}
 CALLS: tuple[type[api.Call[Any]], ...] = (
     *ALWAYS,
@@ -117,6 +117,7 @@ class Coordinator:
             ReserveFrom: self._reserve,
             Place: self._place,
             Release: self._release,
+            api.AskForRoom: self.janitor.wants.ask,
             api.GetStatus: self._status,
             api.GetStamp: self._decisions.stamp,
             api.Backup: self._restoring.backup,
@@ -296,6 +297,7 @@ class Coordinator:
             return Admitted(Verdict(), self.term.witness, *found.args)
         if verdict.ack:
             self.term.leases.end(segment.upload)
+            self.janitor.wants.end(segment.key)
             self._admin.heard(segment.tap, segment)
             self._decisions.on_receipts(segment.days)
             if segment.parent:

@@ -4,23 +4,29 @@ They are not if something passing has filled them, or if what could go would mak
 """
 
 from bisect import bisect_left
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 
+from msgspec.structs import replace
+
+from hypersum.client.progress import MAX_FILE_BYTES, cut, is_small
 from hypersum.control.audit import Trouble
-from hypersum.control.fullness import can_upload
+from hypersum.control.fullness import can_upload, fullness, why_roomy
 from hypersum.control.redundancy import Redundancy
 from hypersum.control.state import State
 from hypersum.control.term import Term
-from hypersum.protocol.placement import Layout
+from hypersum.node.storage import RESERVE_LEFT
+from hypersum.protocol.api import AskForRoom, NodeReport
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
 
-# Bytes that no record names, by the open upload that has stored them, or "", and by node.
-Litter = Counter[tuple[str, str]]
+UNEVEN_SHARDS = (
+    1.25  # Where there is a choice of nodes, shards go to the idle ones and not to the empty ones.
+)
+UNEVEN_LEAVES = 2  # A leaf lies where its piece was counted.
 
 
-def fault(term: Term, redundancy: Redundancy) -> str:
-    """Return why the disks may hold more than they would with every machine in its place, if they may."""
+def displaced(term: Term) -> str:
+    """Return which machine isn't in its place, if one isn't."""
     state = term.state
     for node, member in state.members.items():
         is_silent = node in state.down or node not in state.reports
@@ -34,7 +40,15 @@ def fault(term: Term, redundancy: Redundancy) -> str:
         return (
             f"node {shrunk[0]} has lost much of its room, to `disk_bytes` or other files, and isn't drained"
         )
-    if redundancy.thin_groups and not _could_code(state.layout):
+    return ""
+
+
+def fault(term: Term, redundancy: Redundancy) -> str:
+    """Return why the disks may hold more than they would with every machine in its place, if they may."""
+    state = term.state
+    if machine := displaced(term):
+        return machine
+    if redundancy.thin_groups and not could_code(state):
         return "captures have extra copies, for lack of machines or zones"
     if not (redundancy.has_seen_all and redundancy.is_current):
         return "an audit is owed"
@@ -43,9 +57,14 @@ def fault(term: Term, redundancy: Redundancy) -> str:
     return ""
 
 
-def _could_code(layout: Layout) -> bool:
-    """Whether it has the machines and zones for a stripe. Then only full disks leave one short of places."""
-    most, zones = layout.zone_limit(SHARDS, striped=True), Counter(member.zone for member in layout.ring)
+def could_code(state: State) -> bool:
+    """Whether it has the machines and zones for a stripe, or an operator has taken them away for good.
+
+    Otherwise only full disks leave a stripe short of places.
+    """
+    drained = [member for member in state.members.values() if member.state == "draining"]
+    most = state.layout.zone_limit(SHARDS, striped=True)
+    zones = Counter(member.zone for member in (*state.layout.ring, *drained))
     return sum(min(most, count) for count in zones.values()) >= SHARDS
 
 
@@ -55,22 +74,69 @@ def _will_shrink(state: State, trouble: Trouble) -> bool:
     return bool(trouble.surplus and trouble.orders) and fits
 
 
-def would_make_room(state: State, freed: Mapping[str, float]) -> bool:
-    """Whether uploads could go on with so many bytes gone from each node.
+def would_make_room(state: State, freed: Mapping[str, float], file: AskForRoom | None = None) -> bool:
+    """Whether a `file` would fit, or else uploads could go on, with so many bytes gone from each node.
 
     The cluster never takes a disk's last byte. One without any has had its quota lowered, or been filled by
     another program, and doesn't say by how much.
     """
-    reports = ((member, state.reports.get(member.id)) for member in state.layout.ring)
-    roomy = {m.id for m, r in reports if r and r.free_bytes and r.spare_bytes + freed.get(m.id, 0) > 0}
-    return can_upload(state.layout, roomy)
+    reports = ((member.id, state.reports.get(member.id)) for member in state.layout.ring)
+    spares = {node: r.spare_bytes + freed.get(node, 0) for node, r in reports if r and r.free_bytes}
+    spares = {node: size for node, size in spares.items() if size > 0}
+    return can_upload(state.layout, spares) and (not file or _fits(state, spares, file))
 
 
-def shares(state: State, size: int) -> dict[str, float]:
-    """Divide bytes that lie all over the cluster by how much each node holds."""
-    used = {node: report.used_bytes for node, report in state.reports.items() if node not in state.down}
+def _fits(state: State, spares: dict[str, float], file: AskForRoom) -> bool:
+    """A node takes one copy or shard of each piece at most, so a large disk can't stand in for small ones."""
+    layout, reports = state.layout, state.reports
+    if file.size > MAX_FILE_BYTES:
+        return False
+    if file.held:
+        roomiest = max(spares, key=spares.__getitem__)
+        spares[roomiest] -= max(0, file.size - _leeway(reports[roomiest]))
+    piece = max(map(max, cut(file.size)))
+    spares = {node: size for node, size in spares.items() if size > max(0, piece - _leeway(reports[node]))}
+
+    def fits_as(pieces: int, shards: int) -> bool:
+        each = file.size / pieces * (UNEVEN_SHARDS if len(layout.ring) > shards else 1)
+        each += UNEVEN_LEAVES * file.leaf_bytes / shards
+        zones: dict[str, float] = defaultdict(float)
+        for node, size in spares.items():
+            zones[layout.members[node].zone] += min(1, size / max(1, each))
+        return sum(min(layout.zone_limit(shards, striped=pieces > 1), n) for n in zones.values()) >= shards
+
+    may_code = state.settings.data_stripes > 1 and not is_small(file.size)
+    return fits_as(1, layout.copies) or (may_code and fits_as(DATA_SHARDS, SHARDS))
+
+
+def _leeway(report: NodeReport) -> float:
+    """How much of the reserve a shard that has been begun may take, or a whole file that is held."""
+    return (report.free_bytes - report.spare_bytes) * (1 - RESERVE_LEFT["upload"])
+
+
+def odd_machine(state: State, file: AskForRoom) -> str:
+    """Return why a file that doesn't fit is no sign that the whole cluster lacks room, if it isn't."""
+    reports = [state.reports[member.id] for member in state.layout.ring if member.id in state.reports]
+    piece, share = max(map(max, cut(file.size))), least_stored(state, file.size) / len(state.layout.ring)
+    share = UNEVEN_SHARDS * share + UNEVEN_LEAVES * file.leaf_bytes
+    tight = [
+        r for r in reports if r.spare_bytes < max(share + file.held * (file.size - _leeway(r)), share, piece)
+    ]
+    return why_roomy(state.layout, reports, tight)
+
+
+def is_short(state: State, garbage: Mapping[str, float]) -> bool:
+    """Whether room would be short even without the garbage."""
+    reports = {n: replace(r, full=r.spare_bytes + garbage.get(n, 0) < 0) for n, r in state.reports.items()}
+    return state.short_of_room and fullness(state.layout, reports).short
+
+
+def freed(state: State, garbage: Mapping[str, float], size: int) -> dict[str, float]:
+    """Add to each node's garbage its share of bytes that lie all over the cluster, by how much it holds."""
+    reports = ((node, report) for node, report in state.reports.items() if node not in state.down)
+    used = {node: max(0, report.used_bytes - garbage.get(node, 0)) for node, report in reports}
     total = max(1, sum(used.values()))
-    return {node: size * own / total for node, own in used.items()}
+    return {node: garbage.get(node, 0) + size * own / total for node, own in used.items()}
 
 
 def least_stored(state: State, size: int) -> float:
@@ -85,22 +151,12 @@ def spare_bytes(state: State) -> list[int]:
     ]
 
 
-def garbage(state: State, litter: Litter, waiting: Mapping[str, int], capture_bytes: int) -> Counter[str]:
-    """Return by node the litter that will go by itself.
+def days_to_go(
+    state: State, garbage: Mapping[str, float], sizes: Sequence[int], file: AskForRoom | None
+) -> int:
+    """Return how many days must lose their captures, given the bytes that are freed up to each.
 
-    That of an upload which is `waiting` for room would only be sent again, so it needs its room like any
-    capture. But not if its file is too large to fit even with all else gone.
+    If all would make no room, it is the first on full disks, and none for the sake of a file.
     """
-    most = sum(spare_bytes(state)) + litter.total() + capture_bytes
-    found = Counter[str]()
-    for (upload, node), size in litter.items():
-        if upload not in waiting or least_stored(state, waiting[upload]) > most:
-            found[node] += size
-    return found
-
-
-def days_to_go(state: State, redundancy: Redundancy, days: Sequence[str]) -> int:
-    """Return how many of these must lose their captures. If all would make no room, it is only the first."""
-    sizes = redundancy.freed_bytes(days)
-    count = 1 + bisect_left(sizes, True, key=lambda size: would_make_room(state, shares(state, size)))
-    return count if count <= len(days) else 1
+    count = 1 + bisect_left(sizes, True, key=lambda n: would_make_room(state, freed(state, garbage, n), file))
+    return count if count <= len(sizes) else int(not file)

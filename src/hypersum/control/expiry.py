@@ -74,7 +74,9 @@ def strengthened(days: Collection[Day], is_redundant: Callable[[Day], bool]) -> 
     ]
 
 
-def expired(days: Collection[Day], before_s: float, is_redundant: Callable[[Day], bool]) -> list[Day]:
+def expired(
+    days: Collection[Day], before_s: float, is_redundant: Callable[[Day], bool], *, now_s: float
+) -> list[Day]:
     """Return the days with captures that were secured before a time, without those, oldest first.
 
     A day that was published before it began keeps its stray captures, or its real ones could not be rebuilt.
@@ -83,6 +85,6 @@ def expired(days: Collection[Day], before_s: float, is_redundant: Callable[[Day]
         replace(day, expired=count)
         for day in sorted((day for day in days if day.expired < day.receipts), key=lambda day: day.day)
         if (count := day.secured_before(before_s)) > day.expired
-        if start_s(day.day) <= before_s
+        if start_s(day.day) <= min(before_s, now_s)
         if day.rebuild <= day.last_version and is_redundant(day)
     ]

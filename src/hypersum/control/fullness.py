@@ -34,12 +34,12 @@ def fullness(layout: Layout, reports: Mapping[str, NodeReport]) -> Fullness:
     if not (full := [report for report in known.values() if report.full]):
         return Fullness()
     stopped = not can_upload(layout, {m.id for m in ring if m.id not in known or not known[m.id].full})
-    why_roomy = _why_roomy(layout, list(known.values()), full) if stopped else "uploads go on"
+    why = why_roomy(layout, list(known.values()), full) if stopped else "uploads go on"
     several = len(full) >= min(2, len(ring)) and (stopped or 3 * len(full) >= len(ring))
-    return Fullness(stopped, not why_roomy, several or not why_roomy, why_roomy)
+    return Fullness(stopped, not why, several or not why, why)
 
 
-def _why_roomy(layout: Layout, reports: list[NodeReport], full: list[NodeReport]) -> str:
+def why_roomy(layout: Layout, reports: list[NodeReport], full: list[NodeReport]) -> str:
     """No one machine has anything deleted, by its quota, its zone or another program's files."""
     count = len(layout.ring)
     if 2 * len(full) > count:

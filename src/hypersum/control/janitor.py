@@ -8,7 +8,7 @@ import asyncio
 import logging
 import time
 from collections import Counter, deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from math import inf
@@ -28,6 +28,7 @@ from hypersum.control.redundancy import Redundancy
 from hypersum.control.rounds import Rounds
 from hypersum.control.term import Term
 from hypersum.control.upkeep import upkeep
+from hypersum.control.wants import Wants
 from hypersum.errors import HypersumError
 from hypersum.node.relay import ask_each
 from hypersum.node.transport import as_error
@@ -48,6 +49,7 @@ LARGE_RECEIPTS = 2000  # Rebuilding so many takes the coordinator seconds of CPU
 MAX_BACKOFF_S = 3.0
 YIELD_S = 30.0  # To a close or a backlog.
 CROWDED_S = 10.0  # Captures go early only if the disks stay full this long after all else has gone.
+SHORT_PASSES = 3  # One audit may not have seen the latest parts of uploads.
 OVERDUE_S = 300.0  # For a routine pass.
 BATCH_BLOBS, BATCH_SECTIONS, BATCH_GROUPS, BATCH_NODES = 50_000, 64, 64, 48
 GROUPS_A_TURN = 100  # With more than this waiting, each is looked at less often.
@@ -76,11 +78,13 @@ class Janitor:
         self._auditor = Auditor(term, journal, holdings, self._reader, self.redundancy)
         self._balancer = Balancer(term, holdings, self.redundancy)
         self.drain = Draining(term, heartbeats, self.redundancy).drain
+        self.wants = Wants(term.state, index, self._why_no_room)
         self._waiting: dict[str, _Waiting] = {}
         self._moved_at: dict[str, int] = {}  # By group, a commit by which every node knew its placement.
         self._runs: dict[str, tuple[str, int]] = {}  # How each node was when last searched for strays.
         self._rotation: deque[str] = deque()
-        self._litter: dict[str, crowding.Litter] = {}  # By section.
+        self._litter: dict[str, Counter[str]] = {}  # By section and node.
+        self._short_passes = 0  # In a row, after which more than garbage had left too little room.
         self._sections_due: list[str] = []
         self._batch_sections = 1
         self._routine_s = self._swept_s = self._passed_s = self._roomy_s = monotonic()
@@ -91,13 +95,24 @@ class Janitor:
         unchecked = self.redundancy.unchecked()
         if monotonic() > self._routine_s + OVERDUE_S:
             unchecked = "no audit has ended for minutes, and the coordinator's log says why"
-        is_short = self._state.short_of_room or self._state.fullness.stopped
         return replace(
             found,
             unexplained=self._term.spared.report(),
             unchecked=unchecked,
-            kept_though_full=self._why_captures_stay() if is_short else "",
+            kept_though_full=self._why_captures_stay()
+            if self._is_short or self._state.fullness.stopped
+            else "",
+            uploads_stopped=self._state.fullness.stopped,
+            unfit_files=self.wants.refusals(),
         )
+
+    @property
+    def _is_short(self) -> bool:
+        return self._state.short_of_room or bool(self.wants.largest())
+
+    @property
+    def _is_crowded(self) -> bool:
+        return self._state.crowded or bool(self.wants.largest())
 
     async def discard(self, call: api.Discard) -> None:
         self.redundancy.owed_sections.update(self._term.spared.sections())
@@ -133,7 +148,8 @@ class Janitor:
             holders.update(node for node in new if reports[node].used_bytes)
             if not self._state.halted:
                 self._term.capacities.note()
-            if not self._state.crowded or self._why_captures_stay():
+            self._term.makes_room = bool(self.wants.largest()) and not self._obstacle()
+            if not self._is_crowded or self._why_captures_stay():
                 self._roomy_s = monotonic()
             await asyncio.sleep(TICK_S)
 
@@ -148,14 +164,14 @@ class Janitor:
         state, redundancy, started_s = self._state, self.redundancy, time.process_time()
         await self._take_disturbances()
         urgent, redundancy.urgent = redundancy.urgent, set()
-        routine = monotonic() > min(self._routine_s, self._swept_s + 1 if state.short_of_room else inf)
+        routine = monotonic() > min(self._routine_s, self._swept_s + 1 if self._is_short else inf)
         due = [group for group, waiting in self._waiting.items() if self._is_due(group, waiting)]
         if not (routine or urgent or due or self._sections_due or not redundancy.is_current):
             return
         if routine and redundancy.has_seen_all:  # What no audit has seen named might pass for unexplained.
             self._prune()
-        if routine and state.crowded:  # Their extra copies may have expired.
-            redundancy.owed_groups |= redundancy.thin_groups
+        if routine and self._is_crowded and not crowding.could_code(state):
+            redundancy.owed_groups |= redundancy.thin_groups  # Their extra copies may have expired.
         # A day must not count as read before its audit is owed, so the reader adds to that very set.
         watermark, owed = state.watermark, redundancy.owed_sections
         await self._reader.catch_up(owed, retry=bool(routine or urgent or redundancy.owed_nodes))
@@ -170,6 +186,11 @@ class Janitor:
         self._let_go()
         await self._make_room()
         if routine:
+            garbage, file = self._garbage(), self.wants.largest()
+            lacks = crowding.is_short(state, garbage) or (
+                file and not crowding.would_make_room(state, garbage, file)
+            )
+            self._short_passes = self._short_passes + 1 if lacks else 0
             rest_s = REST_FACTOR * (time.process_time() - started_s) if len(state.members) > 32 else 0
             self._swept_s = monotonic() + rest_s
             self._routine_s = monotonic() + max(state.settings.audit_every_s, rest_s)
@@ -297,8 +318,11 @@ class Janitor:
         state, index = self._state, self._index
         if self._may_expire:
             now_s, settings = self._term.now_s(), state.settings
-            if state.short_of_room:
-                settings = expiry.hastened(settings, versions=not crowding.fault(self._term, self.redundancy))
+            if self._is_short:
+                is_sure = self._short_passes >= SHORT_PASSES and not crowding.fault(
+                    self._term, self.redundancy
+                )
+                settings = expiry.hastened(settings, versions=is_sure)
             for day in expiry.dated(index.days.values(), now_s):
                 index.put(day)
             for day in expiry.pruned(index.days.values(), now_s, settings, self.redundancy.is_redundant):
@@ -324,7 +348,7 @@ class Janitor:
             index.put(day)
         for day in expiry.secured(days, now_s, state.settings, is_redundant):
             index.put(day)
-        for day in expiry.expired(days, now_s - state.settings.keep_captures_s, is_redundant):
+        for day in expiry.expired(days, now_s - state.settings.keep_captures_s, is_redundant, now_s=now_s):
             self._expire(day)
 
     def _expire(self, day: Day) -> None:
@@ -332,41 +356,64 @@ class Janitor:
         self.redundancy.hurry(day.day)
         self._roomy_s = monotonic()
 
+    def _obstacle(self) -> str:
+        if not self._may_expire:
+            return "the catalog is halted, or the nodes disagree on the time or the settings"
+        if fault := crowding.fault(self._term, self.redundancy):
+            return fault
+        if self._reader.unread_ledgers:
+            return f"the receipts of {min(self._reader.unread_ledgers)} can't be read"
+        return ""
+
     def _why_captures_stay(self) -> str:
         """On full disks, return why no published capture may go early, if none may."""
         state, redundancy, days = self._state, self.redundancy, self._index.days.values()
-        if not self._may_expire:
-            return "the catalog is halted, or the nodes disagree on the time or the settings"
-        if fault := crowding.fault(self._term, redundancy):
-            return fault
-        if not state.crowded:
+        if obstacle := self._obstacle():
+            return obstacle
+        if not self._is_crowded:
             return state.fullness.why_roomy
-        if self._reader.unread_ledgers:
-            return f"the receipts of {min(self._reader.unread_ledgers)} can't be read"
         if not self._rounds.is_idle or self._rounds.ended:
             return "a day is being added up"
+        garbage, file = self._garbage(), self.wants.largest()
+        if crowding.would_make_room(state, garbage, file):
+            return "garbage goes first, as do the parts of files that aren't acknowledged"
         if self._index.has_superseded or expiry.pruned(days, inf, state.settings, redundancy.is_redundant):
             return "replaced snapshots and appends go first"
-        names = [day.day for day in expiry.expired(days, inf, lambda _: True)]
-        size, litter = max(redundancy.freed_bytes(names), default=0), crowding.Litter()
-        for some in self._litter.values():
-            litter.update(some)
-        waiting = self._term.leases.waiting_for_room()
-        if crowding.would_make_room(state, crowding.garbage(state, litter, waiting, size)):
-            return "garbage goes first, as do the parts of files that are stalled or could never fit"
-        if not crowding.would_make_room(state, crowding.shares(state, size)):
+        if not crowding.would_make_room(state, self._all_that_could_go(), file):
             return "that might make no room, as when `disk_bytes` is below what the disks hold"
         return ""
 
+    def _garbage(self) -> Counter[str]:
+        garbage = Counter[str]()
+        for some in self._litter.values():
+            garbage.update(some)
+        return garbage
+
+    def _expirable(self, is_redundant: Callable[[Day], bool]) -> tuple[list[Day], list[int]]:
+        """Return the days whose captures could go early, and the bytes that are freed up to each."""
+        days = expiry.expired(self._index.days.values(), inf, is_redundant, now_s=self._term.now_s())
+        return days, self.redundancy.freed_bytes([day.day for day in days])
+
+    def _all_that_could_go(self) -> dict[str, float]:
+        return crowding.freed(
+            self._state, self._garbage(), max(self._expirable(lambda _: True)[1], default=0)
+        )
+
+    def _why_no_room(self, file: api.AskForRoom) -> str:
+        if not crowding.would_make_room(self._state, self._all_that_could_go(), file):
+            return "it wouldn't fit even without the published captures"
+        if crowding.would_make_room(self._state, self._garbage(), file):
+            return ""
+        return crowding.odd_machine(self._state, file)
+
     async def _make_room(self) -> None:
         """Let the oldest published captures go, up to the first day with which there will be room."""
-        if monotonic() > self._roomy_s + CROWDED_S and self._state.crowded:
+        if monotonic() > self._roomy_s + CROWDED_S and self._is_crowded:
             await self._journal.secure()  # Without it, nothing would be deleted.
-        redundancy = self.redundancy
-        if monotonic() <= self._roomy_s + CROWDED_S or not self._state.crowded:
+        if monotonic() <= self._roomy_s + CROWDED_S or not self._is_crowded:
             return
-        if not (redundancy.owed_sections or self._sections_due or self._why_captures_stay()):
-            days = expiry.expired(self._index.days.values(), inf, redundancy.is_redundant)
-            for day in days[: crowding.days_to_go(self._state, redundancy, [day.day for day in days])]:
+        if not (self.redundancy.owed_sections or self._sections_due or self._why_captures_stay()):
+            days, sizes = self._expirable(self.redundancy.is_redundant)
+            for day in days[: crowding.days_to_go(self._state, self._garbage(), sizes, self.wants.largest())]:
                 log.warning("the disks are full, so the published captures of %s go early", day.day)
                 self._expire(day)

@@ -20,7 +20,6 @@ LEASES = "state/lease/"
 ENDED_KEPT = 2048
 UNDER_WAY_S = 3.0  # Since its sender last asked for anything.
 FINDING_S = 7.0  # A call that is stuck on the last coordinator fails over within this time.
-WAITING_S = 7.0  # A sender that was refused for lack of room asks again sooner, unless it has given up.
 BACKLOG_LEASES = 150  # Several times what the taps open together at the end of a day.
 
 
@@ -32,8 +31,6 @@ class _Lease:
     day: str = ""  # Of its first packet, once that is known.
     term_s: float = 0  # As the catalog has it.
     nonce: bytes = b""
-    refused_s: float = -inf  # For lack of room.
-    size: int = 0  # Of its file, as it said then.
 
 
 class Leases:
@@ -80,16 +77,6 @@ class Leases:
             self._commits.stage({f"{LEASES}{upload}/": (request.tap, term_s)})
         lease.term_s, lease.day, lease.asked_s = term_s, request.day or "", monotonic()
         lease.expires_s, self._changed_s = lease.asked_s + term_s, lease.asked_s
-
-    def note_refused(self, upload: str, request: OpenUpload) -> None:
-        """This renews nothing, so what it has stored goes if no room can be made."""
-        if lease := self._leases.get(upload):
-            lease.refused_s, lease.size = monotonic(), request.size
-
-    def waiting_for_room(self) -> dict[str, int]:
-        """Return the size of each one's file, or 0."""
-        since_s = monotonic() - WAITING_S
-        return {upload: lease.size for upload, lease in self._leases.items() if lease.refused_s > since_s}
 
     def save(self) -> None:
         """Stage the small files' leases that are still open."""

@@ -16,7 +16,7 @@ from time import monotonic
 
 from msgspec.structs import replace
 
-from hypersum.control import events
+from hypersum.control import crowding, events
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.listing import list_blobs, list_folders
 from hypersum.control.old_disks import ADOPTED, IMPORTED, OldDisks, absence
@@ -163,7 +163,7 @@ class Migration:
                 await self._migrate_day(disks, name, noted)
             except DiskFull as error:
                 if not self._is_stuck(disks):
-                    raise DiskFull(NO_ROOM.format(nodes=", ".join(sorted(self._state.full)))) from error
+                    raise self._no_room() from error
                 if await self._let_oldest_go(disks):
                     raise DiskFull("room has been made, which the nodes have yet to report") from error
                 try:
@@ -171,12 +171,22 @@ class Migration:
                 except DiskFull:
                     full = error  # A later day may have captures to let go.
         if full:
-            raise DiskFull(NO_ROOM.format(nodes=", ".join(sorted(self._state.full)))) from full
+            raise self._no_room() from full
+
+    def _no_room(self) -> DiskFull:
+        why = f"; no capture is deleted early: {why}" if (why := crowding.displaced(self._term)) else ""
+        return DiskFull(NO_ROOM.format(nodes=", ".join(sorted(self._state.full))) + why)
 
     def _is_stuck(self, disks: OldDisks) -> bool:
-        """Whether most disks have stayed too full for an upload, so that published captures may go."""
-        progress = disks.drops, len(self._index.days)
-        if not self._state.crowded or progress != self._stuck[0]:
+        """Whether the cluster has stayed out of room, and by no fault, so that published captures may go."""
+        state, progress = self._state, (disks.drops, len(self._index.days))
+        could_help = crowding.would_make_room(state, dict.fromkeys(state.reports, inf))
+        if (
+            not state.crowded
+            or crowding.displaced(self._term)
+            or not could_help
+            or progress != self._stuck[0]
+        ):
             self._stuck = progress, monotonic()
         return monotonic() > self._stuck[1] + CROWDED_S
 

@@ -157,7 +157,8 @@ class Rounds:
         # With a node down, that may be why it failed, and the next try may fit.
         is_cause = failure.full or not state.down or failure.tries >= QUICK_TRIES
         if day.rebuild > day.last_version and failure.tries and state.short_of_room and is_cause:
-            reason = "the disks had no room for it: add nodes, or free space with `hypersum delete`"
+            cause = "for it" if failure.full else f"for another try ({failure.reason})"
+            reason = f"the disks had no room {cause}: add nodes, or free space with `hypersum delete`"
             log.warning("the rebuild of %s is called off, since %s", day.day, reason)
             self._index.put(day := replace(day, rebuild=0, recounted_for=0, called_off=reason))
             self._unfit.add(day.day)
@@ -192,7 +193,7 @@ class Rounds:
             failure.tries, failure.retry_s = 0, 0  # A node has come back.
         # On full disks all that fail rest together, so that their garbage goes and room can be made.
         if now_s < failure.retry_s or (
-            failure.tries and state.crowded and now_s < self._failed_s + MAX_RETRY_S
+            failure.tries and self._term.is_crowded and now_s < self._failed_s + MAX_RETRY_S
         ):
             return False
         behind = _behind(day)
@@ -202,7 +203,7 @@ class Rounds:
                 return False
             # Progress reports aren't worth the room that a full cluster keeps for publishing.
             if now_s < self._due_s.setdefault(name, now_s + GATHER_S) or (
-                state.crowded and not day.publication
+                self._term.is_crowded and not day.publication
             ):
                 return False
             if now_s < min(self._signed_s.get(name, -inf), self._due_s[name] + SIGNING_S) + SIGNING_S:

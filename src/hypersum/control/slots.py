@@ -60,11 +60,7 @@ class Slots:
 
     def lease(self, call: Place) -> Lease:
         state, request, upload = self._state, call.request, call.upload
-        try:
-            placements = self._place_runs(request)
-        except DiskFull:
-            self._term.leases.note_refused(upload, request)
-            raise
+        placements = self._place_runs(request)
         if not upload and request.tap != COMPACTION and not state.halted and not is_small(request.size):
             self._starts.admit(int(least_stored(state, request.size)), self._room, monotonic())
         lapsed = request.resumed and upload not in self._term.leases  # Or it is from another catalog.

@@ -16,7 +16,7 @@ class Starts:
         self._recent, self._bytes = deque[tuple[float, int, int]](), 0
 
     def admit(self, size: int, room: int, steady_s: float) -> None:
-        """One may always begin, since room is made only once the disks are full."""
+        """One may always begin, since its sender asks for room only once it has been refused."""
         while self._recent and self._recent[0][0] < steady_s - TOGETHER_S:
             self._bytes -= self._recent.popleft()[1]
         # What they have stored since must not count twice.

@@ -37,6 +37,7 @@ class Term:
         self.spared = Spared(commits, entries)
         self.appended_s = float("-inf")  # When the last append was recorded.
         self.saturation = Saturation()
+        self.makes_room = False  # For some file, though uploads go on.
         self._running: set[str] = set()  # Ids of this coordinator's own rounds and writes.
         self._nodes, self._groups = set(self.state.down), set[str]()  # To be checked again.
 
@@ -62,6 +63,11 @@ class Term:
     def now_s(self) -> float:
         """Return the time that most nodes agree on. Let nothing fall due by it until `clock.agreed`."""
         return self.state.clock.now_s(monotonic())
+
+    @property
+    def is_crowded(self) -> bool:
+        """Whether work that nobody waits for must rest, so that room can be made."""
+        return self.state.crowded or self.makes_room
 
     @property
     def witness(self) -> Witness:

@@ -53,7 +53,8 @@ class Importer:
 
     async def _import(self, call: ImportCapture, read: Callable[[], AsyncIterator[bytes]]) -> Segment | None:
         try:
-            await self._ingest.upload(call.tap, call.name, partial(anext, read(), b""), call.whole.size)
+            body = partial(anext, read(), b"")
+            await self._ingest.upload(call.tap, call.name, body, call.whole.size, asks_for_room=False)
             return None
         except Refused as refusal:
             async for _ in read():  # The parser may have met damage, which only the checksum tells.

@@ -16,8 +16,9 @@ from msgspec.structs import replace
 from hypersum.client.bodies import shard_chunks
 from hypersum.client.link import Link
 from hypersum.client.race import pause_s
-from hypersum.client.spreading import Ask, Job, Put, Reach, Spreading
-from hypersum.errors import Corrupt, HypersumError, NotFound, Stale, Unavailable
+from hypersum.client.spreading import MAX_SETBACKS, Ask, Job, Put, Reach, Spreading
+from hypersum.client.trial import request_for
+from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Stale, Unavailable
 from hypersum.node import assembly
 from hypersum.node.captures import Captures
 from hypersum.node.compacting import Joined, joined
@@ -45,7 +46,8 @@ log = logging.getLogger(__name__)
 COMMIT_PATIENCE_S = 20.0  # Several changes of coordinator: sending the file again would cost more.
 LONG_COUNT_BYTES = 2**24
 LONG_COUNTS = 2  # Of large files that can't be cut, so that they leave threads for pieces.
-MAX_SETBACKS = 12  # Then the tap had better ask another node.
+TRIALS = 2  # Of files that lack room. Each takes a thread for as long as its sender does.
+ROOM_PATIENCE_S = 40.0  # A tap that tried again at once would only make more garbage.
 TICK_S = 0.5
 PROMPT_LEASE_S = 2.0
 FEW_SENDERS, REFERRALS = 12, 3
@@ -63,6 +65,7 @@ class Ingest:
         self._captures, self._counting, self._pieces = captures, counting, pieces
         self._opening = 0
         self._long_counts = asyncio.Semaphore(LONG_COUNTS)
+        self._trials = asyncio.Semaphore(TRIALS)
         self._counts: dict[tuple[Stored, Parent | None], asyncio.Future[Piece]] = {}
 
     async def open(
@@ -157,15 +160,37 @@ class Ingest:
         return admitted.verdict
 
     async def upload(
-        self, tap: str, name: str, read: ReadBody, size: int | None = None, grant: bytes = b""
+        self,
+        tap: str,
+        name: str,
+        read: ReadBody,
+        size: int | None = None,
+        grant: bytes = b"",
+        *,
+        asks_for_room: bool = True,
     ) -> Ack:
         """Send a whole file on. `read` returns its next bytes, b"" at its end, and raises if it is cut."""
         with NodeSpool(self.storage, size) as spool:
-            return await _Relay(self, Spreading(tap, name, size), spool, read, grant=grant).run()
+            try:
+                spool.require_room()
+                return await _Relay(self, Spreading(tap, name, size), spool, read, grant=grant).run()
+            except DiskFull as error:
+                if not asks_for_room or self._trials.locked():
+                    raise
+                async with self._trials:
+                    refusal, chunks = str(error), spool.whole(read, asyncio.get_running_loop())
+                    request = await asyncio.to_thread(request_for, tap, name, chunks, None, held=True)
+        give_up_s = time.monotonic() + ROOM_PATIENCE_S
+        while (
+            answer := await self.follower.ask(request, api.CALL_S)
+        ) == api.MAKING_ROOM and time.monotonic() < give_up_s:
+            await asyncio.sleep(api.ASK_FOR_ROOM_S)
+        raise DiskFull(f"{refusal}; {answer or 'the cluster has room for it now, so send it again'}")
 
     async def upload_small(self, head: uploads.PutFile, read: ReadBody, grant: bytes) -> Ack:
         """The same, but it takes the whole file first, which saves a call to the coordinator."""
         with NodeSpool(self.storage, head.size) as spool:
+            spool.require_room()
             if await spool.fill(read, head.size + 1) != head.size:
                 raise HypersumError(f"it doesn't have the {head.size:,} bytes that were announced")
             spreading = Spreading(head.tap, head.name, head.size, arrived=head.size, parent=head.parent)

@@ -77,7 +77,7 @@ class Storage:
         """
         (total, _, free), claims = shutil.disk_usage(self.blobs.root), self.blobs.claims
         is_journal = purpose == "journal"
-        free -= claimed * claims.unwritten_bytes
+        free += claims.held_bytes * (not claimed) - claims.unwritten_bytes
         if self.follower.me.control:
             free -= int(CATALOG_RESERVE * reserve_bytes(total) / (1 + is_journal))
         if (quota := self.settings.disk_bytes) and not is_journal:

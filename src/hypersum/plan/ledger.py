@@ -99,6 +99,15 @@ class Ledger:
         found = (self._indexes[key] for key in keys if key != segment.key and key in self._indexes)
         return next((self.receipts[index] for index in found), None)
 
+    def may_hold(self, keys: Iterable[str], head: bytes, start: bytes, end: int) -> bool:
+        """Whether a capture that hasn't been compared with these might add nothing to them."""
+        family = (self.receipts[index].segment for index in self.family(head))
+        return (
+            bool(self.olds)
+            or any(key in self._indexes or key in self._copies for key in keys)
+            or any(other.end >= end and (not start or other.start in (start, b"")) for other in family)
+        )
+
     def ending_with(self, head: bytes, identity: bytes) -> Receipt | None:
         """If there is one, the day has all its own packets of the capture up to there."""
         family = (self.receipts[index] for index in reversed(self.family(head)))

@@ -129,6 +129,29 @@ class Group(Struct, frozen=True, array_like=True, gc=False):
     changed: int = 0  # The number of the cluster view that last changed it.
 
 
+MAKING_ROOM = "room is being made for it"
+ASK_FOR_ROOM_S = 2.0  # How often a sender repeats that call.
+_Size = Annotated[int, Meta(ge=0, lt=2**62)]
+_Digest = Annotated[bytes, Meta(max_length=32)]
+_Key = Annotated[str, Meta(max_length=100)]
+
+
+class AskForRoom(Call[str], frozen=True):
+    """Describe a file that was refused for lack of room. The reply says why it must wait, if it must."""
+
+    role = "tap"
+    tap: Name
+    name: Name
+    size: _Size
+    leaf_bytes: _Size
+    held: bool  # Some node must also hold all of it, as its sender.
+    days: Annotated[tuple[Day, ...], Meta(max_length=400)]
+    keys: tuple[_Key, _Key]  # Its own, and that of a copy by `editcap`. The rest is as in a `Segment` too.
+    head: _Digest
+    start: _Digest
+    end: _Size
+
+
 class Upload(Struct, frozen=True, gc=False):
     """An upload that a node is at work on."""
 
@@ -276,6 +299,8 @@ class Upkeep(Struct, frozen=True):
     unexplained: tuple[Unexplained, ...] = ()
     unchecked: str = ""  # Why a loss might not be known yet; or empty.
     kept_though_full: str = ""  # Why no capture goes early, although the disks have stopped the uploads.
+    uploads_stopped: bool = False  # The disks that aren't full can't take one between them.
+    unfit_files: dict[str, str] = {}  # By tap and name, why each file that lacks room isn't taken.
 
 
 class ClusterStatus(Struct, frozen=True):

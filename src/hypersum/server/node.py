@@ -51,7 +51,7 @@ from hypersum.protocol.placement import COPIES
 from hypersum.protocol.tls import Identity
 from hypersum.server.budget import Budget
 from hypersum.server.door import Acceptor, Door
-from hypersum.store.blobs import JOURNAL, PROCESS_ERRORS, Blobs
+from hypersum.store.blobs import JOURNAL, PROCESS_ERRORS, SCRATCH, Blobs
 from hypersum.work.adding import perform_together
 from hypersum.work.band import Finished, drive
 from hypersum.work.batching import Batching
@@ -256,6 +256,8 @@ class Node:
             try:
                 self.identity.renew_if_due()
                 await asyncio.to_thread(self.blobs.empty_quarantine, time.time() - KEEP_QUARANTINE_S)
+                if self.report().full:  # A reader can ask again, and a capture that goes early is gone.
+                    await asyncio.to_thread(lambda: self.blobs.delete_all(self.blobs.inventory(SCRATCH)))
             except (HypersumError, OSError) as error:
                 log.warning("%s", error)
 

@@ -243,7 +243,7 @@ class Routes:
         call = await self._decode(request, kind)
         if day := getattr(call, "day", None):
             parse_day(day)
-        if isinstance(call, api.SignOff):
+        if isinstance(call, api.SignOff | api.AskForRoom):
             self._check_tap(request, call.tap)
         return await self._ask(replace(call, grant=_grant(request)) if isinstance(call, api.Change) else call)
 
