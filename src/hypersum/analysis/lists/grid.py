@@ -43,7 +43,7 @@ _BATCH = re.compile(r"(?s).{1,65536}[^\n]*\n?")
 _REMARK = re.compile(r"#|(?<!:)//|(?<=\s);")
 _FAILED_FORMULA = re.compile(r"#(?:N/?[AV]|[A-Z/0]+[!?])\s*").fullmatch
 _RULE = re.compile(r"[\s|+:,;]*[-=]{3}[-=\s|+:,;]*").fullmatch
-_JSON = re.compile(r'\s*(?:\{|\[\s*[\]\["{])')
+_JSON = re.compile(r'((?:\s*+(?:#|//)[^\r\n]*+)*+)\s*(?:\{|\[\s*[\]\["{])')
 _INVISIBLE = re.compile("[\u200b-\u200f\u202a-\u202e\u2060\ufeff]")
 _DATE = re.compile(r"[0-9]{1,2}\.[0-9]{1,2}\.[0-9]{4}").fullmatch
 _MISTYPED = re.compile(r"[0-9]{1,3}(?:\.[0-9a-zA-Z.*/]+|/[0-9]{1,2})|\w*(?:\.[0-9]+){3}").fullmatch
@@ -64,7 +64,9 @@ class Grid:
 
 def grid_of(text: str, *, has_labels: bool = False) -> Grid:
     text = text if text.isascii() else _INVISIBLE.sub("", text)
-    return _Json(text) if _JSON.match(text) else _Text(text, has_labels)
+    if not (before := _JSON.match(text)):
+        return _Text(text, has_labels)
+    return _Json("\n" * before[1].count("\n") + text[before.end(1) :] if before[1] else text)
 
 
 def cell_at(cells: list[str], at: int) -> str:

@@ -125,6 +125,8 @@ class Table:
                 if self.grid.is_spaced and len(cells) < len(self.grid.header):
                     raise Unreadable("a cell is missing, so the length can't be told: write ADDRESS/LENGTH")
                 words = [_with_length(word, length, self._means_hosts[at]) for word in words]
+        if words and self._means_hosts.get(at) is False and host_of(words[0]).endswith(b"\0"):
+            raise Unreadable(f"{words[0]} has no length, though it is headed as a network: give it one")
         if self._is_chosen and words and at not in columns.lengths:
             masks = (cell for own, cell in enumerate(cells) if own != at and not columns.is_named(own))
             mask = next((cell for cell in masks if is_mask(cell) and cell not in DHCP_HOSTS), None)
