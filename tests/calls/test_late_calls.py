@@ -1,8 +1,14 @@
 """A request that the network held up, or that its sender repeats, arrives after later ones."""
 
 import itertools
+import json
+import os
+import signal
+import ssl
 import threading
-from contextlib import contextmanager, suppress
+import time
+from contextlib import closing, contextmanager, suppress
+from http.client import HTTPSConnection
 from unittest.mock import patch
 
 import pytest
@@ -12,7 +18,8 @@ from hypersum.client.cluster import Cluster
 from hypersum.client.sending import Sender, send
 from hypersum.client.transport import Transport, Unreachable
 from hypersum.errors import Denied, HypersumError
-from hypersum.protocol import api
+from hypersum.protocol import api, uploads
+from hypersum.server import door
 from tests.client.commands import Traffic, wait_for, write
 from tests.ops.days import connect, end
 
@@ -239,3 +246,38 @@ def test_a_send_does_not_sign_off_a_day_that_was_deleted_after_its_first_file(cl
     with pytest.raises(HypersumError, match="deleted"):
         send(sender, [write(tmp_path / "c.pcap", Traffic(day, seed=2).pcap())], done=[day])
     assert not client.call(api.GetDay(day)).signed_off
+
+
+def test_a_plain_request_that_waited_in_a_paused_node_does_nothing(start_cluster):
+    """Its sender may have given up long ago, behind a link that has lost the news of that."""
+    cluster, day = start_cluster(4), next(_days)
+    data, node = Traffic(day).pcap(), cluster.nodes[3]
+    requests = [
+        ("POST", "/v1/sign-off", json.dumps({"tap": "west", "day": day}).encode()),
+        ("PUT", "/v1/captures/east/a.pcap", data),
+        ("PUT", uploads.PutFile("east", "a.pcap", len(data), None).path("/v1"), data),
+    ]
+    with connect(cluster) as client:
+        client.upload("east", "a.pcap", data)
+        client.publish(day)
+        links = [connected(cluster, node) for _ in requests]
+        os.killpg(node.pid, signal.SIGSTOP)
+        try:
+            paused_s = time.monotonic()
+            for link, request in zip(links, requests, strict=True):
+                link.request(*request, {"Authorization": f"Bearer {client.config.token}"})
+            client.call(api.Delete(day), busy_s=60)
+            wait_for(lambda: time.monotonic() > paused_s + door.PAUSE_S + 1, "a pause")
+        finally:
+            os.killpg(node.pid, signal.SIGCONT)
+        for link in links:
+            with closing(link):
+                assert link.getresponse().status == 503
+        status = client.call(api.GetDay(day))
+        assert not status.receipts and not status.signed_off
+
+
+def connected(cluster, node):
+    context = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
+    (link := HTTPSConnection(node.address, context=context, timeout=60)).connect()
+    return link

@@ -10,6 +10,8 @@ import socket
 import ssl
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import closing, contextmanager, suppress
+from math import inf
+from time import monotonic
 from typing import Any
 
 import msgspec
@@ -23,6 +25,7 @@ MAX_STRANGERS, MAX_CLIENTS = 2048, 4096
 MAX_SWOLLEN = 64  # A connection that has carried a shard keeps about 1 MiB of buffers until it is closed.
 STRANGER_S = 30.0  # For the handshake and the first request's head.
 LINGER_S = 10.0
+PAUSE_S, TICK_S = 3.0, 0.5  # A process that has stood still so long was paused.
 MAX_HEADERS, MAX_HEADER_BYTES = 32, 1024
 _DISCARDED = bytearray(2**18)
 _MALFORMED = (
@@ -63,6 +66,17 @@ class Door:
         self._idle: dict[_Connection, None] = {}
         self._clients: set[_Connection] = set()
         self.swollen: set[_Connection] = set()
+        self._ticked_s, self._paused_s = monotonic(), -inf
+        self._tick()
+
+    def _tick(self) -> None:
+        self._paused_s, self._ticked_s = self.paused_s, monotonic()
+        self._loop.call_later(TICK_S, self._tick)
+
+    @property
+    def paused_s(self) -> float:
+        """A time in the latest pause, even if the loop has had no turn since."""
+        return self._ticked_s + PAUSE_S if monotonic() > self._ticked_s + PAUSE_S else self._paused_s
 
     def take(self, accepted: socket.socket) -> None:
         connection = _Connection(self, self._server)
@@ -127,6 +141,7 @@ class Door:
         try:
             yield
         finally:
+            connection.answered_s = monotonic()
             if connection in self._clients:
                 self._idle[connection] = None
 
@@ -144,6 +159,7 @@ class _Connection(web.RequestHandler):
             max_field_size=MAX_HEADER_BYTES,
         )
         self.door = door
+        self.answered_s = monotonic()  # Its next request can't have been sent before this.
         self.work: asyncio.Task[None] | None = None
         self.link: asyncio.Transport | None = None  # Unlike `transport`, it lasts while TLS takes its leave.
 
@@ -191,6 +207,12 @@ def may_stay_swollen(request: web.Request) -> bool:
     if len(swollen := connection.door.swollen) < MAX_SWOLLEN:
         swollen.add(connection)
     return connection in swollen
+
+
+def require_timely(request: web.Request) -> None:
+    """Refuse a request that has nothing to say when it was made, if it may have waited through a pause."""
+    if isinstance(link := request.protocol, _Connection) and link.answered_s < link.door.paused_s:
+        raise Unavailable("this node has stood still, and the request may be an old one: repeat it")
 
 
 @contextmanager

@@ -245,6 +245,8 @@ class Routes:
             parse_day(day)
         if isinstance(call, api.SignOff | api.AskForRoom):
             self._check_tap(request, call.tap)
+        if isinstance(call, api.Change) and not call.stamp:
+            door.require_timely(request)
         return await self._ask(replace(call, grant=_grant(request)) if isinstance(call, api.Change) else call)
 
     async def _reserve(self, request: web.Request) -> web.Response:
@@ -261,8 +263,14 @@ class Routes:
     async def _put_file(self, request: web.Request) -> web.StreamResponse:
         self._check_tap(request, (head := uploads.PutFile.parse(request.match_info["head"])).tap)
         request[_SHARE].cover(budget.stream_bytes(head.size, budget.FILE_BYTES))
-        upload = partial(self._node.ingest.upload_small, head, request.content.readany, _grant(request))
-        return await respond(request, upload)
+        door.require_timely(request)
+
+        async def read() -> bytes:
+            data = await request.content.readany()
+            door.require_timely(request)  # The upload begins only when all of it has come.
+            return data
+
+        return await respond(request, partial(self._node.ingest.upload_small, head, read, _grant(request)))
 
     async def _put_shard(self, request: web.Request) -> web.StreamResponse:
         self._check_ticket(request, (head := uploads.PutShard.parse(request.match_info["head"])).ticket)
@@ -282,6 +290,7 @@ class Routes:
     async def _upload(self, request: web.Request) -> web.Response:
         tap, name = (msgspec.convert(request.match_info[part], api.Name) for part in ("tap", "file"))
         self._check_tap(request, tap)
+        door.require_timely(request)
         request[_SHARE].cover(budget.stream_bytes(request.content_length, budget.FILE_BYTES))
         try:
             upload = partial(
