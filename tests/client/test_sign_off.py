@@ -62,6 +62,29 @@ def test_late_packets_after_the_next_days_first_are_sent_first(tap, closed):
     assert packets_at_sign_off(tap) == 603
 
 
+def test_late_packets_in_a_file_that_is_too_short_to_be_sent_each_time_are_sent_first(tap):
+    midnight_s = start_s(tap.day) + DAY_S
+    tap.now_s, capture = midnight_s - 30, Capture(midnight_s - 1, 10, step_s=0)
+    capture.packets[6:] = [(midnight_s - at % 2, frame) for at, (_, frame) in enumerate(capture.packets[6:])]
+    tap.follow(capture, [1, 2, 3, 4])
+    tap.now_s = midnight_s + 0.5
+    tap.grow(capture.data(7))
+    tap.watcher.step()
+    assert tap.link.sent[-1][2] == 7
+    tap.grow(capture.data(9))
+    assert packets_at_sign_off(tap) == 7
+
+
+def test_an_open_file_with_no_packet_holds_the_day_and_is_named_once(tap):
+    write(tap.folder / "a.pcap", Capture(tap.noon_s).data())
+    tap.open("b.pcap")
+    tap.now_s += DAY_S
+    tap.wait(1000, steps=10)
+    assert not tap.link.signed and sum("b.pcap, which is open" in note for note in tap.notes) == 1
+    tap.grow(Capture(tap.now_s).data())
+    assert packets_at_sign_off(tap) == 600
+
+
 def test_late_packets_may_be_in_the_buffer_of_a_writer_that_has_stopped_inside_a_record(tap):
     midnight_s = start_s(tap.day) + DAY_S
     write(tap.folder / "a.pcap", Capture(tap.noon_s).data())

@@ -3,7 +3,10 @@
 # ruff: noqa: F811 (the fixture `tap` is imported)
 
 import errno
+import fcntl
+import os
 import sqlite3
+import subprocess
 from contextlib import closing
 
 import pytest
@@ -11,6 +14,7 @@ import pytest
 from hypersum.client import sent_log, watch
 from hypersum.client.sending import Sender
 from hypersum.errors import Denied, HypersumError
+from tests.client.commands import COMMAND, wait_for, write
 from tests.client.test_watch import MONDAY, TUESDAY, pcap, tap  # noqa: F401
 
 
@@ -131,3 +135,22 @@ def test_a_missing_folder_is_named_once_and_holds_only_the_sign_offs(tap):
     west.mkdir()
     tap.wait()
     assert tap.signed == [("east", MONDAY)]
+
+
+def test_a_watcher_goes_on_when_nothing_reads_its_output(cluster, past_day, tmp_path):
+    reading, writing = os.pipe()
+    os.write(writing, bytes(fcntl.fcntl(writing, fcntl.F_GETPIPE_SZ)))
+    first = write(tmp_path / "east/a.pcap", pcap(past_day))
+    words = ["send", "--watch", "--remove-sent", first.parent, "--store", cluster.client_file]
+    with (tmp_path / "notes").open("wb") as notes:
+        watcher = subprocess.Popen([*COMMAND, *words], stdout=writing, stderr=notes)
+    try:
+        wait_for(lambda: not first.exists(), "the first file's removal")
+        second = write(tmp_path / "east/b.pcap", pcap(past_day, 30))
+        wait_for(lambda: not second.exists(), "the second file's removal")
+    finally:
+        watcher.kill()
+        watcher.wait()
+        os.close(reading)
+        os.close(writing)
+    assert (tmp_path / "notes").read_text().count("its output is being lost") == 1

@@ -118,13 +118,15 @@ def send(
         raise HypersumError("--watch takes folders, and no --done: it signs each day off by itself")
     sender = sending.Sender(connect(store, timeout_s), tap, jobs, timeout_s, on_file=report, on_note=note)
     if watch and paths:
+        from hypersum.cli.unblocked import unblocked_output
         from hypersum.client.watch import Watcher
 
         watcher = Watcher(sender, paths, remove_sent=remove_sent)
         naming = f"as the tap {tap}" if tap else "each as the tap that its folder is named for"
-        return watcher.run(
-            f"Watching {', '.join(map(str, paths))}. Packets are sent as they are written, {naming}."
-        )
+        with unblocked_output():
+            return watcher.run(
+                f"Watching {', '.join(map(str, paths))}. Packets are sent as they are written, {naming}."
+            )
     with _progress_bar() as (start, sender.on_bytes):
         result = sending.send(sender, paths or [], done=days, remove_sent=remove_sent, on_start=start)
     if len(result.acks) > 1:

@@ -50,7 +50,7 @@ class _Track:
     due_s: float
     closed: bool = False
     has_waited: bool = False
-    read_s: float = 0  # All that the file held at this time is acknowledged.
+    read_s: float = 0  # All that the file held at the first such time of a day is acknowledged.
     sent_s: float = 0
     pause_s: float = 0
     unanswered: Append | None = None  # Sent again as it is, so that the cluster finds it equal.
@@ -222,6 +222,8 @@ class Following:
         """A file that is too short to be continued costs a receipt each time, so those times grow apart."""
         position, now_s = append.records.position, self._clock()
         same_day = day_at(position.latest_s) == day_at(track.chain.latest_s)
+        # A sign-off rests on the first reading after the day's late packets, so that one leaves none unsent.
+        same_day &= day_at(track.read_s - LATE_S) == day_at(now_s - LATE_S)
         if position.packets < SHARED_START and same_day and now_s < track.sent_s + track.pause_s:
             return False
         track.sent_s, track.pause_s = now_s, min(2 * track.pause_s or APPEND_S, IDLE_S)

@@ -47,6 +47,7 @@ class _File:
     past: Past
     closed: bool = False
     is_unreadable: bool = False  # That has been reported.
+    is_named: bool = False  # As one that holds a sign-off up.
     retry_s: float = 0
     mark: Mark | None = None  # With this, the cluster can be asked again.
     confirmed_s: float = -inf  # When the cluster said that it holds all of it.
@@ -322,6 +323,15 @@ class Watcher:
             bool(start) and start == tapfiles.start_of(path, file.stamp) and is_written_from(path, original)
         )
 
+    def _name_if_idle(self, path: Path, day: str) -> None:
+        """Its writer may have packets in a buffer for as long as it likes, so only an operator can tell."""
+        file = self._files.get(path)
+        if file and not (file.closed or file.is_named) and self._clock() - file.seen_s >= IDLE_S:
+            file.is_named = True
+            self._sender.on_note(
+                f"the sign-off of {day} waits for {path}, which is open but idle: let it be closed"
+            )
+
     def _is_finished(self, tap: str, day: str, today: str) -> bool:
         unsent = [
             Unfinished(path, file.state, tap, file.stamp, abandoned=file.state == "refused" and file.closed)
@@ -331,7 +341,8 @@ class Watcher:
         ]
         if self._following.holds(tap, day):
             return False
-        if any(item.holds(tap, day, self._clock()) for item in (*self._unfinished, *unsent)):
+        if held := next((i for i in (*self._unfinished, *unsent) if i.holds(tap, day, self._clock())), None):
+            self._name_if_idle(held.path, day)
             return False
         seen_days = self._log.days(tap)
         openings = (
