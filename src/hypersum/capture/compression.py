@@ -13,7 +13,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
-from hypersum.capture.formats import MAX_SNIFF_BYTES, format_of
+from hypersum.capture.formats import MAX_SNIFF_BYTES, Format, format_of, record_size
 from hypersum.capture.handover import DecoderCarry, NoHandOver, PieceEnd
 from hypersum.capture.handover_gzip import gzip_member
 from hypersum.capture.handover_zstd import window_can_be_carried, zstd_frame
@@ -90,6 +90,29 @@ def codec_of(head: Chunk) -> Codec | None:
     return None
 
 
+def is_compressed(source: Input) -> bool:
+    """Whether the file that `source` begins is. ERF has no magic, and its first time may spell a codec's."""
+    if source.ends_before(MAGIC_BYTES):
+        raise PieceEnd
+    if not (codec := codec_of(source.peek(MAGIC_BYTES))):
+        return False
+    if codec.name == "gzip" and source.ends_before(MAX_SNIFF_BYTES):
+        raise PieceEnd  # Its decoder would wait as long. Other codecs' magics are far rarer.
+    head = bytes(source.peek(MAX_SNIFF_BYTES)[:MAX_SNIFF_BYTES])
+    second = head[record_size(Format.ERF, "<", head) :]
+    if any(format_of(part) != Format.ERF for part in (head, second) if part):
+        return True
+    has_content = False
+    try:
+        for chunk in codec.member(Input(io.BytesIO(head)), Buffers()):
+            has_content |= bool(chunk)
+    except Refused:
+        return False
+    except CutShort:
+        pass
+    return has_content or codec.name in ("zstd", "lz4")  # Their first block may be longer than `head`.
+
+
 def appended_member(data: bytes, own: Codec | None = None) -> int | None:
     """Where a member starts in bytes that should be part of a record, or of a member of the codec `own`.
 
@@ -150,7 +173,7 @@ class Content:
         source, state = self.source, self._state
         try:
             if state.compressed is None:
-                state.compressed = self._next_codec() is not None
+                state.compressed = is_compressed(source)
             yield from self._compressed() if state.compressed else self._plain()
         except PieceEnd as end:
             state.member = end.member

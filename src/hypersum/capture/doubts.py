@@ -13,7 +13,7 @@ from hypersum.capture import tails
 from hypersum.capture.compression import appended_member
 from hypersum.capture.formats import TEXT_BYTES, Format, is_text
 from hypersum.capture.framing import EARLIER_S, USUAL_SNAP_LENGTH, Framing, Packet
-from hypersum.capture.proofs import Proof, is_familiar, is_real, proof_of
+from hypersum.capture.proofs import Proof, is_familiar, is_real, is_recognised, proof_of
 from hypersum.capture.window import UNTIMED, Position
 
 RESTART_S = 0.01  # No writer dies and starts again any faster.
@@ -122,7 +122,8 @@ class Doubt:
         if evident and not is_fill:  # A clock has stepped, or other bytes began nobody knows where.
             has_stepped = framing.format != Format.ERF and framing.is_header(rest)
             proof = self._proof
-            if not (proof.header or proof.payload or is_familiar(packet) or (has_stepped and proof.fits)):
+            is_summed = proof.payload if proof.payload is not None else proof.header
+            if not (is_summed or is_recognised(packet) or (has_stepped and proof.fits)):
                 return Verdict.SPOILED
         return self._judge_from(packet, start, is_fill=is_fill)
 
@@ -153,7 +154,14 @@ class Doubt:
     def _begins_record(self, rest: bytes) -> bool:
         """Whether it begins with a likely time. Text spells one now and then, but hardly within a day."""
         next_s = self._framing.time_s(rest)
-        return bool(int(next_s)) and abs(next_s - self._time_s) < EARLIER_S
+        # Noise does so once in 25,000 times, so after a packet that looks spoiled it must be nearer.
+        packet, is_cut = self._packet, len(rest) < self._framing.header_bytes
+        # What no writer begins a record with shows noise even after a packet that has no checksum.
+        is_odd = is_cut and self._framing.is_no_start(rest.rstrip(b"\0"))
+        is_suspect = (
+            is_cut and packet and (is_odd or packet.ip is not None) and self._is_unlike_the_last(packet)
+        )
+        return bool(int(next_s)) and abs(next_s - self._time_s) < (_SAME_TIME_S if is_suspect else EARLIER_S)
 
     def _begins_soon(self, rest: bytes) -> bool:
         """Whether a few bytes could begin the time of a pcap record that comes soon after."""
@@ -167,7 +175,9 @@ class Doubt:
             return False
         if packet.ip is None:
             return not is_familiar(packet)
-        return self._proof.header is False or (self._proof.header is None and self._proof.payload is False)
+        proof = self._proof
+        is_wrong = proof.payload is False or proof.end > packet.frame + packet.wire
+        return proof.header is False or (proof.header is None and is_wrong)
 
     def _check_headers(self, after: bytes, *, inside: bool) -> None:
         """Look for a file header that begins in the next record's header or runs into it, or is `inside`."""

@@ -114,6 +114,12 @@ class Framing:
         most = wire + MAX_FOOTER_BYTES if wire and not has_erf else USUAL_SNAP_LENGTH
         return bool(captured or wire) and wire <= MAX_RECORD_BYTES and captured <= most
 
+    def is_no_start(self, start: bytes) -> bool:
+        """Whether a part of a pcap or ERF record's header shows that no writer gave it."""
+        if self.format == Format.ERF:
+            return len(start) > 8 and start[8] & 0x7F not in ERF_TYPES
+        return self.size(start) > MAX_RECORD_BYTES
+
     def completed(self, start: bytes) -> Packet | None:
         """What a record would count as, with zeros for any of it that is missing."""
         size = min(self.size(start), MAX_RECORD_BYTES)

@@ -91,6 +91,7 @@ def _new_frame(source: Input, buffers: Buffers, header: Chunk) -> Iterator[Chunk
         reader = _Blocks(source, _CHECKSUM_BYTES * frame.has_checksum, Reach(frame.window_size), len(header))
         decoder = _Decoder(buffers, chain(reader.runs(), reader.rest()))
         yield from buffers.fill(decoder.readinto)
+        yield from reader.withheld(lambda run, trailer: _decodes(decoder, buffers, b"".join((*run, trailer))))
         if not reader.ended or reader.trailer_bytes:
             raise reader.cut_short(decoder, bytes(header), lambda block: block)
         return
@@ -100,6 +101,13 @@ def _new_frame(source: Input, buffers: Buffers, header: Chunk) -> Iterator[Chunk
     size = None if frame.content_size == zstandard.CONTENTSIZE_UNKNOWN else frame.content_size
     state = _State(frame.window_size, size, Xxh64() if frame.has_checksum else None, header=bytes(header))
     yield from _SpanningFrame(source, buffers, state).content()
+
+
+def _decodes(decoder: "_Decoder", buffers: Buffers, data: bytes) -> bool:
+    decoder.feed([data])
+    while decoder.readinto(buffers.scratch(BLOCK_BYTES)):
+        pass
+    return True
 
 
 def _need(source: Input, size: int) -> memoryview:
@@ -294,11 +302,34 @@ class _Blocks:
                     return blocks.compressed(rest[HEAD_BYTES : HEAD_BYTES + size])
         return None
 
+    def _as_run(self) -> tuple[list[bytes], bytes] | None:
+        """The blocks and the checksum that end the frame, if the stored block that is cut was a run."""
+        source = self._source
+        if self.ended or not (source.last and source.wary and self._checksum_bytes):
+            return None
+        if not (rest := bytes(source.peek(0))) or rest[0] >> 1 & 3 != RAW:
+            return None
+        rest = bytes([rest[0] | RLE << 1]) + rest[1:] + bytes(min(source.zeros, 2 * _CHECKSUM_BYTES))
+        run, at = list[bytes](), 0
+        while not (run and run[-1][0] & 1) and (fields := int.from_bytes(rest[at:][:HEAD_BYTES], "little")):
+            run.append(rest[at : (at := at + HEAD_BYTES + (1 if fields >> 1 & 3 == RLE else fields >> 3))])
+        trailer = rest[at : at + _CHECKSUM_BYTES]
+        return (run, trailer) if run[-1][0] & 1 and len(trailer) == _CHECKSUM_BYTES else None
+
+    def withheld(self, is_right: Callable[[list[bytes], bytes], bool]) -> Iterator[Chunk]:
+        """The content of such a block. Raise instead if the checksum `is_right` with the run in its place."""
+        if ending := self._as_run():
+            with suppress(zstandard.ZstdError, IndexError):
+                if is_right(*ending):
+                    raise not_cut(self._source)
+            if content := self._source.peek(0)[HEAD_BYTES:]:
+                yield content
+
     def rest(self) -> Iterator[Chunk]:
         """The reader drains the decoder only while it has input, so an unfinished frame needs some more."""
         if not self.ended:
             cut = self._source.peek(0) if self._source.last else b""
-            if cut and cut[0] >> 1 & 3 == RAW:  # It is content as far as it goes.
+            if cut and cut[0] >> 1 & 3 == RAW and not self._as_run():  # It is content as far as it goes.
                 yield from blocks.raw(cut[HEAD_BYTES:])
             yield _EMPTY_BLOCK
         elif self.trailer_bytes:
@@ -337,6 +368,7 @@ class _SpanningFrame:
                         yield chunk[-new:]
             finally:  # Input that is left refers back to this, in a cycle that the library hides from `gc`.
                 self._decoder.feed(())
+            yield from self._blocks.withheld(self._ends_with)
             state.ended = self._blocks.ended
         missing = 0 if state.stated_size is None else state.stated_size - state.size
         if missing < 0 or (missing and state.ended):
@@ -351,6 +383,20 @@ class _SpanningFrame:
         trailer = int.from_bytes(source.take(trailer_bytes) if trailer_bytes else b"", "little")
         if state.checksum and trailer != state.checksum.digest() % 2**32:
             raise undecodable(source, "a wrong checksum")
+
+    def _ends_with(self, run: list[bytes], trailer: bytes) -> bool:
+        checksum = self._state.checksum or Xxh64()
+        self._decoder.feed([*map(self._unfinished, run), _EMPTY_BLOCK])
+        for chunk in self._buffers.fill(self._decoder.readinto):
+            checksum.update(chunk)
+        return int.from_bytes(trailer, "little") == checksum.digest() % 2**32
+
+    def _unfinished(self, block: bytes) -> bytes:
+        is_compressed = block[0] >> 1 & 3 == COMPRESSED
+        block = bytes([block[0] & ~1]) + block[1:]
+        if is_compressed and blocks.modes_at(block):
+            block, self._lacks_tables = self._with_tables(block), False
+        return block
 
     def _restore(self) -> None:
         state = self._state

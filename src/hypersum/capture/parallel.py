@@ -21,14 +21,13 @@ from typing import Any, cast
 import numpy as np
 
 from hypersum.capture.compression import (
-    MAGIC_BYTES,
     Buffers,
     Chunk,
     Codec,
     Content,
     Reader,
     Stream,
-    codec_of,
+    is_compressed,
 )
 from hypersum.capture.threads import ahead, relay
 from hypersum.errors import Refused
@@ -55,7 +54,7 @@ class ParallelContent(Content):
     def through(self, steps: Sequence[Callable[[Any], Any]]) -> Generator[Any, None, None]:
         """What `steps` make of each chunk, and then of empty ones until the result is closed."""
         file = self.source.stream
-        compressed = codec_of(self.source.peek(MAGIC_BYTES))
+        compressed = is_compressed(self.source)
         if not compressed and isinstance(file, io.BufferedReader | io.FileIO) and file.seekable():
             start = file.tell() - len(self.source.take())
             yield from self._relay(_chunk_reader(file.fileno(), start, file.seek(0, os.SEEK_END)), steps)

@@ -4,6 +4,7 @@ Cards fill checksums in after the capture, taps slice packets, and anonymisers c
 is right, wrong or unknown, and only a right one is proof.
 """
 
+import re
 from typing import NamedTuple
 
 from hypersum.capture.framing import Packet
@@ -12,7 +13,20 @@ from hypersum.matrix.keys import Reason
 MAX_TRAILER_BYTES = 48  # What may follow an IP packet: padding, a checksum, a tap's timestamp.
 _CHECKSUM_AT = {1: 2, 6: 16, 17: 6, 58: 2}  # In ICMP, TCP, UDP and ICMPv6.
 _LEAST_TRANSPORT_BYTES = 8
-_ETHERTYPES = (0x0806, 0x8035, 0x8808, 0x8809, 0x8863, 0x888E, 0x88CC, 0x88E5, 0x88F7, 0x8902, 0x9000)
+# Familiar EtherTypes, and how their payloads begin.
+_ETHERTYPES = {
+    0x0806: rb"\0.\x08\0.\x04|\0{6}",  # ARP, also where an anonymiser has wiped it
+    0x8035: rb"\0.\x08\0.\x04",
+    0x8808: rb"\0[\1-\6]|\1\1",  # Pause
+    0x8809: rb"[\1\2][\1\2]|\3\0|\n\0",  # LACP and its kin
+    0x8863: rb"\x11[\x07\x09\x19\x65\xa7]",  # PPPoE discovery
+    0x888E: rb"[\1-\3][\0-\x08][\0-\5]",  # EAPOL
+    0x88CC: rb"\2.[\1-\7]",  # LLDP
+    0x88E5: rb"[\x0c-\x0f\x1c-\x1f\x2c-\x2f\x4c-\x4f\x5c-\x5f][\0-\x2f]",  # MACsec with encryption
+    0x88F7: rb".[\x02\x12][\0-\5]",  # PTP
+    0x8902: rb"[\0\x20\x40\x60\x80\xa0\xc0\xe0][\1-\x3f]",  # CFM
+    0x9000: rb"[\0\x08]\0[\0-\2]\0",  # Loopback
+}
 _LLC_STARTS = (b"\x42\x42\3", b"\xaa\xaa\3", b"\xfe\xfe\3")
 
 
@@ -60,6 +74,17 @@ def is_familiar(packet: Packet) -> bool:
     if kind == Reason.ETHERTYPE:
         return detail in _ETHERTYPES
     return packet.ip is None and kind in (Reason.PPP, Reason.MPLS)
+
+
+def is_recognised(packet: Packet) -> bool:
+    """The same, by more than an EtherType, which one run of noise in 6,000 spells."""
+    kind, detail = divmod(packet.reason, 2**32)
+    if kind != Reason.ETHERTYPE or detail not in _ETHERTYPES:
+        is_control = kind == Reason.PPP and detail & 0xBD01 == 0x8001  # LCP, IPCP and their like
+        return is_control or (kind == Reason.LLC and is_familiar(packet))
+    # A cooked header of version 2 has 18 more bytes after it.
+    pattern = b"%s(?:.{18})?(?:%s)" % (re.escape(detail.to_bytes(2)), _ETHERTYPES[detail])
+    return bool(re.search(pattern, packet.record[packet.frame : packet.end], re.DOTALL))
 
 
 def is_real(packet: Packet | None) -> bool:
