@@ -160,6 +160,7 @@ class _Builder:
         catalog = SqliteCatalog(self.out / CATALOG_FILE, shared=False)
         commits = await Commits.take_over(catalog, (await catalog.read(HEAD)).get(HEAD), HERE, {})
         self.index = await DayIndex.load(commits, self.crew.part)
+        self.index.archives_many = False  # A folder has one copy of each list, and the catalog is its spare.
         committing = asyncio.create_task(commits.run())
         try:
             days = await self._count_all(captures, tap, on_file)
@@ -203,7 +204,9 @@ class _Builder:
             threads = max(1, min(self.jobs, self.jobs * _size(path) // max(1, all_bytes)))
             job = FileCount(path.absolute(), tap, name, self.shape.sample_stride, threads)
             try:
-                ack = await take_in(await self.crew.take(job), self.crew, self.index, lasts=lasts)
+                for day in (segment := await self.crew.take(job)).days:
+                    await self._require_receipts(day)
+                ack = await take_in(segment, self.crew, self.index, lasts=lasts)
             except Deposed:
                 raise
             except (NotFound, Unavailable) as error:
@@ -243,6 +246,15 @@ class _Builder:
         await take_turns(iter(later), None)
         return days
 
+    async def _require_receipts(self, day: str) -> None:
+        try:
+            await self.index.ledger(day)
+        except _DAMAGE as error:
+            raise Refused(
+                f"the list of the files of {day} is damaged, so there is no telling whether it is among them "
+                f"({error}): build that day into a new folder"
+            ) from None
+
     async def _publish(self, name: str) -> None:
         day = self.index.day(name)
         if day.rebuild > day.last_version:
@@ -254,6 +266,7 @@ class _Builder:
             if day.newest:
                 try:
                     base = await read_contents(self.crew, day.newest.manifest)
+                    await all_of(self.crew.part(run.part) for run in base.lists)
                     return await self._round(day, base, recount=False)
                 except _DAMAGE as error:
                     self.result.notices.append(f"{name} is added up again from its receipts: {error}")
@@ -279,7 +292,7 @@ class _Builder:
             merge=True,  # A folder has no other rounds.
         )
         pointer, _ = await round_.write(contents, version=day.last_version + 1)
-        self.index.point(day.day, pointer, new.receipts)
+        self.index.point(day.day, pointer, round_.listed)
         day = self.index.day(day.day)
         self.index.put(day.pruned(time.time(), keep_versions_s=KEEP_VERSIONS_S, keep_snapshots_s=0))
 

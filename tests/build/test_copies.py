@@ -82,8 +82,18 @@ def test_a_last_packet_whose_payload_is_overwritten_counts_once(count, zeros, or
 
 
 @needs_editcap
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P6: only a whole copy's identity is known")
-def test_a_rewritten_copy_of_a_files_beginning_counts_once(tmp_path):
+@each_order
+@pytest.mark.parametrize(("name", "count"), [("2^-20", 1000), ("2^-10", 50), ("2^-32", 5000), ("nflog", 150)])
+def test_a_rewritten_copy_of_a_files_beginning_counts_once(name, count, order, tmp_path):
+    data, packets = REWRITTEN[name]
+    command = ["editcap", "-F", "pcapng", "-r", write(tmp_path / "original", data), "-", f"1-{count}"]
+    assert sum(added(tmp_path, *[data, subprocess.check_output(command)][::order])) == len(packets)
+    assert cells_of(tmp_path / "out", DAY) == wire.cells(packets)
+
+
+@needs_editcap
+@each_order
+def test_an_early_copy_counts_once_with_the_rewritten_whole(order, tmp_path):
     data, packets = REWRITTEN["2^-20"]
-    command = ["editcap", "-F", "pcapng", "-r", write(tmp_path / "original", data), "-", "1-1000"]
-    assert sum(added(tmp_path, data, subprocess.check_output(command))) == len(packets)
+    assert sum(added(tmp_path, *[data[:50_000], copy_of(data, tmp_path)][::order])) == len(packets)
+    assert cells_of(tmp_path / "out", DAY) == wire.cells(packets)

@@ -17,6 +17,7 @@ from hypersum.build import build
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
 from hypersum.plan.manifest import Page
+from hypersum.store import index
 from hypersum.store.blobs import Blobs
 from hypersum.store.folder import Folder
 from hypersum.store.originals import identities_of
@@ -226,6 +227,7 @@ def spoil(store, what):
     ref = {
         "manifest": Folder(store, None)._day(DAY).newest.manifest.ref,
         "page": page.ref,
+        "list": manifest.lists[0].part.ref,
         "tile": records.unpack(source.part(page), Page).tiles[0].ref,
     }[what]
     data = bytearray((path := Blobs(store).path(ref.blob)).read_bytes())
@@ -233,8 +235,9 @@ def spoil(store, what):
     path.write_bytes(data)
 
 
-@pytest.mark.parametrize("what", ["manifest", "page", "tile"])
-def test_a_damaged_day_stops_no_other_and_is_made_again_when_it_gains_a_file(spool, store, what):
+@pytest.mark.parametrize("what", ["manifest", "page", "tile", "list"])
+def test_a_damaged_day_stops_no_other_and_is_made_again_when_it_gains_a_file(spool, store, what, monkeypatch):
+    monkeypatch.setattr(index, "ARCHIVE_RECEIPTS", 1)
     build([spool], store)
     spoil(store, what)
     late, other = write(spool / "late.pcap", OTHER.pcap()), Traffic("2027-01-05", 50)
@@ -243,3 +246,24 @@ def test_a_damaged_day_stops_no_other_and_is_made_again_when_it_gains_a_file(spo
     assert cells_of(store, "2027-01-05") == other.cells()
     assert any(DAY in notice and "added up again" in notice for notice in build([late], store).notices)
     assert cells_of(store, DAY) == TRAFFIC.cells(200) + OTHER.cells()
+
+
+def test_a_damaged_list_that_alone_has_a_days_receipts_costs_only_that_days_files(spool, store, monkeypatch):
+    with monkeypatch.context() as as_earlier_releases:
+        as_earlier_releases.setattr(index.DayIndex, "archives", lambda *_: True)
+        build([spool], store)
+    spoil(store, "list")
+    other = Traffic("2027-01-05", 50)
+    files = [write(spool / "late.pcap", OTHER.pcap()), write(spool / "b.pcap", other.pcap())]
+    [refusal] = build(files, store, skip_refused=True).refused
+    assert "late.pcap" in str(refusal) and "new folder" in str(refusal)
+    assert (cells_of(store, DAY), cells_of(store, "2027-01-05")) == (TRAFFIC.cells(200), other.cells())
+
+
+@pytest.mark.parametrize("count", [100, 101, 200])
+def test_the_sound_file_is_taken_under_the_name_of_a_copy_with_a_spoiled_last_packet(spool, store, count):
+    build([write(spool / "a.pcap", TRAFFIC.pcap(count)[:-2] + b"12")], store)
+    spoiled = cells_of(store, DAY)
+    assert not build([write(spool / "a.pcap", TRAFFIC.pcap())], store).refused
+    shared = TRAFFIC.cells(count - 1 if count > 100 else 0)
+    assert cells_of(store, DAY) == spoiled + TRAFFIC.cells() - shared

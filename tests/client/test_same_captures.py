@@ -3,11 +3,18 @@
 import json
 import shutil
 import subprocess
+from collections import Counter
 from itertools import permutations
 
 import pytest
+from msgspec.structs import replace
 
+from hypersum.analysis.query.verify import verify
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.store import open_source
+from hypersum.analysis.view import View
 from tests.capture import forms
+from tests.capture.counting import pairs
 from tests.client.commands import Traffic, json_lines, run, write
 from tests.client.test_identity import way  # noqa: F401
 
@@ -72,3 +79,24 @@ def test_files_of_one_tap_that_cover_the_same_time_are_named(way, day, tmp_path)
     for command in "manifest", "taps":
         shown = run(command, day, "--store", way.store)
         assert "part.pcap" in shown.out + shown.err
+
+
+@pytest.mark.parametrize("at_once", [False, True])
+@pytest.mark.parametrize("order", ["a50 b a", "a10 a30 b a", "a10 b30 a b", "a10 b30 b a", "a50 b60 a b"])
+def test_each_tap_has_its_own_packets_if_their_files_begin_alike(way, day, tmp_path, order, at_once):
+    own = {"a": Traffic(day, 200), "b": Traffic(day, 200, seed=1)}
+    own["b"].packets[:50], own["b"].keys[:50] = own["a"].packets[:50], own["a"].keys[:50]
+    for name in order.split():
+        way.deliver(write(tmp_path / name[0] / f"{name}.pcap", own[name[0]].pcap(int(name[1:] or 200))))
+        if not at_once:
+            way.cells(day)
+    assert way.cells(day) == own["a"].cells() + own["b"].cells()
+    way.deliver(write(tmp_path / "c/c.pcap", Traffic(day, 5, seed=2).pcap()))
+    way.cells(day)
+    source = open_source(way.store)
+    for tap, traffic in own.items():
+        view = View.open(source, replace(Selection.parse(day), taps=(tap,)))
+        found = Counter({key: n for chunk in view.cells() for key, n in pairs(chunk)})
+        assert found == Counter(key[1:] for key in traffic.keys)
+        assert sum(source.manifest(day).taps[tap].packets) == 200
+    assert verify(View.open(source, Selection.parse(day)), day, deep=True).problems == []

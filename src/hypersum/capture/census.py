@@ -45,6 +45,8 @@ class PieceCensus(Struct, frozen=True, gc=False):
     # If the last packet's payload may have been overwritten, the identity before that packet.
     sure: bytes = b""
     rewritten: bytes = b""  # The identity of the copy that `editcap` would make, if that has another.
+    rewritten_head: bytes = b""  # The same for `head`.
+    before_last: bytes = b""  # The identity before the last packet, which a cut may have spoiled unnoticed.
 
 
 class Leaf(Struct, frozen=True):

@@ -32,6 +32,7 @@ class Cutter:
         # The second for packets that have none before them.
         self.first_s = None if start.position.latest_s == UNTIMED else start.position.latest_s
         self.identities: dict[int, bytes] = {}  # After 1 and SHARED_START packets, once they are passed.
+        self.rewritten_head = b""
         self.tunnelled: Counter[str] = Counter()
 
     @property
@@ -50,6 +51,8 @@ class Cutter:
             records.fill(window, min([end, *marks]) - first)
             if marks and window.packets == marks[0]:
                 self.identities[marks.pop(0)] = window.position.identity
+                if window.packets == 1:
+                    self.rewritten_head = window.position.rewritten
             if window.packets == end or records.ended:
                 yield from self.end_window()
 

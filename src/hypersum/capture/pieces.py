@@ -106,7 +106,7 @@ def count_piece(
         for leaf in spread(make_leaf, leaves.leaf_groups(windows)):
             on_leaf(leaf)
 
-    records, position = cutter.records, cutter.position
+    records, position, before = cutter.records, cutter.position, cutter.records.before_last
     # Two copies that differ in their last packet must still find each other.
     is_start_unsure = records.sure and position.packets == SHARED_START
     return PieceCensus(
@@ -122,6 +122,8 @@ def count_piece(
         left_over=records.left_over + content.left_over,
         sure=records.sure,
         rewritten=position.rewritten if last and start.rule == COUNTING_RULE else b"",
+        rewritten_head=cutter.rewritten_head if start.rule == COUNTING_RULE else b"",
+        before_last=before.identity if 0 < before.packets == position.packets - 1 else b"",
     )
 
 
@@ -142,10 +144,12 @@ def _walked_ahead(parts: Iterator[HourKeys]) -> Iterator[HourKeys]:
         yield waiting.popleft()[0]
 
 
-def identities(stream: Stream, carry: bytes | None, *, last: bool, after: Sequence[int]) -> list[bytes]:
+def identities(
+    stream: Stream, carry: bytes | None, *, last: bool, after: Sequence[int], rewritten: bool = False
+) -> list[bytes]:
     """The identity after each of these rising numbers of packets, from a piece's `first` to its `end`.
 
-    It reads no further than it has to.
+    It reads no further than it has to. The `rewritten` are those of a copy by `editcap`.
     """
     cursor, found = Cursor(stream, carry, last=last), []
     window = cursor.window
@@ -154,7 +158,7 @@ def identities(stream: Stream, carry: bytes | None, *, last: bool, after: Sequen
             pass
         if window.packets != packets:
             raise InvariantError(f"a piece can't give the identity after {packets:,} packets")
-        found.append(window.position.identity)
+        found.append(window.position.rewritten * rewritten or window.position.identity)
     return found
 
 

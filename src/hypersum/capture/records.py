@@ -40,7 +40,7 @@ from hypersum.capture.framing import (
     Trust,
 )
 from hypersum.capture.streams import without_zeros
-from hypersum.capture.window import Window
+from hypersum.capture.window import Position, Window
 from hypersum.errors import Refused
 from hypersum.native import _loops
 
@@ -135,6 +135,7 @@ class Records:
         self.ended = False
         self.left_over = 0  # The bytes at the file's end that are no whole record.
         self.sure = b""  # The identity before the last packet, if that one's payload may be overwritten.
+        self.before_last = Position()  # Before the last record.
         self.may_grow = False  # Whether the file's writer may yet fill in the zeros at its end.
 
     @property
@@ -325,6 +326,7 @@ class Records:
         if verdict == Verdict.UNSURE and self.may_grow and rest:
             return False
         self.sure = before.identity if verdict == Verdict.UNSURE else b""
+        self.before_last = before
         return verdict != Verdict.SPOILED
 
     def _end(self, window: Window) -> None:

@@ -258,11 +258,20 @@ class NodePieces:
     async def on_find_identities(self, call: FindIdentities) -> list[bytes]:
         async with self.open(call.source) as (stream, carry):
             return await self._counting.run(
-                partial(identities, stream, carry, last=call.source.last, after=call.after)
+                partial(
+                    identities,
+                    stream,
+                    carry,
+                    last=call.source.last,
+                    after=call.after,
+                    rewritten=call.rewritten,
+                )
             )
 
-    async def identities(self, segment: Segment, index: int, after: Sequence[int]) -> list[bytes]:
-        call = FindIdentities(source_of(segment, index), tuple(after))
+    async def identities(
+        self, segment: Segment, index: int, after: Sequence[int], rewritten: bool = False
+    ) -> list[bytes]:
+        call = FindIdentities(source_of(segment, index), tuple(after), rewritten)
         return await self._ask_holder(call, call.source)
 
     async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:

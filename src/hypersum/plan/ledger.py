@@ -39,6 +39,7 @@ class Ledger:
         self._indexes: dict[str, int] = {}
         self._copies: dict[str, str] = {}  # For the key of a copy by `editcap`, that of its original.
         self._families: dict[bytes, list[int]] = defaultdict(list)
+        self._originals: dict[bytes, set[int]] = {}  # By the head of a copy by `editcap`.
         self._shared: dict[str, dict[str, int]] = {}  # The comparisons, by key and both ways round.
         self._spans: dict[tuple[str, int], dict[bytes | str, _Span]] = defaultdict(dict)  # By tap and hour.
         for receipt in receipts:
@@ -56,6 +57,7 @@ class Ledger:
         self._indexes[key := segment.key] = index
         if segment.copy_key != key:
             self._copies[segment.copy_key] = key
+            self._originals.setdefault(segment.copy_head, set()).add(index)
         insort(self._families[segment.head], index)
         if segment.old and segment.head:
             self.olds.append(index)
@@ -116,12 +118,16 @@ class Ledger:
     def relatives(self, segment: Segment) -> list[int]:
         """Return the indexes of the receipts that may hold some of a segment's packets."""
         first, end, start = segment.first, segment.end, segment.start
-        family = ((index, self.receipts[index].segment) for index in self.family(segment.head))
+        in_other_form = {*self._originals.get(segment.head, ())}
+        in_other_form.update(self.family(segment.copy_head) if segment.has_rewritten_copy else ())
+        family = (
+            (at, self.receipts[at].segment) for at in sorted({*self.family(segment.head), *in_other_form})
+        )
         return [
             index
             for index, other in family
             if other.end > first and other.first < end
-            if not start or other.start in (start, b"")
+            if not start or other.start in (start, b"") or index in in_other_form
         ]
 
     def old_relatives(self, head: bytes, second: int) -> list[int]:

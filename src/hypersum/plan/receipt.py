@@ -130,6 +130,8 @@ def pack(pieces: Sequence[Piece]) -> PackedPieces:
         left_over=each[-1].left_over,
         sure=each[-1].sure,
         rewritten=each[-1].rewritten,
+        rewritten_head=b"".join(one.rewritten_head for one in each),
+        before_last=each[-1].before_last,
     )
     rules = tuple(sorted({one.rule for one in each if one.hours}))
     return PackedPieces(census, rules, zlib.compress(msgpack.encode(pieces), 1))
@@ -269,6 +271,15 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         return self.key if self.parent else self.census.rewritten.hex() or self.key
 
     @property
+    def has_rewritten_copy(self) -> bool:
+        """Whether that differs from it. An append doesn't know what a copy of the packets before it has."""
+        return bool(self.census.rewritten) and not self.parent
+
+    @property
+    def copy_head(self) -> bytes:
+        return self.census.rewritten_head or self.head
+
+    @property
     def origin(self) -> str:
         """Where it came from, for messages."""
         return self.path.decode(errors="replace") if self.path else f"{self.tap}/{self.name}"
@@ -369,6 +380,9 @@ class Receipt(Struct, frozen=True, gc=False):
         """Return it as adding these pieces, which hold the day's packets from `first` on."""
         hours = join_hours(hour for piece in pieces for hour in piece.census.hours)
         return replace(self, first=first, hours=hours, rules=tuple(sorted({p.census.rule for p in pieces})))
+
+    def labelled_as(self, other: "Receipt") -> "Receipt":
+        return replace(self, segment=replace(self.segment, tap=other.tap, name=other.name))
 
     def relocated(self, copy: Segment) -> "Receipt":
         """Return it with the bytes of a later upload of the same packets. Its labels and facts stay."""

@@ -274,6 +274,7 @@ class CountPieces(Call[list[Piece | None]], frozen=True):
 class FindIdentities(Call[list[bytes]], frozen=True):
     source: PieceSource
     after: tuple[int, ...]
+    rewritten: bool = False
 
 
 class HasBlobs(Call[bool], frozen=True):

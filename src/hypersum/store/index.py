@@ -48,6 +48,7 @@ async def read_lists(day: Day, read_part: PartReader) -> list[bytes]:
 class DayIndex:
     def __init__(self, commits: Commits, days: dict[str, Day], read_part: PartReader) -> None:
         self.commits, self.days, self._read_part = commits, days, read_part
+        self.archives_many = True  # Otherwise receipts leave the catalog only if a round has changed one.
         self.edits: dict[str, int] = defaultdict(int)  # Changes to each day's receipts in this term.
         self._ledgers: dict[str, Ledger] = {}
         # Compacted appends, by day and with the time. Readers of the snapshot before may still need them.
@@ -161,6 +162,7 @@ class DayIndex:
     def archives(self, name: str, snapshot: Snapshot, added: Sequence[Receipt]) -> bool:
         """Whether pointing at a snapshot takes its receipts out of the catalog."""
         many = snapshot.cutoff - self.day(name).archived >= ARCHIVE_RECEIPTS and not snapshot.weak
+        many &= self.archives_many
         return not snapshot.left_out and (
             many or bool(_changed(self._ledgers[name].receipts, snapshot, added))
         )
@@ -208,8 +210,9 @@ class DayIndex:
 def _changed(receipts: Sequence[Receipt], snapshot: Snapshot, added: Sequence[Receipt]) -> dict[int, Receipt]:
     """Return the receipts that a round added otherwise than was foreseen, each with its newest bytes."""
     return {
-        index: replace(new, segment=old.segment)
+        index: replace(new, segment=old.segment).labelled_as(new)
         for index, new in enumerate(added, snapshot.cutoff - len(added))
         if new is not VOID
         if (new.first, new.hours, new.rules) != ((old := receipts[index]).first, old.hours, old.rules)
+        or new.tap != old.tap
     }

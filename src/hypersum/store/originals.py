@@ -103,17 +103,21 @@ def _changed(segment: Segment) -> NotFound:
     return NotFound(f"{segment.origin} has changed since `build` read it")
 
 
-def identities_of(segment: Segment, after: Sequence[int]) -> list[bytes]:
+def identities_of(segment: Segment, after: Sequence[int], rewritten: bool = False) -> list[bytes]:
     """Raises NotFound unless the file still holds all the segment's packets, and so vouches for these."""
     counts, carry = sorted({*after, segment.end}), beginning(segment.census.rule)
     with _reading(segment) as file:
         if segment.old:
             return []
         try:
-            found = dict(zip(counts, identities(file, carry, last=True, after=counts), strict=True))
+            found = dict(
+                zip(
+                    counts, identities(file, carry, last=True, after=counts, rewritten=rewritten), strict=True
+                )
+            )
         except (InvariantError, ValueError):  # It ends too early.
             raise _changed(segment) from None
-    if found[segment.end] != segment.identity:
+    if found[segment.end] != (segment.census.rewritten * rewritten or segment.identity):
         raise _changed(segment)
     return [found[count] for count in after]
 

@@ -6,6 +6,7 @@ The identities at pieces' ends are stored. Any other costs reading one piece, wh
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
 
 from hypersum.capture.pieces import SHARED_START
 from hypersum.errors import NotFound, Refused
@@ -19,17 +20,21 @@ PROBES = 1024  # In one reading of a piece. Two readings find the fork among a m
 
 
 class _Identities:
-    """Those of one segment, by packet count."""
+    """Those of one segment, by packet count. The `rewritten` are those of its copy by `editcap`."""
 
-    def __init__(self, pieces: Pieces, segment: Segment) -> None:
-        self._pieces, self.segment = pieces, segment
+    def __init__(self, pieces: Pieces, segment: Segment, *, rewritten: bool = False) -> None:
+        self._read = partial(pieces.identities, rewritten=True) if rewritten else pieces.identities
+        self.segment = segment
         self.ends = [piece.census.end for piece in segment.pieces]
+        if rewritten:
+            self._known = {segment.end: segment.census.rewritten}
+            return
         self._known = {piece.census.end: piece.census.identity for piece in segment.pieces}
         self._known[1] = segment.head
         if segment.start:
             self._known[SHARED_START] = segment.start
-        if segment.census.sure:
-            self._known[segment.end - 1] = segment.census.sure
+        if before_last := segment.census.before_last or segment.census.sure:
+            self._known[segment.end - 1] = before_last
         if segment.parent:
             self._known[segment.first] = segment.parent.identity
 
@@ -39,7 +44,7 @@ class _Identities:
             by_piece[self.segment.piece_reaching(count)].append(count)
         if by_piece and not (self.segment.stored or self.segment.path):
             raise NotFound(f"{self.segment.origin} is no longer kept")
-        found = await all_of(self._pieces.identities(self.segment, *job) for job in by_piece.items())
+        found = await all_of(self._read(self.segment, *job) for job in by_piece.items())
         for asked, identities in zip(by_piece.values(), found, strict=True):
             self._known.update(zip(asked, identities, strict=True))
         return [self._known[count] for count in counts]
@@ -57,13 +62,28 @@ async def compare(
     )
     for other in kept:
         try:
-            facts.append(Comparison(other.key, await _shared(own, _Identities(pieces, other))))
+            facts.append(Comparison(other.key, await _shared_in_any_form(pieces, own, other)))
         except NotFound as error:
             raise Refused(
                 f"it starts like {other.name} (receipt {other.id}), which is no longer kept to compare "
                 "with: if it is an early copy of that file, it has been counted already"
             ) from error
     return facts
+
+
+async def _shared_in_any_form(pieces: Pieces, own: _Identities, other: Segment) -> int:
+    """One may be a part of the copy that `editcap` makes of the other."""
+    segment, theirs = own.segment, _Identities(pieces, other)
+    pairs = [(own, theirs)] if segment.head == other.head else []
+    if segment.has_rewritten_copy and segment.copy_head == other.head:
+        pairs.append((_Identities(pieces, segment, rewritten=True), theirs))
+    if other.has_rewritten_copy and other.copy_head == segment.head:
+        pairs.append((own, _Identities(pieces, other, rewritten=True)))
+    most = 0
+    for pair in pairs or [(own, theirs)]:
+        if (most := max(most, await _shared(*pair))) == min(segment.end, other.end):
+            break
+    return most
 
 
 async def _shared(a: _Identities, b: _Identities) -> int:
@@ -80,6 +100,9 @@ async def _shared(a: _Identities, b: _Identities) -> int:
         return differ
     if differ <= same or await agree([same]) == [False]:
         return 0
+    # A folder may no longer have the bytes of a copy whose last packet was spoiled.
+    if await agree([differ - 1]) == [True]:
+        return differ - 1
     while differ - same > 1:
         ends = sorted(end for end in (*a.ends, *b.ends) if same < end < differ)
         probes = [ends[len(ends) // 2]] if ends else range(same + 1, differ, 1 + (differ - same) // PROBES)

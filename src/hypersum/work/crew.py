@@ -115,8 +115,10 @@ class Crew(_WorkerSite):
         await self._sync_leaves(filter(None, pieces))
         return pieces
 
-    async def identities(self, segment: Segment, index: int, after: Sequence[int]) -> list[bytes]:
-        return await self._run(partial(identities_of, segment, after))
+    async def identities(
+        self, segment: Segment, index: int, after: Sequence[int], rewritten: bool = False
+    ) -> list[bytes]:
+        return await self._run(partial(identities_of, segment, after, rewritten))
 
     async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:
         with open_original(segment) as file:

@@ -33,8 +33,10 @@ class _Reading:
     async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
         return await self._crew.count(jobs, prefix)
 
-    async def identities(self, segment: Segment, index: int, after: Sequence[int]) -> list[bytes]:
-        return await self._crew.identities(segment, index, after)
+    async def identities(
+        self, segment: Segment, index: int, after: Sequence[int], rewritten: bool = False
+    ) -> list[bytes]:
+        return await self._crew.identities(segment, index, after, rewritten)
 
     async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:
         return await self._crew.read(segment, reader)
@@ -60,6 +62,9 @@ async def _adopt_beginnings(segment: Segment, day: str, crew: Crew, index: DayIn
         assert at is not None
         early = ledger.receipts[at].segment
         if shared != early.end or early.old or early.path == segment.path or await crew.is_whole(early):
+            continue
+        is_either_form = early.has_rewritten_copy or segment.has_rewritten_copy
+        if is_either_form and await crew.identities(segment, 0, [shared]) != [early.identity]:
             continue
         moved = replace(early, upload=new_owner(0), path=segment.path, in_longer=True)
         # It is equal to a receipt, so it isn't compared with those of format 1, and any `old_start` will do.

@@ -33,7 +33,9 @@ class Pieces(Protocol):
         prefix they are dropped. The pieces have the hours of all their days.
         """
 
-    async def identities(self, segment: Segment, index: int, after: Sequence[int]) -> list[bytes]:
+    async def identities(
+        self, segment: Segment, index: int, after: Sequence[int], rewritten: bool = False
+    ) -> list[bytes]:
         """Return the identity after each of these packet counts, which lie in one piece.
 
         Raises NotFound if its bytes are gone for good, and Unavailable if they may yet come back.

@@ -13,6 +13,7 @@ from itertools import chain, count, pairwise
 from hypersum.plan import records, snapshot
 from hypersum.plan.bands import NO_HOMES, Band, Shape, Worker, plan_bands
 from hypersum.plan.compaction import Compaction
+from hypersum.plan.credit import credited, repeating_heads
 from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Manifest, Overlap, Page, Part, Period, ReceiptList, TapHours
 from hypersum.plan.receipt import VOID, Receipt, Ref
@@ -149,6 +150,12 @@ class Round:
             runs = await all_of(self.site.part(run.part) for run in base.lists)
             before = (receipt for data in runs for receipt in records.each_listed(data))
             self.listed, kept = list((dict(enumerate(before, 1)) | numbered).values()), ()
+        recredited: list[Receipt] = []
+        if (heads := repeating_heads(new.receipts)) and not new.left_out:
+            whole = [*earlier, *new.receipts] if kept else list(self.listed)
+            if (right := await self.site.compute(lambda: credited(whole, heads))) != whole:
+                self.listed = recredited = right
+                kept = ()
         listing = asyncio.ensure_future(
             write_lists(self.site, self.prefix, kept, earlier if kept else (), self.listed, compactions)
         )
@@ -169,7 +176,7 @@ class Round:
             pages=pages,
             parts={period: part for period, part in base.parts.items() if period not in changed},
             lists=lists,
-            taps=snapshot.tap_hours(added, base.taps),
+            taps=snapshot.tap_hours(recredited) or snapshot.tap_hours(added, base.taps),
             rules=tuple(sorted({*base.rules, *(rule for receipt in added for rule in receipt.rules)})),
             overlaps=(*base.overlaps, *overlaps)[:MAX_OVERLAPS],
             left_out=new.left_out,
