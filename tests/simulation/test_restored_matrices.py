@@ -1,12 +1,13 @@
 """A restore of two histories, when a matrix is all that is left of some captures, or work on it is owed."""
 
 import asyncio
+from contextlib import suppress
 from unittest.mock import patch
 
 import pytest
 
 from hypersum.control.running import Runner
-from hypersum.errors import HypersumError, Unavailable
+from hypersum.errors import HypersumError, Stale, Unavailable
 from hypersum.protocol import api
 from tests.simulation.captures import File
 from tests.simulation.loop import DAY, simulate
@@ -156,5 +157,29 @@ def test_a_delete_of_captures_that_is_repeated_after_a_restore_spares_later_ones
         with pytest.raises(HypersumError, match="restored since"):
             await cluster.ask_once(call.stamped(await cluster.ask(api.GetStamp())))
         assert [bool(one.stored) for one in await cluster.ask(api.ListReceipts(DAY))] == [False, True]
+
+    simulate(scenario(), 0)
+
+
+def test_a_delete_that_has_waited_for_a_restore_deletes_a_day_that_was_deleted_once_before():
+    async def scenario():
+        await publish(cluster := await started(), FILES[:1], DAY)
+        await asyncio.sleep(60)  # So that the deletion's commit is above any of the emptied catalog's.
+        await cluster.ask(api.Delete(DAY))
+        await publish(cluster, FILES[1:2], DAY)
+        await cluster.lose_the_catalog({})
+
+        async def delete(call):  # As `Cluster.call` does, with every try's stamp made from the first.
+            while True:
+                with suppress(Unavailable, Stale):
+                    call = call.stamped(await cluster.ask_once(api.GetStamp()))
+                    return await cluster.ask_once(call)
+                await asyncio.sleep(0.5)
+
+        deleting = asyncio.ensure_future(delete(api.Delete(DAY)))
+        await asyncio.sleep(5)
+        await restored(cluster)
+        assert (await deleting).captures == 1
+        assert not await cluster.ask(api.ListDays())
 
     simulate(scenario(), 0)

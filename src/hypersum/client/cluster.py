@@ -135,7 +135,7 @@ class Cluster:
         began_s = monotonic()
         while True:
             left_s = began_s + busy_s - monotonic()
-            call = call.stamped(self._race(api.GetStamp(), patience_s, left_s, via, call.route()))
+            call = call.stamped(self._race(api.GetStamp(call.in_halt), patience_s, left_s, via, call.route()))
             try:
                 return cast(T, self._race(call, patience_s, left_s, via))
             except Stale as error:

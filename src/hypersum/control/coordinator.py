@@ -205,7 +205,7 @@ class Coordinator:
     async def answer(self, call: api.Call[T]) -> T:
         if isinstance(call, AskAll):
             return cast(T, await self._answer_all(call))
-        if not isinstance(call, ALWAYS):
+        if not isinstance(call, ALWAYS) or call == api.GetStamp(in_halt=False):
             await self._opening.wait()
             if self.state.halted and not self._serves_migration(call):
                 raise Busy(self._halt())

@@ -400,7 +400,7 @@ class Follower:
         if not isinstance(call, api.Change) or call.stamp:
             return await self._ask(call, give_up_s)
         while True:
-            call = call.stamped(await self._ask(api.GetStamp(), give_up_s))
+            call = call.stamped(await self._ask(api.GetStamp(call.in_halt), give_up_s))
             try:
                 return cast(T, await self._ask(call, give_up_s))
             except Stale as error:

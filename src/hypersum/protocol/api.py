@@ -65,6 +65,7 @@ class Change(Call[R], frozen=True, kw_only=True):
 
     stamp: Stamp | None = None
     grant: bytes = b""  # The digest of the caller's token, which the node fills in.
+    in_halt: ClassVar[bool] = False  # Whether a halted catalog may carry it out.
 
     @property
     def subject(self) -> tuple[str, ...]:
@@ -384,9 +385,10 @@ class Reserve(Call[str], frozen=True):
 
 
 class GetStamp(Call[Stamp], frozen=True):
-    """Return a stamp for a `Change`."""
+    """Return a stamp for a `Change`. A halted catalog's commits say nothing of a day's life, so it waits."""
 
     role = "tap"
+    in_halt: bool = False  # It is for a call that ends a halt.
 
 
 class SignOff(_TapsDay[None], frozen=True):
@@ -489,6 +491,7 @@ class RevokeToken(_NamedToken[None], frozen=True):
 class Drain(Change[bool], frozen=True):
     """Move a node's copies to others. Returns whether it can be switched off yet."""
 
+    in_halt = True
     node: Name
 
     @property
@@ -528,6 +531,7 @@ class Backup(Call[dict[str, bytes]], frozen=True):
 class Restore(Change[list[DayStatus]], frozen=True):
     """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
 
+    in_halt = True
     backup: dict[str, bytes] = {}
     without: Annotated[int, Meta(ge=0)] = 0  # How many nodes may be given up, if that is more than two.
     prefer: Literal["catalog", "disks"] | None = None  # If the cluster has been founded twice.
