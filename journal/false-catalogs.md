@@ -25,7 +25,7 @@ Commit numbers mean the same in two histories only up to where they parted, whic
 | Question | Rule | What it replaces |
 | --- | --- | --- |
 | Which stands? | The one that most objecting nodes saw. Between two foundings, the operator's choice | The highest commit number, which an idle false catalog soon has |
-| Whose day? | The first history's, unless another has deleted what both had | The higher version number |
+| Whose day? | The first history's, unless another has deleted what both had, or alone has let captures go since ([O57](bugs/O57.md)) | The higher version number |
 | Which receipts are offered again? | All that the other took after they parted | Those with numbers above the tombstone |
 | Which tokens? | The first's, less any tombstone, and the other's new ones if the first revoked nothing since | The first's alone. A plain union would revive those revoked before there were tombstones |
 | A sign-off against a withdrawal? | The withdrawal | The first history's |

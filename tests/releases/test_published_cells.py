@@ -35,8 +35,21 @@ def test_a_copy_of_any_length_is_refused_but_other_packets_of_the_same_seconds_a
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J10: it begins too late to be compared")
-def test_a_shorter_copy_that_lacks_the_earliest_packets_is_not_counted_again():
+def test_a_part_from_the_middle_is_refused_from_its_own_tap_but_other_packets_are_taken():
+    async def scenario():
+        cluster = OldCluster(EDGES, "abc")
+        cluster.start_some(range(3))
+        await cluster.migrated()
+        with pytest.raises(Refused, match="which an earlier release knew only by its bytes"):
+            await send(cluster, "copy.pcap", from_before_midnight(8, first=3), "b")
+        await send(cluster, "late.pcap", from_before_midnight(8, seed=5, first=3), "b")
+        assert (await cluster.reach(api.Publish(BEFORE))).included_packets == 15
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J10: another tap may have seen the same cells")
+def test_another_taps_copy_that_lacks_the_earliest_packets_is_not_counted_again():
     async def scenario():
         cluster = OldCluster(EDGES, "abc")
         cluster.start_some(range(3))

@@ -1,6 +1,7 @@
 """An operator who has lost the catalog and the first admin token puts a new one in `cluster.toml`."""
 
 import asyncio
+from contextlib import nullcontext
 
 import pytest
 from msgspec.structs import replace
@@ -11,7 +12,7 @@ from tests.simulation.loop import simulate
 from tests.simulation.test_absent_witnesses import start
 from tests.simulation.test_old_catalogs import stop
 from tests.simulation.test_restores import FILES, restored, started
-from tests.simulation.test_side_histories import create, names, secret
+from tests.simulation.test_side_histories import as_release_0_5, create, names, secret
 
 
 @pytest.mark.parametrize("halted_first", [False, True])
@@ -45,9 +46,11 @@ def test_the_new_token_restores_the_catalog_and_stays_until_it_is_revoked(halted
     simulate(scenario(), 0)
 
 
-def test_a_first_token_that_was_revoked_without_a_tombstone_is_not_taken_for_a_new_one():
+@pytest.mark.parametrize("upgraded", [False, True])
+def test_a_first_token_that_was_revoked_without_a_tombstone_is_not_taken_for_a_new_one(upgraded):
     async def scenario():
-        await create(cluster := await started(), "second", "admin")
+        with nullcontext() if upgraded else as_release_0_5():
+            await create(cluster := await started(), "second", "admin")
         with pytest.MonkeyPatch.context() as patch:  # As earlier releases revoked it.
             patch.setattr("hypersum.control.tables.revoked_key", lambda _: "nothing")
             await cluster.ask(api.RevokeToken("admin"))
@@ -58,16 +61,14 @@ def test_a_first_token_that_was_revoked_without_a_tombstone_is_not_taken_for_a_n
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, raises=Denied, reason="O49: that journal doesn't say which token was first")
 def test_the_new_token_outlasts_a_restore_from_the_journal_of_an_earlier_release():
     async def scenario():
-        with pytest.MonkeyPatch.context() as patch:  # Earlier releases had no such record.
-            patch.setattr("hypersum.control.first_token.FIRST_TOKEN", "nothing")
+        with as_release_0_5():
             await (cluster := await started()).send(FILES[0])
-        cluster.config = replace(cluster.config, admin_token=secret("new"))
+        cluster.config = replace(cluster.config, admin_token=(new := f"new-{secret('token')}"))
         await cluster.lose_the_catalog({})
         await asyncio.sleep(2)
         await restored(cluster)
-        assert cluster.host(cluster.members[0]).node.follower.token(secret("new")).role == "admin"
+        assert cluster.host(cluster.members[0]).node.follower.token(new).role == "admin"
 
     simulate(scenario(), 0)

@@ -1,6 +1,7 @@
 """A catalog that went backwards has served for a while. A restore has all that either history answered."""
 
 import asyncio
+from contextlib import contextmanager
 from unittest.mock import patch
 
 import pytest
@@ -316,21 +317,37 @@ def test_a_withdrawal_outweighs_only_a_sign_off_that_did_not_follow_it(again):
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O48: a withdrawal of 0.5.0 has no id")
-def test_a_withdrawal_of_an_earlier_release_does_not_outweigh_the_sign_off_that_followed_it():
+@contextmanager
+def as_release_0_5():
     withdrawn = Day.withdrawn
+    with (
+        patch.multiple("hypersum.control.first_token", FIRST_TOKEN="nothing", UPGRADED="none"),
+        patch.object(Day, "withdrawn", lambda *given: replace(withdrawn(*given), withdrawal_ids=())),
+    ):
+        yield
 
+
+@pytest.mark.parametrize("again", [False, True])
+def test_a_withdrawal_of_an_earlier_release_outweighs_only_a_sign_off_that_did_not_follow_it(again):
     async def scenario():
-        (cluster, fork), tap = await forked(), FILES[0].tap
-        await cluster.send(FILES[0])
-        await cluster.ask(api.SignOff(tap, DAY))
-        with patch.object(Day, "withdrawn", lambda *given: replace(withdrawn(*given), withdrawal_ids=())):
+        with as_release_0_5():
+            (cluster, fork), tap = await forked(), FILES[0].tap
+            await cluster.send(FILES[0])
+            await cluster.ask(api.SignOff(tap, DAY))
             await cluster.ask(api.WithdrawSignOff(tap, DAY))
-        await fork.true_history()
-        await cluster.ask(api.SignOff(tap, DAY))
-        await fork.side_history()
+            await fork.true_history()
+            await cluster.ask(api.SignOff(tap, DAY))
+            if again:
+                await fork.side_history()
+                await cluster.ask(api.SignOff(tap, DAY))
+                await cluster.ask(api.WithdrawSignOff(tap, DAY))
+        if again:
+            await stop(cluster, fork.old, 5)
+            await start(cluster, fork.old)
+        else:
+            await fork.side_history()
         await cluster.send(FILES[1])
         await fork.restore()
-        assert (await cluster.ask(api.GetDay(DAY))).signed_off == (tap,)
+        assert (await cluster.ask(api.GetDay(DAY))).signed_off == (() if again else (tap,))
 
     simulate(scenario(), 0)

@@ -1,13 +1,18 @@
-"""The `admin_token` of cluster.toml, which is the first admin token until an operator puts another there."""
+"""The `admin_token` of cluster.toml, which is the first admin token until an operator puts another there.
+
+Its record also shows whether this release has run the catalog before.
+"""
 
 import asyncio
 
+from hypersum.control.histories import UPGRADED
 from hypersum.control.proving import UNPROVEN
 from hypersum.control.recovery import RESTORING
 from hypersum.control.restored_tokens import FIRST_TOKEN
-from hypersum.control.state import HALTED, MIGRATING
+from hypersum.control.state import HALTED, LINEAGE, MIGRATING
 from hypersum.control.tables import REVOKED, TAPS, TOKENS, under
 from hypersum.protocol.view import Grant
+from hypersum.protocol.witness import Lineage
 from hypersum.store.commits import Commits
 
 
@@ -16,7 +21,8 @@ async def settle_first_token(commits: Commits, digest: bytes) -> None:
     read = commits.catalog.read
     first, halted, unproven = await asyncio.gather(*map(read, (FIRST_TOKEN, HALTED, UNPROVEN)))
     if not first:
-        commits.stage({FIRST_TOKEN: digest})
+        [lineage] = under(await read(LINEAGE), LINEAGE, Lineage)
+        commits.stage({FIRST_TOKEN: digest, **({UPGRADED: lineage.ends[-1]} if lineage.ends else {})})
     is_false = not set(under(halted, HALTED, str)) <= {"", MIGRATING, RESTORING}
     if is_false or under(unproven, UNPROVEN, bool) == [True]:
         grants = under(await read(TOKENS), TOKENS, Grant)

@@ -16,6 +16,8 @@ from hypersum.plan.changes import Changes
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store.journal import Batch
 
+UPGRADED = "upgraded"  # The last commit before this release first ran the catalog.
+
 
 @dataclass(frozen=True)
 class Past:
@@ -64,6 +66,12 @@ class History:
         ours, theirs = self.past.ends, other.past.ends
         shared = (min(ours[term], theirs[term]) for term in ours.keys() & theirs.keys())
         return max(shared, default=0 if self.is_foreign_to(other) else None)
+
+    def was_upgraded_within(self, other: "History") -> bool:
+        """Whether the other has every commit that an earlier release made in this one."""
+        if not (last := self.entries.get(UPGRADED)):
+            return False
+        return last == other.entries.get(UPGRADED) or other.past.names(records.decode(last, Witness))
 
     def left_first(self, other: "History") -> bool:
         """Whether the other has every commit that this one made in the terms that they share."""

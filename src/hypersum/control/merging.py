@@ -76,8 +76,10 @@ class _Version:
 
     def has_withdrawn(self, tap: str, signer: "_Version") -> bool:
         """Whether its last word on a tap is a withdrawal that the other's sign-off may not have followed."""
-        ids = {pair for pair in self.day.withdrawal_ids if pair[0] == tap}
-        is_known = ids and ids.issubset(signer.day.withdrawal_ids)  # Release 0.5.0 gave them no ids.
+        if ids := {pair for pair in self.day.withdrawal_ids if pair[0] == tap}:
+            is_known = ids.issubset(signer.day.withdrawal_ids)
+        else:  # Release 0.5.0 gave them no ids.
+            is_known = tap in signer.day.withdrawals and self.history.was_upgraded_within(signer.history)
         return tap in self.day.withdrawals and tap not in self.day.signed_off and not is_known
 
     def has_reached(self, publication: Snapshot) -> bool:

@@ -102,7 +102,7 @@ class _Findings:
         return not self.gap and self.absence.tolerated
 
 
-async def plan_restore(term: Term, heartbeats: Heartbeats, call: api.Restore, first_admin: Grant) -> Restored:
+async def plan_restore(term: Term, heartbeats: Heartbeats, call: api.Restore, admin_token: str) -> Restored:
     """Raises unless the journal is known to be whole, or the operator has given up what it lacks."""
     if not speaks_truly(call.backup):
         raise HypersumError("the backup is of a catalog that was halted: give an earlier one, or none")
@@ -120,7 +120,7 @@ async def plan_restore(term: Term, heartbeats: Heartbeats, call: api.Restore, fi
             late = monotonic() > began_s + JOIN_S + 2 * len(absent.holders) / ASKS_A_SECOND
             given_up = call.without >= max(1, len(absent.bad))
             if findings.is_whole or (given_up and (late or (findings.last and not absent.silent))):
-                return _restored(term, findings, first_admin)
+                return _restored(term, findings, admin_token)
             if late:
                 raise HypersumError(_refusal(findings))
         await asyncio.sleep(POLL_S)
@@ -219,7 +219,7 @@ def _refusal(findings: _Findings) -> str:
     return f"{cause}. If they are gone for good, add --without {max(1, len(absent.bad))}. {cost}"
 
 
-def _restored(term: Term, findings: _Findings, first_admin: Grant) -> Restored:
+def _restored(term: Term, findings: _Findings, admin_token: str) -> Restored:
     entries, commit, last, found = findings.entries, findings.commit, findings.last, findings.found
     remembered = None
     if not findings.is_whole:
@@ -228,7 +228,8 @@ def _restored(term: Term, findings: _Findings, first_admin: Grant) -> Restored:
         entries |= spared_entries("data whose records a restore went on without", below=commit, unread=unread)
         if last and (findings.gap or not found[0].past.includes(last.witness)):
             remembered = last.tokens
-    entries |= restored_tokens(found, remembered, first_admin) | interim_tokens(term.state.honoured)
+    entries |= restored_tokens(found, remembered, admin_token, term.now_s())
+    entries |= interim_tokens(term.state.honoured)
     ends = (Witness(*end) for history in reversed(found) for end in history.past.ends.items())
     skipped = findings.reached if findings.is_whole else commit, commit
     return Restored(entries, commit, Lineage(tuple(ends)[-KEPT_TERMS:], commit, skipped))

@@ -9,12 +9,15 @@ from hypersum.control.histories import History
 from hypersum.control.state import INTERIM
 from hypersum.control.tables import REVOKED, TOKENS, revoked_key, token_key, under
 from hypersum.errors import HypersumError
+from hypersum.node.follower import first_digest
 from hypersum.plan import records
+from hypersum.protocol.api import Token
 from hypersum.protocol.view import Grant, Tokens
 
 log = logging.getLogger(__name__)
 
 FIRST_TOKEN = "first-token"  # The digest that cluster.toml had when this release first ran the catalog.
+NEW_PREFIX = "new-"  # No release has generated a first token that begins with it.
 
 
 def _grants(history: History) -> list[Grant]:
@@ -34,16 +37,21 @@ def _made_in(side: History, first: History) -> list[Grant]:
     return [grant for grant in others if grant.term_id]
 
 
-def _is_changed(digest: bytes, history: History) -> bool:
+def _is_changed(admin_token: str, history: History) -> bool:
     """An unknown digest needn't be new: earlier releases left no trace of a token that they revoked."""
-    return history.whole and under(history.entries, FIRST_TOKEN, bytes) not in ([], [digest])
+    first = under(history.entries, FIRST_TOKEN, bytes)
+    is_new = first != [first_digest(admin_token)] if first else admin_token.startswith(NEW_PREFIX)
+    return history.whole and is_new
 
 
-def restored_tokens(found: Sequence[History], remembered: Tokens | None, fallback: Grant) -> dict[str, bytes]:
+def restored_tokens(
+    found: Sequence[History], remembered: Tokens | None, admin_token: str, now_s: float
+) -> dict[str, bytes]:
     """`remembered` is what a node last saw, if that may be newer than the first history.
 
-    `fallback` is the admin's token of cluster.toml, for when no other is left, or an operator has changed it.
+    `admin_token` is that of cluster.toml, for when no other is left, or an operator has changed it.
     """
+    fallback = Grant(Token("admin", "admin", None, now_s), first_digest(admin_token))
     first, known = found[0], [grant for history in found for grant in _grants(history)]
     grants, made = _grants(first), [grant for side in found[1:] for grant in _made_in(side, first)]
     if remembered:
@@ -62,7 +70,7 @@ def restored_tokens(found: Sequence[History], remembered: Tokens | None, fallbac
         grants.insert(0, fallback)
     digest = fallback.digest
     is_known = revoked_key(digest) in revoked or any(grant.digest == digest for grant in (*known, *grants))
-    if not (is_known or remembered) and _is_changed(digest, first):
+    if not (is_known or remembered) and _is_changed(admin_token, first):
         grants.append(replace(fallback, token=replace(fallback.token, name=f"admin-{digest[:3].hex()}")))
     kept = {grant.token.name: grant for grant in reversed(grants)}
     settled = revoked | {revoked_key(grant.digest) for grant in kept.values()}

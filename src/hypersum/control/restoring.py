@@ -12,9 +12,7 @@ from hypersum.control.recovery import RESTORING, Restored, plan_restore
 from hypersum.control.state import MIGRATING
 from hypersum.control.term import Term
 from hypersum.errors import Busy, HypersumError
-from hypersum.node.follower import first_digest
 from hypersum.protocol import api
-from hypersum.protocol.view import Grant
 from hypersum.store.waiting import wait_at_most
 
 RESTORE_WAIT_S = 3.0
@@ -78,9 +76,8 @@ class Restoring:
         raise Busy(state.halted if state.halted == MIGRATING else RESTORING)
 
     async def _plan(self, call: api.Restore) -> None:
-        first = Grant(api.Token("admin", "admin", None, self._term.now_s()), first_digest(self._admin_token))
         try:
-            restored = await plan_restore(self._term, self._heartbeats, call, first)
+            restored = await plan_restore(self._term, self._heartbeats, call, self._admin_token)
         except HypersumError as error:
             raise HypersumError(f"the catalog is not recovered: {error}") from error
         if not self.restored.done():

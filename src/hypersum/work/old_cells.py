@@ -29,7 +29,12 @@ class CellEvidence:
 
     async def shows_copy_of(self, old: Segment) -> bool:
         ours, theirs = self._segment.census.hours, {hour.epoch_hour: hour for hour in old.census.hours}
-        if not (ours and theirs) or ours[0].first_s > old.census.hours[0].first_s + ROTATION_S:
+        if not (ours and theirs):
+            return False
+        latest_s = old.census.hours[0].first_s + ROTATION_S
+        if self._segment.tap == old.tap and self._segment.end < old.end:  # A tap's files follow each other.
+            latest_s = max(latest_s, old.census.hours[-1].last_s - ROTATION_S)
+        if ours[0].first_s > latest_s:
             return False
         if self._segment.end >= old.end:
             return await self._begins_with(old)
