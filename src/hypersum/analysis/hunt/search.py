@@ -114,10 +114,12 @@ def _hunt_day(
     view: View, past: View, narrowed: Sequence[str], most: int, on_note: Note, on_baseline: Note
 ) -> Iterator[Finding]:
     ((day, manifest),) = view.manifests.items()
+    # Only the other taps show how far the day has come, and what a tap should have seen.
+    whole = view.source.whole if isinstance(view.source, OfTaps) else lambda manifest: manifest
     newest, arrived = len(HOURS), len(HOURS)  # The hours before these are whole, and have had time to come.
     if view.is_unfinished(day):
         age_s = manifest.created_s - start_s(day)  # Packets from after that come from a clock that is wrong.
-        newest = max((h for h in manifest.periods if h != WHOLE_DAY and 3600 * h <= age_s), default=0)
+        newest = max((h for h in whole(manifest).periods if h != WHOLE_DAY and 3600 * h <= age_s), default=0)
         arrived = min(newest, max(int(age_s - ARRIVAL_S) // 3600, newest - 1, 0))
     usual_hour, full_hours = ordinary_hours(manifest, past.manifests.values(), before=newest)
     days = [manifest, *past.manifests.values()]
@@ -138,7 +140,8 @@ def _hunt_day(
     options = ["--so-far"] if view.selection.so_far else []
     if view.selection.version is not None:
         options = ["--version", str(view.selection.version)]
-    yield from quiet_taps(manifest, [past.manifests[old] for old in comparable], options, arrived)
+    quiet = quiet_taps(whole(manifest), [whole(past.manifests[old]) for old in comparable], options, arrived)
+    yield from (found for found in quiet if not view.selection.taps or found.address in view.selection.taps)
     if not full_hours:
         return
     fewest_cells = min(manifest.periods[hour].cells or 10**8 for hour in full_hours)
