@@ -1,12 +1,10 @@
 # T38: A folder that has counted a spoiled copy refuses the sound file under that name for good
 
-Status: open. Rank 3, promise.
-
 - Found by: an independent tester of the clients and connectors.
 - Promise: CLI-5 and SEND-3.
-- How it shows: The first copy of a file has 1,000 of its 3,000 packets, and stale bytes in the last. It is built, and then copied again. Every later `build` refuses the sound file, publishes nothing, and says that it may have been counted already, which is false for 2,000 packets. A folder has no `delete`.
+- How it showed: The first copy of a file has 1,000 of its 3,000 packets, and stale bytes in the last. It is built, and then copied again. Every later `build` refuses the sound file, publishes nothing, and says that it may have been counted already, which is false for 2,000 packets. A folder has no `delete`.
 - Cause: `compare` in `work/comparing.py` needs the earlier capture's bytes to find where the two part, and a folder has only the path, which now holds the other file.
-- What failed: Replacing the earlier receipt was thought through, and not built. Its packets after the fork may be real ones whose only record is the folder, as with a shortened file or a name that was used again, so that could lose counts.
-  Counting both ends needs the place of the fork, and a folder keeps identities only at a capture's ends. A fix needs identities at more places, or a way to delete from a folder.
-- So far: The refusal says that the way out is a new folder.
-- Script: `tests/finds/taps/t38_repaired_file_refused_for_good.py`.
+- Fix: Stale bytes after a cut can spoil only the last packet that counts, so a census now has the identity before that packet. The comparison tries that place first. A cluster too can now take the sound file after the spoiled copy has expired.
+- Not covered: A copy that differs further from its end, or that an earlier release read, can't be compared once it is overwritten. The refusal says that the way out is a new folder. Finding such a fork would take an identity for every packet, and replacing the earlier receipt could lose real packets.
+- Cost: 16 bytes in each receipt, and one more reading of a piece for two captures that part elsewhere.
+- Test: `test_the_sound_file_is_taken_under_the_name_of_a_copy_with_a_spoiled_last_packet`, in `tests/build/test_mishaps.py`.

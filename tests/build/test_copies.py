@@ -97,3 +97,10 @@ def test_an_early_copy_counts_once_with_the_rewritten_whole(order, tmp_path):
     data, packets = REWRITTEN["2^-20"]
     assert sum(added(tmp_path, *[data[:50_000], copy_of(data, tmp_path)][::order])) == len(packets)
     assert cells_of(tmp_path / "out", DAY) == wire.cells(packets)
+
+
+@needs_editcap
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P6: each generation rounds binary times anew")
+def test_a_copy_of_a_rewritten_copy_counts_once(tmp_path):
+    data, packets = REWRITTEN["2^-20"]
+    assert sum(added(tmp_path, data, copy_of(copy_of(data, tmp_path), tmp_path))) == len(packets)
