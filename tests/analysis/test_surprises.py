@@ -12,6 +12,8 @@ from hypersum.errors import HypersumError
 from hypersum.store.folder import Folder
 from tests.analysis.stores import publish
 from tests.analysis.test_commands import DAY, SMALL, read
+from tests.faults.history import Failed
+from tests.faults.wire import Wire
 
 
 @pytest.mark.parametrize("end", ["00:00", "0", f"{DAY}T00:00"])
@@ -49,3 +51,10 @@ def test_a_set_that_is_too_long_to_send_is_refused_with_its_limit(tmp_path, monk
     monkeypatch.setattr(addresses, "MAX_SENT_BYTES", 64)
     with pytest.raises(HypersumError, match="3 separate IPv6 ranges, and may have 2: use prefixes"):
         read(publish(tmp_path, SMALL), f"query {DAY} --exclude ::1,::3,::5")
+
+
+def test_lists_that_are_too_long_for_a_node_are_refused_with_the_cause(start_cluster):
+    wire = Wire(start_cluster(1).client_file)
+    for path in "/v1/scan", "/v1/jobs/drill":
+        with pytest.raises(Failed, match="lists of addresses are too long"):
+            wire.request("POST", path, b"", size=65 << 20)

@@ -25,6 +25,7 @@ SHARD_BYTES, FILE_BYTES = 3 * MIB, 7 * MIB
 DECODED, UNPACKED = 2, 4  # So many times its size is taken by a call, and by a receipt's list of pieces.
 
 CALL_BYTES, PEER_CALL_BYTES = MIB // 4, 1024 * MIB
+WITH_LISTS = "/v1/scan", "/v1/jobs/{query}"  # Of addresses.
 LARGE_CALL_BYTES = {
     uploads.CountPiece.route(): CALL_BYTES + MAX_FRAMING_BYTES,
     uploads.EndUpload.route(): 64 * MIB,  # Three times what the largest file needs.
@@ -33,8 +34,7 @@ LARGE_CALL_BYTES = {
     api.Recount.route(): 32 * MIB,  # No receipt has over 8 MiB in the catalog.
     api.Restore.route(): 1024 * MIB,
     "/v1/captures": 8 * MIB,
-    "/v1/scan": 64 * MIB,  # It may have a list of addresses, as may a job.
-    "/v1/jobs/{query}": 64 * MIB,
+    **dict.fromkeys(WITH_LISTS, 64 * MIB),
 }
 
 

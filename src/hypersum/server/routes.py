@@ -173,7 +173,11 @@ class Routes:
         most = budget.PEER_CALL_BYTES if request[_TOKEN] is _NODE_TOKEN else most
         while all(chunks[-1:]):
             if (size := max(request.content_length or 0, request.content.total_bytes)) > most:
-                raise HypersumError(f"the request is over {most} bytes")
+                has_lists = route and route.canonical in budget.WITH_LISTS
+                cause = (
+                    ": its lists of addresses are too long: use prefixes, or fewer lists" if has_lists else ""
+                )
+                raise HypersumError(f"the request is over {most} bytes{cause}")
             request[_SHARE].cover(budget.DECODED * size)
             try:
                 async with asyncio.timeout(CALL_SILENCE_S):
