@@ -129,7 +129,7 @@ class Fleet:
     def add_worker(self) -> api.Member:
         self.workers.append(me := self._member(control=False))
         handlers = {messages.HeartbeatTeam: self._beat, messages.Relay: self.relay, messages.Lead: self._lead}
-        handlers |= {messages.Heartbeat: self._echo, messages.Ping: lambda *_: asyncio.sleep(0)}
+        handlers |= {messages.Heartbeat: self._echo, messages.Ping: lambda *_: asyncio.sleep(0, b"")}
         handlers[messages.Canvass] = lambda *_: asyncio.sleep(0, False)  # Its links work both ways.
         self.network.hosts[me.address] = Host(
             Process(me.address), {kind: partial(handler, me) for kind, handler in handlers.items()}

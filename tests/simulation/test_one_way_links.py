@@ -16,6 +16,8 @@ from tests.simulation.captures import draw_files
 from tests.simulation.loop import simulate
 from tests.simulation.whole_nodes import Cluster
 
+JUMBO_FRAME = 9000
+
 
 async def started(nodes, files=(), **settings):
     """Its network drops the calls in `dropped`, as a firewall does, and passes the replies to others."""
@@ -64,6 +66,23 @@ def test_a_coordinator_that_most_nodes_cannot_work_with_is_replaced_for_good(fau
         second = coordinators(cluster)
         await asyncio.sleep(60)
         assert coordinators(cluster) == second and len(second) == 1 and not cluster.judge.broken
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("inward", [True, False], ids=["inward", "outward"])
+def test_a_coordinator_that_loses_large_packets_is_replaced(inward):
+    async def scenario():
+        cluster = await started(7)
+        [first], request = coordinators(cluster), cluster.network.request
+
+        def small_only(sender, address, method, route, body, *rest):
+            if len(body) > JUMBO_FRAME and first.address == (address if inward else sender):
+                return asyncio.Queue(), lambda: None
+            return request(sender, address, method, route, body, *rest)
+
+        cluster.network.request = small_only
+        await until(lambda: coordinators(cluster).keys() - {first}, 60)
 
     simulate(scenario(), 0)
 

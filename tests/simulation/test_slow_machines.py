@@ -1,6 +1,7 @@
 """Work goes round a slow machine. Time is virtual, so these can't be upset by a busy one."""
 
 import asyncio
+import time
 from functools import partial
 
 import pytest
@@ -102,5 +103,29 @@ def test_a_background_round_waits_for_the_files_that_come_with_the_first_but_not
         await asyncio.sleep(rounds.GATHER_S + 5)
         assert cluster.judge.day(DAY).included > 4
         await sending
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("zones", ["abcabc", "abc"])
+def test_an_upload_does_without_a_slow_link_unless_it_needs_that_node(zones):
+    async def scenario():
+        file = file_of(0, start_s=0, packets=60, cells=5)
+        await (cluster := Cluster([file], zones, Settings(), piece_bytes=512)).start_all()
+        slow, sender = cluster.host(cluster.members[-1]), cluster.host(cluster.members[0])
+        serve, chunks, began_s = slow.serve, [b"", file.data], time.monotonic()
+
+        async def crawl(method, route, body):
+            await asyncio.sleep(40 * ("/shards/" in route))
+            return await serve(method, route, body)
+
+        async def read():
+            return chunks.pop()
+
+        slow.serve = crawl
+        cluster.judge.sent[file.name].add(file.data)
+        upload = sender.node.ingest.upload(file.tap, file.name, read, len(file.data))
+        assert (await asyncio.wait_for(sender.process.spawn(upload), 3600)).packets == 60
+        assert (time.monotonic() - began_s < 40) == (len(zones) > 3) and not cluster.judge.broken
 
     simulate(scenario(), 0)

@@ -27,6 +27,7 @@ from hypersum.protocol.uploads import AwaitReady, CountPiece, EndUpload, OpenUpl
 
 COUNTS_AHEAD = 4  # Calls that wait for a carry.
 OVERTAKE_EVERY = 16  # Shards. In a crowded cluster many nodes look slow, and more would make it worse.
+LATE_S = 5.0  # Then a late node that has no spare is done without, which sends its stripes again.
 PROTECT_PUTS = 2.0  # A node's parity takes about as long as this many shards.
 FEW_RUNS = 4
 OPEN_RUNS = 12  # How far sending may run ahead of counting, and of parity.
@@ -96,6 +97,8 @@ class Spreading:
         self._stragglers = Stragglers[Put | Ask]()
         self._zones, self._binding, self._delegation = Zones(), Binding(), Delegation()
         self._failures: Counter[str] = Counter()
+        self._late_s: dict[str, float] = {}  # Since when each of these is late, with no spare to take over.
+        self._shunned: set[str] = set()  # Each only once, since the cluster may be unable to do without it.
         # When each of these failed. It may be our own link that is down, until something else answers.
         self._doubted: dict[str, float] = {}
         self._asked_s, self._lease_took_s, self._term_s = 0.0, 0.0, uploads.LEASE_S
@@ -258,7 +261,7 @@ class Spreading:
         return None if waits else (CountPiece, 1)
 
     def _overtake(self, job: Put | Ask, now_s: float) -> None:
-        """Give a slow node's job to a spare, if there is one."""
+        """Give a slow node's job to a spare. If there is none, it soon counts as failed."""
         if self._may_overtake < 1:
             return
         self._may_overtake -= 1
@@ -268,6 +271,12 @@ class Spreading:
         else:
             self._failures[job.node] = max(1, self._failures[job.node])
             self._move_from(job.node)
+            if isinstance(job, Put) and self.progress.shards_on(job.node, outstanding=True):
+                self._may_overtake += 1
+                late_s = now_s - self._late_s.setdefault(job.node, now_s)
+                if late_s > LATE_S and job.node not in self._shunned:
+                    self._shunned.add(job.node)
+                    self._doubt(job.node, now_s)
 
     def on_reply(self, job: Job, reply: Any, now_s: float) -> None:
         if isinstance(job, Reach):
@@ -299,6 +308,7 @@ class Spreading:
                 if (shard.index, shard.target.node) == (job.head.index, job.node):
                     shard.kept = reply
             self._failures[job.node] = self.setbacks = 0
+            self._late_s.pop(job.node, None)
             self._stored += 1
             self._delegation.note_stored(job.head.size)
             self._may_overtake = min(2, self._may_overtake + 1 / OVERTAKE_EVERY)

@@ -24,9 +24,10 @@ DETOURS_TRIED = 3
 BEAT_GAP_S = 3.0  # A node that is cut off altogether, or paused, is down anyway, and is back at once.
 
 
-async def on_ping(peers: Peers, call: Ping) -> None:
+async def on_ping(peers: Peers, call: Ping) -> bytes:
     if call.back:
         await peers.call(call.back, Ping())
+    return call.padding
 
 
 async def on_pass_on(peers: Peers, call: PassOn) -> bytes:

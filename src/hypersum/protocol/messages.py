@@ -58,8 +58,11 @@ class HeartbeatTeam(Call[dict[str, Echo | float]], frozen=True):
     follows_s: tuple[float, ...] = ()  # Each one's, in that order.
 
 
-class Ping(Call[None], frozen=True):
+class Ping(Call[bytes], frozen=True):
+    """It and its reply are larger than any frame, since a link with a wrong MTU passes small ones."""
+
     back: str = ""  # An address to ping in turn.
+    padding: bytes = bytes(10_000)
 
 
 class PassOn(Call[bytes], frozen=True):
