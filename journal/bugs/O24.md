@@ -5,6 +5,7 @@ Status: open in part. `test_a_cluster_of_three_migrates_with_one_node_off` is ex
 - **Found by** an independent tester of the operator's tools.
 - **How it showed:** Nothing could be read, and the log named no node.
 - **Cause:** Each import is an upload, which needs three nodes. The manual promised to go on after 30 s.
-- **Fix:** It still waits, since the old copies are deleted as it goes, and two new ones would be less safe. But `health` names the node and the way on, which is to start it, with an empty folder if need be. Going on with two copies would mean keeping all the old files, and so bring back the need for twice the room. The bug's script asks for the day to be readable with the node still off, so it still fails. The test checks the message, and that an empty node ends the wait.
+- **Fix:** It still waits, since the old copies are deleted as it goes, and two new ones would be less safe. But `health` names the node and the way on, which is to start it, with an empty folder if need be. The bug's script asks for the day to be readable with the node still off, so it still fails. The test checks the message, and that an empty node ends the wait.
+- **What failed:** A trial let the migration make two copies. It first needed `cluster restore --without 1`, which marks every day, since any start of a three-node cluster waits for all three. It then ended, with 39 captures on two nodes. The third node's 39 old copies were deleted 1.8 s after its return, and its new ones were complete only after 4.9 s, so losing two machines in between would have lost acknowledged captures. Keeping the old copies would not mend that: no record names them any more, and no reader or repair can use format 1. So the wait is the price of outlasting any two machines, as it is for an upload.
 - **Cost:** None.
 - **Test:** `test_it_names_the_nodes_without_which_a_copy_would_not_be_safe`, in `tests/releases/test_absent_nodes.py`.

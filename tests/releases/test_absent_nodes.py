@@ -123,6 +123,8 @@ def test_a_cluster_of_three_migrates_with_one_node_off():
     async def scenario():
         cluster = OldCluster("0.4.0-edges", "abc")
         cluster.start_some(range(2))
+        await asyncio.sleep(10)
+        await cluster.ask(api.Restore(without=1))  # Any start of so small a cluster waits for all three.
         assert not await cluster.halt_after(120)
 
     simulate(scenario(), 0)

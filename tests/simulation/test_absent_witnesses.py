@@ -124,7 +124,7 @@ def test_a_node_that_knows_more_than_the_old_disks_of_a_restore_halts_the_cluste
         go_back()
         lose_catalog(cluster)
         await start(cluster, control)
-        await cluster.ask(api.Restore())
+        await override(cluster)
         await start(cluster, cluster.members[3:])
         assert "gone backwards" in (await cluster.ask(api.GetStatus())).halted
         await override(cluster)
@@ -309,7 +309,6 @@ def test_the_journal_that_a_restore_went_on_without_is_kept_and_misleads_no_late
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O37: only the absent nodes know better")
 def test_a_restore_from_old_disks_alone_does_not_pass_their_day_for_whole():
     async def scenario():
         await publish(cluster := await started("abcab"), FILES[:1])
@@ -320,11 +319,21 @@ def test_a_restore_from_old_disks_alone_does_not_pass_their_day_for_whole():
         go_back()
         lose_catalog(cluster)
         await start(cluster, control)
-        try:
-            await cluster.ask(api.Restore())
-        except HypersumError:
-            return
-        receipts = await cluster.ask(api.ListReceipts(DAY))
-        assert (await cluster.ask(api.GetDay(DAY))).doubtful or len(receipts) == 2
+        assert "node 3, 4 can't be heard" in await refusal(cluster)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("power_cut", [False, True])
+def test_two_dead_nodes_cost_a_restore_no_mark_and_an_override_only_if_all_others_were_restarted(power_cut):
+    async def scenario():
+        await publish(cluster := await started("abcabc"), FILES[:2])
+        await asyncio.sleep(1)
+        await stop(cluster, [*(restarted := cluster.members[: 3 + power_cut]), *cluster.members[4:]], 5)
+        lose_catalog(cluster)
+        await start(cluster, restarted)
+        await (override(cluster) if power_cut else cluster.ask(api.Restore()))
+        status = await cluster.ask(api.GetDay(DAY))
+        assert (status.receipts, status.doubtful) == (2, False)
 
     simulate(scenario(), 0)

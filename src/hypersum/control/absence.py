@@ -16,6 +16,7 @@ class Absence:
     bad: Sequence[Member]  # Those of them that are absent, or have new or old disks.
     silent: Collection[str]  # The absent ones, with any control nodes.
     tolerated: bool
+    undated: bool  # Every disk that answers could be an old image, and only the absent nodes could show it.
 
     def __str__(self) -> str:
         names = [member.id for member in self.bad if member.address]
@@ -69,4 +70,6 @@ def absence(
     may_run = sum(m.control and not is_sound(m) and not has_lagged(m) for m in members) >= quorum
     bad = [member for member in holders if not is_sound(member)]
     tolerated = is_tolerated([member for member in bad if not has_lagged(member)], holders, may_run=may_run)
-    return Absence(holders, bad, {member.id for member in members if member.id not in answered}, tolerated)
+    silent = {member.id for member in members if member.id not in answered}
+    followed = {*unaware.values(), *(echo.term_id for echo in ahead.values() if echo.stayed)}
+    return Absence(holders, bad, silent, tolerated, bool(silent and last and last.term_id not in followed))

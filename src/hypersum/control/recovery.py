@@ -119,7 +119,8 @@ async def plan_restore(term: Term, heartbeats: Heartbeats, call: api.Restore, ad
             # A running node waits for up to two turns of the whole crowd before it asks to join again.
             late = monotonic() > began_s + JOIN_S + 2 * len(absent.holders) / ASKS_A_SECOND
             given_up = call.without >= max(1, len(absent.bad))
-            if findings.is_whole or (given_up and (late or (findings.last and not absent.silent))):
+            is_sure = findings.is_whole and not absent.undated
+            if is_sure or (given_up and (late or (findings.last and not absent.silent))):
                 return _restored(term, findings, admin_token)
             if late:
                 raise HypersumError(_refusal(findings))
@@ -204,6 +205,12 @@ def _rivals(found: Sequence[History], prefer: str | None) -> list[History]:
 
 def _refusal(findings: _Findings) -> str:
     absent, days = findings.absence, findings.unrecorded
+    if findings.is_whole:
+        return (
+            f"node {names_text(sorted(absent.silent))} can't be heard, and the others have all restarted, "
+            "so nothing shows that their disks aren't old ones: start the absent nodes. If they are gone for "
+            f"good, and the others' disks have not been rolled back, add --without {max(1, len(absent.bad))}"
+        )
     if not findings.last:
         cause = "no node that remembers the lost catalog has been heard: start them"
     elif findings.gap:

@@ -196,7 +196,8 @@ class Follower:
             self._follow(heartbeat, view)
         if ahead:
             remembered = disk.journalled, disk.down, disk.in_service, disk.tokens, disk.witness.term_id
-            return Echo(self._report(), disk.witness.commit, *remembered, sent_s=running_s())
+            stayed = bool(self._noted and self._noted.term_id == disk.witness.term_id)
+            return Echo(self._report(), disk.witness.commit, *remembered, sent_s=running_s(), stayed=stayed)
         if not heartbeat.trusted:  # It tells nobody anything, and mustn't make an old disk a witness.
             return Echo(
                 self._report(), 0, term_id=self._noted.term_id if self._noted else "", sent_s=running_s()

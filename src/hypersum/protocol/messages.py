@@ -24,6 +24,7 @@ class Echo(Struct, frozen=True):
     # That commit's term. With none, under an untrusted catalog: the last that this run followed.
     term_id: str = ""
     sent_s: float = 0  # By the node's own clock, for a later heartbeat's `follows_s`.
+    stayed: bool = False  # It has run ever since it saw the commit, so its disk is no old image.
 
     @property
     def witness(self) -> Witness:
