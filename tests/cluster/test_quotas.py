@@ -5,11 +5,15 @@ import random
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+import pytest
+
+from hypersum.errors import DiskFull
 from hypersum.periods import start_s
+from hypersum.protocol import api
 from tests.client.commands import wait_for
 from tests.cluster.plain import request
 from tests.faults.captures import FILE_HEADER, record
-from tests.ops.days import connect
+from tests.ops.days import connect, wait_for_all_copies
 
 DAY, QUOTA = "2027-01-04", 2**26
 
@@ -43,3 +47,31 @@ def test_stalled_downloads_keep_within_the_quota_and_give_way(start_cluster):
             assert link.getresponse().status in (200, 507)
             assert bytes_in(folders[asked]) <= QUOTA
         wait_for(download, "a reader that reads gets the whole file")
+
+
+def capture(day, megabytes):
+    pair, second, payload = ("10.0.0.1", "10.1.0.1"), start_s(day) + 600, bytes(950)
+    return FILE_HEADER + b"".join(record(second, n, pair, payload) for n in range(1000 * megabytes))
+
+
+@pytest.mark.slow
+def test_a_tap_gets_room_for_a_new_file_with_large_pieces_and_none_for_a_duplicate(start_cluster):
+    days = {"2026-03-01": 11, "2026-03-02": 11, "2026-03-03": 26}
+    with connect(start_cluster(3, disk_bytes=QUOTA, audit_every_s=1)) as client:
+
+        def kept():
+            return [day for day in days if client.call(api.ListReceipts(day))[0].stored]
+
+        def give_up_unless_room_is_made(error):
+            if "no room is made" in str(error):
+                raise error
+
+        for day, megabytes in days.items():
+            client.upload("tap", day, data := capture(day, megabytes))
+            client.publish(day)
+        wait_for_all_copies(client)
+        with pytest.raises(DiskFull, match="all its packets already"):
+            client.upload("tap", "again", data, on_retry=give_up_unless_room_is_made)
+        assert kept() == [*days]
+        assert client.upload("tap", "new", capture(DAY, 26)).new_packets == 26_000
+        assert kept() == ["2026-03-03"]

@@ -314,6 +314,18 @@ def test_a_copy_that_has_rotted_unread_is_not_called_sound(tmp_path):
     run(scenario, tmp_path, scrub_bytes_per_s=1)
 
 
+def test_a_copy_that_has_been_cut_short_is_made_again_without_a_scrub(tmp_path):
+    async def scenario(site):
+        *_, bad = await site.found("aaa")
+        await site.fill([0], sizes=[20])
+        [path] = (path for name, path in bad.blobs().items() if ".piece-" in name)
+        path.write_bytes((whole := path.read_bytes())[:100])
+        await asyncio.sleep(60)
+        assert path.read_bytes() == whole and "damage" in await site.health()
+
+    run(scenario, tmp_path, scrub_bytes_per_s=1)
+
+
 def test_a_large_file_can_be_sent_again_while_a_zone_is_away(tmp_path):
     async def scenario(site):
         machines = await site.found("abc" * 3)

@@ -285,7 +285,7 @@ def test_room_is_made_for_a_large_file_while_small_ones_keep_coming(tmp_path):
         machines = await site.found("aaa")
         await site.fill([-2, -1], sizes=[40_000])
         await asyncio.sleep(15)
-        leave_spare(len(data := capture(day_after(0), 0, 30_000)) * 3 // 4, machines)
+        leave_spare(len(data := capture(day_after(0), 0, 30_000)) // 4, machines)
 
         async def trickle():
             for stream in count(1):

@@ -1,7 +1,6 @@
 """A cluster of three publishes with a node off, and the day's receipts stay on all three."""
 
 import asyncio
-from contextlib import suppress
 
 import pytest
 
@@ -56,10 +55,10 @@ def test_the_snapshot_that_lists_the_receipts_goes_once_the_version_has_all_its_
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C19: its matrix needs all three copies")
-def test_a_day_whose_captures_have_expired_publishes_a_late_file_with_a_node_off():
+@pytest.mark.parametrize("loses_both", [False, True])
+def test_a_day_whose_captures_have_expired_publishes_a_late_file_with_a_node_off(loses_both):
     async def scenario():
-        cluster = Cluster(FILES, "abc", Settings(audit_every_s=1))
+        cluster = Cluster(FILES, "abc", Settings(audit_every_s=1, keep_snapshots_s=0, keep_versions_s=0))
         await cluster.start_all()
         await cluster.send(FILES[0])
         await cluster.publish(api.Publish, DAY)
@@ -68,8 +67,17 @@ def test_a_day_whose_captures_have_expired_publishes_a_late_file_with_a_node_off
             await cluster.send(FILES[1])
             cluster.host(cluster.members[2]).kill(silent=False)
             await asyncio.sleep(10)
-        with suppress(TimeoutError):
-            await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
-        assert cluster.judge.day(DAY).last_version == 2
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
+        await asyncio.sleep(30)
+        assert [snapshot.version for snapshot in cluster.judge.day(DAY).snapshots] == [1, 2]
+        for member in cluster.members[:2] if loses_both else ():
+            cluster.host(member).kill(silent=False)
+            cluster.disks[member].lose(DAY, "captures")
+            cluster.start(member)
+        cluster.start(cluster.members[2])
+        await asyncio.sleep(90)
+        assert [snapshot.version for snapshot in cluster.judge.day(DAY).snapshots] == [2 + loses_both]
+        assert is_readable(cluster) and cluster.judge.covered(DAY) == FILES[:2]
+        assert not cluster.judge.broken and not cluster.judge.at_risk()
 
     simulate(scenario(), 0)

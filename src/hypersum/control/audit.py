@@ -77,13 +77,17 @@ class Audit:
         homes, sound = plan
         unclaimed = self.unclaimed
         have = [[*unclaimed.get(b, ())] if b in kept.shared else unclaimed.pop(b, []) for b in blobs]
+        size = 0
+        for index, (blob, nodes) in enumerate(zip(blobs, have, strict=True)):
+            sizes = [self._stocks[node].sizes[blob] for node in nodes]
+            size += sum(sizes)
+            if sizes and min(sizes) < (least := shard_size(stripe.sizes, index)):  # It has been cut short.
+                have[index] = [node for node, own in zip(nodes, sizes, strict=True) if own >= least]
         if not sound or (tuple(map(tuple, have)) != homes and list(map(set, have)) != list(map(set, homes))):
             for nodes, home in zip(have, homes, strict=True):
                 nodes.sort(key=home.__contains__, reverse=True)
             self._mend(kept, homes, have, sound=sound)
-        return sum(
-            self._stocks[n].sizes[blob] for blob, nodes in zip(blobs, have, strict=True) for n in nodes
-        )
+        return size
 
     def _mend(self, kept: Holding, homes: Homes, have: list[list[str]], *, sound: bool) -> None:
         stripe, blobs = kept.stripe, kept.blobs

@@ -117,8 +117,8 @@ class Rounds:
         self.runner.forget(day)
 
     def on_damage(self, day: str) -> None:
-        """The newest snapshot has lost a blob. Make it again, if all its captures are kept."""
-        if self._index.day(day).keeps_all:
+        """The newest snapshot has lost a blob. Make it again, if all that it was made of is kept."""
+        if (known := self._index.day(day)).keeps_all or known.footing not in (None, known.newest):
             self._failures[day].damaged = self._failures[day].afresh = True
 
     def salvage(self, day: str, lost: frozenset[str]) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from math import inf
@@ -184,7 +184,7 @@ class Runner:
             if any(number <= newest.cutoff for number in dropped):
                 raise Unavailable("its last snapshot has a capture that is lost, and may still be readable")
         # It would be the only place of something. Receipts that are archived already have an older snapshot.
-        is_alone = not index.day(name).keeps_all or running.compactions
+        is_alone = not (index.day(name).keeps_all or index.day(name).footing) or running.compactions
         if pointer.weak and (is_alone or index.archives(name, pointer, round_.listed)):
             raise Unavailable(f"too few nodes are up for {state.layout.copies} copies: see `hypersum health`")
         self.compactor.take(name, running.compactions)
@@ -215,7 +215,7 @@ class Runner:
         # Trying each way in turn covers both a tile that is gone and nodes that come back.
         afresh, failure.afresh = rebuild or failure.afresh, False
         with self._or_afresh(day.day, afresh=afresh):
-            base = Contents() if afresh else await self._base(day)
+            base = await (self._footing(day) if afresh else self._base(day))
         shape, cores = shape_of(state.settings), sum(member.cores for member in state.layout.ring)
         # What stands in for a missing capture may come much later. A new number needn't wait for that.
         if not (afresh or running.salvage or base.left_out) and (day.is_outnumbered or not failure.missing):
@@ -309,6 +309,14 @@ class Runner:
         if contents is not None and root == day.newest.manifest:
             return contents
         return await read_contents(self._term.storage, day.newest.manifest)
+
+    async def _footing(self, day: Day) -> Contents:
+        """Return what a day starts from if its newest snapshot won't do."""
+        if day.footing and day.footing != day.newest:
+            with suppress(Unavailable, NotFound, Corrupt):
+                await self.require_copies(earlier := replace(day, snapshots=(day.footing,)))
+                return await self._base(earlier)
+        return Contents()
 
     async def _lead(self, band: Band) -> BandResult:
         state = self._state

@@ -89,6 +89,16 @@ class Day(Struct, frozen=True, omit_defaults=True):
         return not (self.expired or self.unkept)
 
     @property
+    def footing(self) -> Snapshot | None:
+        """The last snapshot that has had all its copies, if it stands in for captures that are gone.
+
+        It and the captures that are kept give any later snapshot again.
+        """
+        solid = next((snapshot for snapshot in reversed(self.snapshots) if not snapshot.weak), None)
+        covers = solid and not solid.left_out and solid.cutoff >= max(self.expired, self.unkept)
+        return solid if covers and not self.keeps_all else None
+
+    @property
     def is_behind(self) -> bool:
         """Whether the newest snapshot lacks a receipt."""
         return self.included < self.receipts or bool(self.newest and self.newest.left_out)
@@ -226,12 +236,12 @@ class Day(Struct, frozen=True, omit_defaults=True):
         """Forget the snapshots that were replaced longer ago than their grace period."""
         # Without its captures, a version is all that is left until a later one is seen to be redundant.
         replaceable = math.inf if self.keeps_all else self.secured_before(math.inf)
-        last_lister = self.listers[-1:]
+        needed = [*self.listers[-1:], self.footing]
         kept = [
             snapshot
             for snapshot, successor in zip(self.snapshots, self.snapshots[1:], strict=False)
             if successor.cutoff > replaceable
-            or snapshot in last_lister
+            or snapshot in needed
             or now_s - successor.committed_s < (keep_versions_s if snapshot.version else keep_snapshots_s)
         ]
         return replace(self, snapshots=(*kept, *self.snapshots[-1:]))
