@@ -239,11 +239,11 @@ def test_a_file_that_would_add_nothing_costs_no_capture_and_no_version(tmp_path,
         for _ in range(3):
             with suppress(Refused if case == "damaged" else HypersumError if size else ()):
                 assert not await offer(site, data, size)
-        if case in ("again", "its beginning"):
-            assert "all its packets already" in (await site.health())["unfit-file"]
         await asyncio.sleep(30)
         assert not await expired(site)
         await site.ask(api.FindManifest(day_after(-2), version=1))
+        if case in ("again", "its beginning"):
+            assert "all its packets already" in (await site.health())["unfit-file"]
 
     run(scenario, tmp_path)
 
@@ -489,6 +489,22 @@ def test_a_disk_that_has_lost_its_room_costs_no_capture_until_it_is_drained(tmp_
         assert await expired(site)
 
     run(scenario, tmp_path)
+
+
+def test_a_quota_that_is_too_low_on_most_nodes_costs_no_capture(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaaaaaa")
+        await site.fill(range(-4, 0), sizes=[600] * 6)
+        await asyncio.sleep(15)
+        await restart_with_quota(site, machines[3:], 100_000)
+        await asyncio.sleep(60)
+        await fill_evenly(site, machines[:3])
+        for machine in machines[3:]:
+            await hold_leaves(site, machine, max(0, 88_000 - machine.used_bytes()))
+        await asyncio.sleep(40)
+        assert not await expired(site) and "has lost much" in (await site.health())["full-disk"]
+
+    run(scenario, tmp_path, disk_bytes=2_000_000)
 
 
 def test_captures_stay_if_another_day_keeps_the_file_that_would_make_room(tmp_path):

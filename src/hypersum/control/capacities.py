@@ -4,6 +4,7 @@ Its copies move to the others, and after that it looks like any small disk. So t
 """
 
 from collections.abc import Mapping
+from heapq import nlargest
 from statistics import median
 
 from hypersum.control.fullness import LIKE_SIZE
@@ -34,21 +35,28 @@ class Capacities:
         return most if disk == self._state.members[node].disk else 0
 
     def note(self) -> None:
-        """A node that is drained, or has another disk, starts afresh."""
+        """A node that is drained, or has another disk, starts afresh. So do all, if all have shrunk alike."""
         members = self._state.members
         for node in [node for node in self._most if members[node].state == "draining"]:
             del self._most[node]
             self._commits.stage({}, [f"{CAPACITIES}{node}/"])
-        for node, size in self._present().items():
-            if size > NOTED_GROWTH * self._before(node):
+        sizes = self._present()
+        all_shrank = len(sizes) == len(self._state.layout.ring) and all(
+            LIKE_SIZE * size < self._before(node) for node, size in sizes.items()
+        )
+        is_even = all_shrank and not self.shrunk()
+        for node, size in sizes.items():
+            if is_even or size > NOTED_GROWTH * self._before(node):
                 self._most[node] = members[node].disk, size
                 self._commits.stage({f"{CAPACITIES}{node}/": self._most[node]})
 
     def shrunk(self) -> list[str]:
-        """Return those that have lost much more than most nodes, and have much less than most."""
-        sizes = self._present()
-        if len(sizes) <= self._state.layout.copies:  # No other node can have taken its copies.
+        """Return those that have lost much more and have much less than most, or than a few to take over."""
+        sizes, copies = self._present(), self._state.layout.copies
+        if len(sizes) <= copies:
             return []
         kept = {node: min(1, (size + 1) / (self._before(node) + 1)) for node, size in sizes.items()}
-        usual_size, usual_kept = median(sizes.values()), median(kept.values())
+        usual_size, usual_kept = (
+            max(median(some.values()), nlargest(copies, some.values())[-1]) for some in (sizes, kept)
+        )
         return [n for n in sizes if LIKE_SIZE * sizes[n] < usual_size and LIKE_SIZE * kept[n] < usual_kept]
