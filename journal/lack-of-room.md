@@ -2,15 +2,21 @@
 
 The first rule asked for most disks to be full, with no litter to explain it. Plain use seldom got there ([C30](bugs/C30.md), [C33](bugs/C33.md)), since a cluster stops taking data before that.
 
-A cluster lacks room when its uploads have stopped, and no odd machine is the cause (`control/fullness.py`). An upload that waits for room needs its parts.
+A cluster lacks room when its uploads have stopped, and no odd machine is the cause (`control/fullness.py`).
 What goes is the shortest run of oldest days that makes room ([C31](bugs/C31.md), `control/crowding.py`).
 
-We weighed these, and built none of them:
+The parts of an upload never count, since nobody knows before its end whether it is a duplicate, damaged or too large. A sender that runs out of room gives its parts up, reads the file through (`client/trial.py`), and asks for room.
+It gets that only if the file has packets that the cluster lacks, and would then fit (`control/wants.py`). This rests on the sender's word, but a tap that lies could as well fill the disks with real packets.
+
+These failed, or were weighed and not built:
 
 | Option | Why not |
 | --- | --- |
 | Call a disk full within one more reserve | The reserve is at most 4 GiB, and leaves set large disks much further apart |
 | Believe any full disk that stops the uploads | One quota, zone or other program would cost every day's captures ([C1](bugs/C1.md), [C13](bugs/C13.md)) |
 | Count only aborted blobs as garbage | A sender that was killed, or a file larger than the cluster, would cost captures |
+| Count the parts of an upload that waits for room as needed | It was built. A duplicate cost captures ([C52](bugs/C52.md)), and a piece that was refused short of full disks got no room ([C54](bugs/C54.md)) |
+| Make room for any size that is announced | A mere `Content-Length` would delete captures |
+| Know a duplicate by its first packet | A file that has grown would never get room, and a damaged one would |
 | Let a begun upload use half of the reserve for all its shards | A file larger than that is refused as before |
 | Renew the lease of an upload that is refused | Where no room can be made, its parts would keep the disks full for good |

@@ -4,7 +4,7 @@ Status: open in part.
 
 - **Found by** a review of the project's own records.
 - **How it showed:** Fault runs saw `health` overstate redundancy for 19 to 47 s on tiny disks. At the default rate, one pass of the scrub over a terabyte takes nearly six days.
-- **Cause:** Audits go by names, and only reading a copy shows that its bytes have changed.
+- **Cause:** Audits go by names [and sizes](C59.md), and only reading a copy shows that its bytes have changed.
 - **Fix:** Damage seldom comes alone, so each find starts a pass over its whole disk at a quarter of `repair_bytes_per_s`. That is about six times the default rate. A duplicate's stored copies are read before the new bytes are dropped ([C22](C22.md)).
 - **What is left:** A disk's first damaged copy still counts until something reads it. No design can know of it sooner without reading more, which is what `scrub_bytes_per_s` sets.
 - **Cost:** A disk with damage is read at 12.5 MB/s until a pass finds no more.

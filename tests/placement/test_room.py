@@ -8,6 +8,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from hypersum.client import health
 from hypersum.control.fullness import can_upload
 from hypersum.control.running import Runner
 from hypersum.errors import HypersumError, Refused, Unavailable
@@ -142,6 +143,21 @@ def test_a_rebuild_that_cannot_fit_ends_with_its_reason_and_uploads_go_on(tmp_pa
         assert status.version == version and kept_captures(site) > before
 
     run(scenario, tmp_path, tile_cells=16, keep_snapshots_s=0, keep_versions_s=0)
+
+
+def test_a_rebuild_that_fails_on_full_disks_for_another_reason_names_that(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-1], sizes=[20])
+        for machine in machines:
+            machine.foreign_bytes = int(0.86 * machine.capacity)
+        await asyncio.sleep(3)
+        with patch.object(Runner, "_lead", side_effect=Unavailable("the lead is gone")):
+            await site.ask(api.Rebuild(DAY))
+            await asyncio.sleep(5)
+        assert "the lead is gone" in (await site.ask(api.GetDay(DAY))).called_off
+
+    run(scenario, tmp_path)
 
 
 def test_a_rebuild_that_waits_for_one_capture_does_not_count_the_others_again_and_again(tmp_path):
@@ -527,6 +543,19 @@ def test_uploads_have_stopped_if_the_nodes_with_room_share_no_group():
     members = [api.Member(str(n), f"n{n}:1", "a", 1) for n in range(6)]
     layout = Layout(members, [api.Group("a", ("0", "1", "2")), api.Group("b", ("3", "4", "5"))])
     assert can_upload(layout, {"0", "1", "2"}) and not can_upload(layout, {"0", "1", "3", "4"})
+
+
+def test_health_is_critical_whenever_the_coordinator_can_place_no_upload(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaaa")
+        machines[3].foreign_bytes = int(0.9 * machines[3].capacity)
+        await asyncio.sleep(3)
+        with patch("hypersum.control.fullness.can_upload", return_value=False):
+            await asyncio.sleep(3)
+            reasons = health.judge(await site.ask(api.GetStatus()), [], 0)
+        assert [r.level for r in reasons if r.kind == "full-disk"] == [health.Severity.CRITICAL]
+
+    run(scenario, tmp_path)
 
 
 @pytest.mark.parametrize(("packets", "streams"), [(1500, 2), (12_000, 1)])

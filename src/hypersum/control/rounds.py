@@ -41,6 +41,7 @@ SETTLE_S = 10.0  # Once a day has had no receipt for this long, its bare pages g
 # Each receipt writes its day's record, which lists every kept version, and etcd holds thousands of writes.
 # So while files keep coming, only the first versions are prompt. The rest are spread over `keep_versions_s`.
 PROMPT_VERSIONS, PACED_VERSIONS = 32, 120
+ASKED_FACTOR = 3  # So many times more are prompt if somebody asks for them.
 
 
 def _behind(day: Day) -> int:
@@ -182,6 +183,9 @@ class Rounds:
         agreed_s = self._term.now_s() if state.clock.agreed else -inf
         if day.is_due(state.listed_taps, agreed_s, state.settings.publish_after_s):
             self._index.put(day := day.request(self._term.now_s(), unasked=True))
+        pace_s = self._version_pace_s(day) if day.awaited and not failure.damaged else 0
+        if pace_s and now_s < self._due_s.setdefault(name, now_s) + pace_s:
+            return False
         if running := self._running.get(name):
             if running.salvage or running.awaited or running.is_step or not day.awaited:
                 return False
@@ -217,8 +221,9 @@ class Rounds:
         return True
 
     def _version_pace_s(self, day: Day) -> float:
-        """How long a version that nobody has asked for is put off."""
-        has_many = sum(bool(snapshot.version) for snapshot in day.snapshots) >= PROMPT_VERSIONS
+        """How long the next version is put off, since each receipt writes the list of those that are kept."""
+        most = PROMPT_VERSIONS * (ASKED_FACTOR if day.awaited else 1)
+        has_many = sum(bool(snapshot.version) for snapshot in day.snapshots) >= most
         is_busy = self._term.now_s() - day.last_received_s < SETTLE_S
         return self._state.settings.keep_versions_s / PACED_VERSIONS if has_many and is_busy else 0
 
