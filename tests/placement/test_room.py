@@ -3,12 +3,15 @@
 import asyncio
 from contextlib import suppress
 from itertools import count
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from hypersum.client import health
+from hypersum.client.trial import request_for
+from hypersum.control.crowding import would_make_room
 from hypersum.control.fullness import can_upload
 from hypersum.control.running import Runner
 from hypersum.errors import HypersumError, Refused, Unavailable
@@ -17,6 +20,7 @@ from hypersum.node.storage import RESERVE_SHARE
 from hypersum.periods import start_s
 from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol import api
+from hypersum.protocol.config import Settings
 from hypersum.protocol.placement import Layout
 from hypersum.store.blobs import SCRATCH, owner_of
 from tests.faults.captures import FILE_HEADER, record
@@ -286,6 +290,7 @@ def test_room_is_made_for_pieces_larger_than_half_of_the_reserve(tmp_path, zones
         machines = await site.found(zones)
         await site.fill(range(-4, 0), sizes=[2500] * (len(zones) // 2))
         await asyncio.sleep(15)
+        await fill_evenly(site, machines)
         leave_spare(20_000, machines)
         await asyncio.sleep(3)
         with patch("hypersum.client.progress.PIECE_BYTES", piece_bytes):
@@ -314,6 +319,32 @@ def test_room_is_made_for_a_large_file_while_small_ones_keep_coming(tmp_path):
         trickling.cancel()
 
     run(scenario, tmp_path)
+
+
+def test_more_room_is_made_for_a_file_that_seems_to_fit_and_is_refused_again(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-2, -1], sizes=[20_000])
+        await asyncio.sleep(15)
+        leave_spare(300_000, machines)
+        await asyncio.sleep(3)
+        file = request_for("tap", "file", iter([capture(DAY, 1, 4000)]))
+        assert [await site.ask(file), await site.ask(file)] == ["", api.MAKING_ROOM]
+        await until(lambda: site.ask(file), 30)
+        assert await expired(site) == [day_after(-2)]
+
+    run(scenario, tmp_path)
+
+
+def test_a_file_does_not_fit_in_room_that_is_scattered_over_many_groups():
+    members = [api.Member(str(n), f"n{n}:1", "a", 1) for n in range(12)]
+    groups = [api.Group(name, tuple(map(str, range(3 * at, 3 * at + 3)))) for at, name in enumerate("abcd")]
+    reports = {m.id: SimpleNamespace(spare_bytes=1000, free_bytes=10**9) for m in members}
+    state = SimpleNamespace(layout=Layout(members, groups), reports=reports, settings=Settings())
+    file = request_for("tap", "file", iter([capture(DAY, 1, 4000)]))
+    assert not would_make_room(state, dict.fromkeys("0369", 10**9), file)
+    assert would_make_room(state, dict.fromkeys("012", 10**9), file)
+    assert would_make_room(state, dict.fromkeys(reports, file.size // 2), file)
 
 
 def test_one_small_disk_costs_no_capture_for_a_file_that_would_fit_on_the_others(tmp_path):

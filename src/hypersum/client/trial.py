@@ -28,9 +28,7 @@ class _Stream(io.RawIOBase):
         return size
 
 
-def request_for(
-    tap: str, name: str, chunks: Iterator[Bytes], parent: Parent | None, *, held: bool
-) -> AskForRoom:
+def request_for(tap: str, name: str, chunks: Iterator[Bytes], parent: Parent | None = None) -> AskForRoom:
     """Raises `Refused` for a file that no room would help."""
     raw, leaf_bytes = _Stream(chunks), list[int]()
 
@@ -44,5 +42,5 @@ def request_for(
     file = Segment("", tap, name, 0, PackedPieces(census, (), b""), parent=parent)
     keys = file.key, file.copy_key
     return AskForRoom(
-        tap, name, raw.size, sum(leaf_bytes), held, file.days, keys, file.head, file.start, file.end
+        tap, name, raw.size, sum(leaf_bytes), False, file.days, keys, file.head, file.start, file.end
     )

@@ -120,7 +120,7 @@ class Upload:
         from hypersum.client.trial import request_for  # It needs NumPy, which a tap has no other use for.
 
         chunks = shard_chunks(self._source, 0, [self._reach(MAX_FILE_BYTES + 1)], 0)
-        request, self._advanced_s = request_for(tap, name, chunks, parent, held=False), monotonic()
+        request, self._advanced_s = request_for(tap, name, chunks, parent), monotonic()
         return request
 
     def _await_room(self, request: AskForRoom) -> None:

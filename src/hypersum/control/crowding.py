@@ -6,6 +6,8 @@ They are not if something passing has filled them, or if what could go would mak
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
+from itertools import chain
+from statistics import median_low
 
 from msgspec.structs import replace
 
@@ -94,19 +96,27 @@ def _fits(state: State, spares: dict[str, float], file: AskForRoom) -> bool:
     if file.held:
         roomiest = max(spares, key=spares.__getitem__)
         spares[roomiest] -= max(0, file.size - _leeway(reports[roomiest]))
+        if spares[roomiest] <= 0:
+            return False
     piece = max(map(max, cut(file.size)))
     spares = {node: size for node, size in spares.items() if size > max(0, piece - _leeway(reports[node]))}
 
-    def fits_as(pieces: int, shards: int) -> bool:
+    def fits_as(pieces: int, shards: int, some: Mapping[str, float]) -> bool:
         each = file.size / pieces * (UNEVEN_SHARDS if len(layout.ring) > shards else 1)
         each += UNEVEN_LEAVES * file.leaf_bytes / shards
         zones: dict[str, float] = defaultdict(float)
-        for node, size in spares.items():
+        for node, size in some.items():
             zones[layout.members[node].zone] += min(1, size / max(1, each))
         return sum(min(layout.zone_limit(shards, striped=pieces > 1), n) for n in zones.values()) >= shards
 
+    # A stripe lies in one group, so room that is scattered over a few nodes of many is of no use.
+    usual = median_low(spares.get(member.id, 0) for member in layout.ring)
+    groups = ({n: spares[n] for n in group.nodes if n in spares} for group in layout.groups.values())
     may_code = state.settings.data_stripes > 1 and not is_small(file.size)
-    return fits_as(1, layout.copies) or (may_code and fits_as(DATA_SHARDS, SHARDS))
+    return any(
+        fits_as(1, layout.copies, some) or (may_code and fits_as(DATA_SHARDS, SHARDS, some))
+        for some in chain([{node: min(size, usual) for node, size in spares.items()}], groups)
+    )
 
 
 def _leeway(report: NodeReport) -> float:

@@ -4,10 +4,14 @@ What an upload has stored is garbage until it is acknowledged, and costs nothing
 that its sender has read to the end, that has packets which the cluster lacks, and that would then fit.
 """
 
+import time
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from math import inf
 from time import monotonic
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from hypersum.control import crowding
 from hypersum.control.state import State
@@ -16,44 +20,56 @@ from hypersum.store.index import DayIndex
 
 WANTED_S = 60.0  # Since its sender last asked.
 MOST_WANTS = 256
+MOST_DOUBLINGS = 2
+REST_FACTOR = 10  # An answer looks at every group, and a large cluster may have hundreds of files waiting.
 
 
 class _Want(NamedTuple):
-    file: AskForRoom
+    file: AskForRoom  # With the size that room is made for.
     asked_s: float
     answer: str
-    was_let_in: bool  # Before this answer.
+    misses: int  # How often it was told that it fits, and was refused again.
 
 
 class Wants:
     def __init__(self, state: State, index: DayIndex, why_no_room: Callable[[AskForRoom], str]) -> None:
         self._state, self._index, self._why_no_room = state, index, why_no_room
         self._wants: OrderedDict[str, _Want] = OrderedDict()  # By the file's key, the latest last.
+        self._rested_s = -inf
 
     async def ask(self, file: AskForRoom) -> str:
         ledgers = [await self._index.ledger(day) for day in file.days if day in self._index.days]
-        if crowding.would_make_room(self._state, {}, file):
-            answer = ""
-        elif not file.days or any(
-            one.may_hold(file.keys, file.head, file.start, file.end) for one in ledgers
-        ):
-            answer = "no room is made for it, since the cluster may have all its packets already"
-        elif why := self._why_no_room(file):
-            answer = f"no room is made for it, since {why}"
-        else:
-            answer = MAKING_ROOM
-        before = self._wants.pop(file.keys[0], None)
-        was_let_in = bool(before and not before.answer)
-        self._wants[file.keys[0]] = _Want(file, monotonic(), answer, was_let_in)
+        if monotonic() < self._rested_s:
+            return MAKING_ROOM
+        began_s, before = time.process_time(), self._wants.pop(file.keys[0], None)
+        misses = before.misses + (not before.answer) if before and self._is_current(before) else 0
+        is_new = bool(file.days) and not any(
+            ledger.may_hold(file.keys, file.head, file.start, file.end) for ledger in ledgers
+        )
+        # Whether it fits is an estimate. Were that too hopeful for good, the cluster would never fill.
+        if misses and is_new:
+            larger = replace(file, size=file.size << min(misses, MOST_DOUBLINGS))
+            file = file if self._why_no_room(larger) else larger
+        self._wants[file.keys[0]] = _Want(file, monotonic(), answer := self._answer(file, is_new), misses)
         if len(self._wants) > MOST_WANTS:
             self._wants.popitem(last=False)
+        self._rested_s = monotonic() + REST_FACTOR * (time.process_time() - began_s)
         return answer
+
+    def _answer(self, file: AskForRoom, is_new: bool) -> str:
+        if crowding.would_make_room(self._state, {}, file):
+            return ""
+        why = self._why_no_room(file) if is_new else "the cluster may have all its packets already"
+        return f"no room is made for it, since {why}" if why else MAKING_ROOM
 
     def end(self, key: str) -> None:
         self._wants.pop(key, None)
 
-    def _current(self) -> list[_Want]:
-        return [want for want in self._wants.values() if monotonic() < want.asked_s + WANTED_S]
+    def _is_current(self, want: _Want) -> bool:
+        return monotonic() < want.asked_s + WANTED_S
+
+    def _current(self) -> Iterator[_Want]:
+        return filter(self._is_current, self._wants.values())
 
     def largest(self) -> AskForRoom | None:
         """Return the file for which room is to be made now. The others will fit in its room too."""
@@ -65,5 +81,5 @@ class Wants:
         return {
             f"{want.file.tap}/{want.file.name}": want.answer or "it was refused though it seems to fit"
             for want in self._current()
-            if want.answer or want.was_let_in
+            if want.answer or want.misses
         }

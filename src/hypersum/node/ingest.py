@@ -17,7 +17,6 @@ from hypersum.client.bodies import shard_chunks
 from hypersum.client.link import Link
 from hypersum.client.race import pause_s
 from hypersum.client.spreading import MAX_SETBACKS, Ask, Job, Put, Reach, Spreading
-from hypersum.client.trial import request_for
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Stale, Unavailable
 from hypersum.node import assembly
 from hypersum.node.captures import Captures
@@ -178,8 +177,7 @@ class Ingest:
                 if not asks_for_room or self._trials.locked():
                     raise
                 async with self._trials:
-                    refusal, chunks = str(error), spool.whole(read, asyncio.get_running_loop())
-                    request = await asyncio.to_thread(request_for, tap, name, chunks, None, held=True)
+                    refusal, request = str(error), await spool.request_for(tap, name, read)
         give_up_s = time.monotonic() + ROOM_PATIENCE_S
         while (
             answer := await self.follower.ask(request, api.CALL_S)

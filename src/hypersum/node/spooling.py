@@ -3,10 +3,14 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 
+from msgspec.structs import replace
+
 from hypersum.client.bodies import SPOOL_MEMORY_BYTES, Spool, shard_chunks
+from hypersum.client.trial import request_for
 from hypersum.errors import DiskFull
 from hypersum.node.receiving import SENDER_SILENCE_S, WRITE_BYTES
 from hypersum.node.storage import Storage
+from hypersum.protocol.api import AskForRoom
 from hypersum.protocol.stripes import Bytes
 
 ReadBody = Callable[[], Awaitable[bytes]]
@@ -59,8 +63,13 @@ class NodeSpool(Spool):
                 break
         return self.size
 
-    def whole(self, read: ReadBody, loop: asyncio.AbstractEventLoop) -> Iterator[Bytes]:
-        """In a thread, once `fill` has ended in any way, yield all of the body. It keeps no more of it."""
+    async def request_for(self, tap: str, name: str, read: ReadBody) -> AskForRoom:
+        """Once `fill` has ended in any way, read all of the body through, and keep no more of it."""
+        chunks = self._whole(read, asyncio.get_running_loop())
+        request = await asyncio.to_thread(request_for, tap, name, chunks)
+        return replace(request, held=request.size > SPOOL_MEMORY_BYTES)
+
+    def _whole(self, read: ReadBody, loop: asyncio.AbstractEventLoop) -> Iterator[Bytes]:
         yield from shard_chunks(self, 0, [self._written], 0)
         yield from filter(None, self._batch)
         yield from iter(lambda: asyncio.run_coroutine_threadsafe(_promptly(read), loop).result(), b"")
