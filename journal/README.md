@@ -34,7 +34,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [etcd-gate](etcd-gate.md) | A supervisor doubts etcd's disk at every start, since plain etcd lost a write in 4 of 5 trials with an old disk. [control-majority](control-majority.md) has replaced its rule for starting |
 | [etcd-growth](etcd-growth.md) | etcd's files level off by themselves over a year's receipts, so they get no routine defragmenting |
 | [events-and-effects](events-and-effects.md) | The coordinator's shared state is a pure machine that checks each event's assumptions, which closed two races between awaits |
-| [lack-of-room](lack-of-room.md) | A cluster lacks room when its uploads have stopped and no odd machine is the cause. Then the shortest run of oldest days goes that makes room |
+| [lack-of-room](lack-of-room.md) | A cluster lacks room when its uploads have stopped and no odd machine is the cause. Then the shortest run of oldest days goes that makes room. A file that isn't acknowledged gets room only once it is shown to be new |
 | [evidence](evidence.md) | A blob is deleted, a capture expired and a version committed only on evidence of the present state. A full cluster with a fault waits for an operator |
 | [export-formats](export-formats.md) | Cells that Matrix Market and GraphBLAS can't index go to a CSV file beside the matrix, so an export loses nothing |
 | [export-speed](export-speed.md) | Addresses become text through tables and one native loop, at about 50 ns a cell against 2,500, and Parquet is written on threads |
