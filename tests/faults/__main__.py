@@ -13,6 +13,7 @@ from tests.faults.history import History
 from tests.faults.judge import judge
 from tests.faults.load import Shape
 from tests.faults.machines import first_traceback
+from tests.faults.planted import PLANTS
 from tests.faults.readers import CAVEAT
 from tests.faults.report import summary
 
@@ -34,6 +35,13 @@ SCENARIOS = {
         runs.backlogs,
         runs.upkeep,
         runs.rounds,
+        runs.recoveries,
+        runs.lopsided,
+        runs.small,
+        runs.tearing,
+        runs.sqlite,
+        runs.migration,
+        runs.enlarging,
     )
 }
 # The shell is the namespace's first process: it reaps orphans, and takes them all with it.
@@ -55,6 +63,9 @@ def parse():
     for mode in (local, one):
         mode.add_argument("--scenario", choices=SCENARIOS, default="mixed")
         mode.add_argument("--count", type=int, default=100, help="faults or rounds, for each cluster")
+        mode.add_argument(
+            "--plant", choices=PLANTS, help="a bug for the nodes, in `recoveries` or a later one"
+        )
     clients = modes.add_parser("clients", help="load a cluster while something else breaks and mends it")
     peak = modes.add_parser("peak", help="the same, as one tap that sends generated days flat out")
     peak.add_argument("days", type=Path, nargs="+", help="folders of `hypersum generate`, for recent days")
@@ -81,6 +92,7 @@ def parse():
 def isolated_run(options, seed):
     folder = options.out / f"{options.scenario}-{seed}"
     command = [sys.executable, "-m", "tests.faults", "one", "--out", folder, "--seed", seed]
+    command += ["--plant", options.plant] if options.plant else []
     subprocess.run(
         [*ISOLATE, *map(str, [*command, "--scenario", options.scenario, "--count", options.count])]
     )
@@ -116,8 +128,9 @@ def main():
     if options.mode == "one":
         if os.getppid() != 1:
             sys.exit("`one` changes mounts and the firewall, so only `local` may start it, in namespaces")
+        planted = {"plant": options.plant} if options.plant else {}
         violations = SCENARIOS[options.scenario](
-            options.out.resolve(), options.seed, options.count, isolated=True
+            options.out.resolve(), options.seed, options.count, isolated=True, **planted
         )
         print(f"{options.out} has ended with {len(violations)} violations", file=sys.stderr)
         return bool(violations)

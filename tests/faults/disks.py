@@ -45,9 +45,9 @@ class Disks:
         if len(zones) > 2:  # With one zone gone already, a second is more than is tolerated.
             self._tolerated += [{m.id for m in machines if m.zone == zone} for zone in zones]
 
-    def _call(self, route):
+    def _call(self, route, **fields):
         address = self.load.wire.pick({machine.address for machine in self.machines})  # Others may be paused.
-        return self.load.wire.call(route, address)
+        return self.load.wire.call(route, address, **fields)
 
     def journal(self):
         """Return the size of each blob that a restore would read."""
@@ -59,15 +59,24 @@ class Disks:
 
         Each item has its shards' names and checksums, and how many of them give its bytes.
         """
-        client, items = self.load.client, set(map(_whole, self.journal()))
+        items = set(map(_whole, self.journal()))
+        for day in self._call("get-status")["days"]:
+            try:
+                items |= self._needed_by(day)
+            except Failed:  # A day that has been deleted meanwhile needs nothing.
+                if self._call("get-day", day=day["day"])["life"] == day["life"]:
+                    raise
+        return items
+
+    def _needed_by(self, day):
+        client, items = self.load.client, set()
         with as_failure():
-            for day in self._call("get-status")["days"]:
-                for receipt in client.receipts(day["day"]):
-                    for stripe in receipt.stored.stripes if receipt.stored else ():
-                        shards = {(stripe.shard(index), sum) for index, sum in enumerate(stripe.checksums)}
-                        items.add((tuple(sorted(shards)), len(stripe.sizes)))
-                if day["included"]:
-                    items |= _snapshot(client, client.call(FindManifest(day["day"], so_far=True)))
+            for receipt in client.receipts(day["day"]):
+                for stripe in receipt.stored.stripes if receipt.stored else ():
+                    shards = {(stripe.shard(index), sum) for index, sum in enumerate(stripe.checksums)}
+                    items.add((tuple(sorted(shards)), len(stripe.sizes)))
+            if day["included"]:
+                items |= _snapshot(client, client.call(FindManifest(day["day"], so_far=True)))
         return items
 
     def survey(self):

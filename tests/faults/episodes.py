@@ -6,10 +6,11 @@ them. Faults that harm no disk may hit any number of machines, and then service 
 
 import random
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 from tests.faults.disks import Disks
 from tests.faults.faults import Faults
+from tests.faults.guards import Guards
 from tests.faults.history import Failed
 from tests.faults.load import wait_until_clear
 
@@ -45,6 +46,8 @@ class Unrecovered(Exception):
 
 
 class Episodes:
+    CONTROLS, CATALOG, IMAGE = 3, "etcd", None  # The cluster that they need.
+
     def __init__(self, machines, load, seed):
         self.machines, self.load, self.record = machines.all, load, load.record
         self.rng = random.Random(f"{seed} episodes")
@@ -55,6 +58,23 @@ class Episodes:
         self.controls = [machine for machine in self.machines if machine.control]
         self.workers = [machine for machine in self.machines if not machine.control]
         self.count = 0
+
+    @staticmethod
+    def prepare(machines):
+        """Change the new cluster before it runs, and return the machines to start."""
+        return machines.all
+
+    @contextmanager
+    def under_load(self):
+        self.recover()
+        self.load.list_taps()
+        guards = Guards(self.load)
+        self.load.start()
+        try:
+            yield
+        finally:
+            self.load.stop()
+        guards.check(self.load.publish_after_s)
 
     def draw(self):
         shapes = {self.one: 2, self.two: 12, self.zone: 2, self.everything: 1, self.quorum: 1, self.long: 1}
@@ -153,6 +173,11 @@ class Episodes:
         for end in ends:
             end()
 
+    def await_publication(self):
+        since_s = self.record.now()
+        text = wait_until_clear(lambda: self.load.published_s < since_s and "no publication")
+        self.load.expect("service", not text, text)
+
     def serve_through(self, kind, victims):
         end = self.inject(kind, victims, self.rng.choice(STEPS), long=True)
         time.sleep(1)
@@ -162,10 +187,10 @@ class Episodes:
             self.load.expect("service", when > since_s, f"no {what} in {LONG_S} s of a tolerated {kind}")
         return end
 
-    def long(self):
+    def long(self, kinds=None):
         """An outage that outlasts every timeout, and that service must not wait for."""
         victims = self.a_zone() if self.rng.random() < 0.4 else self.pair()
-        kind = self.rng.choice([kind for kind in (*OUTAGES, "pause") if kind in self.kinds])
+        kind = self.rng.choice(kinds or [kind for kind in (*OUTAGES, "pause") if kind in self.kinds])
         end = self.serve_through(kind, victims)
         # The victims may never return, so the rest must have become redundant without them.
         rest = Disks([machine for machine in self.machines if machine not in victims], self.load)

@@ -189,6 +189,9 @@ class Faults:
         delay_us = self.rng.choice((100_000, 700_000, 4_000_000))
         return self._inject(victims, SYNCS, f"delay_enter={delay_us}")
 
+    def hung_disk(self, victims):
+        return self._inject(victims, SYNCS, f"delay_enter={2 * 10**9}")
+
     def failing_fsync(self, victims):
         return self._inject(victims, SYNCS, f"error=EIO:when={self.rng.choice(('1+', '2+3'))}")
 

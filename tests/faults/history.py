@@ -26,6 +26,7 @@ TIMELESS = (
     "expect",
     "finished",
     "era-begins",
+    "keeping",
 )
 
 

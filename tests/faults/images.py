@@ -7,19 +7,23 @@ every create and rename with any fsync, so a missing fsync of a folder mostly go
 import contextlib
 import fcntl
 import os
+import random
 import struct
 import subprocess
 import time
 from pathlib import Path
 
 IMAGE_BYTES = 2 << 30
-EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
-# ext4 would otherwise commit every five seconds, and sync a file that is renamed over another.
-OPTIONS = "loop,commit=3600,noauto_da_alloc"
+EXT4_IOC_SHUTDOWN, LOG_FLUSH, NO_LOG_FLUSH = 0x8004587D, 1, 2
+PAGE_BYTES, RECENT_S = 4096, 30
 UNMOUNT_S = 30
 
 
 class Image:
+    # ext4 would otherwise commit every five seconds, and sync a file that is renamed over another.
+    OPTIONS = "loop,commit=3600,noauto_da_alloc"
+    SHUTDOWN = NO_LOG_FLUSH
+
     def __init__(self, file, folder):
         self.file, self.folder = file, folder
         with file.open("xb") as image:
@@ -29,7 +33,7 @@ class Image:
         self._prove()
 
     def _mount(self):
-        subprocess.run(["mount", "-o", OPTIONS, self.file, self.folder], check=True)
+        subprocess.run(["mount", "-o", self.OPTIONS, self.file, self.folder], check=True)
 
     def _prove(self):
         """A power loss that kept everything, or nothing, would make a run meaningless."""
@@ -63,7 +67,7 @@ class Image:
         self._before = self._sizes()
         descriptor = os.open(self.folder, os.O_RDONLY)
         try:
-            fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
+            fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", self.SHUTDOWN))
         finally:
             os.close(descriptor)
 
@@ -78,3 +82,31 @@ class Image:
         self._mount()
         after = self._sizes()
         return sum(after.get(path, -1) < size for path, size in self._before.items())
+
+
+class TearingImage(Image):
+    """Names and sizes reach the disk before the data, and of that only some pages, in no order."""
+
+    OPTIONS = Image.OPTIONS + ",data=writeback,nodelalloc"
+    SHUTDOWN = LOG_FLUSH
+
+    def _prove(self):
+        pages = [os.urandom(PAGE_BYTES) for _ in range(64)]
+        with (path := self.folder / "unsynced").open("wb", buffering=0) as file:
+            file.writelines(pages)  # The kernel may keep one large write together.
+        self.cut_power()
+        self.restore_power()
+        data = path.read_bytes()
+        if len(data) != len(pages) * PAGE_BYTES or {page in data for page in pages} != {True, False}:
+            raise RuntimeError(f"{self.file} doesn't tear its unsynced writes")
+        path.unlink()
+
+    def cut_power(self):
+        for (folder, name), size in self._sizes().items():
+            with contextlib.suppress(FileNotFoundError), Path(folder, name).open("rb") as file:
+                if os.fstat(file.fileno()).st_mtime > time.time() - RECENT_S:
+                    pages = range(0, size, PAGE_BYTES)
+                    for at in random.sample(pages, min(len(pages) // 2, 32)):  # This starts their writing.
+                        os.posix_fadvise(file.fileno(), at, PAGE_BYTES, os.POSIX_FADV_DONTNEED)
+        time.sleep(0.02)
+        super().cut_power()

@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 from typing import NamedTuple
 
-from tests.faults import judge_live, judge_losses, judge_peak, model, service
+from tests.faults import judge_live, judge_losses, judge_peak, judge_upkeep, model, service
 
 WINDOW = 100_000
 READS = ("manifest", "cells", "top", "stats", "host", "diff", "verify", "windows")
@@ -49,6 +49,7 @@ def judge(history):
             checker.completeness()
             checker.gaps()
             checker.other_days()
+            checker.upkeep()
         violations.update(checker.violations)
     return sorted(violations, key=lambda violation: violation.at_s)
 
@@ -454,6 +455,11 @@ class Judge:
 
     def other_days(self):
         for violation in (*judge_losses.violations(self.history), *judge_live.violations(self.history)):
+            self.report(*violation)
+
+    def upkeep(self):
+        tokens = judge_upkeep.tokens(self.history, self.during)
+        for violation in (*tokens, *judge_upkeep.captures(self.history, self.deleted)):
             self.report(*violation)
 
     def completeness(self):

@@ -5,7 +5,7 @@ import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from datetime import UTC, date, datetime, timedelta
 
@@ -15,6 +15,7 @@ from tests.faults.history import Failed
 from tests.faults.live import Live
 from tests.faults.readers import Reader
 from tests.faults.relays import Bulk, Relay
+from tests.faults.steward import Steward
 from tests.faults.taps import Calendar, Tap
 from tests.faults.wire import Wire
 
@@ -38,6 +39,7 @@ class Shape:
     bulk_s: float = 15  # Between files of whole stripes.
     bundle_s: float = 10  # Between bundles of tiny files.
     bundle_streams: int = 5  # The most in a bundle. Each is one file or two.
+    watched: bool = False  # Whether a `Steward` and a `Keeper` are at work.
 
 
 class GaveUp(Exception):
@@ -45,7 +47,7 @@ class GaveUp(Exception):
 
 
 class Load:
-    def __init__(self, client_file, record, scratch, seed, shape):
+    def __init__(self, client_file, record, scratch, seed, shape, publish_after_s=0):
         self.record, self.scratch, self.seed, self.shape, self.spread = (
             record,
             scratch,
@@ -55,6 +57,7 @@ class Load:
         )
         self.wire, self.client = Wire(client_file), Cluster(client_file)
         self.acknowledged, self.deleted, self.closed = set(), set(), []
+        self.publish_after_s, self.inherited = publish_after_s, set()  # Days that an earlier release took.
         self.offered = {}  # Every capture, if no day is deleted, so that all can be sent again.
         self.publishing = threading.Event()  # Set just before each request to publish.
         self.published_s = self.acknowledged_s = 0  # When the newest that succeeded was asked for.
@@ -67,6 +70,7 @@ class Load:
         self.taps = [Tap(f"tap{number:02}", self) for number in range(shape.taps)]
         self.relays = [Relay(f"relay{number}", self) for number in range(3)]
         self.reader = Reader("operator", self)
+        self.steward = Steward("steward", self)
 
     def _first_day(self):
         """Start after the days of any earlier run, and learn every node's address."""
@@ -113,21 +117,28 @@ class Load:
             self._repeat(Bulk("relay0", self).step, shape.bulk_s)
         if shape.deletes and shape.live:
             self._repeat(Live("live", self).step, 1)
+        if shape.watched:
+            self._repeat(self.steward.step, 1)
+            self._repeat(self.steward.watch, 1)
         for number in range(shape.readers):
             self._repeat(Reader(number, self).step, shape.readers / shape.reads_per_s)
         self._repeat(self._publish_something, 1.5)
         self._repeat(self._end_day, shape.day_s)
 
+    @contextmanager
+    def noting_crashes(self, step):
+        try:
+            yield
+        except GaveUp as error:
+            self.expect("service", False, f"{step.__name__} still failed after the faults: {error}")
+        except Exception:
+            self.expect("harness", False, traceback.format_exc())
+
     def _repeat(self, step, mean_gap_s):
         def loop():
             while not self.stopping.wait(mean_gap_s * random.uniform(0.2, 1.8)):
-                try:
-                    with suppress(Failed):
-                        step()
-                except GaveUp as error:
-                    self.expect("service", False, f"{step.__name__} still failed after the faults: {error}")
-                except Exception:
-                    self.expect("harness", False, traceback.format_exc())
+                with self.noting_crashes(step), suppress(Failed):
+                    step()
 
         self._threads.append(thread := threading.Thread(target=loop, daemon=True))
         thread.start()

@@ -17,7 +17,6 @@ import tomllib
 from collections import Counter
 from pathlib import Path
 
-from tests.faults.images import Image
 from tests.faults.wire import HYPERSUM
 
 DISK_BYTES = 16 << 30
@@ -75,6 +74,7 @@ class Machine:
         self.clock = folder / "logs" / f"{index}.clock"
         self.old_disk = folder / "old" / str(index)
         self.process = self.image = None
+        self.wipes = 0  # Odd during one.
 
     def start(self, skew_h=0):
         environment = dict(os.environ)
@@ -125,9 +125,9 @@ class Machine:
             self.process.wait()
         self.process = None
 
-    def blobs(self):
+    def blobs(self, part=""):
         """Return the names of the files under blobs/, as `<folder>/<name>`."""
-        root = self.disk / "blobs"
+        root = self.disk / "blobs" / part
         return {f"{Path(folder).name}/{name}" for folder, _, names in os.walk(root) for name in names}
 
     def bytes_used(self, part=""):
@@ -146,7 +146,9 @@ class Machine:
         return Counter({name: text.count(sign) for name, sign in PATHS.items()})
 
     def wipe(self):
+        self.wipes += 1
         run("find", self.disk, "-mindepth", "1", "-delete")
+        self.wipes += 1
 
     def save_disk(self):
         shutil.rmtree(self.old_disk, ignore_errors=True)
@@ -171,8 +173,9 @@ class Machine:
 
 
 class Machines:
-    def __init__(self, folder, count, controls, settings, isolated, images=False):
-        self.folder, self.isolated = folder, isolated
+    def __init__(self, folder, count, controls, settings, isolated, image=None, catalog="etcd"):
+        """`image` is the class of disks that can lose power."""
+        self.folder, self.isolated, self.settings = folder, isolated, settings
         home = folder / "cluster"
         self.client_file = home / "client.toml"
         for name in ("logs", "old"):
@@ -192,48 +195,50 @@ class Machines:
                 "--control-nodes",
                 controls,
                 "--catalog",
-                "etcd",
+                catalog,
                 "--detach",
                 *options,
             )
         finally:
             run(*HYPERSUM, "cluster", "down", "--dir", home)
         config = tomllib.loads((home / "cluster.toml").read_text())
-        ports = {c["id"]: (c["etcd_client_port"], c["etcd_peer_port"]) for c in config["control"]}
+        members = config["control"] if catalog == "etcd" else ()
+        ports = {c["id"]: (c["etcd_client_port"], c["etcd_peer_port"]) for c in members}
         self.all = [
             Machine(index, entry, ports.get(entry["id"], ()), folder, isolated)
             for index, entry in enumerate(json.loads((home / "cluster.json").read_text()))
         ]
         self._cuts = []
         if isolated:
-            if images:
+            if image:
                 (folder / "images").mkdir()
                 run("mount", "-t", "tmpfs", "images", folder / "images")
             for machine in self.all:
-                self._give_disk(machine, images)
+                self._give_disk(machine, image)
             self._write_firewall()
 
     def _give_disk(self, machine, image):
         machine.save_disk()
         if image:
-            machine.image = Image(self.folder / "images" / machine.id, machine.disk)
+            machine.image = image(self.folder / "images" / machine.id, machine.disk)
         else:
             run("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", machine.disk)
         machine.restore_disk()
         if image:
             machine.image.sync()  # The node had synced what was copied.
 
-    def add(self):
-        """Return a new worker of an isolated cluster, not yet started."""
+    def add(self, etcd_ports=()):
+        """Return a new machine of an isolated cluster, not yet started. Without ports it is a worker."""
         index = len(self.all)
         like = self.all[index - 3]  # The zones take turns.
         entry = {"id": str(index), "address": f"127.0.0.1:{FIRST_ADDED_PORT + index}"}
         entry["dir"], command = str(like.disk.with_name(str(index))), list(like.command)
         for option, value in entry.items():
             command[command.index(f"--{option}") + 1] = value
-        machine = Machine(index, entry | {"control": False, "command": command}, (), self.folder, True)
+        entry |= {"control": bool(etcd_ports), "command": command}
+        machine = Machine(index, entry, etcd_ports, self.folder, True)
         machine.disk.mkdir()
-        self._give_disk(machine, False)
+        self._give_disk(machine, None)
         self.all.append(machine)
         self._write_firewall()
         return machine

@@ -119,7 +119,28 @@ def append_counted_twice(history):
     return "P2"
 
 
+def named_blob_deleted(history):
+    """A shard goes just after its receipt was listed, and before its publication."""
+    changes = ((e, *change) for e in reversed(history.answered("named")) for change in e["reply"]["changed"])
+    event, blobs = next((e, blobs) for e, number, _, blobs in changes if number > e["reply"]["published"])
+    at_s = event["end"] + 1e-6
+    history.events.append({"kind": "vanished", "start": at_s, "end": at_s, "blobs": blobs[-1:]})
+    return "kept"
+
+
+def revoked_token_taken(history):
+    event = next(e for e in history.of("token-use") if e["revocation"])
+    event.update(reply=None, revocation=(-100, -100))
+    return "tokens"
+
+
+def valid_token_refused(history):
+    next(e for e in history.of("token-use") if not e["revocation"])["status"] = 403
+    return "tokens"
+
+
 PLANTS = (
     *(double_count, moved_packet, shared_start_counted_twice, append_counted_twice, lost_capture),
     *(mixed_read, version_goes_back, false_progress, incomplete_publication),
 )
+WATCHED_PLANTS = named_blob_deleted, revoked_token_taken, valid_token_refused

@@ -113,9 +113,13 @@ class Reader:
             event["reply"] = self.keep_cells(part)
 
     def keep_cells(self, matrix):
+        return self.record.keep(self.cells_text(matrix))
+
+    @staticmethod
+    def cells_text(matrix):
         lines = [f"{row},{column},{count}\n" for row, column, count in matrix]
         lines += [f"unaddressed,{reason},{count}\n" for reason, count in matrix.unaddressed.items()]
-        return self.record.keep("src,dst,packets\n" + "".join(lines))
+        return "src,dst,packets\n" + "".join(lines)
 
     def export(self, day, **chosen):
         chosen = chosen or self.selection() | {"so_far": self.rng.random() < 0.4}

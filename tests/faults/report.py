@@ -31,6 +31,10 @@ def summary(histories):
             "lost-read",
             "live-append",
             "live-read",
+            "errand",
+            "late-call",
+            "token-use",
+            "named",
             "peak-send",
             "peak-publish",
             "peak-read",
@@ -62,7 +66,7 @@ def summary(histories):
             f"machines at once: {listed(Counter(str(len(event['nodes'])) + ':' for event in faults))}",
             ", ".join(
                 f"{key} {sum(key in e and e[key] for e in faults)}"
-                for key in ("control", "recovering", "long")
+                for key in ("control", "recovering", "long", "migrating")
             ),
         ]
     if dropped:

@@ -40,7 +40,9 @@ class Restores(Episodes):
 
     def restore(self, *words):
         """A machine may be killed meanwhile."""
-        victim = self.coordinator() if self.rng.random() < 0.7 else self.rng.choice(self.workers)
+        victim = (
+            self.coordinator() if self.rng.random() < 0.7 else self.rng.choice(self.workers or self.machines)
+        )
         term = self.load.insist(lambda: self.load.wire.call("get-status"))["term"]
 
         def unchanged():
@@ -108,11 +110,6 @@ class Restores(Episodes):
         """The same, while the workers take longer to start than the control nodes."""
         self.lagging(workers_off=True)
 
-    def await_publication(self):
-        since_s = self.record.now()
-        text = wait_until_clear(lambda: self.load.published_s < since_s and "no publication")
-        self.load.expect("service", not text, text)
-
     def emptied(self):
         """All three control machines get new disks. A restore must refuse, or have everything.
 
@@ -154,3 +151,38 @@ class Restores(Episodes):
         self.record.note("era-begins", days=days)
         # The restore has kept what it couldn't explain. The days must stay whole without that.
         load.insist(lambda: load.wire.command("discard"))
+
+
+class Recoveries(Restores):
+    """Restores among other faults, with a worker away. None flips bits, so only a node deletes a blob."""
+
+    def __init__(self, machines, load, seed):
+        super().__init__(machines, load, seed)
+        self.kinds = {kind: weight for kind, weight in self.kinds.items() if "flip" not in kind}
+
+    def catalog_without_a_worker(self):
+        """It misses the loss, the restore and the first audits after that, and then returns."""
+        away = self.rng.choice(self.workers)
+        self.workers.remove(away)
+        end = self.inject(self.rng.choice(("kill", "pause")), [away], "commit")
+        self.catalog()
+        self.await_publication()
+        end()
+        self.workers.append(away)
+
+    def draw(self):
+        self.play(self.two)
+        time.sleep(5)
+        self.play(self.rng.choice((self.catalog_and_disks, self.catalog_without_a_worker, self.lagging)))
+
+
+class Small(Restores):
+    """Three or four nodes, of which one at a time has a bad disk."""
+
+    def __init__(self, machines, load, seed):
+        super().__init__(machines, load, seed)
+        self.kinds = {"old_disk": 2, "empty_disk": 1}
+
+    def draw(self):
+        self.play(self.one)
+        self.play(self.rng.choice((self.lagging, self.lagging_in_an_outage)))

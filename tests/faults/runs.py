@@ -5,20 +5,30 @@ import statistics
 import threading
 import time
 from collections import Counter
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 from pathlib import Path
 
+from tests.faults.changes import Enlarging, Migration
 from tests.faults.episodes import Episodes, Unrecovered
-from tests.faults.guards import Guards
 from tests.faults.history import History, Recorder
 from tests.faults.judge import judge
+from tests.faults.keeper import Keeper
 from tests.faults.load import GaveUp, Load, Shape, wait_until_clear
 from tests.faults.lost_days import LostDays
 from tests.faults.machines import PATHS, Machines
 from tests.faults.peak import Peak
-from tests.faults.restores import Restores
-from tests.faults.scenarios import Blackouts, FiveControls, Flaky, Growth, Striping
+from tests.faults.restores import Recoveries, Restores, Small
+from tests.faults.scenarios import (
+    Blackouts,
+    FiveControls,
+    Flaky,
+    Growth,
+    Lopsided,
+    SqliteBlackouts,
+    Striping,
+    Tearing,
+)
 
 # Small and short, so that a minute sees splits, deep trees, expiry, repair and scrubbing.
 SETTINGS = {
@@ -34,6 +44,7 @@ SETTINGS = {
 }
 # Receipts are kept for good, so a flat disk may still grow by this much for each, over all copies.
 RECEIPT_BYTES = 6000
+WATCHED = Shape(readers=2, files_per_s=3, reads_per_s=2, spread=1500, large_files=False, watched=True)
 
 
 @contextmanager
@@ -72,36 +83,47 @@ def peak(client_file, folder, days, seconds):
         Peak(client_file, record, days, seconds).run()
 
 
-def local(folder, seed, script, *, shape, nodes=9, isolated=False, settings=None, kind=Episodes, eager=False):
+def local(
+    folder,
+    seed,
+    script,
+    *,
+    shape,
+    nodes=9,
+    isolated=False,
+    settings=None,
+    kind=Episodes,
+    eager=False,
+    plant="",
+):
     """Start a cluster, play `script(episodes)` on it under load, then judge it."""
     settings = SETTINGS | (settings or {})
     folder.mkdir(parents=True, exist_ok=True)
-    controls, violations = 5 if kind is FiveControls else 3, ["unjudged"]
-    machines = Machines(folder, nodes, controls, settings, isolated, images=kind is Blackouts)
+    violations, here = ["unjudged"], Path(__file__).parent
+    machines = Machines(folder, nodes, kind.CONTROLS, settings, isolated, kind.IMAGE, kind.CATALOG)
     try:
         with recording(folder) as record:
             record.note("fault", fault="start")
-            for machine in machines.all:
-                if eager:
-                    at = machine.command.index("-m")
-                    machine.command[at : at + 2] = [Path(__file__).with_name("eager.py")]
+            for machine in machines.all if eager or plant else ():
+                at = machine.command.index("-m")
+                machine.command[at : at + 2] = [here / "planted.py", plant] if plant else [here / "eager.py"]
+            for machine in kind.prepare(machines):
                 machine.start()
-            load = Load(machines.client_file, record, folder / "scratch", seed, shape)
+            load = Load(
+                machines.client_file, record, folder / "scratch", seed, shape, settings["publish_after_s"]
+            )
             episodes = kind(machines, load, seed)
-            episodes.recover()
-            load.list_taps()
-            guards = Guards(load)
-            load.start()
-            try:
-                with watching_disks(machines, record):
-                    script(episodes)
-            finally:
-                load.stop()
-            guards.check(settings["publish_after_s"])
+            keeping = Keeper(machines, load).watching() if shape.watched else nullcontext()
+            with keeping, episodes.under_load(), watching_disks(machines, record):
+                script(episodes)
+            if shape.watched:
+                load.steward.tidy()
             load.read_all_back()
             episodes.recover()
             for day in load.closed:
                 load.delete(day)
+            for day in load.inherited:
+                load.insist(lambda day=day: load.wire.call("delete", day=day))
             problem = wait_until_clear(episodes.disks.leftovers)
             load.expect("deletion", not problem, problem)
             for machine in machines.all:
@@ -282,3 +304,55 @@ def rounds(folder, seed, count, isolated):
 
     shape = replace(Shape(), day_s=10**6, spread=200, large_files=False, live=False)
     return local(folder, seed, script, shape=shape, isolated=isolated)
+
+
+def recoveries(folder, seed, count, isolated, **cluster):
+    """At least `count` faults, with a restore after every few, while a steward and a keeper are at work."""
+    return mixed(folder, seed, count, isolated, kind=Recoveries, shape=WATCHED, nodes=7, **cluster)
+
+
+def lopsided(folder, seed, count, isolated, **cluster):
+    """The same without restores, and mostly with links that work one way, or with disks that hang."""
+    return mixed(folder, seed, count, isolated, kind=Lopsided, shape=WATCHED, nodes=7, **cluster)
+
+
+def small(folder, seed, count, isolated, **cluster):
+    """The same on three or four nodes, with old disks, some of which only an absent node could expose."""
+    return mixed(folder, seed, count, isolated, kind=Small, shape=WATCHED, nodes=3 + seed % 2, **cluster)
+
+
+def tearing(folder, seed, count, isolated, **cluster):
+    """At least `count` faults, most of them power losses that tear unsynced writes."""
+    return mixed(
+        folder, seed, count, isolated, kind=Tearing, shape=replace(WATCHED, watched=False), **cluster
+    )
+
+
+def sqlite(folder, seed, count, isolated, **cluster):
+    """At least `count` faults, most of them power losses of a cluster whose catalog is SQLite."""
+    shape = replace(WATCHED, watched=False)
+    return mixed(folder, seed, count, isolated, kind=SqliteBlackouts, shape=shape, nodes=6, **cluster)
+
+
+def migration(folder, seed, count, isolated, **cluster):
+    """An upgrade from 0.4.0 under faults, and then `count` more episodes, in which its disks may return."""
+
+    def script(episodes):
+        episodes.kinds = {kind: weight for kind, weight in episodes.kinds.items() if "flip" not in kind}
+        for episode in episodes.migration, *[episodes.two] * count:
+            episodes.play(episode)
+        episodes.await_publication()
+
+    cluster |= {"kind": Migration, "nodes": 6, "settings": {"keep_captures_s": 10**10, "publish_after_s": 10}}
+    return local(folder, seed, script, isolated=isolated, **{"shape": WATCHED} | cluster)
+
+
+def enlarging(folder, seed, count, isolated, **cluster):
+    """Three control nodes become five under faults. Then two are off, and `count` more episodes follow."""
+
+    def script(episodes):
+        for episode in episodes.enlarge, episodes.two_controls_off, *[episodes.two] * count:
+            episodes.play(episode)
+
+    shape = replace(WATCHED, watched=False)
+    return local(folder, seed, script, shape=shape, isolated=isolated, kind=Enlarging, nodes=6, **cluster)

@@ -1,15 +1,19 @@
 """Episodes for clusters of other kinds: machines that lose power, that half work, or that grow past 32."""
 
+import shutil
 import time
 
 from tests.faults.disks import Disks
 from tests.faults.episodes import STEPS, Episodes, Unrecovered
 from tests.faults.history import Failed
+from tests.faults.images import Image, TearingImage
 from tests.faults.load import wait_until_clear
 
 
 class Blackouts(Episodes):
     """Every disk is an `Image`. A power loss harms no disk, so it may hit any number of machines."""
+
+    IMAGE = Image
 
     def __init__(self, machines, load, seed):
         super().__init__(machines, load, seed)
@@ -57,6 +61,47 @@ class Blackouts(Episodes):
         self.inject("power_loss", self.machines, recovering=True)()
 
 
+class Tearing(Blackouts):
+    """The same, but unsynced writes are torn and out of order."""
+
+    IMAGE = TearingImage
+
+
+class SqliteBlackouts(Blackouts):
+    """The catalog is a file on the first machine's disk, so power fails everywhere at once."""
+
+    CATALOG = "sqlite"
+
+    @staticmethod
+    def prepare(machines):
+        link, first = machines.client_file.with_name("catalog.sqlite"), machines.all[0]
+        for path in sorted(link.parent.glob(f"{link.name}*")):
+            shutil.move(path, first.disk)
+        link.symlink_to(first.disk / link.name)
+        first.image.sync()
+        return machines.all
+
+    def draw(self):
+        time.sleep(self.rng.uniform(2, 6))
+        self.play(self.rng.choice((self.slow_then_off, self.off_at_acknowledgement)))
+
+
+class Lopsided(Episodes):
+    """Links that work one way and disks that hang, also for longer than every timeout."""
+
+    KINDS = ("one_way_in", "one_way_out", "hung_disk")
+
+    def __init__(self, machines, load, seed):
+        super().__init__(machines, load, seed)
+        self.kinds = {"one_way_in": 4, "one_way_out": 4, "partial_partition": 2, "partition": 2, "pause": 2}
+        self.turn = self.rng.randrange(len(self.KINDS))
+
+    def draw(self):
+        self.play(self.two)
+        self.turn += 1
+        self.play(lambda: self.long([self.KINDS[self.turn % len(self.KINDS)]]), "long")
+
+
 class Flaky(Episodes):
     """Machines that are never quite up or down, among the usual faults."""
 
@@ -75,6 +120,8 @@ class Flaky(Episodes):
 
 class FiveControls(Episodes):
     """Five control nodes tolerate the loss of any two machines."""
+
+    CONTROLS = 5
 
     def pair(self):
         first = self.control()

@@ -1,9 +1,9 @@
 """A short run on real processes, and errors planted in its history. The long run is in `__main__`."""
 
-import shutil
 import subprocess
 import sys
 import time
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -13,8 +13,15 @@ from tests.faults.__main__ import verdict
 from tests.faults.history import History, Recorder
 from tests.faults.judge import judge
 from tests.faults.load import Shape, wait_until_clear
-from tests.faults.plants import PLANTS
+from tests.faults.plants import PLANTS, WATCHED_PLANTS
 from tests.faults.readers import CAVEAT
+from tests.faults.restores import Recoveries
+from tests.ops.etcd_rig import needs_etcd
+
+pytestmark = pytest.mark.filterwarnings(f"ignore:{CAVEAT}")
+LIGHT = replace(
+    runs.WATCHED, taps=8, readers=1, files_per_s=1, reads_per_s=1, relay_s=20, bundle_s=20, live=False
+)
 
 
 def script(episodes):
@@ -48,16 +55,37 @@ def script(episodes):
     episodes.play(all_die_and_two_disks_are_bad)
 
 
-@pytest.mark.filterwarnings(f"ignore:{CAVEAT}")
-def test_faults_break_no_promise_and_planted_errors_are_caught(tmp_path):
-    if not (shutil.which("etcd") or shutil.which("etcd", path=Path(sys.executable).parent)):
-        pytest.skip("needs etcd")
-    shape = Shape(readers=2, files_per_s=3, reads_per_s=2, day_s=15, spread=1500)
-    assert runs.local(tmp_path, 1, script, shape=shape, nodes=6, settings={"tile_cells": 1500}) == []
-    for plant in PLANTS:
-        history = History(tmp_path)
+def require_caught(folder, plants):
+    for plant in plants:
+        history = History(folder)
         promise = plant(history)
         assert promise in {violation.promise for violation in judge(history)}, plant.__name__
+
+
+@needs_etcd
+def test_faults_break_no_promise_and_planted_errors_are_caught(tmp_path):
+    shape = Shape(readers=2, files_per_s=3, reads_per_s=2, day_s=15, spread=1500)
+    assert runs.local(tmp_path, 1, script, shape=shape, nodes=6, settings={"tile_cells": 1500}) == []
+    require_caught(tmp_path, PLANTS)
+
+
+@pytest.mark.slow
+@needs_etcd
+def test_a_restore_under_load_keeps_every_blob_and_revocation_and_obeys_no_late_call(tmp_path):
+    def script(episodes):
+        assert not wait_until_clear(lambda: not episodes.load.steward.kept_token)
+        episodes.play(episodes.catalog_and_disks)
+        days = set(episodes.load.steward.days)
+        assert not wait_until_clear(lambda: len(episodes.load.steward.days - days) < 2)  # One has ended.
+
+    assert runs.local(tmp_path, 1, script, shape=LIGHT, nodes=6, kind=Recoveries) == []
+    require_caught(tmp_path, WATCHED_PLANTS)
+
+
+@pytest.mark.slow
+def test_a_migration_under_load_and_faults_keeps_every_capture(tmp_path):
+    assert runs.migration(tmp_path, 1, 0, isolated=False, shape=LIGHT) == []
+    assert any(event.get("migrating") for event in History(tmp_path).of("fault"))
 
 
 def test_the_checker_imports_nothing_from_the_product():
